@@ -6,6 +6,7 @@ use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
     Phase,
     anonymity::{self, Figures, TooManyKnown},
+    layout::shuffled_as,
 };
 use serde::Deserialize;
 
@@ -81,10 +82,10 @@ impl Record {
         let path = |&Known { submission, ref output }: &Known| {
             let from = *assigned.get(&submission).ok_or(KnownError::NotAnInput(submission))?;
             match output {
-                Recognized::OutputBatch(to) => Ok((from, *to)),
+                Recognized::OutputBatch(to) => Ok((from, shuffled_as(*to))),
                 Recognized::Comment(comment) => {
                     match batches_with.get(comment.as_str()).map_or(&[][..], Vec::as_slice) {
-                        [to] => Ok((from, *to)),
+                        [to] => Ok((from, shuffled_as(*to))),
                         all => Err(KnownError::NotUnique { submission, outputs: all.len() }),
                     }
                 }

@@ -7,7 +7,9 @@ use std::{
 };
 
 use parmix_crypto::{ServerId, shuffle};
-use parmix_protocol::{Blob, Held, Phase, Progress, Signed, Statement, api::Happened};
+use parmix_protocol::{
+    Blob, Held, Phase, Progress, Signed, Statement, api::Happened, layout::CASCADE,
+};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::{Error, Node};
@@ -77,7 +79,8 @@ impl Node {
             if progress.phase() > Phase::Intake {
                 return Ok(());
             }
-            let rows = progress.inputs().div_ceil(manifest.batches.into()) as usize;
+            let batches = if CASCADE { 1 } else { manifest.batches };
+            let rows = progress.inputs().div_ceil(batches.into()) as usize;
             let node = self.clone();
             let prepare = move || {
                 progress.key().inspect(|key| key.prepare());
