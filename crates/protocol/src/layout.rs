@@ -8,18 +8,6 @@ use std::ops::Range;
 
 use parmix_crypto::{BatchId, Digest, permutation};
 
-/// Whether all inputs form one batch, which T+1 servers shuffle in a single phase. The last of them cuts
-/// its output into as many pieces as there would have been batches, so that all servers can decrypt.
-pub const CASCADE: bool = cfg!(feature = "cascade");
-
-/// The phases of a mix.
-pub const PHASES: u16 = if CASCADE { 1 } else { 2 };
-
-/// The batch whose last shuffle gave the piece that is decrypted as `piece`.
-pub fn shuffled_as(piece: BatchId) -> BatchId {
-    if CASCADE { BatchId(0) } else { piece }
-}
-
 /// The sizes of a round's batches, and of the parts that they exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {

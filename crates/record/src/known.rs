@@ -6,7 +6,6 @@ use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
     Phase,
     anonymity::{self, Figures, TooManyKnown},
-    layout::shuffled_as,
 };
 use serde::Deserialize;
 
@@ -82,10 +81,10 @@ impl Record {
         let path = |&Known { submission, ref output }: &Known| {
             let from = *assigned.get(&submission).ok_or(KnownError::NotAnInput(submission))?;
             match output {
-                Recognized::OutputBatch(to) => Ok((from, shuffled_as(*to))),
+                Recognized::OutputBatch(to) => Ok((from, *to)),
                 Recognized::Comment(comment) => {
                     match batches_with.get(comment.as_str()).map_or(&[][..], Vec::as_slice) {
-                        [to] => Ok((from, shuffled_as(*to))),
+                        [to] => Ok((from, *to)),
                         all => Err(KnownError::NotUnique { submission, outputs: all.len() }),
                     }
                 }

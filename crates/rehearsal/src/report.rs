@@ -9,9 +9,7 @@ use std::{
 
 use anyhow::Result;
 use parmix_crypto::{BatchId, Digest};
-use parmix_protocol::{
-    Progress, Reason, Task, anonymity, api::Mirror, ballot::Ballot, layout::shuffled_as,
-};
+use parmix_protocol::{Progress, Reason, Task, anonymity, api::Mirror, ballot::Ballot};
 use parmix_record::{Input, Output, Record};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -209,9 +207,8 @@ impl Rehearsal {
             .iter()
             .filter_map(|input| Some((*known.get(&input.submission)?, input.batch?)))
             .collect();
-        let paths = outputs
-            .iter()
-            .filter_map(|(output, to)| Some((came_from.remove(output)?, shuffled_as(*to))));
+        let paths =
+            outputs.iter().filter_map(|(output, to)| Some((came_from.remove(output)?, *to)));
         let mix = progress.and_then(Progress::mix).filter(|_| !outputs.is_empty());
         match mix.map(|mix| anonymity::exact(mix.layout(), paths)) {
             Some(Ok(figures)) => return jsonl::write_one(&self.out.anonymity(), &figures),

@@ -10,7 +10,7 @@ mod rota;
 use parmix_crypto::{ServerId, Step};
 pub use rota::{Duty, Rota};
 
-use crate::{Mix, Progress, Task, Work, layout::shuffled_as};
+use crate::{Mix, Progress, Task, Work};
 
 /// Whose turn `task` is when nobody fails, once its input is accepted.
 pub fn first_choice(progress: &Progress, task: Task) -> Option<ServerId> {
@@ -18,9 +18,7 @@ pub fn first_choice(progress: &Progress, task: Task) -> Option<ServerId> {
     let turn = match task {
         Task::Shuffle { batch, step } if !follows_on(mix, task) => batch.0 + step.0,
         Task::Shuffle { step, .. } => author_before(mix, task, step)?.0 + 1,
-        Task::Share { batch } | Task::Output { batch } => {
-            author_before(mix, task, Step(mix.steps()))?.0 + batch.0 - shuffled_as(batch).0
-        }
+        Task::Share { .. } | Task::Output { .. } => author_before(mix, task, Step(mix.steps()))?.0,
     };
     Some(ServerId(turn % servers))
 }
@@ -31,8 +29,7 @@ pub fn follows_on(mix: &Mix, task: Task) -> bool {
 }
 
 fn author_before(mix: &Mix, task: Task, step: Step) -> Option<ServerId> {
-    let before =
-        Task::Shuffle { batch: shuffled_as(task.batch()), step: Step(step.0.checked_sub(1)?) };
+    let before = Task::Shuffle { batch: task.batch(), step: Step(step.0.checked_sub(1)?) };
     Some(mix.accepted_offer(before)?.work().author)
 }
 

@@ -14,10 +14,7 @@ use super::{
     Invalid, Offered,
     blame::{Blamed, Evidence, blame},
 };
-use crate::{
-    Blob, Offer, Round, Source, Task, Work, concat,
-    layout::{CASCADE, Layout, PHASES},
-};
+use crate::{Blob, Offer, Round, Source, Task, Work, concat, layout::Layout};
 
 /// Every offer since the coin, and which were accepted.
 #[derive(Clone)]
@@ -26,7 +23,6 @@ pub struct Mix {
     keys: Arc<RoundKeys>,
     coin: Digest,
     layout: Layout,
-    pieces: Layout,
     offers: BTreeMap<Work, Arc<Offered>>,
     authors: BTreeMap<Task, ServerId>,
 }
@@ -52,17 +48,8 @@ impl Mix {
             manifest.batches,
             manifest.min_cell,
         );
-        let pieces = Layout::new(inputs, batches);
-        let layout = if CASCADE { Layout::new(inputs, 1) } else { pieces };
-        Self {
-            round,
-            keys,
-            coin,
-            layout,
-            pieces,
-            offers: BTreeMap::new(),
-            authors: BTreeMap::new(),
-        }
+        let layout = Layout::new(inputs, batches);
+        Self { round, keys, coin, layout, offers: BTreeMap::new(), authors: BTreeMap::new() }
     }
 
     /// The round's keys.
@@ -80,11 +67,6 @@ impl Mix {
         self.layout
     }
 
-    /// What a task's batch is one of: shuffles work on batches, and decryption on pieces.
-    fn layout_of(&self, task: Task) -> Layout {
-        if matches!(task, Task::Shuffle { .. }) { self.layout } else { self.pieces }
-    }
-
     /// T+1, the shuffles in a phase.
     pub fn phase_steps(&self) -> u16 {
         self.round.threshold() as u16
@@ -92,7 +74,7 @@ impl Mix {
 
     /// 2(T+1), the shuffles that each batch goes through.
     pub fn steps(&self) -> u16 {
-        PHASES * self.phase_steps()
+        2 * self.phase_steps()
     }
 
     /// One offer.
@@ -128,7 +110,7 @@ impl Mix {
 
     /// Each batch whose output is accepted, with its plaintext points, in order.
     pub fn outputs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
-        self.pieces.batch_ids().filter_map(|batch| Some((batch, self.output(batch)?)))
+        self.layout.batch_ids().filter_map(|batch| Some((batch, self.output(batch)?)))
     }
 
     /// The token for decryption, once every shuffle is accepted.
@@ -138,13 +120,13 @@ impl Mix {
 
     /// Whether every output is accepted.
     pub fn is_complete(&self) -> bool {
-        self.pieces.batch_ids().all(|batch| self.authors.contains_key(&Task::Output { batch }))
+        self.layout.batch_ids().all(|batch| self.authors.contains_key(&Task::Output { batch }))
     }
 
     /// Whether offers for `task` are wanted now: its input is accepted, and it is not.
     pub fn is_due(&self, task: Task) -> bool {
         let done = |task| self.authors.contains_key(&task);
-        task.batch().0 < self.layout_of(task).batches()
+        task.batch().0 < self.layout.batches()
             && match task {
                 Task::Shuffle { batch, step } => {
                     step.0 < self.steps() && !done(task) && self.has_input(batch, step)
@@ -157,7 +139,7 @@ impl Mix {
 
     /// Every task that is due.
     pub fn due(&self) -> impl Iterator<Item = Task> {
-        let tasks = self.pieces.batch_ids().flat_map(|batch| {
+        let tasks = self.layout.batch_ids().flat_map(|batch| {
             let shuffles = (0..self.steps()).map(move |k| Task::Shuffle { batch, step: Step(k) });
             shuffles.chain([Task::Share { batch }, Task::Output { batch }])
         });
@@ -187,13 +169,12 @@ impl Mix {
 
     /// The length of each blob in an offer for a task of this round.
     pub fn blob_lens(&self, task: Task) -> Vec<usize> {
-        let (rows, width) = (self.layout_of(task).size(task.batch()), self.round.width());
+        let (rows, width) = (self.layout.size(task.batch()), self.round.width());
         let row_len = self.round.ciphertext_len();
         match task {
             Task::Shuffle { batch, step } if step.0 + 1 == self.phase_steps() => {
-                let dealt =
-                    |to| if CASCADE { self.pieces.size(to) } else { self.layout.dealt(batch, to) };
-                let parts = self.pieces.batch_ids().map(|to| dealt(to) * row_len);
+                let parts =
+                    self.layout.batch_ids().map(|to| self.layout.dealt(batch, to) * row_len);
                 parts.chain([shuffle::proof_len(rows, width)]).collect()
             }
             Task::Shuffle { .. } => vec![rows * row_len, shuffle::proof_len(rows, width)],

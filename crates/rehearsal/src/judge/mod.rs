@@ -233,8 +233,7 @@ impl Case<'_> {
         }
         if self.outcome == RoundOutcome::Published {
             let batches: BTreeSet<_> = shufflers.keys().map(|&(batch, _)| batch).collect();
-            let phases = |batch| (0..parmix_protocol::layout::PHASES).map(move |k| (batch, k));
-            for (batch, phase) in batches.into_iter().flat_map(phases) {
+            for (batch, phase) in batches.into_iter().flat_map(|batch| [(batch, 0), (batch, 1)]) {
                 if shufflers.get(&(batch, phase)).map_or(0, BTreeSet::len) < phase_len.into() {
                     let example = || format!("batch {batch}, phase {phase}");
                     found.add(6, "a batch did not pass T+1 distinct servers", example);

@@ -7,9 +7,7 @@ use std::{
 };
 
 use parmix_crypto::{ServerId, shuffle};
-use parmix_protocol::{
-    Blob, Held, Phase, Progress, Signed, Statement, api::Happened, layout::CASCADE,
-};
+use parmix_protocol::{Blob, Held, Phase, Progress, Signed, Statement, api::Happened};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::{Error, Node};
@@ -79,8 +77,7 @@ impl Node {
             if progress.phase() > Phase::Intake {
                 return Ok(());
             }
-            let batches = if CASCADE { 1 } else { manifest.batches };
-            let rows = progress.inputs().div_ceil(batches.into()) as usize;
+            let rows = progress.inputs().div_ceil(manifest.batches.into()) as usize;
             let node = self.clone();
             let prepare = move || {
                 progress.key().inspect(|key| key.prepare());
