@@ -17,7 +17,7 @@ pub use chore::{Chore, Fault, Worker};
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{
     Held, Mix, Offered, Progress, Statement, Task, Work,
-    schedule::{Duty, Rota},
+    schedule::{Duty, Rota, follows_on},
 };
 pub use worker::Honest;
 
@@ -103,6 +103,7 @@ impl Mixer {
             chores.extend(self.ceremony(progress));
             if let Some(mix) = progress.mix() {
                 chores.extend(self.duties(progress, mix, &mut plan));
+                chores.extend(self.anticipate(progress, mix, contact));
                 self.prefetch(progress, mix, contact, &mut plan);
             }
         }
@@ -252,6 +253,23 @@ impl Mixer {
             return None;
         }
         Some(Chore::Combine { batch, shares: chosen.clone() })
+    }
+
+    /// The offers after which, if they are accepted, the next step will be this server's.
+    fn anticipate(&self, progress: &Progress, mix: &Mix, contact: &Contact) -> Vec<Chore> {
+        let shuffles = mix.due().filter_map(|task| Some((task, task.next_step()?)));
+        let early = shuffles.filter(|&(_, next)| follows_on(mix, next)).flat_map(|(task, next)| {
+            mix.offers_for(task).filter(move |offered| {
+                let work = offered.work();
+                let line = self.rota.line_up(progress, Duty::Check(work), &contact.present);
+                let may_follow =
+                    |&author: &ServerId| mix.check_distinct(Work { task: next, author }).is_ok();
+                offered.accusers().is_empty()
+                    && !progress.blamed().contains_key(&work.author)
+                    && line.into_iter().find(may_follow) == Some(self.me)
+            })
+        });
+        early.map(|offered| Chore::Anticipate(offered.work())).collect()
     }
 
     /// While an author is at work, those who will check it fetch its input.
