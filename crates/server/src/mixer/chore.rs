@@ -3,7 +3,7 @@
 use std::io;
 
 use parmix_crypto::{BatchId, ServerId, Step};
-use parmix_protocol::{Held, Mix, Offered, Progress, Statement, Task, Work};
+use parmix_protocol::{Held, Mix, Offered, Progress, Source, Statement, Task, Work};
 
 /// Something for a [`Worker`] to do. Its outcome depends only on the round secret and final state.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,40 +41,51 @@ pub(super) enum Queue {
     Checking,
 }
 
+/// What a chore of the mix is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Subject {
+    /// The task that it does or checks.
+    pub task: Task,
+    /// Whose offer it checks, if it checks.
+    pub checking: Option<ServerId>,
+    /// The offer whose output it takes for its input, if it starts before that is accepted.
+    pub ahead_of: Option<Work>,
+}
+
 impl Chore {
-    /// The task that it does or checks, and whose offer if it checks.
-    pub fn task(&self) -> Option<(Task, Option<ServerId>)> {
-        match *self {
-            Self::Shuffle { batch, step } => Some((Task::Shuffle { batch, step }, None)),
-            Self::Share { batch } => Some((Task::Share { batch }, None)),
-            Self::Combine { batch, .. } => Some((Task::Output { batch }, None)),
-            Self::Check(work) => Some((work.task, Some(work.author))),
-            _ => None,
-        }
+    /// What it is about, unless it is ceremony.
+    pub fn subject(&self) -> Option<Subject> {
+        let does = |task| Subject { task, checking: None, ahead_of: None };
+        Some(match *self {
+            Self::Shuffle { batch, step } => does(Task::Shuffle { batch, step }),
+            Self::Anticipate(work) => {
+                Subject { ahead_of: Some(work), ..does(work.task.next_step()?) }
+            }
+            Self::Share { batch } => does(Task::Share { batch }),
+            Self::Combine { batch, .. } => does(Task::Output { batch }),
+            Self::Check(work) => Subject { checking: Some(work.author), ..does(work.task) },
+            _ => return None,
+        })
     }
 
     pub(super) fn queue(&self) -> Queue {
-        match self.task() {
-            None if matches!(self, Self::Anticipate(_)) => Queue::Making,
+        match self.subject().map(|subject| subject.checking) {
             None => Queue::Ceremony,
-            Some((_, None)) => Queue::Making,
-            Some((_, Some(_))) => Queue::Checking,
+            Some(None) => Queue::Making,
+            Some(Some(_)) => Queue::Checking,
         }
     }
 
     /// The blobs that it reads, but for the shares to combine, which are chosen from those held.
     pub(super) fn needs(&self, mix: &Mix) -> Vec<Held> {
-        if let Self::Anticipate(work) = *self {
-            return mix
-                .offer(work)
-                .and_then(|offered| offered.held().into_iter().next())
-                .into_iter()
-                .collect();
+        let Some(Subject { task, checking, ahead_of }) = self.subject() else { return Vec::new() };
+        let blobs_of = |work| mix.offer(work).into_iter().flat_map(Offered::held);
+        let checked = checking.map(|author| Work { task, author });
+        let mut needs: Vec<_> = checked.into_iter().flat_map(blobs_of).collect();
+        match ahead_of {
+            Some(work) => needs.extend(blobs_of(work).take(1)),
+            None => needs.extend(mix.source(task).iter().flat_map(Source::blobs).cloned()),
         }
-        let Some((task, checking)) = self.task() else { return Vec::new() };
-        let offered = checking.and_then(|author| mix.offer(Work { task, author }));
-        let mut needs = offered.map(Offered::held).unwrap_or_default();
-        needs.extend(mix.source(task).iter().flat_map(|source| source.blobs()).cloned());
         needs
     }
 }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use chore::Queue;
-pub use chore::{Chore, Fault, Worker};
+pub use chore::{Chore, Fault, Subject, Worker};
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{
     Held, Mix, Offered, Progress, Statement, Task, Work,

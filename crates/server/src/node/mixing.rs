@@ -11,7 +11,7 @@ use parmix_protocol::{Blob, Held, Phase, Progress, Signed, Statement, api::Happe
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::{Error, Node};
-use crate::mixer::{Chore, Fault, Mixer, Worker};
+use crate::mixer::{Chore, Fault, Mixer, Subject, Worker};
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -54,11 +54,7 @@ impl Node {
     }
 
     fn do_chore(&self, worker: &dyn Worker, chore: Chore, progress: &Progress) -> Outcome {
-        let about = match chore {
-            Chore::Anticipate(work) => work.task.next_step().map(|task| (task, None)),
-            _ => chore.task(),
-        };
-        let Some((task, checking)) = about else {
+        let Some(Subject { task, checking, .. }) = chore.subject() else {
             let statements = worker.run(&chore, progress);
             return (chore, statements);
         };

@@ -117,7 +117,8 @@ impl World {
     }
 }
 
-/// The task that a chore does, as opposed to checks.
+/// The task that a chore does, as opposed to checks or anticipates. Those must let nothing out.
 fn made(chore: &Chore) -> Option<Task> {
-    chore.task().filter(|(_, checking)| checking.is_none()).map(|(task, _)| task)
+    let subject = chore.subject()?;
+    (subject.checking.is_none() && subject.ahead_of.is_none()).then_some(subject.task)
 }
