@@ -25,46 +25,51 @@ const STALE_MS: u64 = 5000;
 pub struct Presence {
     round: Arc<Round>,
     me: NodeId,
-    /// When each node's last pulse came, and whether it could work then.
-    pulses: BTreeMap<NodeId, (u64, bool)>,
-    /// Each node's worst recent delay of a pulse, and when that pulse came.
-    delays: BTreeMap<NodeId, (u64, u64)>,
-    /// When each node last sent part of a blob.
-    sent_ms: BTreeMap<NodeId, u64>,
+    peers: BTreeMap<NodeId, Peer>,
     last_block_ms: Option<u64>,
     absent_ms: u64,
+}
+
+/// What has been heard from one node.
+#[derive(Default)]
+struct Peer {
+    /// When its last pulse came, or 0.
+    pulse_ms: u64,
+    can_work: bool,
+    /// The worst recent delay of its pulses, and when that pulse came.
+    delay_ms: u64,
+    delayed_at_ms: u64,
+    /// When it last sent part of a blob.
+    sent_ms: u64,
+}
+
+impl Peer {
+    fn recent_delay_ms(&self, now_ms: u64) -> u64 {
+        if now_ms <= self.delayed_at_ms + LATELY_MS { self.delay_ms } else { 0 }
+    }
 }
 
 impl Presence {
     /// Everyone counts as present until they have had time to say so.
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
-        let pulses = round.nodes().map(|node| (node, (0, true))).collect();
-        Self {
-            round,
-            me,
-            pulses,
-            delays: BTreeMap::new(),
-            sent_ms: BTreeMap::new(),
-            last_block_ms: None,
-            absent_ms: ABSENT_MS,
-        }
+        let peers = round.nodes().map(|node| (node, Peer { can_work: true, ..Peer::default() }));
+        Self { peers: peers.collect(), round, me, last_block_ms: None, absent_ms: ABSENT_MS }
     }
 
     /// Notes a pulse.
     pub fn pulse(&mut self, from: NodeId, can_work: bool, now_ms: u64) {
-        let before = self.pulses.insert(from, (now_ms, can_work));
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let delay_ms = now_ms.saturating_sub(peer.pulse_ms + 2 * PULSE_MS);
         // A first pulse comes when its node starts, which says nothing of the links.
-        let Some((before_ms @ 1.., _)) = before else { return };
-        let delay_ms = now_ms.saturating_sub(before_ms + 2 * PULSE_MS);
-        let worst = self.delays.entry(from).or_default();
-        if delay_ms >= worst.0 || now_ms > worst.1 + LATELY_MS {
-            *worst = (delay_ms, now_ms);
+        if peer.pulse_ms > 0 && delay_ms >= peer.recent_delay_ms(now_ms) {
+            (peer.delay_ms, peer.delayed_at_ms) = (delay_ms, now_ms);
         }
+        (peer.pulse_ms, peer.can_work) = (now_ms, can_work);
     }
 
     /// Notes that a node is sending a blob, which may be just what holds its pulses up.
     pub fn sending(&mut self, from: NodeId, now_ms: u64) {
-        self.sent_ms.insert(from, now_ms);
+        self.peers.entry(from).and_modify(|peer| peer.sent_ms = now_ms);
     }
 
     /// Notes a final block, after which there are `inputs`.
@@ -95,16 +100,15 @@ impl Presence {
 
     /// A node that has not been heard from since this time is absent.
     fn heard_since_ms(&self, now_ms: u64) -> u64 {
-        let recent = self.delays.values().filter(|(_, at_ms)| now_ms <= at_ms + LATELY_MS);
-        let mut delays: Vec<_> = recent.map(|&(delay_ms, _)| delay_ms).collect();
+        let mut delays: Vec<_> =
+            self.peers.values().map(|peer| peer.recent_delay_ms(now_ms)).collect();
         delays.sort_unstable();
         let common_ms = delays.iter().nth_back(self.round.threshold() - 1).unwrap_or(&0);
         now_ms.saturating_sub(self.absent_ms + MOST_EXTRA_MS.min(LATE_PULSE_FACTOR * common_ms))
     }
 
     fn heard(&self, node: NodeId, since_ms: u64) -> Option<bool> {
-        let &(pulse_ms, can_work) = self.pulses.get(&node)?;
-        let last_ms = pulse_ms.max(self.sent_ms.get(&node).copied().unwrap_or(0));
-        (node == self.me || last_ms >= since_ms).then_some(can_work)
+        let peer = self.peers.get(&node)?;
+        (node == self.me || peer.pulse_ms.max(peer.sent_ms) >= since_ms).then_some(peer.can_work)
     }
 }
