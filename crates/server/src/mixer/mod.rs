@@ -5,6 +5,7 @@
 
 mod chore;
 pub mod one_shuffle;
+mod repair;
 mod worker;
 
 use std::{
@@ -19,14 +20,14 @@ use parmix_protocol::{
     Held, Mix, Offered, Progress, Statement, Task, Work,
     schedule::{Duty, Rota, follows_on},
 };
+pub use repair::owed;
+use repair::{Repair, Standstill};
 pub use worker::Honest;
 
 use crate::disk::Disk;
 
 /// A statement that is still not on the board is sent again after this long.
 const REPOST_MS: u64 = 500;
-/// When repair has stood still for this long, the server's own accepted shuffles are computed again.
-const RECOMPUTE_MS: u64 = 30_000;
 
 /// What a node knows of the others.
 #[derive(Clone, Debug, Default)]
@@ -62,17 +63,10 @@ pub struct Mixer {
     /// Stands still while the node is out of step, so that nobody is late for what it could not see.
     rota_ms: u64,
     polled_ms: u64,
-    /// How many blobs it owes, and since when it has been that many.
-    owing: (usize, u64),
+    standstill: Standstill,
     running: BTreeMap<Queue, Chore>,
     done: BTreeMap<Chore, Done>,
     combining: BTreeMap<BatchId, Vec<ServerId>>,
-}
-
-/// The blobs of the record that `me` signed for and does not hold. It does not vote until there are none.
-pub fn owed(progress: &Progress, me: ServerId, disk: &dyn Disk) -> Vec<Held> {
-    let signed_for = progress.recorded().into_iter().filter(|offered| offered.judged_by(me));
-    signed_for.flat_map(Offered::held).filter(|held| !disk.holds(held.blob)).collect()
 }
 
 impl Mixer {
@@ -84,7 +78,7 @@ impl Mixer {
             rota: Rota::new(Some(me)),
             rota_ms: 0,
             polled_ms: 0,
-            owing: (0, 0),
+            standstill: Standstill::default(),
             running: BTreeMap::new(),
             done: BTreeMap::new(),
             combining: BTreeMap::new(),
@@ -157,7 +151,7 @@ impl Mixer {
         blobs.iter().all(|held| self.disk.holds(held.blob))
     }
 
-    /// Fetches again what this server signed for, and recomputes its own shuffles if need be.
+    /// Fetches again what this server signed for, and does its own work again if need be.
     fn repair(
         &mut self,
         progress: &Progress,
@@ -166,37 +160,33 @@ impl Mixer {
         plan: &mut Plan,
     ) -> Vec<Chore> {
         let Some(mix) = progress.mix() else { return Vec::new() };
-        plan.fetch = owed(progress, self.me, self.disk.as_ref());
-        // Once repair has stood still, the blobs are taken to be lost until all are back, so that a
-        // chain of lost shuffles costs one wait and not one for each link.
-        let stood_still = self.owing.0 > 0 && now_ms >= self.owing.1 + RECOMPUTE_MS;
-        let unserved = stood_still && !plan.fetch.is_empty();
-        if self.owing.0 != plan.fetch.len() && !unserved {
-            self.owing = (plan.fetch.len(), now_ms);
+        let (me, disk) = (self.me, self.disk.as_ref());
+        let mut repair = Repair { fetch: owed(progress, me, disk), redo: Vec::new() };
+        if self.standstill.is_reached(repair.fetch.len(), now_ms) {
+            repair.add_unserved(mix, me, disk);
         }
+        // While it catches up, a task that looks due may have been done long ago.
+        if contact.in_step && progress.ending().is_none() {
+            repair.add_pending(mix, me, disk);
+        }
+        plan.fetch.extend(repair.fetch);
+        repair.redo.into_iter().filter_map(|task| self.redo(progress, mix, task, plan)).collect()
+    }
 
-        let mut chores = Vec::new();
-        for offered in mix.offers().filter(|offered| offered.judged_by(self.me)) {
-            let Work { task, author } = offered.work();
-            // While it catches up, a task that looks due may have been done long ago.
-            let pending = contact.in_step && mix.is_due(task) && progress.ending().is_none();
-            let accepted = mix.accepted_offer(task).is_some_and(|it| it.work().author == author);
-            if !(pending || accepted) || self.holds(&offered.held()) {
-                continue;
-            }
-            plan.fetch.extend(offered.held());
-            let chore = match task {
-                Task::Shuffle { batch, step } => Chore::Shuffle { batch, step },
-                Task::Share { batch } => Chore::Share { batch },
-                Task::Output { .. } => continue,
-            };
-            let gave_up = self.done.get(&chore).is_some_and(|done| done.statements.is_empty());
-            if author == self.me && (pending || unserved) && !gave_up {
-                self.done.remove(&chore);
-                chores.push(chore);
-            }
+    /// The chore that does a task again, unless that has failed before.
+    fn redo(
+        &mut self,
+        progress: &Progress,
+        mix: &Mix,
+        task: Task,
+        plan: &mut Plan,
+    ) -> Option<Chore> {
+        let chore = self.chore_for(progress, mix, task, plan)?;
+        if self.done.get(&chore).is_some_and(|done| done.statements.is_empty()) {
+            return None;
         }
-        chores
+        self.done.remove(&chore);
+        Some(chore)
     }
 
     /// Key generation, the coin, and the abort by rule.
@@ -223,11 +213,23 @@ impl Mixer {
         mine.sort();
         let chores = mine.into_iter().filter_map(|(_, duty)| match duty {
             Duty::Check(work) => Some(Chore::Check(work)),
-            Duty::Do(Task::Shuffle { batch, step }) => Some(Chore::Shuffle { batch, step }),
-            Duty::Do(Task::Share { batch }) => Some(Chore::Share { batch }),
-            Duty::Do(Task::Output { batch }) => self.choose_shares(progress, mix, batch, plan),
+            Duty::Do(task) => self.chore_for(progress, mix, task, plan),
         });
         chores.collect()
+    }
+
+    fn chore_for(
+        &mut self,
+        progress: &Progress,
+        mix: &Mix,
+        task: Task,
+        plan: &mut Plan,
+    ) -> Option<Chore> {
+        match task {
+            Task::Shuffle { batch, step } => Some(Chore::Shuffle { batch, step }),
+            Task::Share { batch } => Some(Chore::Share { batch }),
+            Task::Output { batch } => self.choose_shares(progress, mix, batch, plan),
+        }
     }
 
     /// Fetches every share on offer and takes the first T+1 to arrive, since any may be withheld.
