@@ -45,3 +45,9 @@ The independent checker found two faults in repair, both from deciding on too li
 - When every holder of a blob has lost it, its author computes it again after 30 s without progress. Each recomputed link of
   a chain counted as progress, so the next waited 30 s more: 207 s in simulation, for a round of 15 s. The verdict now stands
   until all is back.
+
+Outputs had been left out of that: with every holder wiped, their signers waited for good and never voted again. An output is
+made from shares, whose authors need not be among its signers and so did not know that it was missed. Now a server wants every
+output that it gave a share of, which costs nothing since every node fetches them all. If that stands still, it makes its share
+again and combines the first T+1 that it can get. A false share that nobody looked at in the round turns up here, too late for
+an accusation, so it is set aside in memory. This needs T+1 of the true shares' authors, as a lost shuffle needs its own.

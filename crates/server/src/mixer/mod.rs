@@ -67,6 +67,8 @@ pub struct Mixer {
     running: BTreeMap<Queue, Chore>,
     done: BTreeMap<Chore, Done>,
     combining: BTreeMap<BatchId, Vec<ServerId>>,
+    /// Found while combining a lost output again, when the board may take no more accusations.
+    false_shares: BTreeSet<Work>,
 }
 
 impl Mixer {
@@ -82,6 +84,7 @@ impl Mixer {
             running: BTreeMap::new(),
             done: BTreeMap::new(),
             combining: BTreeMap::new(),
+            false_shares: BTreeSet::new(),
         }
     }
 
@@ -159,15 +162,14 @@ impl Mixer {
         now_ms: u64,
         plan: &mut Plan,
     ) -> Vec<Chore> {
-        let Some(mix) = progress.mix() else { return Vec::new() };
-        let (me, disk) = (self.me, self.disk.as_ref());
-        let mut repair = Repair { fetch: owed(progress, me, disk), redo: Vec::new() };
+        let repair = Repair::new(progress, self.me, self.disk.as_ref());
+        let Some((mix, mut repair)) = progress.mix().zip(repair) else { return Vec::new() };
         if self.standstill.is_reached(repair.fetch.len(), now_ms) {
-            repair.add_unserved(mix, me, disk);
+            repair.add_unserved();
         }
         // While it catches up, a task that looks due may have been done long ago.
         if contact.in_step && progress.ending().is_none() {
-            repair.add_pending(mix, me, disk);
+            repair.add_pending();
         }
         plan.fetch.extend(repair.fetch);
         repair.redo.into_iter().filter_map(|task| self.redo(progress, mix, task, plan)).collect()
@@ -182,11 +184,17 @@ impl Mixer {
         plan: &mut Plan,
     ) -> Option<Chore> {
         let chore = self.chore_for(progress, mix, task, plan)?;
-        if self.done.get(&chore).is_some_and(|done| done.statements.is_empty()) {
-            return None;
+        match self.done.get(&chore).map(|done| done.statements.as_slice()) {
+            Some([]) => None,
+            Some([Statement::Accuse { work, .. }]) => {
+                self.false_shares.insert(*work);
+                None
+            }
+            _ => {
+                self.done.remove(&chore);
+                Some(chore)
+            }
         }
-        self.done.remove(&chore);
-        Some(chore)
     }
 
     /// Key generation, the coin, and the abort by rule.
@@ -243,6 +251,7 @@ impl Mixer {
         let usable = mix.offers_for(Task::Share { batch }).filter(|share| {
             !progress.blamed().contains_key(&share.work().author)
                 && !share.accusers().contains(&self.me)
+                && !self.false_shares.contains(&share.work())
         });
         let (held, lacking): (Vec<_>, Vec<_>) = usable.partition(|share| self.holds(&share.held()));
         let held: Vec<_> = held.into_iter().map(|share| share.work().author).collect();

@@ -1,7 +1,9 @@
 //! Getting back what a server signed for and has lost: from its peers, or else by computing it again.
 
+use std::collections::BTreeSet;
+
 use parmix_crypto::ServerId;
-use parmix_protocol::{Held, Mix, Offered, Progress, Task};
+use parmix_protocol::{Held, Mix, Offered, Progress, Task, Work};
 
 use crate::disk::Disk;
 
@@ -15,37 +17,63 @@ pub fn owed(progress: &Progress, me: ServerId, disk: &dyn Disk) -> Vec<Held> {
 }
 
 /// What a server should do about its losses now.
-#[derive(Default)]
-pub(super) struct Repair {
+pub(super) struct Repair<'a> {
+    me: ServerId,
+    mix: &'a Mix,
+    disk: &'a dyn Disk,
     pub(super) fetch: Vec<Held>,
     /// Tasks to do again, which will give the same bytes.
     pub(super) redo: Vec<Task>,
 }
 
-impl Repair {
+impl<'a> Repair<'a> {
+    /// Begins with the blobs of the record that are missed. A server also wants each output that it gave
+    /// a share of, since that is how it learns that its share is needed again.
+    pub(super) fn new(progress: &'a Progress, me: ServerId, disk: &'a dyn Disk) -> Option<Self> {
+        let fetch = owed(progress, me, disk);
+        let mut repair = Self { me, mix: progress.mix()?, disk, fetch, redo: Vec::new() };
+        let not_owed = repair.lacking_outputs().filter(|(output, _)| !output.judged_by(me));
+        let wanted: Vec<_> = not_owed.flat_map(|(output, _)| output.held()).collect();
+        repair.fetch.extend(wanted);
+        Some(repair)
+    }
+
     /// Offers that may yet be accepted or used. The round waits for these, so they are redone at once.
-    pub(super) fn add_pending(&mut self, mix: &Mix, me: ServerId, disk: &dyn Disk) {
-        let pending = mix.offers().filter(|it| it.judged_by(me) && mix.is_due(it.work().task));
-        for offered in pending.filter(|offered| lacks(disk, offered)) {
-            self.fetch.extend(offered.held());
-            self.redo.extend(own_task(offered, me));
+    pub(super) fn add_pending(&mut self) {
+        for offered in self.mix.offers().filter(|offered| offered.judged_by(self.me)) {
+            if self.mix.is_due(offered.work().task) && self.lacks(offered) {
+                self.fetch.extend(offered.held());
+                self.redo.extend(self.own_loss(offered));
+            }
         }
     }
 
-    /// Accepted offers that no peer serves.
-    pub(super) fn add_unserved(&mut self, mix: &Mix, me: ServerId, disk: &dyn Disk) {
-        let lost = mix.accepted_offers().filter(|offered| lacks(disk, offered));
-        self.redo.extend(lost.filter_map(|offered| own_task(offered, me)));
+    /// Accepted offers that no peer serves. Any T+1 true shares give the same output, so each server
+    /// that gave one combines them.
+    pub(super) fn add_unserved(&mut self) {
+        let shares = self.lacking_outputs().map(|(_, share)| share);
+        let own = self.mix.accepted_offers().chain(shares).filter_map(|it| self.own_loss(it));
+        let outputs = self.lacking_outputs().map(|(output, _)| output.work().task);
+        let lost: BTreeSet<_> = own.chain(outputs).collect();
+        self.redo.extend(lost);
     }
-}
 
-fn lacks(disk: &dyn Disk, offered: &Offered) -> bool {
-    offered.offer().blobs.iter().any(|&blob| !disk.holds(blob))
-}
+    /// The accepted outputs that this server lacks and gave a share of, each with that share.
+    fn lacking_outputs(&self) -> impl Iterator<Item = (&'a Offered, &'a Offered)> {
+        self.mix.layout().batch_ids().filter_map(|batch| {
+            let output = self.mix.accepted_offer(Task::Output { batch })?;
+            let share = self.mix.offer(Work { task: Task::Share { batch }, author: self.me })?;
+            self.lacks(output).then_some((output, share))
+        })
+    }
 
-fn own_task(offered: &Offered, me: ServerId) -> Option<Task> {
-    let work = offered.work();
-    (work.author == me && !matches!(work.task, Task::Output { .. })).then_some(work.task)
+    fn own_loss(&self, offered: &Offered) -> Option<Task> {
+        (offered.work().author == self.me && self.lacks(offered)).then_some(offered.work().task)
+    }
+
+    fn lacks(&self, offered: &Offered) -> bool {
+        offered.offer().blobs.iter().any(|&blob| !self.disk.holds(blob))
+    }
 }
 
 /// Tells when fetching has stopped getting anywhere.

@@ -3,6 +3,7 @@
 mod crash_points;
 mod cutoff;
 mod lies;
+mod losses;
 mod presence;
 mod schedule;
 mod seeds;
