@@ -44,6 +44,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         micros(n, || Vec::from_iter(points.iter().map(RistrettoPoint::compress))),
         micros(n, || lanes.combine(&[Scalar::ONE], &decoded, &Scalar::ONE)),
     );
+    report(
+        "encode dalek's points",
+        micros(n, || Vec::from_iter(points.iter().map(RistrettoPoint::compress))),
+        micros(n, || {
+            let doubles = RistrettoPoint::double_and_compress_batch(&points);
+            lanes.halve(&Vec::from_iter(doubles.iter().map(|double| double.0)))
+        }),
+    );
     for (name, weights) in [("term of 128 bits", &short), ("term of 253 bits", &long)] {
         report(
             name,

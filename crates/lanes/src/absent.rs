@@ -22,6 +22,10 @@ impl Lanes {
         match self.0 {}
     }
 
+    pub fn halve(self, _: &[Word]) -> Option<Vec<Word>> {
+        match self.0 {}
+    }
+
     pub fn sum<'a>(self, _: &[Scalar], _: impl IntoIterator<Item = &'a Points>) -> RistrettoPoint {
         match self.0 {}
     }

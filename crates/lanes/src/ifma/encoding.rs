@@ -10,26 +10,38 @@ use crate::Word;
 /// Vectors whose square roots are taken side by side. One alone would wait for its own results.
 pub const ABREAST: usize = 2;
 
+/// Points with `z = 1`.
+#[derive(Clone, Copy)]
+pub struct Decoded {
+    pub x: Fe,
+    pub y: Fe,
+    t: Fe,
+    /// `±√((1 − d·x²)/(−1 − d))`, which decoding finds on the way and halving needs.
+    pub r_over_c: Fe,
+}
+
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn decode(words: &[Word]) -> Option<Vec<Addend>> {
     let mut vectors = Vec::with_capacity(words.len().div_ceil(LANES));
+    let addend = |point: &Decoded| Addend::new(&point.x, &point.y, &point.t);
     let (groups, rest) = words.as_chunks::<{ ABREAST * LANES }>();
     for group in groups {
-        decode_onto::<ABREAST>(group, &mut vectors)?;
+        vectors.extend(decode_abreast::<ABREAST>(group)?.iter().map(addend));
     }
     for words in rest.chunks(LANES) {
-        decode_onto::<1>(words, &mut vectors)?;
+        vectors.extend(decode_abreast::<1>(words)?.iter().map(addend));
     }
     Some(vectors)
 }
 
 /// Lanes that have no word decode zero, which is the identity.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn decode_onto<const N: usize>(words: &[Word], vectors: &mut Vec<Addend>) -> Option<()> {
+pub fn decode_abreast<const N: usize>(words: &[Word]) -> Option<[Decoded; N]> {
+    let words = words.chunks(LANES).chain(std::iter::repeat(&[][..]));
     let mut valid = Mask::MAX;
     let mut parts = [[Fe::ZERO; 4]; N];
     let mut radicands = [Fe::ZERO; N];
-    for ((words, parts), radicand) in words.chunks(LANES).zip(&mut parts).zip(&mut radicands) {
+    for ((words, parts), radicand) in words.zip(&mut parts).zip(&mut radicands) {
         let (s, canonical) = Fe::read(words);
         valid &= canonical & !s.is_negative();
         let ss = s.square();
@@ -38,20 +50,31 @@ fn decode_onto<const N: usize>(words: &[Word], vectors: &mut Vec<Addend>) -> Opt
         let v = Fe::D.mul(&u1.square()).add(&u2_sqr).neg();
         (*parts, *radicand) = ([s, u1, u2, v], v.mul(&u2_sqr));
     }
-    for ([s, u1, u2, v], (invsqrt, was_square)) in parts.iter().zip(&inverse_roots(&radicands)) {
+    let roots = inverse_roots(&radicands);
+    let mut points = [Decoded { x: Fe::ZERO, y: Fe::ONE, t: Fe::ZERO, r_over_c: Fe::ZERO }; N];
+    for (([s, u1, u2, v], (invsqrt, was_square)), point) in
+        parts.iter().zip(&roots).zip(&mut points)
+    {
         let den_x = invsqrt.mul(u2);
         let den_y = invsqrt.mul(&den_x).mul(v);
         let x = s.add(s).mul(&den_x).abs();
         let y = u1.mul(&den_y);
         let t = x.mul(&y);
         valid &= was_square & !t.is_negative() & !y.equals(&Fe::ZERO);
-        vectors.push(Addend::new(&x, &y, &t));
+        *point = Decoded { x, y, t, r_over_c: den_x.mul(u2) };
     }
-    (valid == Mask::MAX).then_some(())
+    (valid == Mask::MAX).then_some(points)
 }
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn encode<const N: usize>(points: &[Point; N]) -> [[Word; LANES]; N] {
+    encode_if_even(points).map(|(s, _)| s.write())
+}
+
+/// Each `s`, and the lanes whose point is twice another and not of order four or less. Only a point
+/// that is twice another has an encoding.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn encode_if_even<const N: usize>(points: &[Point; N]) -> [(Fe, Mask); N] {
     let mut parts = [[Fe::ZERO; 2]; N];
     let mut radicands = [Fe::ZERO; N];
     for ((Point { x, y, z, .. }, parts), radicand) in
@@ -61,9 +84,9 @@ pub fn encode<const N: usize>(points: &[Point; N]) -> [[Word; LANES]; N] {
         (*parts, *radicand) = ([u1, u2], u1.mul(&u2.square()));
     }
     let roots = inverse_roots(&radicands);
-    let mut words = [[[0; 32]; LANES]; N];
-    for (((Point { x, y, z, t }, [u1, u2]), (invsqrt, _)), words) in
-        points.iter().zip(&parts).zip(&roots).zip(&mut words)
+    let mut encodings = [(Fe::ZERO, 0); N];
+    for (((Point { x, y, z, t }, [u1, u2]), (invsqrt, was_square)), encoding) in
+        points.iter().zip(&parts).zip(&roots).zip(&mut encodings)
     {
         let (den1, den2) = (invsqrt.mul(u1), invsqrt.mul(u2));
         let z_inv = den1.mul(&den2).mul(t);
@@ -71,14 +94,15 @@ pub fn encode<const N: usize>(points: &[Point; N]) -> [[Word; LANES]; N] {
         let (x, y) = (x.or_where(rotate, &y.mul(&Fe::I)), y.or_where(rotate, &x.mul(&Fe::I)));
         let den_inv = den2.or_where(rotate, &den1.mul(&Fe::INVSQRT_A_MINUS_D));
         let y = y.or_where(x.mul(&z_inv).is_negative(), &y.neg());
-        *words = den_inv.mul(&z.sub(&y)).abs().write();
+        *encoding = (den_inv.mul(&z.sub(&y)).abs(), *was_square);
     }
-    words
+    encodings
 }
 
-/// `±1/√w` for each `w`, and the lanes where that exists. Zero gives zero.
+/// `±1/√w` for each `w`, and the lanes where that exists. Elsewhere it is `±√(√−1/w)`, and zero
+/// gives zero.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn inverse_roots<const N: usize>(radicands: &[Fe; N]) -> [(Fe, Mask); N] {
+pub fn inverse_roots<const N: usize>(radicands: &[Fe; N]) -> [(Fe, Mask); N] {
     // `ones_n` is `w` to the power `2ⁿ − 1`, and `(p − 5)/8 = 4·(2²⁵⁰ − 1) + 1`.
     let ones_2 = square_and_multiply(radicands, 1, radicands);
     let ones_4 = square_and_multiply(&ones_2, 2, &ones_2);
@@ -96,7 +120,8 @@ fn inverse_roots<const N: usize>(radicands: &[Fe; N]) -> [(Fe, Mask); N] {
     for ((root, r), w) in roots.iter_mut().zip(&powers).zip(radicands) {
         let check = w.mul(&r.square());
         let (right, flipped) = (check.equals(&Fe::ONE), check.equals(&Fe::ONE.neg()));
-        *root = (r.or_where(flipped, &r.mul(&Fe::I)), right | flipped);
+        let turn = flipped | check.equals(&Fe::I.neg());
+        *root = (r.or_where(turn, &r.mul(&Fe::I)), right | flipped);
     }
     roots
 }

@@ -83,7 +83,7 @@ impl Fe {
         0x786c8905cfaff,
     ]);
 
-    const fn splat([a, b, c, d, e]: [u64; 5]) -> Self {
+    pub const fn splat([a, b, c, d, e]: [u64; 5]) -> Self {
         Self([splat(a), splat(b), splat(c), splat(d), splat(e)])
     }
 

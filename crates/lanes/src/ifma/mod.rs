@@ -4,6 +4,7 @@ mod buckets;
 mod combine;
 mod encoding;
 mod field;
+mod halve;
 mod point;
 
 use curve25519_dalek::{RistrettoPoint, Scalar, ristretto::CompressedRistretto};
@@ -40,6 +41,12 @@ impl Lanes {
         // SAFETY: `self` comes from `detect`.
         let vectors = unsafe { encoding::decode(&words) }?;
         Some(Points { vectors, len: words.len() })
+    }
+
+    /// The encoding of half of each point, unless a word is not the canonical encoding of one.
+    pub fn halve(self, words: &[Word]) -> Option<Vec<Word>> {
+        // SAFETY: `self` comes from `detect`.
+        unsafe { halve::halve(words) }
     }
 
     /// `Σᵢ weights[i]·Pᵢ`, where `P₀, P₁, …` are all of `parts` in turn. Like `zip`, it stops when

@@ -12,12 +12,17 @@ fn in_lanes(lanes: Lanes, points: &[RistrettoPoint]) -> Points {
     lanes.decode(&words).expect("dalek encoded them")
 }
 
-/// Both accept or both refuse, and what was accepted encodes as it did.
+/// Both accept or both refuse, what was accepted encodes as it did, and its halves agree.
 pub fn decode(words: &[Word]) {
     let Some(lanes) = Lanes::detect() else { return };
     let valid = words.iter().all(|word| CompressedRistretto(*word).decompress().is_some());
     let points = lanes.decode(words);
     assert_eq!(points.is_some(), valid, "{words:02x?}");
+    let halves = words.iter().map(|word| {
+        let half = CompressedRistretto(*word).decompress()? * Scalar::ONE.div_by_2();
+        Some(half.compress().0)
+    });
+    assert_eq!(lanes.halve(words), halves.collect());
     if let Some(points) = points {
         assert_eq!(lanes.combine(&[Scalar::ONE], &[points], &Scalar::ONE), words);
     }

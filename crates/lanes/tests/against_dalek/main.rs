@@ -116,6 +116,11 @@ proptest! {
     }
 
     #[test]
+    fn halves_agree(points in vec(point(), 0..70)) {
+        compare::decode(&Vec::from_iter(points.iter().map(|point| point.compress().0)));
+    }
+
+    #[test]
     fn sums_agree(terms in terms(), part in 1..80_usize) {
         compare::sum(&terms, part);
     }
