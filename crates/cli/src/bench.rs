@@ -92,8 +92,7 @@ fn measure(&Args { rows, width, threads, .. }: &Args) -> Result<Figures> {
     let LocalKeys { keys, secrets, shares, .. } = LocalKeys::new(ROUND, 9, 3, width)?;
     let (key, id) = (keys.public_key(), SLOT.batch);
     let (secret, key_share) = secrets.first().zip(shares.first()).context("no servers")?;
-    key.prepare();
-    shuffle::prepare(rows as usize);
+    shuffle::prepare(key, rows as usize);
     let encrypt = |member: u32| {
         let filler = Digest::of(&member.to_le_bytes()).0;
         let plaintext = Vec::from_iter(filler.into_iter().cycle().take(BYTES_PER_POINT * width));

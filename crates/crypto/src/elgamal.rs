@@ -15,7 +15,7 @@ use crate::{
     Digest, Error, Result,
     bulk::Rows,
     group::{self, Element, G, Reader, WORD},
-    shuffle::MaskTable,
+    shuffle::{MaskTable, MaskTables},
 };
 
 /// The size of a ciphertext that holds `width` points.
@@ -31,7 +31,7 @@ struct Inner {
     components: Vec<Element>,
     digest: Digest,
     tables: OnceLock<Vec<RistrettoBasepointTable>>,
-    mask_tables: OnceLock<Vec<MaskTable>>,
+    mask_tables: MaskTables,
 }
 
 impl PublicKey {
@@ -50,7 +50,7 @@ impl PublicKey {
             components,
             digest,
             tables: OnceLock::new(),
-            mask_tables: OnceLock::new(),
+            mask_tables: MaskTables::default(),
         })))
     }
 
@@ -64,10 +64,9 @@ impl PublicKey {
         self.0.components.len()
     }
 
-    /// Builds now the tables that the first encryption or shuffle would otherwise build.
+    /// Builds now the tables that the first encryption would otherwise build.
     pub fn prepare(&self) {
         self.tables();
-        self.mask_tables();
     }
 
     pub(crate) fn digest(&self) -> &Digest {
@@ -84,9 +83,9 @@ impl PublicKey {
         self.0.tables.get_or_init(|| self.bases().map(RistrettoBasepointTable::create).collect())
     }
 
-    /// Tables for re-encrypting a batch.
-    pub(crate) fn mask_tables(&self) -> &[MaskTable] {
-        self.0.mask_tables.get_or_init(|| self.bases().map(MaskTable::new).collect())
+    /// Tables for re-encrypting a batch of this many rows.
+    pub(crate) fn mask_tables(&self, rows: usize) -> &[MaskTable] {
+        self.0.mask_tables.for_batch(self.bases(), rows)
     }
 
     /// The encoding of `columns + r·(Y₀ … Y_w)`.

@@ -238,8 +238,7 @@ fn speed(node: &Joined) -> Result<Finding> {
     let pool =
         rayon::ThreadPoolBuilder::new().num_threads(node.settings.threads.unwrap_or(0)).build()?;
     let each_step = pool.install(|| -> Result<_> {
-        key.prepare();
-        shuffle::prepare(SAMPLE_ROWS);
+        shuffle::prepare(key, SAMPLE_ROWS);
         let start = Instant::now();
         let shuffled = shuffle::shuffle(&slot, key, &secret, &input)?;
         let (proved, start) = (start.elapsed(), Instant::now());

@@ -97,6 +97,15 @@ pub(crate) fn check_points(words: &[Word]) -> Result<()> {
     }
 }
 
+/// The encodings of points that are about to be published. Runs on the calling thread.
+pub(crate) fn encode(points: &[RistrettoPoint]) -> Vec<Word> {
+    let Some(lanes) = lanes_for(points.len()) else {
+        return points.iter().map(|point| point.compress().0).collect();
+    };
+    let doubles = RistrettoPoint::double_and_compress_batch(points);
+    lanes.halve(&Vec::from_iter(doubles.iter().map(|double| double.0))).expect("dalek encoded them")
+}
+
 /// `Σᵢ weights[i]·rows[i][column]`. There must be one weight for each row.
 pub(crate) fn column_sum(rows: Rows, column: usize, weights: &[Scalar]) -> Result<RistrettoPoint> {
     if weights.len() != rows.len() {

@@ -1,38 +1,81 @@
-//! The multiples `ρ·Y` that re-encrypt a batch, which are half of what a shuffle costs.
+//! The multiples `ρ·Y` that re-encrypt a batch.
 //!
 //! Dalek's table hides its lookups by reading all of each row, so its rows are short and it needs 64
-//! additions. This one has a row for each byte of `ρ` and needs 32. No branch depends on `ρ`, but the
-//! addresses do; see `docs/side-channels.md`. Use it for nothing but a shuffle's factors.
+//! additions. These have long rows, and need 32 or 21. No branch depends on `ρ`, but the addresses do;
+//! see `docs/side-channels.md`. Use them for nothing but a shuffle's factors.
 
-use std::iter::successors;
+use std::{iter::successors, sync::OnceLock};
 
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::Identity};
 
-/// Row `k` holds `d·256ᵏ·Y` for every byte `d`. It takes 1.3 MB.
-pub(crate) struct MaskTable(Vec<Vec<RistrettoPoint>>);
+/// A scalar is less than 2²⁵³, and exceeds 2²⁵² only in its low half.
+const SCALAR_BITS: usize = 252;
+/// Makes a table of 1.3 MB.
+const NARROW_BITS: usize = 8;
+/// Makes a table of 14 MB.
+const WIDE_BITS: usize = 12;
+/// From this many rows on, the wide table repays its making within two shuffles.
+const FEWEST_ROWS_FOR_WIDE: usize = 4096;
+
+/// A key's tables, each set made when it is first needed. Both give the same points.
+#[derive(Default)]
+pub(crate) struct MaskTables {
+    narrow: OnceLock<Vec<MaskTable>>,
+    wide: OnceLock<Vec<MaskTable>>,
+}
+
+impl MaskTables {
+    /// A table for each of `bases`, which must be the same at every call.
+    pub(crate) fn for_batch<'a>(
+        &self,
+        bases: impl Iterator<Item = &'a RistrettoPoint>,
+        rows: usize,
+    ) -> &[MaskTable] {
+        let (tables, bits) = match rows {
+            ..FEWEST_ROWS_FOR_WIDE => (&self.narrow, NARROW_BITS),
+            _ => (&self.wide, WIDE_BITS),
+        };
+        tables.get_or_init(|| bases.map(|base| MaskTable::new(base, bits)).collect())
+    }
+}
+
+/// Row `k` holds `d·2^(bits·k)·Y` for each `d` up to and including `2^bits`.
+pub(crate) struct MaskTable {
+    bits: usize,
+    rows: Vec<Vec<RistrettoPoint>>,
+}
 
 impl MaskTable {
-    pub(crate) fn new(base: &RistrettoPoint) -> Self {
+    fn new(base: &RistrettoPoint, bits: usize) -> Self {
         let mut unit = *base;
         let row = |_| {
             let multiples = successors(Some(RistrettoPoint::identity()), |sum| Some(sum + unit));
-            let mut row: Vec<_> = multiples.take(257).collect();
-            unit = row.pop().unwrap_or_default();
+            let mut row = Vec::with_capacity((1 << bits) + 1);
+            row.extend(multiples.take((1 << bits) + 1));
+            unit = row.last().copied().unwrap_or_default();
             row
         };
-        Self((0..32).map(row).collect())
+        Self { bits, rows: (0..SCALAR_BITS.div_ceil(bits)).map(row).collect() }
     }
 
-    /// Adds `factors[i]·Y` to each `points[i]`, a row of the table at a time so that it stays in cache.
+    /// Adds `factors[i]·Y` to each `points[i]`.
     pub(crate) fn mask(&self, points: &mut [RistrettoPoint], factors: &[Scalar]) {
-        for (k, row) in self.0.iter().enumerate() {
-            for (point, factor) in points.iter_mut().zip(factors) {
-                let multiple =
-                    factor.as_bytes().get(k).and_then(|&byte| row.get(usize::from(byte)));
-                *point +=
-                    multiple.expect("a scalar has 32 bytes, and a row has an entry for each value");
-            }
+        // Looking many up before adding any lets their cache misses overlap.
+        let mut multiples = zeroize::Zeroizing::new(Vec::with_capacity(factors.len()));
+        for (k, row) in self.rows.iter().enumerate() {
+            let multiple = |factor| row.get(self.digit(factor, k)).expect("a row has every digit");
+            multiples.clear();
+            multiples.extend(factors.iter().map(multiple).copied());
+            points.iter_mut().zip(&*multiples).for_each(|(point, multiple)| *point += multiple);
         }
+    }
+
+    /// The highest digit takes all the bits that are left.
+    fn digit(&self, factor: &Scalar, k: usize) -> usize {
+        let first = self.bits * k;
+        let bytes = factor.as_bytes().iter().skip(first / 8).take(3);
+        let rest = bytes.rfold(0, |rest, &byte| rest << 8 | usize::from(byte)) >> (first % 8);
+        if k + 1 == self.rows.len() { rest } else { rest & ((1 << self.bits) - 1) }
     }
 }
 
@@ -48,10 +91,15 @@ mod tests {
         fn masking_adds_what_dalek_would(seeds in any::<[[u8; 32]; 3]>()) {
             let [base, start, factor] = seeds.map(Scalar::from_bytes_mod_order);
             let [base, start] = [base, start].map(|log| RistrettoPoint::mul_base(&log));
-            let factors = [factor, Scalar::ZERO, Scalar::ONE, -Scalar::ONE];
-            let mut points = [start; 4];
-            MaskTable::new(&base).mask(&mut points, &factors);
-            prop_assert_eq!(points, factors.map(|factor| start + base * factor));
+            let mut all_ones = [0xff; 32];
+            all_ones[31] = 0x0f;
+            let all_ones = Scalar::from_bytes_mod_order(all_ones);
+            let factors = [factor, Scalar::ZERO, Scalar::ONE, -Scalar::ONE, all_ones];
+            for bits in [NARROW_BITS, WIDE_BITS] {
+                let mut points = [start; 5];
+                MaskTable::new(&base, bits).mask(&mut points, &factors);
+                prop_assert_eq!(points, factors.map(|factor| start + base * factor));
+            }
         }
     }
 }

@@ -7,7 +7,10 @@ mod verifier;
 
 use zeroize::{Zeroize, Zeroizing};
 
-pub(crate) use self::{masks::MaskTable, prover::shuffle_in_order};
+pub(crate) use self::{
+    masks::{MaskTable, MaskTables},
+    prover::shuffle_in_order,
+};
 pub use self::{proof::proof_len, verifier::verify};
 use crate::{
     BatchId, Digest, PublicKey, Result, RoundId, RoundSecret, ServerId, Step, bulk, permutation,
@@ -36,10 +39,12 @@ pub struct Shuffled {
     pub proof: Vec<u8>,
 }
 
-/// Makes now the generators that a batch of up to `rows` ciphertexts needs.
+/// Makes now the tables and generators that a batch of `rows` ciphertexts needs.
 ///
-/// They take 160 bytes a row, or 280 with AVX-512 IFMA, and stay until the process ends.
-pub fn prepare(rows: usize) {
+/// The generators take 160 bytes a row, or 280 with AVX-512 IFMA, and stay until the process ends.
+pub fn prepare(key: &PublicKey, rows: usize) {
+    key.prepare();
+    key.mask_tables(rows);
     bulk::generators::prepare(rows);
 }
 

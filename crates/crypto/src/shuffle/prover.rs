@@ -99,7 +99,7 @@ fn reencrypt(
     phi: &[Scalar],
 ) -> Result<(Vec<u8>, Vec<RistrettoPoint>)> {
     let mut output = vec![0; input.bytes().len()];
-    let tables = key.mask_tables();
+    let tables = key.mask_tables(order.len());
     let targets = output.as_chunks_mut().0.par_chunks_mut(CHUNK * tables.len());
     let sums = (targets, order.par_chunks(CHUNK), rho.par_chunks(CHUNK), phi.par_chunks(CHUNK))
         .into_par_iter()
@@ -133,7 +133,7 @@ fn reencrypt_column(
                 *point = group::point(input.get(source as usize, column).ok_or(Error::Length)?)?;
             }
             table.mask(points, rho);
-            words.iter_mut().zip(points).for_each(|(word, point)| *word = point.compress().0);
+            words.copy_from_slice(&bulk::encode(points));
             Ok(())
         },
     )?;

@@ -76,8 +76,7 @@ impl Node {
             let rows = progress.inputs().div_ceil(manifest.batches.into()) as usize;
             let node = self.clone();
             let prepare = move || {
-                progress.key().inspect(|key| key.prepare());
-                shuffle::prepare(rows);
+                progress.key().inspect(|key| shuffle::prepare(key, rows));
             };
             tokio::task::spawn_blocking(move || node.bulk.install(prepare)).await?;
             tokio::time::sleep(Duration::from_secs(1)).await;
