@@ -1,6 +1,6 @@
 //! How a node's board is doing.
 
-use parmix_protocol::chain::NodeId;
+use parmix_protocol::{chain::NodeId, traffic::Received};
 
 /// What a node is doing on the board. Only a node that is `Voting` should answer clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,8 +28,8 @@ pub struct Health {
     pub view: u64,
     /// The height of the last block given to the app.
     pub height: u64,
-    /// The bytes received from other nodes since the start.
-    pub bytes_received: u64,
+    /// The bytes received from other nodes since the start, but for the app's own gossip.
+    pub received: Received,
     /// The other nodes that have sent nothing for some seconds.
     pub unheard: Vec<NodeId>,
 }

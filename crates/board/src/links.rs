@@ -3,14 +3,17 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use parmix_protocol::chain::{Block, NodeId};
+use parmix_protocol::{
+    chain::{Block, NodeId},
+    traffic::{Kind, Meter, Received},
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{Outlet, runtime::Runtime};
@@ -54,6 +57,16 @@ impl Lane {
         }
     }
 
+    /// What its bytes count as. Only the app knows the kinds of its gossip.
+    fn kind(self) -> Option<Kind> {
+        match self {
+            Self::Votes => Some(Kind::Votes),
+            Self::Certificates | Self::Resolver | Self::Control => Some(Kind::Certificates),
+            Self::Blocks | Self::History => Some(Kind::Blocks),
+            Self::Gossip => None,
+        }
+    }
+
     /// How many bytes may wait to be sent to one peer, for the lanes with large messages.
     fn backlog(self) -> Option<usize> {
         match self {
@@ -76,7 +89,7 @@ pub(crate) struct Links {
     runtime: Arc<dyn Runtime>,
     peers: Vec<Peer>,
     turn: AtomicUsize,
-    bytes_received: AtomicU64,
+    received: Meter,
 }
 
 struct Peer {
@@ -120,7 +133,7 @@ impl Links {
         };
         let peers = (0..nodes).map(peer).collect();
         let turn = AtomicUsize::new(me.index());
-        Self { me, wire, outlet, runtime, peers, turn, bytes_received: AtomicU64::new(0) }
+        Self { me, wire, outlet, runtime, peers, turn, received: Meter::default() }
     }
 
     pub fn others(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -155,7 +168,9 @@ impl Links {
     /// Notes a message, and says whether to look at it.
     pub fn admit(&self, from: NodeId, lane: Lane, bytes: &[u8]) -> bool {
         let Some(peer) = self.peers.get(from.index()) else { return false };
-        self.bytes_received.fetch_add(bytes.len() as u64, Relaxed);
+        if let Some(kind) = lane.kind() {
+            self.received.add(kind, bytes.len());
+        }
         *peer.heard.lock() = Some(self.runtime.now());
         bytes.len() <= lane.max_len()
     }
@@ -193,8 +208,8 @@ impl Links {
         peers.get(turn).copied().unwrap_or(self.me)
     }
 
-    pub fn bytes_received(&self) -> u64 {
-        self.bytes_received.load(Relaxed)
+    pub fn received(&self) -> Received {
+        self.received.read()
     }
 }
 

@@ -167,7 +167,7 @@ impl Node {
             mode,
             view,
             height: state.applied_height,
-            bytes_received: self.links.bytes_received(),
+            received: self.links.received(),
             unheard,
         }
     }

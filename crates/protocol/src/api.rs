@@ -6,7 +6,9 @@
 use parmix_crypto::{Digest, RoundId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Blamed, Evidence, GiveUp, Phase, Signed, Task, Work, chain::NodeId};
+use crate::{
+    Blamed, Evidence, GiveUp, Phase, Signed, Task, Work, chain::NodeId, traffic::Received,
+};
 
 /// An answer that is not final: try again, or try another node.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
@@ -50,6 +52,8 @@ pub struct Status {
     pub mirror: Mirror,
     /// What it has used since it started.
     pub usage: Usage,
+    /// What it used from seeing the seal until it could serve the result.
+    pub seal_to_result: Option<Usage>,
 }
 
 /// Why a round stands still.
@@ -126,6 +130,23 @@ pub struct Usage {
     pub peak_rss_bytes: u64,
     /// Bytes from other nodes, on the board and as blobs.
     pub received_bytes: u64,
+    /// The same, by kind.
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, u64>)]
+    pub received: Received,
+}
+
+impl Usage {
+    /// What has been used since an earlier reading. The peak is that of the whole run.
+    #[must_use]
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            cpu_s: self.cpu_s - earlier.cpu_s,
+            peak_rss_bytes: self.peak_rss_bytes,
+            received_bytes: self.received_bytes.saturating_sub(earlier.received_bytes),
+            received: self.received.since(earlier.received),
+        }
+    }
 }
 
 /// A line of `parmix serve --events`.

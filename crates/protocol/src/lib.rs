@@ -9,6 +9,7 @@ pub mod manifest;
 pub mod result;
 pub mod schedule;
 pub mod tally;
+pub mod traffic;
 
 mod entry;
 mod receipt;

@@ -123,6 +123,8 @@ impl Blob {
 pub struct Held {
     /// Which blob.
     pub blob: Blob,
+    /// What it was made for.
+    pub task: Task,
     /// Who to ask.
     pub holders: Vec<ServerId>,
 }

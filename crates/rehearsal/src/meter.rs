@@ -1,8 +1,8 @@
 //! What each node has used by each turning point of the round.
 
-use parmix_protocol::api::Usage;
+use parmix_protocol::api::{Status, Usage};
 
-use crate::summary::{Costs, NodeCosts, mib, rounded};
+use crate::summary::{Costs, NodeCosts, OwnAccount, mib, rounded};
 
 /// A node's own counts of its usage, added up over its restarts.
 #[derive(Clone, Copy, Default)]
@@ -28,6 +28,7 @@ impl Odometer {
             cpu_s: a.cpu_s + b.cpu_s,
             peak_rss_bytes: a.peak_rss_bytes.max(b.peak_rss_bytes),
             received_bytes: a.received_bytes + b.received_bytes,
+            received: a.received.plus(b.received),
         }
     }
 }
@@ -36,16 +37,18 @@ impl Odometer {
 pub struct Readings(pub [Vec<Usage>; 4]);
 
 impl Readings {
-    /// What was used in between. The first `servers` nodes are servers.
-    pub fn costs(&self, servers: usize) -> Costs {
+    /// What was used in between. The first `servers` nodes are servers, and `statuses` are the
+    /// last that each gave.
+    pub fn costs(&self, servers: usize, statuses: &[Option<Status>]) -> Costs {
         let [open, cutoff, result, end] = &self.0;
-        let nodes: Vec<_> = (open.iter().zip(cutoff).zip(result).zip(end))
-            .map(|(((open, cutoff), result), end)| NodeCosts {
+        let nodes: Vec<_> = (open.iter().zip(cutoff).zip(result).zip(end).zip(statuses))
+            .map(|((((open, cutoff), result), end), status)| NodeCosts {
                 cpu_s: rounded(result.cpu_s - cutoff.cpu_s),
                 window_cpu_s: rounded(cutoff.cpu_s - open.cpu_s),
                 after_result_cpu_s: rounded(end.cpu_s - result.cpu_s),
                 peak_rss_mib: mib(end.peak_rss_bytes),
                 received_mib: mib(result.received_bytes.saturating_sub(cutoff.received_bytes)),
+                seal_to_result: status.as_ref().and_then(|it| it.seal_to_result).map(own_account),
             })
             .collect();
         let sum = |of: fn(&NodeCosts) -> f64| rounded(nodes.iter().map(of).sum());
@@ -62,6 +65,11 @@ impl Readings {
     }
 }
 
+fn own_account(used: Usage) -> OwnAccount {
+    let by_kind = used.received.by_kind().map(|(kind, bytes)| (kind.to_owned(), mib(bytes)));
+    OwnAccount { cpu_s: rounded(used.cpu_s), received_mib: by_kind.collect() }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -70,7 +78,7 @@ mod tests {
     fn counts_that_start_again_after_a_restart_are_added() {
         let mut odometer = Odometer::default();
         for (cpu_s, peak_rss_bytes, received_bytes) in [(1.0, 5, 10), (3.0, 9, 30), (0.5, 2, 40)] {
-            odometer.note(Usage { cpu_s, peak_rss_bytes, received_bytes });
+            odometer.note(Usage { cpu_s, peak_rss_bytes, received_bytes, ..Usage::default() });
         }
         let total = odometer.total();
         assert_eq!((total.cpu_s, total.peak_rss_bytes, total.received_bytes), (3.5, 9, 70));

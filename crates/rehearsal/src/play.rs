@@ -121,7 +121,7 @@ impl Rehearsal {
                 answers,
                 ending,
                 unfinished_inputs,
-                costs: readings.costs(self.round.server_count()),
+                costs: readings.costs(self.round.server_count(), &view.statuses),
                 faults: Vec::new(),
                 waited_for: view.waited_for.clone(),
                 statuses: view.statuses.clone(),

@@ -1,6 +1,6 @@
 //! `summary.json` and `shuffles.jsonl`. `docs/rehearsal.md` says what each figure means.
 
-use std::{fmt, hint::black_box, time::Instant};
+use std::{collections::BTreeMap, fmt, hint::black_box, time::Instant};
 
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use parmix_crypto::{BatchId, Digest, RoundId, ServerId, Step};
@@ -95,6 +95,18 @@ pub struct NodeCosts {
     pub peak_rss_mib: f64,
     /// Cutoff to result.
     pub received_mib: f64,
+    /// None for a liar, or if the node was last asked before it had the result.
+    pub seal_to_result: Option<OwnAccount>,
+}
+
+/// What a node says that it used from seeing the seal until it could serve the result. No polling blurs
+/// the ends, but a restart loses what came before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OwnAccount {
+    /// User and system time.
+    pub cpu_s: f64,
+    /// From other nodes, by kind.
+    pub received_mib: BTreeMap<String, f64>,
 }
 
 /// How many requests had each outcome.

@@ -65,6 +65,7 @@ impl Offered {
     /// Its blobs, with everyone who has signed for holding them.
     pub fn held(&self) -> Vec<Held> {
         let holders: Vec<_> = self.vouchers.union(&self.accusers).copied().collect();
-        self.offer.blobs.iter().map(|&blob| Held { blob, holders: holders.clone() }).collect()
+        let held = |&blob| Held { blob, task: self.work.task, holders: holders.clone() };
+        self.offer.blobs.iter().map(held).collect()
     }
 }

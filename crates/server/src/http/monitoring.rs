@@ -126,11 +126,11 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
     }
     let usage = status.usage;
     registry.register("cpu_seconds", "User and system time", ConstCounter::new(usage.cpu_s));
-    registry.register(
-        "received_bytes",
-        "From other nodes",
-        ConstCounter::new(usage.received_bytes),
-    );
+    let received = Family::<[(&str, &str); 1], Counter>::default();
+    for (kind, bytes) in usage.received.by_kind() {
+        received.get_or_create(&[("kind", kind)]).inc_by(bytes);
+    }
+    registry.register("received_bytes", "From other nodes", received);
     registry.register("http_answers", "Answers on the public port", traffic.answers.clone());
     registry.register(
         "receipt_seconds",

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parmix_protocol::{
     Held, Progress, Task,
-    api::{Happened, Mirror},
+    api::{Happened, Mirror, Usage},
     result::{Outcome, RoundResult},
 };
 use parmix_record::{Error as RecordError, verify_mirror};
@@ -21,12 +21,16 @@ const FETCHES_AT_ONCE: usize = 6;
 pub(crate) struct Published {
     pub(crate) json: Bytes,
     pub(crate) outcome: Outcome,
+    /// What the node used from the seal until it had this.
+    pub(super) cost: Usage,
 }
 
 impl Node {
     pub(super) async fn see_out(self: Arc<Self>, mirror: bool, verify: bool) -> Result<(), Error> {
+        let _ = self.ledger.subscribe().wait_for(|now| now.progress.closed()).await;
+        let at_seal = self.usage();
         let progress = self.await_ending().await?;
-        self.publish(&progress).await?;
+        self.publish(&progress, at_seal).await?;
         // Shares and beaten offers are of no more use, and the disk may be tight.
         let (record, files) = (progress.record_blobs(), self.files.clone());
         let keep = record.iter().map(|held| held.blob).collect();
@@ -71,16 +75,21 @@ impl Node {
         }
     }
 
-    async fn publish(self: &Arc<Self>, progress: &Arc<Progress>) -> Result<(), Error> {
+    async fn publish(
+        self: &Arc<Self>,
+        progress: &Arc<Progress>,
+        at_seal: Usage,
+    ) -> Result<(), Error> {
         loop {
             let (node, ended) = (self.clone(), progress.clone());
             let read = move |blob| node.files.read(blob).ok_or(Fault::Missing);
             let node = self.clone();
             let tally = move || node.bulk.install(|| RoundResult::of(&ended, read));
             if let Ok(Some(result)) = spawn_blocking(tally).await? {
-                let json = result.to_bytes().into();
-                self.published.get_or_init(|| Published { json, outcome: result.outcome });
-                self.events.emit(Happened::Result { usage: self.usage() });
+                let (json, usage) = (result.to_bytes().into(), self.usage());
+                let cost = usage.since(at_seal);
+                self.published.get_or_init(|| Published { json, outcome: result.outcome, cost });
+                self.events.emit(Happened::Result { usage });
                 return Ok(());
             }
             self.fetch_all(outputs(progress)).await?;

@@ -4,7 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use parmix_protocol::{GiveUp, Round, Signed, Statement, Submission, chain::NodeId};
+use parmix_protocol::{
+    GiveUp, Round, Signed, Statement, Submission,
+    chain::NodeId,
+    traffic::{Kind, Meter},
+};
 use rayon::prelude::*;
 use tokio::{sync::mpsc, task::JoinSet};
 
@@ -21,8 +25,9 @@ const SUBMISSIONS_A_CORE: usize = 64;
 /// After a message that no honest node would send, its queue rests. So forgeries cost next to nothing.
 const PENALTY: Duration = Duration::from_secs(1);
 
-/// The first byte of an encoded [`Gossip::Submissions`].
+/// The first bytes of an encoded [`Gossip::Submissions`] and [`Gossip::Statement`].
 const SUBMISSIONS_TAG: u8 = 0;
+const STATEMENT_TAG: u8 = 1;
 
 /// A message from one node to the others.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -42,7 +47,10 @@ pub enum Gossip {
 
 /// Two queues for each peer. Checking submissions is slow, and must delay neither pulses nor what
 /// other peers send.
-pub(super) struct Inboxes(Vec<[mpsc::Sender<Bytes>; 2]>);
+pub(super) struct Inboxes {
+    queues: Vec<[mpsc::Sender<Bytes>; 2]>,
+    pub(super) received: Arc<Meter>,
+}
 
 pub(super) type Inbox = (NodeId, mpsc::Receiver<Bytes>);
 
@@ -54,13 +62,19 @@ impl Inboxes {
             receivers.push((node, receiver));
             sender
         };
-        (Self(round.nodes().map(|node| [queue(node), queue(node)]).collect()), receivers)
+        let queues = round.nodes().map(|node| [queue(node), queue(node)]).collect();
+        (Self { queues, received: Arc::default() }, receivers)
     }
 
     pub(super) fn deliver(&self, from: NodeId, bytes: Bytes) {
-        let Some([submissions, others]) = self.0.get(from.index()) else { return };
+        let Some([submissions, others]) = self.queues.get(from.index()) else { return };
+        let (kind, queue) = match bytes.first() {
+            Some(&SUBMISSIONS_TAG) => (Kind::Submissions, submissions),
+            Some(&STATEMENT_TAG) => (Kind::Statements, others),
+            _ => (Kind::Pulses, others),
+        };
+        self.received.add(kind, bytes.len());
         if bytes.len() <= MOST_MESSAGE_BYTES {
-            let queue = if bytes.first() == Some(&SUBMISSIONS_TAG) { submissions } else { others };
             let _ = queue.try_send(bytes);
         }
     }

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use parmix_board::{Board, Mode};
 use parmix_crypto::{ServerId, sign::SigningKey};
 use parmix_protocol::{
-    BadBlock, GiveUp, Held, Round, Signable, Signed, api::Mirror, chain::NodeId,
+    BadBlock, GiveUp, Held, Round, Signable, Signed, api::Mirror, chain::NodeId, traffic::Meter,
 };
 pub use start::{Options, serve, serve_with};
 use tokio::sync::mpsc;
@@ -82,6 +82,7 @@ pub struct Node {
     /// behind a whole shuffle.
     checking: rayon::ThreadPool,
     fetcher: Fetcher,
+    gossip_received: Arc<Meter>,
     presence: Mutex<Presence>,
     events: Arc<Events>,
     to_forward: mpsc::Sender<Bytes>,

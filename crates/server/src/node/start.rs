@@ -112,6 +112,7 @@ async fn run(
     });
     let events = Arc::new(Events::new(options.events));
     let (inboxes, receivers) = Inboxes::new(&round);
+    let gossip_received = inboxes.received.clone();
     let (fatal, mut failures) = mpsc::unbounded_channel();
     let replica = Replica {
         server,
@@ -140,6 +141,7 @@ async fn run(
     let node = Arc::new(Node {
         me,
         fetcher: Fetcher::new(&round, me, &key, addresses, files.clone()).map_err(Error::Start)?,
+        gossip_received,
         key,
         ledger,
         board: board.clone(),

@@ -36,6 +36,7 @@ impl Node {
             end_height: progress.end_height(),
             mirror: self.mirror.lock().clone(),
             usage: self.usage(),
+            seal_to_result: self.published.get().map(|published| published.cost),
         }
     }
 
@@ -47,14 +48,16 @@ impl Node {
 
     pub(super) fn usage(&self) -> Usage {
         use nix::sys::{resource, time::TimeValLike};
-        let received_bytes = self.board.health().bytes_received + self.fetcher.received_bytes();
+        let on_board = self.board.health().received.plus(self.gossip_received.read());
+        let received = on_board.plus(self.fetcher.received());
+        let traffic = Usage { received, received_bytes: received.total(), ..Usage::default() };
         let Ok(used) = resource::getrusage(resource::UsageWho::RUSAGE_SELF) else {
-            return Usage { received_bytes, ..Usage::default() };
+            return traffic;
         };
         Usage {
             cpu_s: (used.user_time() + used.system_time()).num_microseconds() as f64 / 1e6,
             peak_rss_bytes: 1024 * used.max_rss() as u64,
-            received_bytes,
+            ..traffic
         }
     }
 

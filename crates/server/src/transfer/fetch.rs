@@ -13,7 +13,11 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use parmix_crypto::sign::SigningKey;
-use parmix_protocol::{Blob, Held, Round, chain::NodeId};
+use parmix_protocol::{
+    Blob, Held, Round,
+    chain::NodeId,
+    traffic::{Meter, Received},
+};
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout_at},
@@ -50,7 +54,7 @@ pub(crate) struct Fetcher {
     files: Arc<Files>,
     /// Whoever else wants a blob that is on its way waits for it.
     fetching: Mutex<HashMap<Blob, Weak<tokio::sync::Mutex<()>>>>,
-    received: AtomicU64,
+    received: Meter,
     /// The best rate of any transfer so far, in bytes a second.
     best_rate: AtomicU64,
 }
@@ -84,11 +88,19 @@ impl Fetcher {
             .build()
             .map_err(io::Error::other)?;
         let (peers, fetching) = (peers.collect(), Mutex::default());
-        Ok(Self { me, peers, http, files, fetching, received: 0.into(), best_rate: 0.into() })
+        Ok(Self {
+            me,
+            peers,
+            http,
+            files,
+            fetching,
+            received: Meter::default(),
+            best_rate: 0.into(),
+        })
     }
 
-    pub(crate) fn received_bytes(&self) -> u64 {
-        self.received.load(Ordering::Relaxed)
+    pub(crate) fn received(&self) -> Received {
+        self.received.read()
     }
 
     /// The peers that have sent something since the last call.
@@ -110,7 +122,7 @@ impl Fetcher {
             if self.files.holds(blob) {
                 return Ok(());
             }
-            match self.ask_around(blob, self.line_up(held, &absent())).await {
+            match self.ask_around(held, self.line_up(held, &absent())).await {
                 Some(bytes) => break bytes,
                 None => tokio::time::sleep(RETRY).await,
             }
@@ -142,17 +154,17 @@ impl Fetcher {
     }
 
     /// Asks each peer in turn, until one gives the blob or all have failed.
-    async fn ask_around(&self, blob: Blob, mut line: VecDeque<&Peer>) -> Option<Vec<u8>> {
+    async fn ask_around(&self, held: &Held, mut line: VecDeque<&Peer>) -> Option<Vec<u8>> {
         let furthest = &AtomicU64::new(0);
         let mut transfers = FuturesUnordered::new();
         let (mut asked, mut ask_next) = (Vec::new(), true);
         loop {
             if ask_next && let Some(peer) = line.pop_front() {
                 asked.push(peer);
-                transfers.push(async move { (peer, self.download(peer, blob, furthest).await) });
+                transfers.push(async move { (peer, self.download(peer, held, furthest).await) });
             }
             let (blob_before, link_before) =
-                (furthest.load(Ordering::Relaxed), self.received_bytes());
+                (furthest.load(Ordering::Relaxed), self.received().total());
             let review_at = Instant::now() + HEDGE;
             ask_next = loop {
                 match timeout_at(review_at, transfers.next()).await {
@@ -172,7 +184,7 @@ impl Fetcher {
                     Err(_) => {
                         let idle_below = self.best_rate.load(Ordering::Relaxed) / IDLE_LINK_SHARE;
                         break furthest.load(Ordering::Relaxed) < blob_before + BRISK_BYTES
-                            || self.received_bytes() - link_before < idle_below;
+                            || self.received().total() - link_before < idle_below;
                     }
                 }
             };
@@ -180,16 +192,16 @@ impl Fetcher {
     }
 
     /// Reads no more than the blob's length, and believes nothing but its hash.
-    async fn download(&self, peer: &Peer, blob: Blob, furthest: &AtomicU64) -> Option<Vec<u8>> {
+    async fn download(&self, peer: &Peer, held: &Held, furthest: &AtomicU64) -> Option<Vec<u8>> {
         let _turn = peer.turns.acquire().await.ok()?;
-        let started = Instant::now();
+        let (blob, started) = (held.blob, Instant::now());
         let url = format!("http://{}/blobs/{}", peer.address, blob.digest);
         let request = self.http.get(url).header(PASS_HEADER, &peer.pass).send();
         let mut response = request.await.ok()?.error_for_status().ok()?;
         let (mut bytes, mut hasher) =
             (Vec::with_capacity(blob.len as usize), blake3::Hasher::new());
         while let Some(chunk) = response.chunk().await.ok()? {
-            self.received.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+            self.received.add(held.task.into(), chunk.len());
             if (bytes.len() + chunk.len()) as u64 > blob.len {
                 return None;
             }
