@@ -171,6 +171,7 @@ fn a_round() {
             "submission": hex(&submission), "receipt": hex(receipt.to_bytes()), "refusals": refusals,
             "give_up": Signed::new(round, ServerId(2), &key, GiveUp { reason: "No quorum".into() }),
             "statements": statements, "board_log_hash": Digest::of(&files.0["board.log"]),
+            "tally": hex(&output.blobs[1]), "plaintexts": hex(&output.blobs[0]),
             "result": play.result(),
         }),
     );

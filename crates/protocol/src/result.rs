@@ -70,7 +70,8 @@ pub struct AbortRequest {
 impl RoundResult {
     /// The result of a round that has ended, or `None` if it has not.
     ///
-    /// `read` is asked for each batch's output in turn, so only one is in memory at a time.
+    /// `read` is asked for each batch's tally. It is asked for plaintexts only where a tally cannot be
+    /// decoded, which takes T+1 liars.
     pub fn of<B: AsRef<[u8]>, E>(
         progress: &Progress,
         mut read: impl FnMut(Blob) -> Result<B, E>,
@@ -85,8 +86,14 @@ impl RoundResult {
         let outcome = match (progress.ending(), progress.mix()) {
             (Some(Ending::Published), Some(mix)) => {
                 let mut tally = Tally::new(&manifest.form);
-                for (_, blob) in mix.outputs() {
-                    tally = tally.merge(Tally::of(&manifest.form, read(blob)?.as_ref()));
+                for (batch, plaintexts) in mix.outputs() {
+                    let stated = mix.tally(batch).map(|held| read(held.blob)).transpose()?;
+                    let stated =
+                        stated.and_then(|it| Tally::from_bytes(&manifest.form, it.as_ref()));
+                    tally = tally.merge(match stated {
+                        Some(stated) => stated,
+                        None => Tally::of(&manifest.form, read(plaintexts)?.as_ref()),
+                    });
                 }
                 let anonymity =
                     anonymity::report(mix.layout(), &mix.coin(), manifest.assumed_known);

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use borsh::BorshDeserialize;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::ballot::{Ballot, Form, Kind, Question};
+use crate::{
+    ballot::{Ballot, Form, Kind, Question},
+    signed::encode,
+};
 
 /// The counts of a round, or of a part of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -66,6 +70,47 @@ impl Tally {
             .reduce(|| Self::new(form), Self::merge)
     }
 
+    /// The tally of a batch, as its output's second blob. A round has fewer than 2³² inputs.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let word = |count: u64| u32::try_from(count).unwrap_or(u32::MAX);
+        let mut bytes = encode(&[self.ballots, self.spoiled, self.comments].map(word));
+        for QuestionTally { blank, counts, rankings } in &self.questions {
+            bytes.extend([blank].into_iter().chain(counts).flat_map(|&it| word(it).to_le_bytes()));
+            if let Some(Rankings(rankings)) = rankings {
+                let pairs = rankings.iter().map(|(ranking, &count)| (ranking, word(count)));
+                bytes.extend(encode(&Vec::from_iter(pairs)));
+            }
+        }
+        bytes
+    }
+
+    /// Reads [`to_bytes`](Self::to_bytes). Only the plaintexts can show that the counts are true.
+    pub fn from_bytes(form: &Form, mut bytes: &[u8]) -> Option<Self> {
+        let mut tally = Self::new(form);
+        read_counts([&mut tally.ballots, &mut tally.spoiled, &mut tally.comments], &mut bytes)?;
+        for QuestionTally { blank, counts, rankings } in &mut tally.questions {
+            read_counts([blank].into_iter().chain(counts.iter_mut()), &mut bytes)?;
+            let Some(Rankings(rankings)) = rankings else { continue };
+            for (ranking, count) in Vec::<(Vec<u16>, u32)>::deserialize_reader(&mut bytes).ok()? {
+                if ranking.iter().any(|&option| usize::from(option) >= counts.len()) {
+                    return None;
+                }
+                rankings.insert(ranking, count.into());
+            }
+        }
+        bytes.is_empty().then_some(tally)
+    }
+
+    /// The most bytes that the tally of `rows` outputs can take.
+    pub fn limit(form: &Form, rows: usize) -> usize {
+        let rankings = |question: &Question| match question.kind {
+            Kind::Ranked { .. } => 4 + rows * (8 + 2 * question.kind.max()),
+            _ => 0,
+        };
+        let each = form.questions.iter().map(|it| 4 + 4 * it.options.len() + rankings(it));
+        12 + each.sum::<usize>()
+    }
+
     /// Adds one output: a ballot of this tally's form, or `None` for a spoiled one.
     #[must_use]
     pub fn count(mut self, output: Option<Ballot>) -> Self {
@@ -103,6 +148,13 @@ impl Tally {
         }
         self
     }
+}
+
+fn read_counts<'a>(counts: impl IntoIterator<Item = &'a mut u64>, bytes: &mut &[u8]) -> Option<()> {
+    for count in counts {
+        *count = u32::deserialize_reader(bytes).ok()?.into();
+    }
+    Some(())
 }
 
 impl QuestionTally {
@@ -187,6 +239,27 @@ mod tests {
         let tally = Tally::of(&form(), &batch());
         assert_eq!(json!(tally), expected(1));
         assert_eq!(serde_json::from_value::<Tally>(expected(1)).unwrap(), tally);
+    }
+
+    #[test]
+    fn a_tally_is_read_back_from_its_bytes_and_from_no_more_or_fewer() {
+        let tally = Tally::of(&form(), &batch());
+        let (bytes, read) = (tally.to_bytes(), |bytes: &[u8]| Tally::from_bytes(&form(), bytes));
+        assert_eq!(read(&bytes), Some(tally));
+        assert!((0..bytes.len()).all(|len| read(&bytes[..len]).is_none()));
+        assert_eq!(read(&[&bytes[..], &[0]].concat()), None);
+        let mut ranks_a_fourth_option = bytes.clone();
+        ranks_a_fourth_option[bytes.len() - 6] = 3;
+        assert_eq!(read(&ranks_a_fourth_option), None);
+    }
+
+    #[test]
+    fn a_batch_of_full_and_distinct_rankings_reaches_the_limit() {
+        let ballot = |ranking: [u16; 3]| {
+            Some(Ballot { choices: vec![vec![], vec![], ranking.into()], comment: String::new() })
+        };
+        let tally = Tally::new(&form()).count(ballot([0, 1, 2])).count(ballot([2, 1, 0]));
+        assert_eq!(tally.to_bytes().len(), Tally::limit(&form(), 2));
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub enum Task {
     Shuffle { batch: BatchId, step: Step },
     /// Give a decryption share of it, as one blob. A share is never accepted; only its effect is.
     Share { batch: BatchId },
-    /// Combine T+1 shares. The one blob is the plaintext points.
+    /// Combine T+1 shares. The blobs are the plaintext points, and their tally.
     Output { batch: BatchId },
 }
 

@@ -234,6 +234,9 @@ fn proofs(mut play: Play) -> Vec<Case> {
         on_changed_input("distribution-steered", 3, &swap_between_batches),
         lie("output-marked", 6, &|p| p.output(0, 6).marked()),
         lie("output-reordered", 6, &|p| p.output(0, 6).edit(0, |rows| rows.rotate_left(row - 32))),
+        lie("tally-of-a-ballot-more", 6, &|p| p.output(0, 6).edit(1, |tally| tally[0] += 1)),
+        lie("tally-of-another-vote", 6, &|p| p.output(0, 6).edit(1, |tally| tally[16] ^= 1)),
+        lie("tally-empty", 6, &|p| p.output(0, 6).edit(1, Vec::clear)),
         lie("output-not-canonical", 6, &|p| p.output(0, 6).edit(0, |rows| rows[31] |= 0x80)),
     ]
 }

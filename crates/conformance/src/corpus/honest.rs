@@ -38,6 +38,14 @@ pub fn cases() -> Vec<Case> {
         played("blame-for-a-vouch-and-an-accusation", false_judgements),
         played("blame-for-a-share-and-an-output", false_share_and_output),
         played("blame-for-accused-outputs", accused_outputs),
+        played("blame-for-a-tally", |p| {
+            p.mix();
+            p.convict(&p.output(0, 1).edit(1, |tally| tally[0] += 1)).finish()
+        }),
+        played("blame-for-a-long-tally", |p| {
+            let output = p.mix().output(0, 1).edit(1, |tally| tally.resize(1 << 12, 0));
+            p.offer(&output, 0).blame(1, Evidence::Misshapen { task: output.work.task }).finish()
+        }),
         played("blame-in-an-aborted-round", |p| {
             p.mix_until(1);
             p.convict(&p.shuffle(0, 1, 1).marked()).abort(2..6)

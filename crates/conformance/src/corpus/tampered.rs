@@ -30,6 +30,7 @@ pub fn cases() -> Vec<Case> {
         ("shuffle", &shuffle.blobs[1]),
         ("proof", &shuffle.blobs[3]),
         ("output", &output.blobs[0]),
+        ("tally", &output.blobs[1]),
         ("evidence", &evidence.blobs[0]),
     ];
     cases.extend(blobs.into_iter().flat_map(|(kind, blob)| blob_cases(kind, blob, &files, &other)));
@@ -139,7 +140,8 @@ fn blob_cases(kind: &str, blob: &[u8], files: &Files, other: &Files) -> [Case; 5
     let path = blob_name(Digest::of(blob));
     let case = |how, says, files| Case::refused("files", &format!("{kind}-{how}"), says, files);
     let edited = |change: &dyn Fn(&mut Vec<u8>)| files.clone().edit(&path, change);
-    let foreign = other.0.values().find(|bytes| bytes.len() == blob.len()).unwrap();
+    let foreign = other.0.values().filter(|bytes| *bytes != blob && bytes.len() <= blob.len());
+    let foreign = foreign.max_by_key(|bytes| bytes.len()).unwrap();
     [
         case("missing", "is missing", files.clone().without(&path)),
         case("changed", "not the blob", edited(&|bytes| bytes[33] ^= 2)),

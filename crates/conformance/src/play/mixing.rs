@@ -5,7 +5,7 @@ use parmix_crypto::{
     BatchId, Digest, RoundSecret, ServerId, Step, decrypt, hazmat,
     shuffle::{self, Shuffled, Slot},
 };
-use parmix_protocol::{Blob, Evidence, Offer, Statement, Task, Work, layout::Layout};
+use parmix_protocol::{Blob, Evidence, Offer, Statement, Task, Work, layout::Layout, tally::Tally};
 
 use super::Play;
 use crate::Parties;
@@ -149,10 +149,11 @@ impl Play {
         decrypt::combine(self.keys(), batch, &self.batch(batch).rows, &shares).unwrap()
     }
 
-    /// An offer of these plaintexts, with a claim about them that T+1 servers endorse.
+    /// An offer of these plaintexts and their tally, with a claim about them that T+1 servers endorse.
     pub fn output_of(&self, batch: u16, author: u16, plaintexts: Vec<u8>) -> Attempt {
         let batch = BatchId(batch);
-        let mut attempt = Attempt::new(Task::Output { batch }, author, vec![plaintexts]);
+        let tally = Tally::of(&self.round().manifest().form, &plaintexts).to_bytes();
+        let mut attempt = Attempt::new(Task::Output { batch }, author, vec![plaintexts, tally]);
         attempt.endorsements.resize(self.round().server_count(), Vec::new());
         for server in self.able_from(author).take(self.round().threshold()) {
             let (share, rows) = (self.key_share(server), &self.batch(batch).rows);
@@ -194,7 +195,7 @@ impl Play {
             batch.next_step = step.0 + 1;
             batch.shuffled_in_phase.push(attempt.work.author.0);
         } else {
-            batch.plaintexts = Some(attempt.blobs.concat());
+            batch.plaintexts = Some(attempt.blobs[0].clone());
         }
         self
     }

@@ -130,10 +130,12 @@ fn the_same_offer_again_is_no_lie_but_a_different_one_is() {
 #[test]
 fn an_offer_of_the_wrong_shape_blames_its_author_at_once() {
     let (early, late) = (mixed_until(2), mixed_until(6));
-    let changes: [(_, _, fn(&mut Attempt)); 5] = [
+    let changes: [(_, _, fn(&mut Attempt)); 7] = [
         (&early, early.shuffle(0, 2, 6), |shuffle| shuffle.blobs[0].truncate(192)),
         (&early, early.shuffle(0, 2, 6), |shuffle| drop(shuffle.blobs.remove(1))),
         (&early, early.shuffle(0, 2, 6), |shuffle| shuffle.claim = vec![0]),
+        (&late, late.output(0, 6), |output| output.blobs.truncate(1)),
+        (&late, late.output(0, 6), |output| output.blobs[1].resize(1 << 12, 0)),
         (&late, late.output(0, 6), |output| output.claim.truncate(32)),
         (&late, late.output(0, 6), |output| output.endorsements.swap(6, 0)),
     ];

@@ -14,7 +14,7 @@ use super::{
     Invalid, Offered,
     blame::{Blamed, Evidence, blame},
 };
-use crate::{Blob, Offer, Round, Source, Task, Work, concat, layout::Layout};
+use crate::{Blob, Held, Offer, Round, Source, Task, Work, concat, layout::Layout, tally::Tally};
 
 /// Every offer since the coin, and which were accepted.
 #[derive(Clone)]
@@ -108,6 +108,16 @@ impl Mix {
         self.accepted_offer(Task::Output { batch })?.offer().blobs.first().copied()
     }
 
+    /// A batch's tally, once its output is accepted.
+    pub fn tally(&self, batch: BatchId) -> Option<Held> {
+        self.accepted_offer(Task::Output { batch })?.held().pop()
+    }
+
+    /// The bytes that an output with these plaintexts must give as its tally.
+    pub fn count(&self, plaintexts: &[u8]) -> Vec<u8> {
+        Tally::of(&self.round.manifest().form, plaintexts).to_bytes()
+    }
+
     /// Each batch whose output is accepted, with its plaintext points, in order.
     pub fn outputs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
         self.layout.batch_ids().filter_map(|batch| Some((batch, self.output(batch)?)))
@@ -167,7 +177,7 @@ impl Mix {
         Ok(())
     }
 
-    /// The length of each blob in an offer for a task of this round.
+    /// The length of each blob in an offer for a task of this round. A tally may be shorter.
     pub fn blob_lens(&self, task: Task) -> Vec<usize> {
         let (rows, width) = (self.layout.size(task.batch()), self.round.width());
         let row_len = self.round.ciphertext_len();
@@ -179,15 +189,17 @@ impl Mix {
             }
             Task::Shuffle { .. } => vec![rows * row_len, shuffle::proof_len(rows, width)],
             Task::Share { .. } => vec![decrypt::share_len(rows, width)],
-            Task::Output { .. } => vec![rows * 32 * width],
+            Task::Output { .. } => {
+                vec![rows * 32 * width, Tally::limit(&self.round.manifest().form, rows)]
+            }
         }
     }
 
     /// Whether an offer's blobs are right, given the bytes of its task's [`source`](Self::source).
     /// This is what a vouch or an accusation speaks of, and what a verifier checks again.
     ///
-    /// An output passes if its claim is the one that its plaintexts give. That the claim holds is
-    /// checked by the state machine, from the endorsements.
+    /// An output passes if its claim and its tally are those that its plaintexts give. That the claim
+    /// holds is checked by the state machine, from the endorsements.
     pub fn check_blobs(&self, offered: &Offered, input: &[u8], blobs: &[Bytes]) -> bool {
         let (Work { task, author }, keys) = (offered.work(), &self.keys);
         let Some((last, parts)) = blobs.split_last() else { return false };
@@ -199,8 +211,12 @@ impl Mix {
             Task::Share { batch } => {
                 decrypt::verify_share(keys, author, batch, input, last).is_ok()
             }
-            Task::Output { batch } => Claim::of(keys, batch, input, last)
-                .is_ok_and(|claim| claim.to_bytes() == offered.offer().claim),
+            Task::Output { batch } => {
+                let plaintexts = concat(parts);
+                Claim::of(keys, batch, input, &plaintexts)
+                    .is_ok_and(|claim| claim.to_bytes() == offered.offer().claim)
+                    && self.count(&plaintexts) == *last
+            }
         }
     }
 
@@ -261,7 +277,13 @@ impl Mix {
     }
 
     fn shape(&self, author: ServerId, offer: &Offer) -> Option<Offered> {
-        let expected = self.blob_lens(offer.task).into_iter().map(|len| len as u64);
+        let mut expected: Vec<_> =
+            self.blob_lens(offer.task).iter().map(|&len| len as u64).collect();
+        if let (Task::Output { .. }, [_, limit], [_, tally]) =
+            (offer.task, expected.as_mut_slice(), offer.blobs.as_slice())
+        {
+            *limit = tally.len.min(*limit);
+        }
         if !offer.blobs.iter().map(|blob| blob.len).eq(expected) {
             return None;
         }

@@ -40,11 +40,12 @@ impl Lie for FalseAccuse {
 fn false_output(liar: &Liar, progress: &Progress, batch: BatchId) -> Result<Offer, Fault> {
     let (task, mix) = (Task::Output { batch }, progress.mix().ok_or(Fault::NotDue)?);
     let rows = liar.load(mix, task)?;
-    let mut plaintexts = vec![0; mix.blob_lens(task).iter().sum()];
+    let mut plaintexts = vec![0; mix.layout().size(batch) * liar.round().manifest().form.row_len()];
     let (claim, endorsement) =
         decrypt::endorse(mix.keys(), liar.honest.key_share(progress)?, batch, &rows, &plaintexts)?;
     if liar.me.0 % 4 == 3 {
         parmix_crypto::hazmat::mark(&mut plaintexts)?;
     }
-    Ok(Offer { task, blobs: vec![liar.store(&plaintexts)?], claim: claim.to_bytes(), endorsement })
+    let blobs = vec![liar.store(&plaintexts)?, liar.store(&mix.count(&plaintexts))?];
+    Ok(Offer { task, blobs, claim: claim.to_bytes(), endorsement })
 }

@@ -244,7 +244,8 @@ impl Liar {
     /// A false vouch gets it named, so it keeps its cover while it has a lie of its own still to tell.
     fn colludes_with(&self, server: ServerId, progress: &Progress) -> bool {
         let is_due = |plot: &Plot| {
-            let needs_decryption = matches!(plot.name, Name::BadShare | Name::FalseAccuse);
+            let needs_decryption =
+                matches!(plot.name, Name::BadShare | Name::FalseAccuse | Name::FalseTally);
             plot.has_begun(self, progress)
                 && (!needs_decryption || progress.phase() >= Phase::Decrypting)
         };
@@ -269,10 +270,21 @@ impl Liar {
             let work = Work { task, author: self.me };
             mix.offer(work).is_none() && self.lies(progress).any(|name| name.lie().grabs(task))
         });
-        let making = grabbed.map(|task| match task {
-            Task::Shuffle { batch, step } => (Chore::Shuffle { batch, step }, input(task)),
-            Task::Share { batch } => (Chore::Share { batch }, input(task)),
-            Task::Output { batch } => (Chore::Combine { batch, shares: Vec::new() }, input(task)),
+        let needs_plaintexts = self.lies(progress).any(|name| name == Name::FalseTally);
+        let making = grabbed.filter_map(|task| {
+            let mut needs = input(task);
+            let chore = match task {
+                Task::Shuffle { batch, step } => Chore::Shuffle { batch, step },
+                Task::Share { batch } => Chore::Share { batch },
+                Task::Output { batch } => {
+                    let wanted = if needs_plaintexts { self.round().threshold() } else { 0 };
+                    let offers: Vec<_> = mix.offers_for(Task::Share { batch }).collect();
+                    let chosen = offers.get(..wanted)?.iter();
+                    needs.extend(chosen.clone().flat_map(|share| share.held()));
+                    Chore::Combine { batch, shares: chosen.map(|it| it.work().author).collect() }
+                }
+            };
+            Some((chore, needs))
         });
         let unjudged = mix
             .offers()

@@ -14,6 +14,7 @@ mod false_accuse;
 mod false_attest;
 mod false_key;
 mod false_refuse;
+mod false_tally;
 mod forge;
 mod identity;
 mod liar;
@@ -62,6 +63,7 @@ pub enum Name {
     Silent,
     Tag,
     Withhold,
+    FalseTally,
 }
 
 impl Name {
@@ -82,6 +84,7 @@ impl Name {
             Self::FalseAttest => &false_attest::FalseAttest,
             Self::FalseKey => &false_key::FalseKey,
             Self::FalseRefuse => &false_refuse::FalseRefuse,
+            Self::FalseTally => &false_tally::FalseTally,
             Self::Forge => &forge::Forge,
             Self::Identity => &Shuffling(identity::shuffle),
             Self::Ration => &ration::Ration,

@@ -26,6 +26,12 @@ const BOARDS: [(usize, usize, usize); 10] = [
     (3, 2, 1),
 ];
 
+/// The lies that are drawn. One more would give every seed another scenario, so a false tally has cases
+/// of its own instead.
+pub fn lies() -> Vec<Name> {
+    Name::all().iter().copied().filter(|&name| name != Name::FalseTally).collect()
+}
+
 pub struct Dice(ChaCha8Rng);
 
 impl Dice {
@@ -182,7 +188,7 @@ impl Author {
     }
 
     fn lie(&mut self, server: usize, must_vote: bool) {
-        let name = self.dice.one_of(Name::all());
+        let name = self.dice.one_of(&lies());
         let name = if must_vote && name == Name::Silent { Name::Withhold } else { name };
         let step = self.step();
         let moments =

@@ -15,6 +15,7 @@ use parmix_protocol::{
     ballot::Ballot,
     chain::Block,
     result::{Outcome, RoundResult},
+    tally::Tally,
 };
 
 use crate::scenario::{CUTOFF_MS, Cue, DRIFT_MS, Point, Scenario, TOLERANCE_MS};
@@ -334,7 +335,9 @@ impl Watch {
         assert!(expected.is_empty(), "{expected:?} went in and did not come out");
 
         let result = RoundResult::of(progress, |blob| Ok::<_, ()>(read(blob))).unwrap().unwrap();
-        let Outcome::Published { anonymity, .. } = result.outcome else { panic!("no result") };
+        let Outcome::Published { anonymity, tally } = result.outcome else { panic!("no result") };
+        let plaintexts: Vec<_> = mix.outputs().map(|(_, blob)| read(blob)).collect();
+        assert_eq!(tally, Tally::of(form, &plaintexts.concat()), "the tally is not the outputs'");
         let covers_all =
             anonymity.iter().all(|it| it.figures.batches.len() == usize::from(self.batches()));
         assert!(!anonymity.is_empty() && covers_all, "the anonymity of a batch is not reported");

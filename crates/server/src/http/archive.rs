@@ -60,7 +60,9 @@ pub(super) async fn record(
     let (node, turn) = (api.ready()?, api.archives.turns.take(origin).ok_or(BUSY)?);
     let result = node.published.get().ok_or(NO_RESULT)?.json.clone();
     let board = api.archives.board.get_or_try_init(|| BoardLog::measure(node)).await?;
-    let blobs = node.ledger.snapshot().progress.record_blobs();
+    let mut blobs = node.ledger.snapshot().progress.record_blobs();
+    blobs.sort_by_key(|held| held.blob);
+    blobs.dedup_by_key(|held| held.blob);
 
     let mut files = vec![
         Entry::whole(MANIFEST, node.round().manifest().to_bytes().into()),

@@ -21,12 +21,13 @@ pub(super) const MOST_AN_ORIGIN: usize = 16;
 const PAGE_BYTES: usize = 4 << 20;
 const PAGE_BLOCKS: usize = 1024;
 /// How long a request waits for a blob that this node is yet to mirror. The fetch outlives it.
-const FETCH_WAIT: Duration = Duration::from_secs(20);
+pub(super) const FETCH_WAIT: Duration = Duration::from_secs(20);
 
 const REFUTED: Unavailable =
     Unavailable("this node found the record wrong and withdrew the result; see /v1/status");
 pub(super) const NO_RESULT: Unavailable = Unavailable("there is no result yet; follow /v1/status");
-const NOT_HERE: Unavailable = Unavailable("this node is still fetching that blob; retry");
+pub(super) const NOT_HERE: Unavailable =
+    Unavailable("this node is still fetching that blob; retry");
 
 pub(super) const JSON: [(header::HeaderName, &str); 1] =
     [(header::CONTENT_TYPE, "application/json")];

@@ -24,7 +24,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     Api, BUSY, Origin, Shared, Unavailable,
     comments::{Comments, Found, MAX_PAGE, MAX_QUERY_BYTES},
-    record::{NO_RESULT, Sending, unrefuted},
+    record::{FETCH_WAIT, NO_RESULT, NOT_HERE, Sending, unrefuted},
 };
 use crate::{Node, disk::Disk};
 
@@ -146,6 +146,7 @@ pub(super) async fn search_comments(
     if text.len() > MAX_QUERY_BYTES {
         return Err(TOO_LONG);
     }
+    await_plaintexts(&api).await?;
     let offset = search.offset.unwrap_or(0);
     let search = move |api: &Api| comments(api)?.search(&text, offset, limit).ok_or(TOO_LONG);
     in_turn(api, search).await.map(Json)
@@ -162,6 +163,7 @@ pub(super) async fn comments_csv(
     Extension(origin): Extension<Origin>,
 ) -> Result<Response, NoAnswer> {
     let download = api.downloads.take(origin).ok_or(BUSY)?;
+    await_plaintexts(&api).await?;
     let comments = in_turn(api, comments).await?;
     let starts = (0..comments.all().len()).step_by(COMMENTS_A_CHUNK);
     let chunks = starts.map(move |start| {
@@ -179,6 +181,13 @@ fn tally(node: &Node) -> Result<&Tally, NoAnswer> {
         Outcome::Published { tally, .. } => Ok(tally),
         Outcome::Aborted { .. } => Err(ABORTED),
     }
+}
+
+/// A node fetches the plaintexts once it has the result, so an early request may have to wait for them.
+async fn await_plaintexts(api: &Api) -> Result<(), NoAnswer> {
+    tally(&api.node)?;
+    let fetched = timeout(FETCH_WAIT, api.node.fetch_outputs()).await;
+    Ok(fetched.ok().and_then(Result::ok).ok_or(NOT_HERE)?)
 }
 
 /// Decodes the outputs when first asked, so that the result does not wait for it.

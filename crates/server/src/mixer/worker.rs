@@ -197,7 +197,9 @@ impl Honest {
         };
         let (claim, endorsement) =
             decrypt::endorse(keys, self.key_share(progress)?, batch, &rows, &plaintexts)?;
-        let (task, blobs) = (Task::Output { batch }, self.store(&plaintexts)?);
+        let tally = progress.mix().ok_or(Fault::NotDue)?.count(&plaintexts);
+        let blobs = [self.store(&plaintexts)?, self.store(&tally)?].concat();
+        let task = Task::Output { batch };
         Ok(Statement::Offer(Offer { task, blobs, claim: claim.to_bytes(), endorsement }))
     }
 
@@ -205,10 +207,12 @@ impl Honest {
         let offered = mix.offer(work).ok_or(Fault::NotDue)?;
         let (input, blobs) = (self.load(mix, mix.source(work.task))?, self.read(&offered.held())?);
         let endorsement = if let Task::Output { batch } = work.task {
+            let [plaintexts, tally] = blobs.as_slice() else { return Ok(accuse(offered)) };
             // Endorsing computes the claim anyway, so it is the check.
-            decrypt::endorse(mix.keys(), self.key_share(progress)?, batch, &input, &concat(&blobs))
+            decrypt::endorse(mix.keys(), self.key_share(progress)?, batch, &input, plaintexts)
                 .ok()
                 .filter(|(claim, _)| claim.to_bytes() == offered.offer().claim)
+                .filter(|_| mix.count(plaintexts) == *tally)
                 .map(|(_, endorsement)| endorsement)
         } else {
             mix.check_blobs(offered, &input, &blobs).then(Vec::new)

@@ -1,4 +1,5 @@
-//! After the last entry: the result first, then a whole copy of the record, then its verification.
+//! After the last entry: the result first, then the plaintexts, then a whole copy of the record, then its
+//! verification.
 
 use std::{io, sync::Arc};
 
@@ -35,6 +36,7 @@ impl Node {
         let (record, files) = (progress.record_blobs(), self.files.clone());
         let keep = record.iter().map(|held| held.blob).collect();
         spawn_blocking(move || files.retain(&keep)).await?;
+        self.fetch_outputs().await?;
         if !mirror {
             return Ok(());
         }
@@ -62,12 +64,12 @@ impl Node {
         }
     }
 
-    /// Fetches each output as it is accepted, until the round ends.
+    /// Fetches each output's tally as it is accepted, until the round ends.
     async fn await_ending(&self) -> Result<Arc<Progress>, Error> {
         let mut blocks = self.ledger.subscribe();
         loop {
             let progress = blocks.borrow_and_update().progress.clone();
-            self.fetch_all(outputs(&progress)).await?;
+            self.fetch_all(tallies(&progress)).await?;
             if progress.ending().is_some() {
                 return Ok(progress);
             }
@@ -92,8 +94,13 @@ impl Node {
                 self.events.emit(Happened::Result { usage });
                 return Ok(());
             }
-            self.fetch_all(outputs(progress)).await?;
+            self.fetch_outputs().await?;
         }
+    }
+
+    /// Returns once this node holds the plaintexts of every accepted output.
+    pub(crate) async fn fetch_outputs(&self) -> Result<(), Fault> {
+        self.fetch_all(outputs(&self.ledger.snapshot().progress)).await
     }
 
     async fn fetch_all(&self, blobs: Vec<Held>) -> Result<(), Fault> {
@@ -120,6 +127,11 @@ impl Node {
         };
         Ok(spawn_blocking(verify).await?)
     }
+}
+
+fn tallies(progress: &Progress) -> Vec<Held> {
+    let Some(mix) = progress.mix() else { return Vec::new() };
+    mix.layout().batch_ids().filter_map(|batch| mix.tally(batch)).collect()
 }
 
 fn outputs(progress: &Progress) -> Vec<Held> {

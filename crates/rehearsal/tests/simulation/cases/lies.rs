@@ -28,6 +28,12 @@ fn every_lie_is_told_and_changes_nothing_and_those_that_can_be_proved_are_named(
     for ((name, liars), report) in cases.into_iter().zip(publish_all(&scenarios)) {
         assert!(report.told.contains(&name), "{name} was never told by {liars:?}");
         let blamed: BTreeSet<_> = report.blamed.keys().map(|server| server.index()).collect();
+        if name == FalseTally {
+            // It is told with the last shares in, so the round may end before a whole gang is proved false.
+            let only_liars = blamed.iter().all(|server| liars.contains(server));
+            assert!(only_liars && !blamed.is_empty(), "{name} by {liars:?}: {:?}", report.blamed);
+            continue;
+        }
         let expected = liars.iter().copied().filter(|_| provable.contains(&name)).collect();
         assert_eq!(blamed, expected, "{name} by {liars:?}: {:?}", report.blamed);
     }

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parmix_protocol::Ending;
-use parmix_rehearsal::lies::Name;
 
 use super::{cores, play_all};
-use crate::{model::run, random::scenario};
+use crate::{
+    model::run,
+    random::{lies, scenario},
+};
 
 const SEEDS_A_CORE: u64 = 20;
 /// Enough for every fault, lie and ending to come up.
@@ -46,7 +48,7 @@ fn every_promise_holds_under_random_faults_and_lies() {
         assert!(runs_with.contains_key(what), "no run had: {what}");
     }
     let told: BTreeSet<_> = reports.iter().flat_map(|report| &report.told).collect();
-    assert_eq!(told, Name::all().iter().collect());
+    assert_eq!(told, lies().iter().collect());
 }
 
 #[test]

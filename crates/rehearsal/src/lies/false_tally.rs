@@ -1,0 +1,29 @@
+//! Is first with an output whose plaintexts and claim are true, and whose tally counts a ballot too many.
+
+use parmix_protocol::{Progress, Statement, Task, tally::Tally};
+use parmix_server::mixer::{Chore, Fault, Worker};
+
+use super::{Liar, Lie, Said};
+
+pub struct FalseTally;
+
+impl Lie for FalseTally {
+    fn grabs(&self, task: Task) -> bool {
+        matches!(task, Task::Output { .. })
+    }
+
+    fn does(&self, liar: &Liar, chore: &Chore, progress: &Progress) -> Said {
+        let Chore::Combine { .. } = chore else { return Ok(None) };
+        let mut statements = liar.honest.run(chore, progress)?;
+        if let [Statement::Offer(offer)] = statements.as_mut_slice()
+            && let Some(blob) = offer.blobs.last_mut()
+        {
+            let form = &liar.round().manifest().form;
+            let tally = liar.disk.read(*blob).and_then(|bytes| Tally::from_bytes(form, &bytes));
+            let mut tally = tally.ok_or(Fault::Missing)?;
+            tally.ballots += 1;
+            *blob = liar.store(&tally.to_bytes())?;
+        }
+        Ok(Some(statements))
+    }
+}
