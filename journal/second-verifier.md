@@ -31,6 +31,17 @@ deals, complaints, coin shares and offers, and hold both verifiers to the same v
 Still untried on both: a submission after the ending in the same block, and a coin share with no keys, which cannot come before
 the refusal for too few inputs.
 
+## Tallies
+
+When an output's offer gained its tally, the Python was again written from the text alone. It never parses a tally: it encodes
+its own count and compares. It agreed with the vector, the corpus and a real round on the first run. The text had no error, and
+now also says that options have no length before them (3.8), that a tally of 0 bytes or of exactly the limit is well shaped (3.9),
+whose plaintexts a voucher counts (3.10), and that a node's sum trusts a voucher where a verifier's does not (4.3).
+
+`tests/test_tallies.py` makes whole published rounds in Python, with shuffles that change nothing and so are short to prove. It
+gives both verifiers 20 forged, malformed and non-canonical tallies, each once accepted and once accused, and lengths on both
+sides of the limit. They did not differ. Six faults put into the Python, such as a limit off by one either way, each failed a test.
+
 ## Choices
 
 - **Group arithmetic.** PyNaCl 1.6.2 has no ristretto255. The system's libsodium would need root to install. `rbcl` carries

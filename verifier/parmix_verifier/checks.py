@@ -10,8 +10,9 @@ from .errors import Flaw, Refused, checking, refusal, require
 from .folder import Folder
 from .manifest import Manifest, parse_json
 from .offers import Offers
-from .result import check_agrees, count, result_of
+from .result import check_agrees, result_of
 from .state import State
+from .tally import count
 
 INPUTS_A_JOB = 256
 

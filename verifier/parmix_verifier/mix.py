@@ -6,6 +6,7 @@ from . import decryption, shuffle
 from .entries import Offer, Task
 from .errors import Refused, require
 from .group import points
+from .tally import tally_limit
 
 
 @dataclass
@@ -22,9 +23,9 @@ class Standing:
 
 
 class Mix:
-    def __init__(self, tolerate, keys, layout, blamed, blame):
+    def __init__(self, tolerate, form, keys, layout, blamed, blame):
         self.tolerate, self.last_step = tolerate, 2 * tolerate + 1
-        self.keys, self.layout = keys, layout
+        self.form, self.keys, self.layout = form, keys, layout
         self.blamed, self.blame = blamed, blame
         self.offers, self.accepted = {}, {}
         self.accused = []
@@ -54,15 +55,16 @@ class Mix:
         return [self.accepted[task._replace(step=step)].author for step in range(first, task.step)]
 
     def _blob_lengths(self, task):
+        """For each blob, the lengths that it may have."""
         w, n = self.keys.width, self.layout.size(task.batch)
         if task.kind == "output":
-            return [32 * w * n]
+            return [{32 * w * n}, range(tally_limit(self.form, n) + 1)]
         if task.kind == "share":
-            return [32 * w * n + 96 * w]
+            return [{32 * w * n + 96 * w}]
         parts = [n]
         if task.step == self.tolerate:
             parts = [self.layout.dealt(task.batch, j) for j in range(self.layout.batches)]
-        return [32 * (w + 1) * rows for rows in parts] + [shuffle.proof_length(w, n)]
+        return [{32 * (w + 1) * rows} for rows in parts] + [{shuffle.proof_length(w, n)}]
 
     def _endorsed(self, offer, server, endorsement):
         if offer.task.kind == "output":
@@ -71,7 +73,10 @@ class Mix:
         return None
 
     def _well_shaped(self, author, offer):
-        require([blob.length for blob in offer.blobs] == self._blob_lengths(offer.task), "its blobs are misshapen")
+        allowed = self._blob_lengths(offer.task)
+        require(len(offer.blobs) == len(allowed), "it has the wrong number of blobs")
+        for blob, lengths in zip(offer.blobs, allowed, strict=True):
+            require(blob.length in lengths, "a blob has the wrong length")
         claimed = self.keys.width + 1 if offer.task.kind == "output" else 0
         require(len(points(offer.claim)) == claimed, "its claim has the wrong length")
         return Standing(author, offer, {author: self._endorsed(offer, author, offer.endorsement)})

@@ -4,6 +4,7 @@ from .decryption import check_share, claim_of
 from .entries import Task, ciphertext_of
 from .errors import require
 from .shuffle import check_shuffle
+from .tally import tally_blob
 
 
 class Offers:
@@ -35,6 +36,8 @@ class Offers:
         elif task.kind == "share":
             check_share(keys, task.batch, before, standing.author, self._joined(offer.blobs))
         else:
-            require(offer.blobs == self._accepted_blobs(*task), "its plaintexts are not the accepted ones")
-            claim = claim_of(keys, task.batch, before, self._joined(offer.blobs))
+            require(offer.blobs[0] == self._accepted_blobs(*task)[0], "its plaintexts are not the accepted ones")
+            plaintexts, tally = map(self.folder.blob, offer.blobs)
+            claim = claim_of(keys, task.batch, before, plaintexts)
             require(claim == offer.claim, "its claim is not the one that its plaintexts give")
+            require(tally == tally_blob(self.mix.form, plaintexts), "its tally is not that of its plaintexts")

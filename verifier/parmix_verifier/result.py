@@ -1,41 +1,10 @@
-"""The result: tally, anonymity report, and agreement with the stored one (4.2)."""
+"""The result, its anonymity report, and agreement with the stored one (4.2)."""
 
-from collections import Counter
 from math import fsum, log2
 
-from .encoding import pieces
 from .errors import require
-from .group import carried
 from .hashing import Stream
-
-
-def count(form, plaintexts):
-    """Counts a batch's rows by kind, and each `(question, answer)`. Counts of batches add up."""
-    counts = Counter()
-    for row in pieces(plaintexts, 32 * form.width):
-        ballot = form.decode(carried(row))
-        if ballot is None:
-            counts["spoiled"] += 1
-            continue
-        answers, comment = ballot
-        counts["ballots"] += 1
-        counts["comments"] += comment != ""
-        counts.update(enumerate(answers))
-    return counts
-
-
-def tally(form, counts):
-    questions = []
-    for number, question in enumerate(form.questions):
-        answers = sorted((key[1], n) for key, n in counts.items() if type(key) is tuple and key[0] == number and key[1])
-        listed = [0] * question.options
-        for answer, ballots in answers:
-            for option in answer[:1] if question.kind == "ranked" else answer:
-                listed[option] += ballots
-        questions.append({"blank": counts[number, ()], "counts": listed})
-        if question.kind == "ranked":
-            questions[-1]["rankings"] = [[list(answer), ballots] for answer, ballots in answers]
-    return {name: counts[name] for name in ("ballots", "spoiled", "comments")} | {"questions": questions}
+from .tally import tally
 
 
 def anonymity(layout, coin):

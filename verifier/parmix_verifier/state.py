@@ -125,7 +125,7 @@ class State:
         if len(self.coin_shares) == m.tolerate + 1:
             self.coin = keygen.coin(self.keys, self.seal, self.coin_shares)
             layout = Layout(len(self.inputs), m.assumed_known, m.min_cell, m.batches)
-            self.mix = Mix(m.tolerate, self.keys, layout, self.blamed, self.blame)
+            self.mix = Mix(m.tolerate, m.form, self.keys, layout, self.blamed, self.blame)
 
     def _abort(self, s, reason):
         require(len(reason.encode()) <= 500, "the reason is longer than 500 bytes")

@@ -32,8 +32,8 @@ def _node(number):
     return {"name": "", "key": key, "box_key": box_key, "board": "", "blobs": "", "url": ""}
 
 
-def manifest_text(**changes):
-    """Four servers that tolerate one, and one member on the roll."""
+def manifest_text(members=1, **changes):
+    """Four servers that tolerate one. Every member on the roll has the same key."""
     manifest = {
         "version": 1,
         "title": "TITLE",
@@ -42,8 +42,8 @@ def manifest_text(**changes):
         "servers": [_node(number) for number in range(SERVERS)],
         "witnesses": [],
         "form": {"questions": [{"title": "", "options": ["", ""], "kind": "one"}], "comment_bytes": 0},
-        "members": 1,
-        "roll": digest(ROLL).hex(),
+        "members": members,
+        "roll": digest(ROLL * members).hex(),
         "times": {"deal_by_ms": 10, "ack_by_ms": 20, "open_ms": 30, "cutoff_ms": CUTOFF, "tolerance_ms": 0},
         "assumed_known": 0,
         "min_inputs": 1,
@@ -88,7 +88,7 @@ def write_record(path, blocks, manifest=None, **result):
     usual = {"round": committee.round.hex(), "inputs": 0, "outcome": "aborted", "reason": "too-few-inputs"}
     usual |= {"requests": [{"server": 0, "reason": "no"}], "blamed": []}
     path.mkdir()
-    files = {"manifest.json": manifest, "roll.bin": ROLL, "board.log": log}
+    files = {"manifest.json": manifest, "roll.bin": ROLL * json.loads(manifest)["members"], "board.log": log}
     for file, data in {**files, "result.json": json.dumps(usual | result).encode()}.items():
         (path / file).write_bytes(data)
     return path

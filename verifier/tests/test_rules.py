@@ -3,74 +3,43 @@
 Each case is a board whose entries both accept, and one more entry that both must refuse.
 """
 
-from parmix_verifier.encoding import u16, u32
-from parmix_verifier.group import G, mul
-from parmix_verifier.hashing import Stream, Transcript, digest, tagged
-from parmix_verifier.manifest import Manifest
+from parmix_verifier.encoding import u16
+from parmix_verifier.group import G
+from parmix_verifier.hashing import Transcript
 from parmix_verifier.shuffle import proof_length
 
-from .forge import CUTOFF, MEMBER_SEED, SERVERS, abort, last_name, manifest_text, sized, write_record
-from .making import encrypt, exponentiate, prove, sign
+from .forge import CUTOFF, abort, last_name, manifest_text, sized, write_record
+from .making import exponentiate
+from .parties import DEALERS, Offer, Parties, ack, key, shuffle_task
 from .support import VERIFIERS, BothVerifiers, verdict
 
-MANIFEST = Manifest(manifest_text().encode())
-DEALERS = range(3)
-# Every dealer deals the polynomial 1 + x for both keys, with E = G, and false boxes that nobody need complain of.
-KEY = mul(len(DEALERS), G)
-CONTEXT = MANIFEST.round + digest(KEY)
-FIRST_STEP = b"\x00" + u16(0) + u16(0)
-BLOBS = {digest(blob): blob for blob in (bytes(64), bytes(proof_length(1, 1)))}
-
-
-def setup(dealer):
-    return MANIFEST.round + u16(1) + u16(1) + digest(b"".join(MANIFEST.setup.box_keys)) + u16(dealer)
-
-
-def deal(server):
-    body = G * 5 + bytes(32 * 2 * SERVERS)
-    proof = prove(Transcript("parmix v1 deal", setup(server) + digest(body)), [G], [1, 1, 1])
-    return server, b"\x00" + sized(body + proof)
+PARTIES = Parties(manifest_text())
+deal, coin = PARTIES.deal, PARTIES.coin
 
 
 def complaint(server, dealer):
-    transcript = Transcript("parmix v1 complaint", setup(dealer) + u16(server))
+    transcript = Transcript("parmix v1 complaint", PARTIES.setup(dealer) + u16(server))
     return server, b"\x01" + u16(dealer) + sized(exponentiate(transcript, G, server + 1))
 
 
-def ack(server):
-    return server, b"\x02"
-
-
-def key(server):
-    return server, b"\x03" + sized(KEY)
-
-
 def submission():
-    unsigned = b"\x00" + u32(0) + encrypt(MANIFEST.round, KEY, 0, bytes(32), bytes(30))
-    return unsigned + sign(MEMBER_SEED, tagged("parmix v1 submission signature", MANIFEST.round + unsigned))[1]
+    return PARTIES.submission(0, bytes(30))
 
 
-def coin(server, seal):
-    base = Stream("parmix v1 coin base", CONTEXT + seal + b"S").point()
-    transcript = Transcript("parmix v1 coin share", CONTEXT + seal + u16(server))
-    return server, b"\x04" + sized(exponentiate(transcript, base, len(DEALERS) * (server + 2)))
-
-
-def shuffle(claim=b""):
-    names = b"".join(name + len(blob).to_bytes(8, "little") for name, blob in BLOBS.items())
-    return FIRST_STEP + u32(len(BLOBS)) + names + sized(claim) + sized(b"")
+def shuffle(author, claim=b""):
+    return Offer(author, shuffle_task(0, 0), [bytes(64), bytes(proof_length(1, 1))], claim)
 
 
 def offer(server, claim=b""):
-    return server, b"\x05" + shuffle(claim)
+    return shuffle(server, claim).stated()
 
 
 def vouch(server, author, claim=b"", endorsement=b""):
-    return server, b"\x06" + FIRST_STEP + u16(author) + tagged("parmix v1 offer", shuffle(claim)) + sized(endorsement)
+    return shuffle(author, claim).vouch(server, endorsement)
 
 
 def accuse(server, author):
-    return server, b"\x07" + FIRST_STEP + u16(author) + tagged("parmix v1 offer", shuffle())
+    return shuffle(author).accuse(server)
 
 
 class Rules(BothVerifiers):

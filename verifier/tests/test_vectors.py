@@ -11,6 +11,7 @@ from parmix_verifier.group import G, mul
 from parmix_verifier.hashing import Stream, digest, tagged
 from parmix_verifier.layout import Layout, permutation
 from parmix_verifier.manifest import Manifest
+from parmix_verifier.tally import tally_blob
 
 from .making import as_point, encrypt, sign
 from .support import ROOT, vectors
@@ -198,6 +199,10 @@ class Vectors(unittest.TestCase):
         for case in v["statements"]:
             statement = entries.read_statement(manifest, x(case["entry"]))
             self.assertEqual((statement.server, statement.kind), (case["server"], case["name"].split()[0]))
+
+    def test_tally(self):
+        v = vectors("round")
+        self.assertEqual(tally_blob(Manifest(v["manifest"].encode()).form, x(v["plaintexts"])), x(v["tally"]))
 
     def test_batches(self):
         for v in vectors("batches"):
