@@ -1,21 +1,20 @@
 //! The multiples `ρ·Y` that re-encrypt a batch.
 //!
 //! Dalek's table hides its lookups by reading all of each row, so its rows are short and it needs 64
-//! additions. These have long rows, and need 32 or 21. No branch depends on `ρ`, but the addresses do;
+//! additions. These have long rows, and need as few as 23. No branch depends on `ρ`, but the addresses do;
 //! see `docs/side-channels.md`. Use them for nothing but a shuffle's factors.
 
 use std::{iter::successors, sync::OnceLock};
 
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::Identity};
 
-/// A scalar is less than 2²⁵³, and exceeds 2²⁵² only in its low half.
-const SCALAR_BITS: usize = 252;
-/// Makes a table of 1.3 MB.
-const NARROW_BITS: usize = 8;
-/// Makes a table of 14 MB.
-const WIDE_BITS: usize = 12;
-/// From this many rows on, the wide table repays its making within two shuffles.
-const FEWEST_ROWS_FOR_WIDE: usize = 4096;
+const SCALAR_BITS: usize = 253;
+/// Makes a table of 0.4 MB.
+const NARROW_BITS: usize = 6;
+/// Makes a table of 7.5 MB, one row of which fits in a core's cache beside the points.
+const WIDE_BITS: usize = 11;
+/// From this many rows on, the wide table repays its making within a round.
+const FEWEST_ROWS_FOR_WIDE: usize = 512;
 
 /// A key's tables, each set made when it is first needed. Both give the same points.
 #[derive(Default)]
@@ -39,7 +38,7 @@ impl MaskTables {
     }
 }
 
-/// Row `k` holds `d·2^(bits·k)·Y` for each `d` up to and including `2^bits`.
+/// Row `k` holds `d·2^(bits·k)·Y` for each `d` below `2^bits`.
 pub(crate) struct MaskTable {
     bits: usize,
     rows: Vec<Vec<RistrettoPoint>>,
@@ -52,7 +51,7 @@ impl MaskTable {
             let multiples = successors(Some(RistrettoPoint::identity()), |sum| Some(sum + unit));
             let mut row = Vec::with_capacity((1 << bits) + 1);
             row.extend(multiples.take((1 << bits) + 1));
-            unit = row.last().copied().unwrap_or_default();
+            unit = row.pop().unwrap_or_default();
             row
         };
         Self { bits, rows: (0..SCALAR_BITS.div_ceil(bits)).map(row).collect() }
@@ -60,22 +59,21 @@ impl MaskTable {
 
     /// Adds `factors[i]·Y` to each `points[i]`.
     pub(crate) fn mask(&self, points: &mut [RistrettoPoint], factors: &[Scalar]) {
-        // Looking many up before adding any lets their cache misses overlap.
-        let mut multiples = zeroize::Zeroizing::new(Vec::with_capacity(factors.len()));
+        let mut cached = Vec::new();
         for (k, row) in self.rows.iter().enumerate() {
-            let multiple = |factor| row.get(self.digit(factor, k)).expect("a row has every digit");
-            multiples.clear();
-            multiples.extend(factors.iter().map(multiple).copied());
-            points.iter_mut().zip(&*multiples).for_each(|(point, multiple)| *point += multiple);
+            // Copying a row brings it into the cache far more cheaply than a miss for each entry.
+            cached.clone_from(row);
+            for (point, factor) in points.iter_mut().zip(factors) {
+                *point += cached.get(self.digit(factor, k)).expect("a row has every digit");
+            }
         }
     }
 
-    /// The highest digit takes all the bits that are left.
     fn digit(&self, factor: &Scalar, k: usize) -> usize {
         let first = self.bits * k;
         let bytes = factor.as_bytes().iter().skip(first / 8).take(3);
         let rest = bytes.rfold(0, |rest, &byte| rest << 8 | usize::from(byte)) >> (first % 8);
-        if k + 1 == self.rows.len() { rest } else { rest & ((1 << self.bits) - 1) }
+        rest & ((1 << self.bits) - 1)
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Re-encryptions that one thread does together.
-const TASK: usize = 512;
+const TASK: usize = 2048;
 
 type Secrets = Zeroizing<Vec<Scalar>>;
 
