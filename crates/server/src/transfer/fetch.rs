@@ -146,7 +146,8 @@ impl Fetcher {
         let skip = self.me.index() + usize::from(held.blob.digest.0[0]);
         let holders: Vec<_> = holders.cycle().skip(skip).take(held.holders.len()).collect();
         let mut line: Vec<_> = self.peers.iter().collect();
-        line.sort_by_key(|peer| {
+        // Other fetches change `poor` meanwhile, and a sort may panic if it sees a key change.
+        line.sort_by_cached_key(|peer| {
             let rank = holders.iter().position(|&holder| holder == peer.id);
             (absent.contains(&peer.id), rank.is_none(), peer.poor.load(Ordering::Relaxed), rank)
         });
