@@ -136,6 +136,10 @@ impl Links {
         Self { me, wire, outlet, runtime, peers, turn, received: Meter::default() }
     }
 
+    pub fn me(&self) -> NodeId {
+        self.me
+    }
+
     pub fn others(&self) -> impl Iterator<Item = NodeId> + use<> {
         let me = self.me;
         (0..=u16::MAX).map(NodeId).take(self.peers.len()).filter(move |node| *node != me)

@@ -4,7 +4,7 @@
 //! outlives the loss of any minority of disks.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, SystemTime},
 };
 
@@ -40,6 +40,8 @@ const WORK_POLL: Duration = Duration::from_millis(50);
 pub(super) struct Automaton {
     pub node: Arc<Node>,
     pub signer: Scheme,
+    /// Whether this node's latest vote was to skip a view.
+    pub skipping: Arc<AtomicBool>,
     /// This node's block, until its own vote for it is on the way.
     unannounced: Arc<Mutex<Option<Arc<Block>>>>,
     /// When the latest block was built or arrived.
@@ -58,7 +60,8 @@ struct Ancestry {
 impl Automaton {
     pub fn new(node: Arc<Node>, signer: Scheme) -> Self {
         let last_block = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
-        Self { node, signer, last_block, unannounced: Arc::default(), app_turn: Arc::default() }
+        let (skipping, unannounced, app_turn) = Default::default();
+        Self { node, signer, skipping, unannounced, last_block, app_turn }
     }
 
     /// If `vote` is for this node's new block, sends both and returns true.

@@ -1,6 +1,11 @@
 //! The engine's three channels, on top of the node's links.
 
-use std::{fmt, io, num::NonZeroUsize, sync::Arc, time::SystemTime};
+use std::{
+    fmt, io,
+    num::NonZeroUsize,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::SystemTime,
+};
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -18,6 +23,10 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::{Automaton, Vote};
 use crate::{links::Lane, node::Node};
+
+/// Copies of a certificate, times the peers who may have signed it. A board of eleven relays to all.
+const RELAYED_SIGNERS: usize = 100;
+const FEWEST_RELAYS: usize = 2;
 
 /// Each message holds part of its sender's budget, which is what bounds the queues.
 type Letter = (NodeId, Bytes, OwnedSemaphorePermit);
@@ -100,11 +109,31 @@ impl CheckedSender for Addressed<'_> {
     fn send(self, message: impl Into<IoBufs> + Send, _urgent: bool) -> Unreliable<Feedback> {
         let Outbound { automaton, lane } = self.channel;
         let bytes = Bytes::from(message.into().coalesce());
-        if !(*lane == Lane::Votes && automaton.announce(&bytes)) {
-            automaton.node.links.send(self.to, *lane, bytes);
-        }
+        let to = match lane {
+            Lane::Votes => {
+                let skips = matches!(Vote::decode(bytes.clone()), Ok(Vote::Nullify(_)));
+                automaton.skipping.store(skips, Relaxed);
+                if automaton.announce(&bytes) { Vec::new() } else { self.to }
+            }
+            Lane::Certificates if !automaton.skipping.load(Relaxed) => {
+                relays(automaton.node.links.me(), self.to)
+            }
+            _ => self.to,
+        };
+        automaton.node.links.send(to, *lane, bytes);
         Unreliable::new(Feedback::Ok)
     }
+}
+
+/// Who gets a certificate while the board is well: the next few nodes in the ring, who pass it on.
+///
+/// Each node makes its own from the votes, and a copy from every other would cost it the square of the
+/// board's size. Progress does not rest on these: a node that votes to skip a view sends its
+/// certificates to all, and repeats the one that it entered the view by.
+fn relays(me: NodeId, mut others: Vec<NodeId>) -> Vec<NodeId> {
+    others.sort_by_key(|&node| (node < me, node));
+    others.truncate((RELAYED_SIGNERS / others.len().max(1)).max(FEWEST_RELAYS));
+    others
 }
 
 pub(super) struct Inbound {

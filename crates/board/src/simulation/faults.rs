@@ -29,7 +29,10 @@ pub struct Outcome {
 }
 
 pub fn run(seed: u64) -> Outcome {
-    let nodes = [4, 5, 9, 10, 11][(seed % 5) as usize];
+    run_on(seed, [4, 5, 9, 10, 11][(seed % 5) as usize])
+}
+
+pub fn run_on(seed: u64, nodes: usize) -> Outcome {
     simulate(seed, nodes, async |world| {
         let happened = BTreeMap::new();
         let mut run = Run { world, nodes, backups: BTreeMap::new(), old_journal: None, happened };

@@ -81,6 +81,43 @@ fn a_certificate_that_only_silent_nodes_hold_still_reaches_the_others() {
 }
 
 #[test]
+fn random_faults_do_not_stop_a_board_so_large_that_certificates_go_to_few() {
+    let seeds = env::var("BOARD_SEEDS").map_or(4, |text| text.parse().unwrap());
+    (0..seeds).into_par_iter().for_each(|seed| drop(faults::run_on(seed, 16)));
+}
+
+#[test]
+fn a_large_board_spends_less_on_certificates_than_twice_its_votes() {
+    simulate(0, 38, async |world| {
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        let received =
+            |world: &world::World| world.running().next().unwrap().node.health().received;
+        let before = received(world);
+        for _ in 0..5 {
+            world.finalize(1, A_WHILE).await;
+        }
+        let bytes: BTreeMap<_, _> = received(world).since(before).by_kind().collect();
+        assert!(bytes["certificates"] < 2 * bytes["votes"], "{bytes:?}");
+    });
+}
+
+/// Of twenty nodes, six miss some views. Then the five before them die, and the board needs them.
+#[test]
+fn nodes_left_behind_catch_up_though_all_who_relay_certificates_to_them_are_dead() {
+    simulate(0, 20, async |world| {
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.network.cut.extend((0..14).flat_map(|from| (14..20).map(move |to| (from, to))));
+        world.pass(Duration::from_secs(5)).await;
+        (9..14).for_each(|node| world.crash(node));
+        world.pass(Duration::from_secs(5)).await;
+        world.network.heal();
+        world.finalize(1, A_WHILE).await;
+    });
+}
+
+#[test]
 fn a_seed_gives_the_same_run_again() {
     assert_eq!(faults::run(1), faults::run(1));
 }
