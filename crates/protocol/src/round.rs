@@ -91,6 +91,12 @@ impl Round {
         self.manifest.servers.len()
     }
 
+    /// Stretches the time between messages that go from all to all, so that a large board gets no more
+    /// of them than one of eleven nodes.
+    pub fn spread_ms(&self, usual_ms: u64) -> u64 {
+        usual_ms.max(usual_ms * self.manifest.node_count() as u64 / 11)
+    }
+
     /// Every server, in order.
     pub fn servers(&self) -> impl Iterator<Item = ServerId> + Clone + use<> {
         (0..self.server_count() as u16).map(ServerId)

@@ -25,6 +25,8 @@ pub struct Mix {
     layout: Layout,
     offers: BTreeMap<Work, Arc<Offered>>,
     authors: BTreeMap<Task, ServerId>,
+    /// How many batches have passed each step.
+    passed: BTreeMap<Step, u16>,
 }
 
 /// Proof that every batch's last shuffle is accepted. It is the only way to learn what to decrypt,
@@ -49,7 +51,8 @@ impl Mix {
             manifest.min_cell,
         );
         let layout = Layout::new(inputs, batches);
-        Self { round, keys, coin, layout, offers: BTreeMap::new(), authors: BTreeMap::new() }
+        let (offers, authors, passed) = Default::default();
+        Self { round, keys, coin, layout, offers, authors, passed }
     }
 
     /// The round's keys.
@@ -110,7 +113,7 @@ impl Mix {
 
     /// A batch's tally, once its output is accepted.
     pub fn tally(&self, batch: BatchId) -> Option<Held> {
-        self.accepted_offer(Task::Output { batch })?.held().pop()
+        self.accepted_offer(Task::Output { batch })?.held_at(1)
     }
 
     /// The bytes that an output with these plaintexts must give as its tally.
@@ -221,9 +224,7 @@ impl Mix {
     }
 
     fn all_passed(&self, step: Step) -> bool {
-        self.layout
-            .batch_ids()
-            .all(|batch| self.authors.contains_key(&Task::Shuffle { batch, step }))
+        self.passed.get(&step) == Some(&self.layout.batches())
     }
 
     fn has_input(&self, batch: BatchId, step: Step) -> bool {
@@ -239,8 +240,7 @@ impl Mix {
             return Some(Source::Board(batch));
         };
         let part = |from, index| {
-            let offered = self.accepted_offer(Task::Shuffle { batch: from, step: before })?;
-            offered.held().into_iter().nth(index)
+            self.accepted_offer(Task::Shuffle { batch: from, step: before })?.held_at(index)
         };
         let parts = if step.0 == self.phase_steps() {
             self.layout.batch_ids().map(|from| part(from, batch.index())).collect::<Option<_>>()?
@@ -372,6 +372,9 @@ impl Mix {
                 blame(blamed, author, Evidence::FalseOutput { task });
             } else if !matches!(task, Task::Share { .. }) && !self.authors.contains_key(&task) {
                 self.authors.insert(task, author);
+                if let Task::Shuffle { step, .. } = task {
+                    *self.passed.entry(step).or_default() += 1;
+                }
                 for &accuser in &offered.accusers {
                     blame(blamed, accuser, Evidence::FalseAccusation { task, author });
                 }

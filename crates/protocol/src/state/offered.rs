@@ -64,8 +64,13 @@ impl Offered {
 
     /// Its blobs, with everyone who has signed for holding them.
     pub fn held(&self) -> Vec<Held> {
-        let holders: Vec<_> = self.vouchers.union(&self.accusers).copied().collect();
-        let held = |&blob| Held { blob, task: self.work.task, holders: holders.clone() };
-        self.offer.blobs.iter().map(held).collect()
+        (0..).map_while(|index| self.held_at(index)).collect()
+    }
+
+    /// One of its blobs. The shuffle that ends a phase has one for every batch.
+    pub fn held_at(&self, index: usize) -> Option<Held> {
+        let blob = *self.offer.blobs.get(index)?;
+        let holders = self.vouchers.union(&self.accusers).copied().collect();
+        Some(Held { blob, task: self.work.task, holders })
     }
 }

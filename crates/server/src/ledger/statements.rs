@@ -40,6 +40,12 @@ impl StatementPool {
         }
     }
 
+    /// Whether this very statement is waiting, and so is known to be authentic.
+    pub(super) fn contains(&self, signed: &Signed<Statement>) -> bool {
+        let bytes = signed.to_entry();
+        self.0.get(&signed.server).is_some_and(|queue| queue.iter().any(|it| it.bytes == bytes))
+    }
+
     /// Drops what a new final block has made obsolete.
     pub(super) fn review(&mut self, state: &State) {
         for queue in self.0.values_mut() {

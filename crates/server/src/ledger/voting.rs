@@ -104,8 +104,11 @@ impl Ledger {
         }
 
         let unseen: Vec<Entry> = {
-            let pool = self.submissions.lock();
-            let seen = |entry: &Entry| matches!(entry, Entry::Submission(it) if pool.contains(it));
+            let (statements, submissions) = (self.statements.lock(), self.submissions.lock());
+            let seen = |entry: &Entry| match entry {
+                Entry::Submission(submission) => submissions.contains(submission),
+                Entry::Statement(signed) => statements.contains(signed),
+            };
             entries.into_iter().filter(|entry| !seen(entry)).collect()
         };
         let authentic = |entry: &Entry| entry.authenticate(&self.round, &self.roll, key.as_ref());

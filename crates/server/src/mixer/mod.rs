@@ -136,7 +136,8 @@ impl Mixer {
 
     fn pursue(&mut self, chore: Chore, progress: &Progress, now_ms: u64, plan: &mut Plan) {
         if let Some(done) = self.done.get_mut(&chore) {
-            if done.posted_ms.is_none_or(|posted_ms| now_ms >= posted_ms + REPOST_MS) {
+            let repost_ms = progress.round().spread_ms(REPOST_MS);
+            if done.posted_ms.is_none_or(|posted_ms| now_ms >= posted_ms + repost_ms) {
                 done.posted_ms = Some(now_ms);
                 plan.post.extend(done.statements.iter().cloned());
             }

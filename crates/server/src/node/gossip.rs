@@ -18,7 +18,7 @@ use crate::presence::PULSE_MS;
 /// Messages that may wait for each peer and kind. Their senders repeat what matters.
 const INBOX_MESSAGES: usize = 64;
 /// Submissions are gathered for this long, to be passed on together.
-const GATHER: Duration = Duration::from_millis(10);
+const GATHER_MS: u64 = 10;
 const MOST_FORWARDED_BYTES: usize = 1 << 17;
 const MOST_MESSAGE_BYTES: usize = 1 << 18;
 const SUBMISSIONS_A_CORE: usize = 64;
@@ -121,7 +121,7 @@ impl Node {
         while queue.recv_many(&mut gathered, most).await > 0 {
             self.broadcast(&Gossip::Submissions(gathered.concat()));
             if std::mem::take(&mut gathered).len() < most {
-                tokio::time::sleep(GATHER).await;
+                tokio::time::sleep(Duration::from_millis(self.round().spread_ms(GATHER_MS))).await;
             }
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
+    iter,
     sync::Arc,
     time::Duration,
 };
@@ -42,8 +43,10 @@ impl Node {
                     let (chore, statements) = outcome?;
                     mixer.finished(chore, statements)?;
                 }
-                Some(fetched) = fetches.tasks.join_next() => {
-                    if let Ok(blob) = fetched {
+                Some(first) = fetches.tasks.join_next() => {
+                    // Between the phases a part comes from every batch, and one plan does for many.
+                    let more = iter::from_fn(|| fetches.tasks.try_join_next());
+                    for blob in iter::once(first).chain(more).flatten() {
                         fetches.active.remove(&blob.map_err(Fault::Disk)?);
                     }
                 }

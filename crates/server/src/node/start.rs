@@ -41,6 +41,9 @@ use crate::{
 
 /// Sockets, timers and checking submissions need few threads, however many cores there are.
 const MOST_IO_THREADS: usize = 4;
+/// Every peer and every blob can ask for a thread, and on an overloaded host more only make it worse.
+const INNER_BLOCKING_THREADS: usize = 64;
+const PUBLIC_BLOCKING_THREADS: usize = 512;
 const FORWARD_QUEUE: usize = 50_000;
 const CHECKING_NICENESS: i32 = 4;
 const BULK_NICENESS: i32 = 10;
@@ -73,12 +76,13 @@ pub fn serve_with(options: &Options, wiring: &dyn Wiring) -> Result<(), Error> {
     let io_threads = cores.clamp(2, MOST_IO_THREADS);
     // The global pool checks submissions. An embedding program may have set it up already.
     let _ = rayon::ThreadPoolBuilder::new().num_threads(cores.min(io_threads)).build_global();
-    let runtime = || {
+    let runtime = |blocking_threads| {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.max_blocking_threads(blocking_threads);
         builder.worker_threads(io_threads).enable_all().build().map_err(Error::Start)
     };
     // The public has threads of its own, so that a flood of requests cannot slow the round.
-    let (inner, public) = (runtime()?, runtime()?);
+    let (inner, public) = (runtime(INNER_BLOCKING_THREADS)?, runtime(PUBLIC_BLOCKING_THREADS)?);
     let outcome = inner.block_on(run(options, &folder, opened, cores, wiring, public.handle()));
     // A node is safe to kill at any moment, so there is nothing to wait for.
     public.shutdown_background();

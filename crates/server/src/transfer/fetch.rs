@@ -34,6 +34,8 @@ const STALL: Duration = Duration::from_secs(5);
 const HEDGE: Duration = Duration::from_secs(1);
 const BRISK_BYTES: u64 = 1 << 17;
 const IDLE_LINK_SHARE: u64 = 10;
+/// A slow disk must not take the threads that gossip and chores need.
+const STORES_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_millis(300);
 
 struct Peer {
@@ -54,6 +56,7 @@ pub(crate) struct Fetcher {
     files: Arc<Files>,
     /// Whoever else wants a blob that is on its way waits for it.
     fetching: Mutex<HashMap<Blob, Weak<tokio::sync::Mutex<()>>>>,
+    stores: Semaphore,
     received: Meter,
     /// The best rate of any transfer so far, in bytes a second.
     best_rate: AtomicU64,
@@ -94,6 +97,7 @@ impl Fetcher {
             http,
             files,
             fetching,
+            stores: Semaphore::new(STORES_AT_ONCE),
             received: Meter::default(),
             best_rate: 0.into(),
         })
@@ -127,6 +131,7 @@ impl Fetcher {
                 None => tokio::time::sleep(RETRY).await,
             }
         };
+        let _place = self.stores.acquire().await;
         let files = self.files.clone();
         let store = move || files.write(blob, &bytes).map(|()| drop(turn));
         tokio::task::spawn_blocking(store).await?
