@@ -38,25 +38,43 @@ That is with one step's worth of such offers (`crates/conformance/tests/stalling
 each longer wait allows a higher median. Now only checks of offers that the rota asked for, of tasks still open, count.
 Not counting late deliveries at all would be simpler, but a cluster that really had slowed down would then never learn it.
 
+### Liars could double the time to the result
+
+Any offer was checked, whoever's turn it was. A liar that offered every shuffle at once won them all. Its three successors then
+had every check to do, and the first of them every next step. An offer that it withheld relieved the server whose turn it was.
+So one liar cost more than three dead servers. Two rules of the rota now bound that, and no rule of the board changed:
+
+- **An offer out of turn relieves nobody, and is not checked** while a server ahead of its author is present and in time.
+  Checking none at all would leave false ones unnamed. So one is checked for each author and step, picked from the board so that
+  all nodes agree. A liar gains at most about one batch a step.
+- **A server whose offer has gone unaccepted for too long is called last** until that task is decided. Before, three neighbours who
+  withheld their outputs were waited for one after another. Counting unused shares too saved 6 s more there, but made honest
+  servers look bad, and `bad-share` cost 3 s more.
+
+Seconds from cutoff to result, before and after, simulated with nine batches and a second a shuffle. Each is one seed. A liar's own
+work out of turn takes no time. With no liar it takes 27.8 s.
+
+| lie | server 2 | 1, 2, 3 | 0, 3, 6 |
+|---|---|---|---|
+| none: they are dead | 33.4 | 46.2 | 38.0 |
+| `identity` | 50.3, 33.9 | 54.6, 33.5 | 39.8, 29.4 |
+| `ration` | 52.9, 39.2 | 48.6, 36.0 | 36.7, 33.6 |
+| `tag` | 32.6, 31.5 | 46.6, 42.9 | 49.0, 37.9 |
+| `withhold` | 38.9, 36.6 | 47.5, 46.8 | 37.4, 38.1 |
+| `withhold@decrypt` | 38.8, 39.5 | 54.7, 44.5 | 39.0, 39.2 |
+| `bad-share` | 30.7, 30.7 | 35.3, 35.5 | 35.1, 36.7 |
+| `false-accuse` | 30.8, 30.8 | 38.3, 39.1 | 45.4, 45.3 |
+
+Liars can always play dead, so the first row is the floor. None of these lies now costs over 7.4 s more than that; it was 19.4 s.
+
 ## Found and left
 
 - **Three liars and one lost disk end the round for good.** Their shuffle is accepted with one honest holder. If that server
   loses its data before another has fetched it, and the liars serve it no more, nobody can go on, and that server never votes
   again (`the_one_honest_holder_of_a_liars_shuffle_may_crash_but_not_lose_it`). It is a fourth fault, but the others only
   make the round wait. A cure is a fifth voucher for every shuffle, a third more checking, or a rule that takes back an accepted step.
-- **Liars can double the time to the result without being named.** Simulated, with nine batches and a second a shuffle, before
-  the fix above; with no liar it took 26.5 s:
-
-  | lie | server 2 | 1, 2, 3 | 0, 3, 6 |
-  |---|---|---|---|
-  | `withhold` | 35.8 s | 42.5 s | 32.4 s |
-  | `withhold@decrypt` | 38.8 s | 50.7 s | 37.4 s |
-  | `ration` | 53.3 s | 53.6 s | 35.2 s |
-  | `identity` | 48.8 s | 51.7 s | 42.4 s |
-
-  These are not the worst that they can do. With large batches a withheld share is waited for up to 18 shuffles' time, until four
-  outputs have set a pace. Liars who deliver just in time still raise the median, for their turns and their neighbours'.
-  Neither was measured.
+- **Liars who stay just in time are not passed over.** They raise the median, for their turns and their neighbours'. And with
+  large batches a withheld share is waited for up to 18 shuffles' time, until four outputs have set a pace. Neither was measured.
 - **The time on a receipt is its leader's word.** Voters check only which deadlines it passes, so a liar can date a receipt
   1970, though never after the cutoff. The spec now says so.
 - **Three leaders in a row can hold the board still** for about 1 + 1.5 + 2.25 s, by the timeouts, and they can pick keys that

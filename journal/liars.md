@@ -32,4 +32,4 @@ keeps its cover while it has a lie still to tell.
 - A false refusal of a submission that is then receipted, and two blocks in one view, are signed, but nobody brings them to
   the board.
 - A false offer that is beaten before any honest server has looked at it, or whose accusations are still short of T+1 when
-  the round ends.
+  the round ends. Of a server's offers out of turn, [only one a step](attack-review.md#liars-could-double-the-time-to-the-result) is looked at.

@@ -28,6 +28,23 @@ pub fn follows_on(mix: &Mix, task: Task) -> bool {
     matches!(task, Task::Shuffle { step, .. } if step.0 % mix.phase_steps() != 0)
 }
 
+/// Of the offers that a server makes out of turn at one step, one is checked all the same, so that a false
+/// one is named. Every node picks the same: the first that is still open, until one is accepted.
+fn is_spot_check(progress: &Progress, mix: &Mix, work: Work) -> bool {
+    let at_this_step = mix.layout().batch_ids().map(|batch| match work.task {
+        Task::Shuffle { step, .. } => Task::Shuffle { batch, step },
+        Task::Share { .. } => Task::Share { batch },
+        Task::Output { .. } => Task::Output { batch },
+    });
+    let out_of_turn = at_this_step.filter(|&task| {
+        mix.offer(Work { task, ..work }).is_some()
+            && first_choice(progress, task) != Some(work.author)
+    });
+    let (open, decided): (Vec<_>, Vec<_>) = out_of_turn.partition(|&task| mix.is_due(task));
+    let won = |task| mix.accepted_offer(task).is_some_and(|it| it.work().author == work.author);
+    open.first() == Some(&work.task) && !decided.into_iter().any(won)
+}
+
 fn author_before(mix: &Mix, task: Task, step: Step) -> Option<ServerId> {
     let before = Task::Shuffle { batch: task.batch(), step: Step(step.0.checked_sub(1)?) };
     Some(mix.accepted_offer(before)?.work().author)

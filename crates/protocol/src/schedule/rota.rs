@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parmix_crypto::{BatchId, ServerId};
 
 use super::{
-    candidates, follows_on,
+    candidates, follows_on, is_spot_check,
     pace::{Pace, first_patience_ms},
 };
 use crate::{Mix, Progress, Task, Work};
@@ -50,7 +50,7 @@ struct Call {
     at_ms: u64,
     delivered_ms: Option<u64>,
     was_late: bool,
-    /// The server delivered before it was called, and was not first in line.
+    /// The server delivered before it was called, and its turn has not come since.
     unasked: bool,
 }
 
@@ -67,6 +67,9 @@ pub struct Rota {
     /// Those who were late and then beaten, at checking (`true`) or at doing. They are called last, so
     /// that one slow server costs one wait and not one for each step.
     tardy: BTreeSet<(ServerId, bool)>,
+    /// Those with an offer that has gone unaccepted for too long. They are called last to do anything
+    /// meanwhile, so that neighbours who withhold are waited for together and not one after another.
+    unserving: BTreeSet<ServerId>,
 }
 
 impl Rota {
@@ -78,6 +81,7 @@ impl Rota {
             paces: BTreeMap::new(),
             offered_ms: BTreeMap::new(),
             tardy: BTreeSet::new(),
+            unserving: BTreeSet::new(),
         }
     }
 
@@ -87,6 +91,7 @@ impl Rota {
             return self.duties.clear();
         };
         let mut open = open_duties(progress, mix);
+        open.retain(|&duty, _| !self.puts_off(progress, mix, duty, present));
         let mut before = std::mem::take(&mut self.duties);
         let wanted = wanted_offers(&before);
         for (&duty, calls) in &mut before {
@@ -100,6 +105,7 @@ impl Rota {
                 None => self.close(progress, mix, duty, &calls),
             }
         }
+        self.unserving = unserving(&open);
         for (&duty, calls) in &mut open {
             self.staff(progress, mix, duty, calls, present, now_ms);
         }
@@ -112,6 +118,11 @@ impl Rota {
             let pending = calls.iter().filter(|(_, call)| call.delivered_ms.is_none());
             pending.map(move |(&server, call)| (duty, server, call.at_ms))
         })
+    }
+
+    /// Whether anyone is to be called to a duty.
+    pub fn is_open(&self, duty: Duty) -> bool {
+        self.duties.contains_key(&duty)
     }
 
     /// The servers that would be called to a duty, best first.
@@ -127,9 +138,33 @@ impl Rota {
         line
     }
 
+    /// Whether this is the check of an offer that jumps a queue. Were all those checked, a quick liar could
+    /// take every batch, and its neighbours would have everyone's work.
+    fn puts_off(
+        &self,
+        progress: &Progress,
+        mix: &Mix,
+        duty: Duty,
+        present: &BTreeSet<ServerId>,
+    ) -> bool {
+        let Duty::Check(work @ Work { task, author }) = duty else { return false };
+        let Some(calls) = self.duties.get(&Duty::Do(task)) else { return false };
+        let asked = |server: &ServerId| calls.get(server).filter(|call| !call.unasked);
+        if matches!(task, Task::Share { .. }) || asked(&author).is_some() {
+            return false;
+        }
+        let mut ahead =
+            candidates(progress, Duty::Do(task)).into_iter().take_while(|&it| it != author);
+        ahead.any(|it| present.contains(&it) && asked(&it).is_some_and(|call| !call.was_late))
+            && !is_spot_check(progress, mix, work)
+    }
+
     fn is_tardy(&self, server: ServerId, duty: Duty) -> bool {
+        let checks = duty.kind() == Kind::Check;
         // A server never passes over itself: the others may still be counting on it.
-        Some(server) != self.me && self.tardy.contains(&(server, duty.kind() == Kind::Check))
+        Some(server) != self.me
+            && (self.tardy.contains(&(server, checks))
+                || (!checks && self.unserving.contains(&server)))
     }
 
     fn note_deliveries(
@@ -191,18 +226,35 @@ impl Rota {
             |delivered_ms, unasked| Call { at_ms: now_ms, delivered_ms, was_late: false, unasked };
         for &server in &line {
             if duty.delivered_by(mix, server) && !self.is_tardy(server, duty) {
-                calls.entry(server).or_insert(call(Some(now_ms), line.first() != Some(&server)));
+                calls.entry(server).or_insert(call(Some(now_ms), true));
             }
         }
+        let is_counted_on = |server, call: &mut Call| {
+            let due_ms = self.due_ms(mix, duty, server, call);
+            call.was_late |= due_ms.is_some_and(|due_ms| now_ms > due_ms);
+            due_ms.is_some_and(|due_ms| now_ms <= due_ms)
+        };
         let mut missing = needed(progress, mix, duty);
-        for (&server, call) in calls.iter_mut().filter(|(server, _)| line.contains(server)) {
-            let Some(due_ms) = self.due_ms(mix, duty, server, call) else { continue };
-            call.was_late |= now_ms > due_ms;
-            missing = missing.saturating_sub(usize::from(now_ms <= due_ms));
+        for (&server, call) in
+            calls.iter_mut().filter(|(it, call)| line.contains(it) && !call.unasked)
+        {
+            missing = missing.saturating_sub(is_counted_on(server, call).into());
         }
-        let fresh = line.into_iter().filter(|server| !calls.contains_key(server));
-        let fresh: Vec<_> = fresh.filter(|&server| !duty.delivered_by(mix, server)).collect();
-        calls.extend(fresh.into_iter().take(missing).map(|server| (server, call(None, false))));
+        // An offer that nobody asked for may be withheld, so it relieves nobody who comes before its author.
+        for server in line {
+            match calls.get_mut(&server) {
+                _ if missing == 0 => break,
+                Some(call) if call.unasked => {
+                    call.unasked = false;
+                    missing -= usize::from(is_counted_on(server, call));
+                }
+                None if !duty.delivered_by(mix, server) => {
+                    calls.insert(server, call(None, false));
+                    missing -= 1;
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Until when a call is counted on, if it is at all.
@@ -242,6 +294,15 @@ fn wanted_offers(duties: &BTreeMap<Duty, Calls>) -> BTreeSet<Work> {
         }
     }
     wanted
+}
+
+/// A share is never accepted, so that it lies unused says nothing of its author.
+fn unserving(duties: &BTreeMap<Duty, Calls>) -> BTreeSet<ServerId> {
+    let to_accept =
+        duties.iter().filter(|(duty, _)| matches!(duty.kind(), Kind::Shuffle | Kind::Output));
+    let calls = to_accept.flat_map(|(_, calls)| calls);
+    let overdue = calls.filter(|(_, call)| call.was_late && call.delivered_ms.is_some());
+    overdue.map(|(&server, _)| server).collect()
 }
 
 /// How many more servers a duty needs.

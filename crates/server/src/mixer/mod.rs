@@ -277,7 +277,7 @@ impl Mixer {
                 let may_follow =
                     |&author: &ServerId| mix.check_distinct(Work { task: next, author }).is_ok();
                 offered.accusers().is_empty()
-                    && !progress.blamed().contains_key(&work.author)
+                    && self.rota.is_open(Duty::Check(work))
                     && line.into_iter().find(may_follow) == Some(self.me)
             })
         });

@@ -1,6 +1,9 @@
 //! Who goes when, in simulated time: every node runs its own rota, as in a real round.
 
-use parmix_rehearsal::{lies::Name, workload::Disk};
+use parmix_rehearsal::{
+    lies::{Name, Plot},
+    workload::{Disk, Moment},
+};
 
 use super::publish_all;
 use crate::{
@@ -82,6 +85,29 @@ fn three_servers_that_withhold_all_they_offer_cost_no_more_than_three_dead_ones_
         [3, 4, 5].into_iter().fold(paced(|_| 1000), |it, liar| it.with_lie(liar, Name::Withhold));
     let reports = publish_all(&[dead(&[3, 4, 5], Cue::Start, CUTOFF_MS - 5000), liars]);
     assert!(reports[1].took_ms <= reports[0].took_ms + ONE_WAIT_MS);
+}
+
+#[test]
+fn a_liar_that_offers_every_shuffle_out_of_turn_costs_no_more_than_a_dead_one_and_one_wait() {
+    let liar = |name| paced(|_| 1000).with_lie(2, name);
+    let gone = dead(&[2], Cue::Start, CUTOFF_MS - 5000);
+    let reports = publish_all(&[gone, liar(Name::Identity), liar(Name::Ration)]);
+    for report in &reports[1..] {
+        assert!(report.took_ms <= reports[0].took_ms + ONE_WAIT_MS, "{} ms", report.took_ms);
+        assert!(shuffles_by(report, 2) <= 2 * 8, "more than its turn and one other at each step");
+    }
+}
+
+#[test]
+fn three_neighbours_that_withhold_their_outputs_are_waited_for_together() {
+    let mut liars = paced(|_| 1000);
+    for liar in &mut liars.machines[1..=3] {
+        liar.plots.push(Plot { name: Name::Withhold, from: Some(Moment::Decrypt) });
+    }
+    let reports = publish_all(&[paced(|_| 1000), liars]);
+    let (healthy, took) = (reports[0].took_ms, reports[1].took_ms);
+    // One wait for their shares, and one for their outputs.
+    assert!(took <= healthy + 2 * ONE_WAIT_MS, "{healthy} ms, {took} ms");
 }
 
 #[test]
