@@ -67,6 +67,9 @@ work out of turn takes no time. With no liar it takes 27.8 s.
 
 Liars can always play dead, so the first row is the floor. None of these lies now costs over 7.4 s more than that; it was 19.4 s.
 
+Liars could also get round the first rule by accusing each other's beaten offers, which then must be checked. Such checks now go to
+the back of a server's queue. None of our liars does this, so the order is tested and the gain is not measured.
+
 ## Found and left
 
 - **Three liars and one lost disk end the round for good.** Their shuffle is accepted with one honest holder. If that server

@@ -215,12 +215,14 @@ impl Mixer {
         chores.into_iter().filter_map(|(due, chore)| due.then_some(chore)).collect()
     }
 
-    /// What the rota asks of this server, oldest call first.
+    /// What the rota asks of this server, oldest call first. Checks of beaten offers come last: they can
+    /// only name a liar, and liars can ask for any number by accusing each other.
     fn duties(&mut self, progress: &Progress, mix: &Mix, plan: &mut Plan) -> Vec<Chore> {
         let mine = self.rota.pending().filter(|&(_, server, _)| server == self.me);
-        let mut mine: Vec<_> = mine.map(|(duty, _, called_ms)| (called_ms, duty)).collect();
-        mine.sort();
-        let chores = mine.into_iter().filter_map(|(_, duty)| match duty {
+        let mut mine: Vec<_> = mine.collect();
+        let is_beaten = |duty| matches!(duty, Duty::Check(work) if !mix.is_due(work.task));
+        mine.sort_by_key(|&(duty, _, called_ms)| (is_beaten(duty), called_ms));
+        let chores = mine.into_iter().filter_map(|(duty, ..)| match duty {
             Duty::Check(work) => Some(Chore::Check(work)),
             Duty::Do(task) => self.chore_for(progress, mix, task, plan),
         });

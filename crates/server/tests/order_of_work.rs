@@ -1,0 +1,68 @@
+//! What a server does first when liars have made work for it.
+
+#![allow(clippy::unwrap_used, reason = "this is test code")]
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use parmix_conformance::{Plan, Play};
+use parmix_crypto::{BatchId, Digest, ServerId, Step};
+use parmix_protocol::{Blob, Work};
+use parmix_server::{
+    disk::Disk,
+    mixer::{Chore, Contact, Mixer},
+};
+
+/// The mixer only asks what is held. Reading and writing are its worker's.
+struct HoldsAll;
+
+impl Disk for HoldsAll {
+    fn holds(&self, _: Blob) -> bool {
+        true
+    }
+
+    fn read(&self, _: Blob) -> Option<Bytes> {
+        None
+    }
+
+    fn write(&self, _: Blob, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn released(&self, _: BatchId, _: Step) -> io::Result<Option<Digest>> {
+        Ok(None)
+    }
+
+    fn note_release(&self, _: BatchId, _: Step, _: Digest) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Polls, and finishes the check that the mixer starts.
+fn next_check(mixer: &mut Mixer, play: &Play, now_ms: u64) -> Work {
+    let contact = Contact { in_step: true, present: play.round().servers().collect() };
+    let started = mixer.poll(play.state().progress(), &contact, now_ms).start;
+    let checked = |chore| if let Chore::Check(work) = chore { Some(work) } else { None };
+    let work = started.into_iter().find_map(checked).unwrap();
+    mixer.finished(Chore::Check(work), Ok(Vec::new())).unwrap();
+    work
+}
+
+#[test]
+fn an_offer_that_the_round_waits_for_is_checked_before_older_ones_that_are_beaten() {
+    let mut play = Play::new(Plan::nine(81)).start_mixing().clone();
+    for batch in [4, 5] {
+        let (decoy, winner) = (play.shuffle(batch, 0, 1), play.shuffle(batch, 0, batch));
+        play.offer(&decoy, 0).say(2, decoy.accusation()).offer(&winner, 0);
+        for server in batch + 1..=batch + 3 {
+            play.say(server, winner.vouch(server));
+        }
+    }
+    let mut mixer = Mixer::new(ServerId(3), Arc::new(HoldsAll));
+    assert_eq!(next_check(&mut mixer, &play, 100).author, ServerId(1));
+
+    let awaited = play.shuffle(0, 0, 0);
+    play.offer(&awaited, 0);
+    assert_eq!(next_check(&mut mixer, &play, 200), awaited.work);
+    assert_eq!(next_check(&mut mixer, &play, 300).author, ServerId(1));
+}
