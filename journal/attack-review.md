@@ -75,7 +75,15 @@ the back of a server's queue. None of our liars does this, so the order is teste
 - **Three liars and one lost disk end the round for good.** Their shuffle is accepted with one honest holder. If that server
   loses its data before another has fetched it, and the liars serve it no more, nobody can go on, and that server never votes
   again (`the_one_honest_holder_of_a_liars_shuffle_may_crash_but_not_lose_it`). It is a fourth fault, but the others only
-  make the round wait. A cure is a fifth voucher for every shuffle, a third more checking, or a rule that takes back an accepted step.
+  make the round wait. The gap lasts from acceptance until the next step's servers have fetched the batch, and those who were
+  called to check it are trying already. Three cures were weighed on paper, and none is simple:
+  - *Compute it again.* Only its author knows the permutation.
+  - *Take the step back.* An honest server may have released its shuffle of the lost batch by then. It would have to shuffle another
+    input in the same slot, which promise 3 forbids, so slots would need attempt numbers, in the proofs and in both verifiers. And
+    nobody can prove a loss, so T+1 signatures would have to be able to undo accepted work.
+  - *A fifth holder before acceptance,* whether it checks or only stores. No server knows which of the others are honest, so every
+    shuffle of every round would pay: a third more bytes, and the slowest of four transfers in place of three. With 2T+1
+    servers, T silent ones would then stop the round, which is a worse fault than the one cured.
 - **Liars who stay just in time are not passed over.** They raise the median, for their turns and their neighbours'. And with
   large batches a withheld share is waited for up to 18 shuffles' time, until four outputs have set a pace. Neither was measured.
 - **The time on a receipt is its leader's word.** Voters check only which deadlines it passes, so a liar can date a receipt
