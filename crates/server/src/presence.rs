@@ -36,6 +36,7 @@ struct Peer {
     /// When its last pulse came, or 0.
     pulse_ms: u64,
     can_work: bool,
+    catching_up: bool,
     /// The worst recent delay of its pulses, and when that pulse came.
     delay_ms: u64,
     delayed_at_ms: u64,
@@ -65,6 +66,16 @@ impl Presence {
             (peer.delay_ms, peer.delayed_at_ms) = (delay_ms, now_ms);
         }
         (peer.pulse_ms, peer.can_work) = (now_ms, can_work);
+    }
+
+    /// Notes whether a node says that it is catching up.
+    pub fn note_catching_up(&mut self, from: NodeId, catching_up: bool) {
+        self.peers.entry(from).and_modify(|peer| peer.catching_up = catching_up);
+    }
+
+    /// The other nodes that last said that they were catching up.
+    pub fn catching_up(&self) -> Vec<NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.catching_up).map(|(&node, _)| node).collect()
     }
 
     /// Notes that a node is sending a blob, which may be just what holds its pulses up.

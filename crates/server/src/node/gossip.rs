@@ -40,6 +40,8 @@ pub enum Gossip {
     Pulse {
         /// Whether it is in step and has its round secret.
         can_work: bool,
+        /// Whether it is still catching up, and so does not vote.
+        catching_up: bool,
         /// Its notice of giving up, repeated so that every node learns of it.
         gave_up: Option<Signed<GiveUp>>,
     },
@@ -134,7 +136,7 @@ impl Node {
             }
             let can_work = self.has_worker && self.contact().in_step;
             let gave_up = self.server().and_then(|me| self.gave_up.lock().get(&me).cloned());
-            self.broadcast(&Gossip::Pulse { can_work, gave_up });
+            self.broadcast(&Gossip::Pulse { can_work, catching_up: !self.caught_up(), gave_up });
             tokio::time::sleep(Duration::from_millis(PULSE_MS)).await;
         }
     }
@@ -147,7 +149,8 @@ impl Node {
         while let Some(bytes) = inbox.recv().await {
             let node = self.clone();
             let honest = match borsh::from_slice(&bytes) {
-                Ok(Gossip::Pulse { can_work, gave_up }) => {
+                Ok(Gossip::Pulse { can_work, catching_up, gave_up }) => {
+                    self.presence.lock().note_catching_up(from, catching_up);
                     self.presence.lock().pulse(from, can_work, self.clock.steady_ms());
                     gave_up.is_none_or(|notice| self.note_give_up(notice))
                 }

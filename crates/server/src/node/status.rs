@@ -9,13 +9,22 @@ use parmix_protocol::{
 };
 
 use super::Node;
+use crate::mixer::Contact;
+
+/// Who cannot play their part, as one node sees it.
+struct Missing {
+    absent: Vec<NodeId>,
+    catching_up: Vec<NodeId>,
+    /// Servers that cannot work. None is listed while the board stands still, since then all say so.
+    unable: Vec<ServerId>,
+}
 
 impl Node {
     /// This node's view of the round.
     pub fn status(&self) -> Status {
         let snapshot = self.ledger.snapshot();
         let progress = snapshot.progress.as_ref();
-        let absent = self.presence.lock().absent(self.clock.steady_ms());
+        let missing = self.missing();
         let batches = progress.mix().map(|mix| {
             mix.layout().batch_ids().map(|batch| batch_status(progress, mix, batch)).collect()
         });
@@ -27,8 +36,8 @@ impl Node {
             height: snapshot.height,
             phase: progress.phase(),
             inputs: progress.inputs(),
-            waiting: waiting(progress, &absent, &self.unable()),
-            absent,
+            waiting: waiting(progress, &missing),
+            absent: missing.absent,
             batches: batches.unwrap_or_default(),
             blamed: Blame::all(progress.blamed()),
             abort_requests: progress.abort_requests().keys().copied().collect(),
@@ -40,10 +49,17 @@ impl Node {
         }
     }
 
-    /// The servers that are absent, catching up, or without their round secret.
-    fn unable(&self) -> Vec<ServerId> {
-        let present = self.contact().present;
-        self.round().servers().filter(|server| !present.contains(server)).collect()
+    fn missing(&self) -> Missing {
+        let Contact { in_step, present } = self.contact();
+        let can_work =
+            |&it: &_| present.contains(&it) && (self.has_worker || Some(it) != self.server());
+        let unable = self.round().servers().filter(|server| in_step && !can_work(server));
+        let presence = self.presence.lock();
+        let (absent, mut catching_up) =
+            (presence.absent(self.clock.steady_ms()), presence.catching_up());
+        drop(presence);
+        catching_up.extend((!self.caught_up()).then_some(self.me));
+        Missing { absent, catching_up, unable: unable.collect() }
     }
 
     pub(super) fn usage(&self) -> Usage {
@@ -89,17 +105,23 @@ fn batch_status(progress: &Progress, mix: &Mix, batch: BatchId) -> BatchStatus {
     }
 }
 
-fn waiting(progress: &Progress, absent: &[NodeId], unable: &[ServerId]) -> Option<Waiting> {
+fn waiting(progress: &Progress, missing: &Missing) -> Option<Waiting> {
+    let Missing { absent, catching_up, unable } = missing;
     let (round, keygen) = (progress.round(), progress.keygen());
     let (nodes, quorum) = (round.manifest().node_count(), round.committee().quorum());
     let servers = |keep: &dyn Fn(&ServerId) -> bool| -> Vec<NodeId> {
         round.servers().filter(keep).map(NodeId::from).collect()
     };
+    let not_voting = round.nodes().filter(|it| absent.contains(it) || catching_up.contains(it));
+    let not_voting: Vec<_> = not_voting.collect();
     let out = |server: &ServerId| unable.contains(server) || progress.blamed().contains_key(server);
     let (waited_for, why) = match progress.phase() {
         Phase::Published | Phase::Aborted => return None,
         _ if nodes - absent.len() < quorum => {
             (absent.to_vec(), format!("the board needs {quorum} of its {nodes} nodes"))
+        }
+        _ if nodes - not_voting.len() < quorum => {
+            (not_voting, format!("the board needs {quorum} of its {nodes} nodes to have caught up"))
         }
         Phase::KeyGeneration if !keygen.dealing_closed() => {
             (servers(&|it| !keygen.dealt().contains(it)), "the key needs their deals".to_owned())

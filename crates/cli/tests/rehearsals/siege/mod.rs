@@ -4,3 +4,4 @@ mod disks;
 mod nodes;
 mod peers;
 mod public;
+mod status;
