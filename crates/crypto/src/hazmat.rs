@@ -53,6 +53,12 @@ pub fn bad_share(
     decrypt::prove_share(keys, key_share, id, rows, points)
 }
 
+/// The bytes of each secret in a key share, so that a test can look for them where they must not be.
+pub fn reveal(keys: &RoundKeys, key_share: &KeyShare) -> Result<Vec<[u8; 32]>> {
+    let secrets = key_share.decryption(keys)?.0.iter().chain(key_share.coin().0);
+    Ok(secrets.map(|secret| secret.to_bytes()).collect())
+}
+
 /// Adds `G` to the last point of `points`. In a ciphertext, that marks the plaintext.
 pub fn mark(points: &mut [u8]) -> Result<()> {
     let last = points.last_chunk_mut().ok_or(Error::Length)?;

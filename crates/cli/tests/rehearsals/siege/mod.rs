@@ -4,4 +4,5 @@ mod disks;
 mod nodes;
 mod peers;
 mod public;
+mod secrets;
 mod status;
