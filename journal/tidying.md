@@ -15,8 +15,10 @@ Some twins stay on purpose:
 - A liar cuts and stores its shuffle by itself, since it must get past the one-shuffle rule.
 - Four loops ask one node after another, and differ in just what matters: whether they hedge, on what sign, and when they give up.
 
-Others stay only because they were not worth a change: three crates pin their vectors with five lines each, and `parmix bench` and
-a rehearsal time a decompression in two ways, so their units may differ a little.
+Others stay only because they were not worth a change: three crates pin their vectors with five lines each.
+
+`parmix bench` once timed a decompression in its own way, as a mean of 50,000, and the figures in this journal are of that kind. It now
+takes a rehearsal's median of 15 readings, which a busy moment moves less.
 
 ## Licences
 

@@ -1,9 +1,8 @@
 //! `parmix bench`: what the cryptography costs on this machine.
 
-use std::{hint::black_box, num::NonZeroUsize, process::ExitCode, time::Instant};
+use std::{num::NonZeroUsize, process::ExitCode, time::Instant};
 
 use anyhow::{Context, Result};
-use curve25519_dalek::ristretto::CompressedRistretto;
 use parmix_crypto::{
     BatchId, Digest, MemberId, RoundId, ServerId, Step, ciphertext_len, decrypt,
     encoding::BYTES_PER_POINT,
@@ -11,6 +10,7 @@ use parmix_crypto::{
     shuffle::{self, Slot},
     submission,
 };
+use parmix_rehearsal::summary;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -79,12 +79,8 @@ impl Stopwatch {
     ) -> Result<(T, f64)> {
         let start = Instant::now();
         let result = self.pool.install(work)?;
-        Ok((result, micros_each(start, self.rows)))
+        Ok((result, summary::rounded(start.elapsed().as_secs_f64() * 1e6 / f64::from(self.rows))))
     }
-}
-
-fn micros_each(start: Instant, count: u32) -> f64 {
-    (start.elapsed().as_secs_f64() * 1e9 / f64::from(count)).round() / 1e3
 }
 
 fn measure(&Args { rows, width, threads, .. }: &Args) -> Result<Figures> {
@@ -110,12 +106,12 @@ fn measure(&Args { rows, width, threads, .. }: &Args) -> Result<Figures> {
         };
         (0..rows, &submissions).into_par_iter().try_for_each(check)
     })?;
-    let decompress_before = decompression(&input);
+    let decompress_before = summary::decompress_us();
     let (mixed, prove_us) = watch.time(|| shuffle::shuffle(&SLOT, key, secret, &input))?;
     let (batch, proof) = (&mixed.output, &mixed.proof);
     let ((), verify_us) = watch.time(|| shuffle::verify(&SLOT, key, &input, batch, proof))?;
     // The quicker of two readings, so that a busy moment cannot flatter the ratios.
-    let decompress_us = decompression(&input).min(decompress_before);
+    let decompress_us = summary::decompress_us().min(decompress_before);
 
     let (share, share_us) = watch.time(|| decrypt::share(&keys, key_share, id, batch))?;
     let ((), verify_share_us) =
@@ -142,15 +138,6 @@ fn measure(&Args { rows, width, threads, .. }: &Args) -> Result<Figures> {
         claim_us,
         proof_bytes: (proof.len() as f64 / f64::from(rows) * 100.0).round() / 100.0,
     })
-}
-
-fn decompression(points: &[u8]) -> f64 {
-    const COUNT: u32 = 50_000;
-    let start = Instant::now();
-    for point in points.as_chunks().0.iter().cycle().take(COUNT as usize) {
-        black_box(CompressedRistretto(*black_box(point)).decompress());
-    }
-    micros_each(start, COUNT)
 }
 
 fn print(figures: &Figures) {
