@@ -44,8 +44,9 @@ mutations: need-rust
 web: web/node_modules/.package-lock.json
 	cd web && npm run build
 
+# With an example among the targets, cargo picks the same features as for the tests, and so reuses their build.
 bins: need-rust
-	cargo build --workspace --bins --locked
+	cargo build --workspace --bins --examples --locked
 
 web/node_modules/.package-lock.json: web/package-lock.json | need-node
 	cd web && npm ci --no-audit --no-fund
