@@ -69,8 +69,20 @@ Three changes were made for that guess, and **none shows a gain above**:
   where there were some 290. No server said "busy" in these runs, since the driver opens too few connections to fill one.
 
 **Left open.** A server takes up to 6,144 submissions at once however slow it is, so an overloaded one queues (p99 of 15 s in
-the first pair) long before it says "busy". Admission by delay would be better, and needs a quiet machine to tune. And a
-late ballot is checked in full by every server that is asked, while the mix needs the cores.
+the first pair) long before it says "busy". And a late ballot is checked in full by every server that is asked, while the mix
+needs the cores.
+
+**Admission by delay was tried, and not kept.** A submission that had had no core for 2 s was told "busy". So that a flood could not use
+up a member's 2 s, addresses with many requests in hand shared one place in the queue. Four pairs of runs offered 12,000 ballots in 12 s,
+with nodes and clients pinned to 2 cores of a host with a load of 110 to 170:
+
+| | inputs | p99 of receipts, s |
+|---|---|---|
+| queueing | 8,004, 10,945, 4,737, 7,651 | 8.7, 3.8, 21.9, 14.1 |
+| "busy" after 2 s | 7,349, 9,125, 4,789, 4,699 | 19.6, 16.6, 11.1, 23.3 |
+
+The noise is large, and all clients had one address, but three pairs of four were worse. A likely reason: "busy" adds no capacity when all
+servers are overloaded, and the ballot loses its place and comes back later. When only one is, its clients ask another after 2 s anyway.
 
 ## Fuzzing
 
