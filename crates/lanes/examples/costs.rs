@@ -20,7 +20,7 @@ fn micros<T>(points: usize, work: impl Fn() -> T) -> f64 {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let lanes = Lanes::detect().ok_or("this processor has no AVX-512 IFMA")?;
+    let lanes = Lanes::get().ok_or("this processor has no lanes, or they are turned off")?;
     let n = env::args().nth(1).map_or(Ok(4096), |n| n.parse())?;
     let long = Vec::from_iter((2..n as u64 + 2).map(|i| Scalar::from(i * i + (1 << 40)).invert()));
     let low_half = |s: &Scalar| s.as_bytes().first_chunk().copied().map(u128::from_le_bytes);
@@ -33,7 +33,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let report = |name, dalek: f64, lanes: f64| {
         println!("{name:<24}{dalek:>9.3}{lanes:>9.3}{:>7.1}", dalek / lanes);
     };
-    println!("{:<24}{:>9}{:>9}{:>7}", "µs a point", "dalek", "lanes", "ratio");
+    println!("{:<24}{:>9}{:>9}{:>7}", "µs a point", "dalek", lanes.name(), "ratio");
     report(
         "decode",
         micros(n, || Vec::from_iter(words.iter().map(|w| CompressedRistretto(*w).decompress()))),

@@ -1,4 +1,4 @@
-//! The same interface where there is no AVX-512. No value of these types can exist.
+//! The same interface where the processor is no x86-64. No value of these types can exist.
 
 #![expect(missing_docs, reason = "documented for x86-64")]
 
@@ -14,8 +14,12 @@ pub struct Lanes(Infallible);
 pub struct Points(Infallible);
 
 impl Lanes {
-    pub fn detect() -> Option<Self> {
-        None
+    pub fn detect() -> impl Iterator<Item = Self> {
+        std::iter::empty()
+    }
+
+    pub fn name(self) -> &'static str {
+        match self.0 {}
     }
 
     pub fn decode<'a>(self, _: impl IntoIterator<Item = &'a Word>) -> Option<Points> {
@@ -23,6 +27,10 @@ impl Lanes {
     }
 
     pub fn halve(self, _: &[Word]) -> Option<Vec<Word>> {
+        match self.0 {}
+    }
+
+    pub fn halves_cheaply(self) -> bool {
         match self.0 {}
     }
 

@@ -1,22 +1,53 @@
 #![doc = include_str!("notes.md")]
 
-#[cfg_attr(target_arch = "x86_64", path = "ifma/mod.rs")]
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+
+#[cfg_attr(target_arch = "x86_64", path = "x86.rs")]
 #[cfg_attr(not(target_arch = "x86_64"), path = "absent.rs")]
-mod backend;
+mod interface;
 
 use std::{env, sync::LazyLock};
 
-pub use self::backend::{Lanes, Points};
+pub use self::interface::{Lanes, Points};
 
 /// An encoded point.
 pub type Word = [u8; 32];
 
+#[cfg(target_arch = "x86_64")]
+const LANES: usize = 8;
+
+/// A bit for each lane.
+#[cfg(target_arch = "x86_64")]
+type Mask = u8;
+
 impl Lanes {
-    /// Like [`Lanes::detect`], but nothing if the process was started with `PARMIX_LANES=off`.
+    /// The fastest backend that the processor can run.
+    ///
+    /// A process started with `PARMIX_LANES=avx2` gets no other, and with `PARMIX_LANES=off` none.
     pub fn get() -> Option<Self> {
-        static CHOICE: LazyLock<Option<Lanes>> = LazyLock::new(|| {
-            Lanes::detect().filter(|_| env::var_os("PARMIX_LANES").is_none_or(|it| it != "off"))
-        });
+        static CHOICE: LazyLock<Option<Lanes>> =
+            LazyLock::new(|| Lanes::choose(&env::var("PARMIX_LANES").unwrap_or_default()));
         *CHOICE
     }
+
+    fn choose(wish: &str) -> Option<Self> {
+        match wish {
+            "off" => None,
+            "avx2" => Self::detect().find(|lanes| lanes.name() == wish),
+            _ => Self::detect().next(),
+        }
+    }
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+#[test]
+fn a_slower_backend_or_none_can_be_asked_for() {
+    let chosen = |wish| Lanes::choose(wish).map(Lanes::name);
+    assert_eq!(chosen("off"), None);
+    assert_eq!(chosen("avx2"), avx2::detected().then_some("avx2"));
+    assert_eq!(chosen(""), ifma::detected().then_some("ifma").or(chosen("avx2")));
 }

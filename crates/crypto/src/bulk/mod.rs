@@ -99,7 +99,7 @@ pub(crate) fn check_points(words: &[Word]) -> Result<()> {
 
 /// The encodings of points that are about to be published. Runs on the calling thread.
 pub(crate) fn encode(points: &[RistrettoPoint]) -> Vec<Word> {
-    let Some(lanes) = lanes_for(points.len()) else {
+    let Some(lanes) = lanes_for(points.len()).filter(|lanes| lanes.halves_cheaply()) else {
         return points.iter().map(|point| point.compress().0).collect();
     };
     let doubles = RistrettoPoint::double_and_compress_batch(points);

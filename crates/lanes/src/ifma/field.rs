@@ -10,12 +10,10 @@ use std::arch::x86_64::{
 };
 
 use bytemuck::{must_cast, must_cast_ref};
+use macro_rules_attribute::apply;
 
-use super::LANES;
-use crate::Word;
-
-/// A bit for each lane.
-pub type Mask = u8;
+use super::vectorised;
+use crate::{LANES, Mask, Word};
 
 const LOW_51: u64 = (1 << 51) - 1;
 const ZERO: __m512i = splat(0);
@@ -47,56 +45,27 @@ impl From<Fe> for Wide {
     }
 }
 
-impl Fe {
-    pub const ZERO: Self = Self::splat([0; 5]);
-    pub const ONE: Self = Self::splat([1, 0, 0, 0, 0]);
-    /// The curve's `d = −121665/121666`.
-    pub const D: Self = Self::splat([
-        0x34dca135978a3,
-        0x1a8283b156ebd,
-        0x5e7a26001c029,
-        0x739c663a03cbb,
-        0x52036cee2b6ff,
-    ]);
-    /// `2d`.
-    pub const TWO_D: Self = Self::splat([
-        0x69b9426b2f159,
-        0x35050762add7a,
-        0x3cf44c0038052,
-        0x6738cc7407977,
-        0x2406d9dc56dff,
-    ]);
-    /// `√−1`.
-    pub const I: Self = Self::splat([
-        0x61b274a0ea0b0,
-        0xd5a5fc8f189d,
-        0x7ef5e9cbd0c60,
-        0x78595a6804c9e,
-        0x2b8324804fc1d,
-    ]);
-    /// `1/√(−1 − d)`.
-    pub const INVSQRT_A_MINUS_D: Self = Self::splat([
-        0xfdaa805d40ea,
-        0x2eb482e57d339,
-        0x7610274bc58,
-        0x6510b613dc8ff,
-        0x786c8905cfaff,
-    ]);
+/// The limbs of the low 255 bits of a number.
+const fn cut([a, b, c, d]: [u64; 4]) -> [u64; 5] {
+    let [b, c, d, e] = [a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12];
+    [a & LOW_51, b & LOW_51, c & LOW_51, d & LOW_51, e & LOW_51]
+}
 
-    pub const fn splat([a, b, c, d, e]: [u64; 5]) -> Self {
+impl Fe {
+    /// A number below `2²⁵⁵` in every lane. Its lowest 64 bits come first.
+    pub const fn constant(number: [u64; 4]) -> Self {
+        let [a, b, c, d, e] = cut(number);
         Self([splat(a), splat(b), splat(c), splat(d), splat(e)])
     }
 
     /// Up to eight words, with zero for the rest, and which lanes held a number below `p`.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn read(words: &[Word]) -> (Self, Mask) {
         let mut limbs = [[0; LANES]; 5];
         let mut top_bits = 0;
         for (lane, word) in words.iter().take(LANES).enumerate() {
-            let [a, b, c, d]: [u64; 4] = must_cast(*word);
-            let parts = [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12];
-            for k in 0..5 {
-                limbs[k][lane] = parts[k] & LOW_51;
+            for (k, limb) in cut(must_cast(*word)).into_iter().enumerate() {
+                limbs[k][lane] = limb;
             }
             top_bits |= (word[31] >> 7) << lane;
         }
@@ -104,7 +73,7 @@ impl Fe {
         (element, element.same_limbs(&element.canonical()) & !top_bits)
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn write(&self) -> [Word; LANES] {
         let limbs: [[u64; LANES]; 5] = must_cast(self.canonical().0);
         std::array::from_fn(|lane| {
@@ -115,7 +84,7 @@ impl Fe {
 
     /// The element of one lane, in all.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn broadcast(&self, lane: usize) -> Self {
         let limbs: &[[i64; LANES]; 5] = must_cast_ref(&self.0);
         let mut all = [ZERO; 5];
@@ -127,7 +96,7 @@ impl Fe {
 
     /// `other` in the lanes of `mask`, and `self` in the rest.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn or_where(&self, mask: Mask, other: &Self) -> Self {
         let mut limbs = self.0;
         for (limb, other) in limbs.iter_mut().zip(&other.0) {
@@ -137,25 +106,7 @@ impl Fe {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn add(&self, other: &Self) -> Self {
-        Wide(self.0).add(&Wide(other.0))
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn sub(&self, other: &Self) -> Self {
-        Wide(self.0).sub(&Wide(other.0))
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn neg(&self) -> Self {
-        Self::ZERO.sub(self)
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn twice(&self) -> Wide {
         let mut limbs = self.0;
         for limb in &mut limbs {
@@ -164,21 +115,9 @@ impl Fe {
         Wide(limbs)
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul(&self, other: &Self) -> Self {
-        self.mul_wide(other).carry()
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn square(&self) -> Self {
-        self.square_wide().carry()
-    }
-
     /// A product splits at bit 52 and limbs at bit 51, so the high halves count twice.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn mul_wide(&self, other: &Self) -> Wide {
         let (a, b) = (&self.0, &other.0);
         let mut z = [ZERO; 10];
@@ -198,7 +137,7 @@ impl Fe {
 
     /// As in [`Fe::mul_wide`], and the products of two different limbs count twice again.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn square_wide(&self) -> Wide {
         const PAIRS: [(usize, usize); 10] =
             [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
@@ -221,28 +160,16 @@ impl Fe {
         fold(&z)
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn equals(&self, other: &Self) -> Mask {
-        self.canonical().same_limbs(&other.canonical())
-    }
-
     /// RFC 9496 calls the odd elements negative.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn is_negative(&self) -> Mask {
         overlap(self.canonical().0[0], splat(1))
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn abs(&self) -> Self {
-        self.or_where(self.is_negative(), &self.neg())
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn same_limbs(&self, other: &Self) -> Mask {
+    #[apply(vectorised)]
+    pub fn same_limbs(&self, other: &Self) -> Mask {
         let mut same = Mask::MAX;
         for k in 0..5 {
             same &= equal(self.0[k], other.0[k]);
@@ -252,8 +179,8 @@ impl Fe {
 
     /// The value is below `2p`, so `p` comes off once if adding 19 reaches bit 255.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn canonical(&self) -> Self {
+    #[apply(vectorised)]
+    pub fn canonical(&self) -> Self {
         let mut reaches = NINETEEN;
         for limb in self.0 {
             reaches = shift_right::<51>(add(limb, reaches));
@@ -270,13 +197,13 @@ impl Fe {
 
 impl Wide {
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn carry(&self) -> Fe {
         carry(self.0)
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn add(&self, other: &Self) -> Fe {
         let mut limbs = self.0;
         for (limb, other) in limbs.iter_mut().zip(&other.0) {
@@ -286,7 +213,7 @@ impl Wide {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn sub(&self, other: &Self) -> Fe {
         let mut limbs = self.0;
         for k in 0..5 {
@@ -297,7 +224,7 @@ impl Wide {
 }
 
 #[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 fn double(columns: &mut [__m512i; 10]) {
     for column in columns {
         *column = add(*column, *column);
@@ -306,7 +233,7 @@ fn double(columns: &mut [__m512i; 10]) {
 
 /// Ten columns into five, since `2²⁵⁵ = 19`.
 #[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 fn fold(z: &[__m512i; 10]) -> Wide {
     let mut limbs = [ZERO; 5];
     for k in 0..5 {
@@ -317,7 +244,7 @@ fn fold(z: &[__m512i; 10]) -> Wide {
 
 /// Every limb hands its top 13 bits to the next, all at once. Any limbs will do.
 #[inline]
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 fn carry(z: [__m512i; 5]) -> Fe {
     let mut limbs = [add_low(and(z[0], LIMB), shift_right::<51>(z[4]), NINETEEN); 5];
     for k in 1..5 {
@@ -327,5 +254,4 @@ fn carry(z: [__m512i; 5]) -> Fe {
 }
 
 #[cfg(test)]
-#[path = "field_tests.rs"]
-mod tests;
+pub mod limbs;

@@ -64,7 +64,6 @@ fn numbers_at_the_edges_of_the_field_are_judged_alike() {
 
 #[test]
 fn one_bad_word_is_noticed_at_every_place_of_every_length() {
-    let Some(lanes) = Lanes::detect() else { return };
     let good = Vec::from_iter(multiples(73).iter().map(|point| point.compress().0));
     // Not canonical, negative, and `y = 0`; then no square, and negative `t`.
     let bad = [p(), 1_u8.into(), p() - 1_u8, 8_u8.into(), 2_u8.into()].map(|number| word(&number));
@@ -73,7 +72,12 @@ fn one_bad_word_is_noticed_at_every_place_of_every_length() {
         for (place, bad) in (0..len).flat_map(|place| bad.map(|bad| (place, bad))) {
             let mut words = good[..len].to_vec();
             words[place] = bad;
-            assert!(lanes.decode(&words).is_none(), "{bad:02x?} at {place} of {len}");
+            for lanes in Lanes::detect() {
+                assert!(
+                    lanes.decode(&words).is_none(),
+                    "{lanes:?}: {bad:02x?} at {place} of {len}"
+                );
+            }
         }
     }
 }
@@ -90,9 +94,10 @@ fn a_long_sum_fills_every_bucket() {
 
 #[test]
 fn points_beyond_the_last_weight_do_not_count() {
-    let Some(lanes) = Lanes::detect() else { return };
-    let points = lanes.decode(&[G.compress().0; 20]).unwrap();
-    assert_eq!(lanes.sum(&[Scalar::ONE; 3], [&points, &points]), G + G + G);
+    for lanes in Lanes::detect() {
+        let points = lanes.decode(&[G.compress().0; 20]).unwrap();
+        assert_eq!(lanes.sum(&[Scalar::ONE; 3], [&points, &points]), G + G + G);
+    }
 }
 
 proptest! {

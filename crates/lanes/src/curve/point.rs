@@ -3,7 +3,12 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson (2008). They are complete on this
 //! curve: equal points, opposite points and the identity need no care.
 
-use super::field::{Fe, Mask, Wide};
+use super::{
+    apply,
+    field::{Fe, Wide},
+    vectorised,
+};
+use crate::Mask;
 
 /// `(x/z, y/z)`, with `t = xy/z`.
 #[derive(Clone, Copy)]
@@ -25,14 +30,14 @@ pub struct Addend {
 impl Addend {
     /// `t` must be `xy`.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn new(x: &Fe, y: &Fe, t: &Fe) -> Self {
         Self { y_plus_x: y.add(x), y_minus_x: y.sub(x), two_d_t: t.mul(&Fe::TWO_D) }
     }
 
     /// The point of one lane, in all.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn broadcast(&self, lane: usize) -> Self {
         Self {
             y_plus_x: self.y_plus_x.broadcast(lane),
@@ -46,20 +51,20 @@ impl Point {
     pub const IDENTITY: Self = Self { x: Fe::ZERO, y: Fe::ONE, z: Fe::ONE, t: Fe::ZERO };
 
     /// The point of one lane, in all.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn broadcast(&self, lane: usize) -> Self {
         let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|it| it.broadcast(lane));
         Self { x, y, z, t }
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn neg(&self) -> Self {
         Self { x: self.x.neg(), t: self.t.neg(), ..*self }
     }
 
     /// `self − other` in the lanes of `minus`, and `self + other` in the rest.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn add_signed(&self, other: &Addend, minus: Mask) -> Self {
         let a = self.y.sub(&self.x).mul_wide(&other.y_minus_x.or_where(minus, &other.y_plus_x));
         let b = self.y.add(&self.x).mul_wide(&other.y_plus_x.or_where(minus, &other.y_minus_x));
@@ -69,7 +74,7 @@ impl Point {
         Self::finish(&b.sub(&a), &f.or_where(minus, &g), &g.or_where(minus, &f), &b.add(&a))
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn add(&self, other: &Self) -> Self {
         let a = self.y.sub(&self.x).mul_wide(&other.y.sub(&other.x));
         let b = self.y.add(&self.x).mul_wide(&other.y.add(&other.x));
@@ -79,7 +84,7 @@ impl Point {
     }
 
     /// `2ⁿ·self`, for `n` of one or more. Doubling does not read `t`, so only the last makes it.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     pub fn doubled(&self, n: usize) -> Self {
         let Self { mut x, mut y, mut z, .. } = *self;
         let mut left = n;
@@ -97,7 +102,7 @@ impl Point {
 
     /// The point `(e/g, h/f)`.
     #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorised)]
     fn finish(e: &Fe, f: &Fe, g: &Fe, h: &Fe) -> Self {
         Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
     }

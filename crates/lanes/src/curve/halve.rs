@@ -1,24 +1,25 @@
 //! Half of a point, by square roots. The notes derive the formulas, with these names.
 
 use super::{
-    LANES,
+    apply,
     encoding::{ABREAST, Decoded, decode_abreast, encode_if_even, inverse_roots},
     field::Fe,
     point::Point,
+    vectorised,
 };
-use crate::Word;
+use crate::{LANES, Word};
 
 /// `√(−1 − d)`.
 const C: Fe =
-    Fe::splat([0x95fb684d1d2, 0x67c90f568502d, 0x28b8094189c7, 0x3a9f861819b67, 0x4896ce40d47cb]);
+    Fe::constant([0x8168095fb684d1d2, 0x506271f3e487ab42, 0xf0c30336ce0a2e02, 0x4896ce40d47cb753]);
 /// `√(√−1/d)`.
 const KAPPA: Fe =
-    Fe::splat([0x2c7e4c56a2540, 0x40a2daf80bec7, 0x52aad890c33e4, 0x6acb2e1ad80ec, 0xc4ba48a0ac8]);
+    Fe::constant([0xf63ac7e4c56a2540, 0x430cf920516d7c05, 0x65c35b01d94aab62, 0x00c4ba48a0ac8d59]);
 /// `(√−1·y, y)` has order eight.
 const Y_OF_ORDER_EIGHT: Fe =
-    Fe::splat([0x7b2c28f95e826, 0x6513e9868b604, 0x6b37f57c263bf, 0x4589c99e36982, 0x5fc536d88023]);
+    Fe::constant([0xb027b2c28f95e826, 0xf098eff289f4c345, 0x3933c6d305acdfd5, 0x05fc536d880238b1]);
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 pub fn halve(words: &[Word]) -> Option<Vec<Word>> {
     let (x, y) = (Y_OF_ORDER_EIGHT.mul(&Fe::I), Y_OF_ORDER_EIGHT);
     let order_eight = Point { x, y, z: Fe::ONE, t: x.mul(&y) };
@@ -34,7 +35,7 @@ pub fn halve(words: &[Word]) -> Option<Vec<Word>> {
 }
 
 /// One of the two points of the curve that double to each. It may be odd, and so have no encoding.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 fn halve_on_curve(points: &[Decoded; ABREAST]) -> [Point; ABREAST] {
     let mut parts = [[Fe::ZERO; 2]; ABREAST];
     let mut radicands = [Fe::ZERO; ABREAST];

@@ -3,12 +3,12 @@
 use curve25519_dalek::Scalar;
 
 use super::{
-    LANES, Points,
+    Points, apply,
     encoding::{ABREAST, encode},
-    field::Mask,
     point::Point,
+    vectorised,
 };
-use crate::Word;
+use crate::{LANES, Mask, Word};
 
 /// Says that `±2^bit` times term number `term` is part of a sum.
 struct Step {
@@ -17,9 +17,9 @@ struct Step {
     minus: bool,
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 #[expect(clippy::indexing_slicing, reason = "steps name only columns that exist, and their rows")]
-pub fn combine(factors: &[Scalar], columns: &[Points], scale: &Scalar) -> Vec<Word> {
+pub fn combine(factors: &[Scalar], columns: &[&Points], scale: &Scalar) -> Vec<Word> {
     let rows = columns.iter().map(|column| column.len).min().unwrap_or(0);
     let (summing, scaling) = (plan(factors.iter().take(columns.len())), plan([scale]));
     let vectors = rows.div_ceil(LANES);
@@ -62,7 +62,7 @@ fn plan<'a>(scalars: impl IntoIterator<Item = &'a Scalar>) -> Vec<Step> {
 }
 
 /// Doubles and adds. `add` adds the term of a step, with its sign.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 fn follow(steps: &[Step], add: impl Fn(&Point, &Step) -> Point) -> Point {
     let mut sum = Point::IDENTITY;
     let next_bits = steps.iter().skip(1).map(|step| step.bit).chain([0]);

@@ -1,11 +1,12 @@
 //! Decoding and encoding, with the names of RFC 9496, sections 4.3.1 and 4.3.2.
 
 use super::{
-    LANES,
-    field::{Fe, Mask},
+    Points, apply,
+    field::Fe,
     point::{Addend, Point},
+    vectorised,
 };
-use crate::Word;
+use crate::{LANES, Mask, Word};
 
 /// Vectors whose square roots are taken side by side. One alone would wait for its own results.
 pub const ABREAST: usize = 2;
@@ -20,8 +21,8 @@ pub struct Decoded {
     pub r_over_c: Fe,
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn decode(words: &[Word]) -> Option<Vec<Addend>> {
+#[apply(vectorised)]
+pub fn decode(words: &[Word]) -> Option<Points> {
     let mut vectors = Vec::with_capacity(words.len().div_ceil(LANES));
     let addend = |point: &Decoded| Addend::new(&point.x, &point.y, &point.t);
     let (groups, rest) = words.as_chunks::<{ ABREAST * LANES }>();
@@ -31,11 +32,11 @@ pub fn decode(words: &[Word]) -> Option<Vec<Addend>> {
     for words in rest.chunks(LANES) {
         vectors.extend(decode_abreast::<1>(words)?.iter().map(addend));
     }
-    Some(vectors)
+    Some(Points { vectors, len: words.len() })
 }
 
 /// Lanes that have no word decode zero, which is the identity.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 pub fn decode_abreast<const N: usize>(words: &[Word]) -> Option<[Decoded; N]> {
     let words = words.chunks(LANES).chain(std::iter::repeat(&[][..]));
     let mut valid = Mask::MAX;
@@ -66,14 +67,14 @@ pub fn decode_abreast<const N: usize>(words: &[Word]) -> Option<[Decoded; N]> {
     (valid == Mask::MAX).then_some(points)
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 pub fn encode<const N: usize>(points: &[Point; N]) -> [[Word; LANES]; N] {
     encode_if_even(points).map(|(s, _)| s.write())
 }
 
 /// Each `s`, and the lanes whose point is twice another and not of order four or less. Only a point
 /// that is twice another has an encoding.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 pub fn encode_if_even<const N: usize>(points: &[Point; N]) -> [(Fe, Mask); N] {
     let mut parts = [[Fe::ZERO; 2]; N];
     let mut radicands = [Fe::ZERO; N];
@@ -101,7 +102,7 @@ pub fn encode_if_even<const N: usize>(points: &[Point; N]) -> [(Fe, Mask); N] {
 
 /// `±1/√w` for each `w`, and the lanes where that exists. Elsewhere it is `±√(√−1/w)`, and zero
 /// gives zero.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 pub fn inverse_roots<const N: usize>(radicands: &[Fe; N]) -> [(Fe, Mask); N] {
     // `ones_n` is `w` to the power `2ⁿ − 1`, and `(p − 5)/8 = 4·(2²⁵⁰ − 1) + 1`.
     let ones_2 = square_and_multiply(radicands, 1, radicands);
@@ -127,7 +128,7 @@ pub fn inverse_roots<const N: usize>(radicands: &[Fe; N]) -> [(Fe, Mask); N] {
 }
 
 /// Each base, squared `n` times, times its factor.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorised)]
 fn square_and_multiply<const N: usize>(bases: &[Fe; N], n: usize, factors: &[Fe; N]) -> [Fe; N] {
     let mut powers = *bases;
     for _ in 0..n {

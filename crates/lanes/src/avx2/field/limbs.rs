@@ -1,0 +1,32 @@
+//! The bounds of the notes, and limbs as integers, for the tests of the field.
+
+use super::*;
+
+pub const COUNT: usize = 6;
+pub const PLACE: [usize; COUNT + 1] = super::PLACE;
+
+pub const FE: [(i128, i128); COUNT] = [size(43), size(42), size(43), size(42), size(43), size(42)];
+pub const WIDE: [(i128, i128); COUNT] = [size(50); COUNT];
+pub const CARRIABLE: [(i128, i128); COUNT] = [size(51); COUNT];
+
+const fn size(bits: u32) -> (i128, i128) {
+    (-(1 << bits), 1 << bits)
+}
+
+pub fn wide(limbs: [[i128; COUNT]; LANES]) -> Wide {
+    let limb = |h: usize, k: usize| [0, 1, 2, 3].map(|i| limbs[4 * h + i][k] as f64 * UNIT[k]);
+    Wide([0, 1].map(|h| std::array::from_fn(|k| must_cast(limb(h, k)))))
+}
+
+pub fn fe(limbs: [[i128; COUNT]; LANES]) -> Fe {
+    Fe(wide(limbs).0)
+}
+
+pub fn of_lane(wide: Wide, lane: usize) -> [i128; COUNT] {
+    let half: [[f64; 4]; COUNT] = must_cast(wide.0[lane / 4]);
+    std::array::from_fn(|k| {
+        let units = half[k][lane % 4] / UNIT[k];
+        assert_eq!(units.fract(), 0.0, "limb {k} is no multiple of its unit");
+        units as i128
+    })
+}
