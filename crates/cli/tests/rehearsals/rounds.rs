@@ -64,6 +64,17 @@ fn boards_with_one_witness_or_none_publish() {
 }
 
 #[test]
+fn a_witness_has_the_result_from_the_tallies_before_it_fetches_any_plaintexts() {
+    let played = rehearse(&small(), []).published();
+    let witness = played.summary.costs.nodes[9].seal_to_result.as_ref().unwrap();
+    let mib = |kind: &str| witness.received_mib[kind];
+    let a_point_a_ballot = (32 * played.summary.inputs) as f64 / f64::from(1 << 20);
+    assert!(mib("outputs") < a_point_a_ballot, "{witness:?}");
+    assert_eq!(mib("shuffles") + mib("shares"), 0.0);
+    assert!(["votes", "certificates", "blocks", "statements"].map(mib).iter().all(|&it| it > 0.0));
+}
+
+#[test]
 fn other_numbers_of_servers_and_of_tolerated_liars_publish() {
     for (servers, tolerate) in [(1, 0), (3, 1), (7, 2), (13, 4)] {
         let played =
