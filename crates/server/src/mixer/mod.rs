@@ -101,7 +101,8 @@ impl Mixer {
             if let Some(mix) = progress.mix() {
                 chores.extend(self.duties(progress, mix, &mut plan));
                 chores.extend(self.anticipate(progress, mix, contact));
-                self.prefetch(progress, mix, contact, &mut plan);
+                self.prefetch_inputs(progress, mix, contact, &mut plan);
+                self.prefetch_shares(progress, mix, contact, &mut plan);
             }
         }
         for chore in chores {
@@ -251,11 +252,7 @@ impl Mixer {
         batch: BatchId,
         plan: &mut Plan,
     ) -> Option<Chore> {
-        let usable = mix.offers_for(Task::Share { batch }).filter(|share| {
-            !progress.blamed().contains_key(&share.work().author)
-                && !share.accusers().contains(&self.me)
-                && !self.false_shares.contains(&share.work())
-        });
+        let usable = self.usable_shares(progress, mix, batch);
         let (held, lacking): (Vec<_>, Vec<_>) = usable.partition(|share| self.holds(&share.held()));
         let held: Vec<_> = held.into_iter().map(|share| share.work().author).collect();
         let chosen = self.combining.entry(batch).or_default();
@@ -267,6 +264,19 @@ impl Mixer {
             return None;
         }
         Some(Chore::Combine { batch, shares: chosen.clone() })
+    }
+
+    fn usable_shares<'a>(
+        &self,
+        progress: &'a Progress,
+        mix: &'a Mix,
+        batch: BatchId,
+    ) -> impl Iterator<Item = &'a Offered> {
+        mix.offers_for(Task::Share { batch }).filter(|share| {
+            !progress.blamed().contains_key(&share.work().author)
+                && !share.accusers().contains(&self.me)
+                && !self.false_shares.contains(&share.work())
+        })
     }
 
     /// The offers after which, if they are accepted, the next step will be this server's.
@@ -286,8 +296,21 @@ impl Mixer {
         early.map(|offered| Chore::Anticipate(offered.work())).collect()
     }
 
+    /// Whoever will combine a batch's shares fetches each as it is offered.
+    fn prefetch_shares(&self, progress: &Progress, mix: &Mix, contact: &Contact, plan: &mut Plan) {
+        for task in mix.due() {
+            let Task::Share { batch } = task else { continue };
+            let output = Duty::Do(Task::Output { batch });
+            if self.rota.line_up(progress, output, &contact.present).first() == Some(&self.me) {
+                let shares = self.usable_shares(progress, mix, batch);
+                plan.fetch
+                    .extend(shares.take(progress.round().threshold()).flat_map(Offered::held));
+            }
+        }
+    }
+
     /// While an author is at work, those who will check it fetch its input.
-    fn prefetch(&self, progress: &Progress, mix: &Mix, contact: &Contact, plan: &mut Plan) {
+    fn prefetch_inputs(&self, progress: &Progress, mix: &Mix, contact: &Contact, plan: &mut Plan) {
         for (duty, author, _) in self.rota.pending() {
             let Duty::Do(task @ Task::Shuffle { .. }) = duty else { continue };
             let check = Duty::Check(Work { task, author });
