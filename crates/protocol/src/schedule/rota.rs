@@ -261,8 +261,13 @@ impl Rota {
     fn due_ms(&self, mix: &Mix, duty: Duty, server: ServerId, call: &Call) -> Option<u64> {
         let patience = self.patience_ms(mix, duty.kind());
         let Some(delivered_ms) = call.delivered_ms else {
-            let pace = self.paces.get(&duty.kind());
-            return Some(pace.map_or(call.at_ms, |pace| pace.start(server, call.at_ms)) + patience);
+            // Shares and outputs stand in one queue, so delivering either is an excuse.
+            let queue = match duty.kind() {
+                Kind::Share | Kind::Output => &[Kind::Share, Kind::Output][..],
+                kind => &[kind],
+            };
+            let paces = queue.iter().filter_map(|kind| self.paces.get(kind));
+            return Some(paces.fold(call.at_ms, |ms, pace| pace.start(server, ms)) + patience);
         };
         // An offer may be withheld. It is given up on after a second set of servers has tried to use it.
         let users = match duty {

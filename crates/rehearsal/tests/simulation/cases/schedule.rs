@@ -51,6 +51,14 @@ fn a_healthy_cluster_does_no_shuffle_twice_however_slow_loaded_or_uneven() {
 }
 
 #[test]
+fn a_server_that_is_busy_with_its_shares_is_not_late_with_its_output() {
+    let uneven = |slow| paced(|node| if node == slow { 2500 } else { 600 });
+    for report in publish_all(&[uneven(0), uneven(4), uneven(7)]) {
+        assert_eq!(report.combined, 9);
+    }
+}
+
+#[test]
 fn the_steps_of_absent_servers_are_taken_over_at_once_and_by_one_server_each() {
     let gone = |servers| dead(servers, Cue::Start, CUTOFF_MS - 5000);
     let reports = publish_all(&[gone(&[]), gone(&[4]), gone(&[3, 4, 5]), gone(&[1, 4, 7])]);

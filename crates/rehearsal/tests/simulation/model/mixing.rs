@@ -59,6 +59,8 @@ impl World {
 
     fn begin(&mut self, node: usize, chore: Chore, progress: Arc<Progress>) {
         self.trace(format_args!("node {node} begins {chore:?}"));
+        self.report.combined +=
+            usize::from(matches!(chore, Chore::Combine { .. }) && !self.scenario.is_liar(node));
         let percent = match chore {
             Chore::Shuffle { .. } | Chore::Anticipate(_) | Chore::Combine { .. } => 100,
             Chore::Check(_) | Chore::Share { .. } => 60,

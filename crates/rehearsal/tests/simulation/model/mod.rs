@@ -68,6 +68,8 @@ pub struct Report {
     pub authors: BTreeMap<(u16, u16), usize>,
     /// How often each honest server computed each batch and step.
     pub computed: BTreeMap<(usize, u16, u16), usize>,
+    /// How often honest servers began to combine shares.
+    pub combined: usize,
     /// How often things of note happened, so that a test can tell that they did.
     pub seen: BTreeMap<&'static str, usize>,
 }
