@@ -6,6 +6,7 @@
 
 mod pace;
 mod rota;
+mod stand_in;
 
 use parmix_crypto::{ServerId, Step};
 pub use rota::{Duty, Rota};
@@ -53,7 +54,9 @@ fn author_before(mix: &Mix, task: Task, step: Step) -> Option<ServerId> {
 /// Every server that may do a duty, in the order in which they are called.
 pub fn candidates(progress: &Progress, duty: Duty) -> Vec<ServerId> {
     let (task, first) = match duty {
-        Duty::Do(task) => (task, first_choice(progress, task)),
+        Duty::Do(task) => {
+            (task, stand_in::of(progress, task).or_else(|| first_choice(progress, task)))
+        }
         Duty::Check(work) => (work.task, Some(work.author)),
     };
     let (Some(mix), Some(first)) = (progress.mix(), first) else { return Vec::new() };

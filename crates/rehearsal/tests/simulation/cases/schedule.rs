@@ -69,6 +69,19 @@ fn the_steps_of_absent_servers_are_taken_over_at_once_and_by_one_server_each() {
 }
 
 #[test]
+fn the_second_phase_is_shared_evenly_when_three_neighbours_failed_in_the_first() {
+    let gaps = [[2, 3, 4], [7, 8, 0]];
+    let reports = publish_all(&gaps.map(|gap| dead(&gap, Cue::Accepted(1), 300)));
+    for (gap, report) in gaps.iter().zip(reports) {
+        for server in (0..9).filter(|server| !gap.contains(server)) {
+            let own =
+                |&(&(_, step), &author): &(&(u16, u16), &usize)| step >= 4 && author == server;
+            assert_eq!(report.authors.iter().filter(own).count(), 6, "server {server}");
+        }
+    }
+}
+
+#[test]
 fn servers_that_die_mid_mix_add_only_the_time_to_notice_and_the_shuffle_that_was_lost() {
     let reports = publish_all(&[
         dead(&[3, 4, 5], Cue::Start, CUTOFF_MS - 5000),
