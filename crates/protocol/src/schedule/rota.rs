@@ -159,12 +159,14 @@ impl Rota {
             && !is_spot_check(progress, mix, work)
     }
 
+    /// A server never passes over itself: the others may still be counting on it.
     fn is_tardy(&self, server: ServerId, duty: Duty) -> bool {
-        let checks = duty.kind() == Kind::Check;
-        // A server never passes over itself: the others may still be counting on it.
-        Some(server) != self.me
-            && (self.tardy.contains(&(server, checks))
-                || (!checks && self.unserving.contains(&server)))
+        let was_beaten = self.tardy.contains(&(server, duty.kind() == Kind::Check));
+        (Some(server) != self.me && was_beaten) || self.is_unserving(server, duty)
+    }
+
+    fn is_unserving(&self, server: ServerId, duty: Duty) -> bool {
+        Some(server) != self.me && duty.kind() != Kind::Check && self.unserving.contains(&server)
     }
 
     fn note_deliveries(
@@ -232,7 +234,9 @@ impl Rota {
         let is_counted_on = |server, call: &mut Call| {
             let due_ms = self.due_ms(mix, duty, server, call);
             call.was_late |= due_ms.is_some_and(|due_ms| now_ms > due_ms);
-            due_ms.is_some_and(|due_ms| now_ms <= due_ms)
+            // Whoever seems to withhold one offer is not waited for with its next.
+            let withheld = call.delivered_ms.is_some() && self.is_unserving(server, duty);
+            !withheld && due_ms.is_some_and(|due_ms| now_ms <= due_ms)
         };
         let mut missing = needed(progress, mix, duty);
         for (&server, call) in

@@ -125,10 +125,11 @@ fn three_neighbours_that_withhold_their_outputs_are_waited_for_together() {
     for liar in &mut liars.machines[1..=3] {
         liar.plots.push(Plot { name: Name::Withhold, from: Some(Moment::Decrypt) });
     }
-    let reports = publish_all(&[paced(|_| 1000), liars]);
-    let (healthy, took) = (reports[0].took_ms, reports[1].took_ms);
-    // One wait for their shares, and one for their outputs.
-    assert!(took <= healthy + 2 * ONE_WAIT_MS, "{healthy} ms, {took} ms");
+    let healthy = publish_all(&[paced(|_| 1000)])[0].took_ms;
+    for report in publish_all(&[0, 1, 2, 3].map(|seed| Scenario { seed, ..liars.clone() })) {
+        // One wait for their shares, and one for their outputs.
+        assert!(report.took_ms <= healthy + 2 * ONE_WAIT_MS, "{healthy} ms, {} ms", report.took_ms);
+    }
 }
 
 #[test]
