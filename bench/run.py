@@ -47,6 +47,10 @@ def batches(count, faults=None):
     return Case(name, f"{steady(36_000, faults=faults)} --batches {count}", APART, more="anonymity")
 
 
+def small(count, n):
+    return Case(f"b{count}-n{n}", f"{steady(n, 3)} --batches {count}", APART, more="anonymity")
+
+
 def servers(count, n):
     workload = f"{steady(n, 3 + n * count / 80_000)} --servers {count} --batches {count}"
     return Case(f"m{count}-{n // 1000}k", workload, f"{LEAN} --threads 2")
@@ -66,6 +70,7 @@ EXPERIMENTS = {
     "lanes": [Case("clean", FULL), Case("lanes-off", FULL, lanes=False)],
     "faults": [Case(it, f"{FULL} --faults {it}") for it in ("kill-one", "pause-one", "kill-many")],
     "batches": [batches(count, faults) for faults in (None, "kill-many") for count in (9, 1, 18, 36)],
+    "anonymity": [small(count, n) for n in (2_400, 8_100) for count in (9, 18, 36)],
     "intake": [Case("intake", MINUTE), Case("intake-kill", f"{MINUTE} --faults kill-busiest")],
     "verifiers": [Case("everyone", steady(36_000), APART, other=True), Case("four", steady(36_000), APART)],
     "servers": [servers(count, 24_000) for count in (9, 18, 36, 72)],
@@ -78,7 +83,7 @@ EXPERIMENTS = {
 
 def anonymity(parmix, out, window_ms):
     report = json.loads((out / "anonymity.json").read_text())
-    return " ".join(f"{key}={value:.4g}" for key, value in report.items() if isinstance(value, (int, float)))
+    return " ".join(f"{key}={value:.6g}" for key, value in report.items() if isinstance(value, (int, float)))
 
 
 def verify(parmix, out, window_ms):
