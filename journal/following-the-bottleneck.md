@@ -45,8 +45,8 @@ untouched. Dropping the comparison of inputs is one of the breaks in `tests/muta
 | waiting for acceptance | 26.1, 31.5, 32.3 | 1,028, 1,136, 1,166 |
 
 It won each pair, by 7 to 26%, but the ranges overlap. We
-had guessed 30%. In simulation it costs 7% when three neighbours are dead. The other build is this one without the call to
-`Mixer::anticipate`.
+had guessed 30%. In simulation it costs 7% when three neighbours are dead. The other build was this one without the call to
+`Mixer::anticipate`. Commit `4ad121d` makes that change to later code, and the next commit takes it back.
 
 Two things came with it. Checks got a thread pool of their own: in the baseline's timeline a check that began during a shuffle
 ended with it, 8 s later. And the rota now times a shuffle from the offer of its input, or a step that was ready at once would
