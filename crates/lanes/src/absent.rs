@@ -38,10 +38,6 @@ impl Lanes {
         match self.0 {}
     }
 
-    pub fn terms_per_sum(self) -> usize {
-        match self.0 {}
-    }
-
     pub fn combine(self, _: &[Scalar], _: &[Points], _: &Scalar) -> Vec<Word> {
         match self.0 {}
     }

@@ -90,17 +90,6 @@ impl Lanes {
         CompressedRistretto(word).decompress().expect("a sum of points is a point")
     }
 
-    /// How many terms a caller with many threads should give to one [`Lanes::sum`].
-    ///
-    /// Long sums take a fifth fewer additions, but more memory, and are harder to share out. That
-    /// is worth it only where additions are dear.
-    pub fn terms_per_sum(self) -> usize {
-        match self.0 {
-            Backend::Ifma => 4096,
-            Backend::Avx2 => 32_768,
-        }
-    }
-
     /// The encoding of `scale·Σₖ factors[k]·columns[k][i]` for each row `i` that all columns have.
     ///
     /// The time grows with the length of the scalars, and a small negative one counts as short.

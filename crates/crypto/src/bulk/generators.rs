@@ -81,7 +81,7 @@ pub(crate) fn sum_chunks(
     sum: impl Fn(&[Scalar], Vec<&RistrettoPoint>) -> RistrettoPoint + Sync,
 ) -> RistrettoPoint {
     let blocks = blocks(values.len(), |block| _ = block.points());
-    chunks(values, &blocks, CHUNK)
+    chunks(values, &blocks)
         .map(|(values, blocks)| {
             sum(values, blocks.iter().flat_map(|block| block.points()).take(values.len()).collect())
         })
@@ -91,7 +91,7 @@ pub(crate) fn sum_chunks(
 /// `Σᵢ values[i]·Gᵢ`, for public values.
 pub(super) fn sum_in_lanes(lanes: Lanes, values: &[Scalar]) -> RistrettoPoint {
     let blocks = blocks(values.len(), |block| _ = block.in_lanes(lanes));
-    chunks(values, &blocks, lanes.terms_per_sum())
+    chunks(values, &blocks)
         .map(|(values, blocks)| lanes.sum(values, blocks.iter().map(|block| block.in_lanes(lanes))))
         .sum()
 }
@@ -99,8 +99,6 @@ pub(super) fn sum_in_lanes(lanes: Lanes, values: &[Scalar]) -> RistrettoPoint {
 fn chunks<'a>(
     values: &'a [Scalar],
     blocks: &'a [Arc<Block>],
-    terms: usize,
 ) -> impl ParallelIterator<Item = (&'a [Scalar], &'a [Arc<Block>])> {
-    let count = terms.div_ceil(BLOCK);
-    values.par_chunks(count * BLOCK).zip(blocks.par_chunks(count))
+    values.par_chunks(CHUNK).zip(blocks.par_chunks(CHUNK / BLOCK))
 }

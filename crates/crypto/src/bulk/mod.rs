@@ -16,10 +16,10 @@ use crate::{
     group::{self, Word},
 };
 
-/// Rows in one of dalek's multiscalar multiplications. Longer ones save little and take more memory.
+/// Rows in one multiscalar multiplication. Longer ones save little and take more memory.
 pub(crate) const CHUNK: usize = 4096;
 
-/// A sum in lanes has costs that do not fall with its length, so dalek does the shortest.
+/// A sum in lanes empties hundreds of buckets however short it is, so dalek does the shortest.
 const FEWEST_ROWS_FOR_LANES: usize = 32;
 
 /// One or more rows of encoded points, all of one length.
@@ -111,9 +111,8 @@ pub(crate) fn column_sum(rows: Rows, column: usize, weights: &[Scalar]) -> Resul
     if weights.len() != rows.len() {
         return Err(Error::Length);
     }
-    let terms = Lanes::get().map_or(CHUNK, Lanes::terms_per_sum);
-    rows.chunks(terms)
-        .zip(weights.par_chunks(terms))
+    rows.chunks(CHUNK)
+        .zip(weights.par_chunks(CHUNK))
         .map(|(chunk, weights)| {
             let words = chunk.column(column);
             match lanes_for(chunk.len()) {

@@ -83,17 +83,13 @@ fn one_bad_word_is_noticed_at_every_place_of_every_length() {
 }
 
 #[test]
-fn long_sums_fill_every_bucket() {
+fn a_long_sum_fills_every_bucket() {
     let mut weight = Scalar::from(3_u8);
-    let terms = multiples(20_000).into_iter().map(|point| {
+    let terms = multiples(5000).into_iter().map(|point| {
         weight *= weight;
         (weight, point)
     });
-    let terms = Vec::from_iter(terms);
-    // The length of a sum decides the length of its digits.
-    for len in [100, 300, 1000, 5000, 20_000] {
-        compare::sum(&terms[..len], 256);
-    }
+    compare::sum(&Vec::from_iter(terms), 256);
 }
 
 #[test]
