@@ -10,8 +10,8 @@ A case is words joined by hyphens: `b18` for eighteen batches; `lost` to kill th
 eighths of the shuffles are accepted; and the name of a build, given as `--build NAME=PATH`. A build
 named `cascade` is taken to make four shuffles in all. The cases take turns.
 
-The clients' machine tells the others each round's seed and time, and hangs up when the round is over.
-Every key follows from the seed, so use a network that nobody else can reach.
+The clients' machine tells the others each round's seed and time, asks each for its report when the
+round is over, and hangs up. Every key follows from the seed, so use a network that nobody else can reach.
 """
 
 import argparse
@@ -27,11 +27,14 @@ import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.request import urlopen
 
 from run import COLUMNS, anonymity, figures, short, verify
 
 SERVERS = 9
 THRESHOLD = 4
+# The generator's closing surge peaks at this many times the mean rate.
+SURGE = 4.5
 
 
 @dataclass
@@ -60,9 +63,14 @@ class Case:
         return THRESHOLD if self.cascade else 2 * THRESHOLD * self.batches
 
 
+def window_s(args):
+    return args.n / args.rate * (SURGE if args.surge else 1) + 0.5
+
+
 def write_workload(case, args, scratch, seed, submissions):
-    shape = f"-n {submissions} --members {args.n + args.n // 24} --window-s {args.n / args.rate + 0.5}"
-    shape += f" --steady --full-comments --batches {case.batches} --give-up-s {args.give_up_s} --seed {seed}"
+    shape = f"-n {submissions} --members {args.n + args.n // 24} --window-s {window_s(args)}"
+    shape += f" --full-comments --batches {case.batches} --give-up-s {args.give_up_s} --seed {seed}"
+    shape += "" if args.surge else " --steady"
     subprocess.run([case.parmix, "workload", scratch / "vote", *shape.split()], check=True, capture_output=True)
 
 
@@ -87,12 +95,13 @@ def play_clients(case, args, scratch, listener):
     for node in nodes:
         node.sendall(f"{case.name} {seed} {open_at}\n".encode())
     prepare(case, args, scratch, seed, open_at)
-    print(f"{case.name}-{seed}: cutoff at {open_at + args.n / args.rate + 0.5}", file=sys.stderr, flush=True)
+    print(f"{case.name}-{seed}: cutoff at {open_at + window_s(args)}", file=sys.stderr, flush=True)
     done = rehearse(case, scratch, "--attach --no-receipts" + (" --wait-for-mirrors" if args.mirrors else ""))
+    print(done.stdout + done.stderr[-1000:], file=sys.stderr, flush=True)
+    reports = sorted(map(ask_for_report, nodes), key=lambda report: report["node"])
     for node in nodes:
         node.close()
 
-    print(done.stdout + done.stderr[-1000:], file=sys.stderr, flush=True)
     line, out = [case.name, seed, done.returncode], scratch / "out"
     if (out / "summary.json").exists():
         shutil.copy(out / "summary.json", args.logs / f"{case.name}-{seed}.json")
@@ -100,8 +109,18 @@ def play_clients(case, args, scratch, listener):
         line += figures(summary, SERVERS)
         if summary["outcome"] == "published":
             notes = [anonymity, verify] if args.verify_again else [anonymity]
-            line.append(" ".join(note(case.parmix, out, None) for note in notes))
+            more = [note(case.parmix, out) for note in notes]
+            more += [f"restart_s={it['restart_s']:.1f}" for it in reports if "restart_s" in it]
+            if args.timeline:
+                more.append("timeline=" + "|".join(it["tasks"] for it in reports[:SERVERS]))
+            line.append(" ".join(more))
     print(",".join(map(short, line)), flush=True)
+
+
+def ask_for_report(node):
+    node.sendall(b"report\n")
+    with node.makefile() as told:
+        return json.loads(told.readline())
 
 
 def play_node(case, args, scratch):
@@ -114,16 +133,62 @@ def play_node(case, args, scratch):
         prepare(case, args, scratch, seed, open_at)
         doomed = case.lost and args.node in args.lose
         command = [case.parmix, "serve", scratch / f"out/nodes/{args.node}", "--events"]
-        with (args.logs / f"{name}-{seed}.log").open("a", buffering=1) as log:
+        log_path = args.logs / f"{name}-{seed}.log"
+        with log_path.open("a", buffering=1) as log:
             node = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
             last = math.ceil(case.shuffles() * 3 / 8) if doomed else None
             follower = threading.Thread(target=follow, args=(node, log, last))
             follower.start()
             try:
+                told.readline()
+                report = {"node": args.node, "tasks": tasks(log_path, int(open_at) + window_s(args))}
+                if args.node == args.restart:
+                    height = status(args).get("height", 0)
+                    node.kill()
+                    follower.join()
+                    node = subprocess.Popen(command, stdout=log, stderr=log)
+                    report["restart_s"] = seconds_until_in_step(args, height)
+                clients.sendall(json.dumps(report).encode() + b"\n")
                 told.read()
             finally:
                 node.kill()
                 follower.join()
+                node.wait()
+
+
+def status(args):
+    """What this machine's node says of itself, if it answers."""
+    host, port = args.hosts.split(",")[args.node], 7002 + 3 * args.node
+    try:
+        with urlopen(f"http://{host}:{port}/v1/status", timeout=5) as answer:
+            return json.load(answer)
+    except OSError:
+        return {}
+
+
+def seconds_until_in_step(args, height):
+    began = time.monotonic()
+    while time.monotonic() - began < args.give_up_s:
+        now = status(args)
+        if now.get("ready") and now["height"] >= height:
+            return time.monotonic() - began
+        time.sleep(0.1)
+    return math.inf
+
+
+def tasks(log_path, cutoff_s):
+    """A server's tasks as kind, start and length, in tenths of a second from the cutoff; capitals are checks."""
+    began, spans = {}, []
+    for line in log_path.read_text().splitlines():
+        if line.startswith("{") and line.endswith("}") and "task" in (event := json.loads(line)):
+            at = round(event["at_ms"] / 100 - cutoff_s * 10)
+            task = json.dumps([event["task"], event.get("checking")])
+            if event["event"] == "started":
+                began[task] = at
+            elif event["event"] == "finished" and task in began:
+                kind = {"shuffle": "s", "share": "d", "output": "o"}[event["task"]["kind"]]
+                spans.append(f"{kind if event['checking'] is None else kind.upper()}{began[task]}+{at - began[task]}")
+    return "".join(spans)
 
 
 def follow(node, log, last):
@@ -159,12 +224,15 @@ def main():
     add("--build", action="append", default=[], metavar="NAME=PATH", help="another build, for cases to name")
     add("-n", type=int, default=400_000, help="ballots")
     add("--rate", type=int, default=10_000, help="submissions a second")
+    add("--surge", action="store_true", help="an opening rush, and a closing surge that peaks at --rate")
     add("--runs", type=int, default=3)
     add("--lose", type=lambda text: set(map(int, text.split(","))), default="2,3,4", help="who is killed")
     add("--lead-s", type=float, help="the time for keys and encryption; the default suits 8 cores")
     add("--give-up-s", type=int, default=900)
     add("--mirrors", action="store_true", help="nodes copy and verify the record, and the clients wait for that")
     add("--verify-again", action="store_true", help="also time `parmix verify` in a process of its own")
+    add("--restart", type=int, metavar="NODE", help="after each round, kill this node and time its return")
+    add("--timeline", action="store_true", help="add each server's tasks to the line, for bench/plot.py")
     add("--scratch", type=Path, help="where to put the nodes' data and the record")
     add("--logs", type=Path, default=Path("logs"), help="where to leave events and summaries")
     args = parser.parse_args()

@@ -77,32 +77,19 @@ EXPERIMENTS = {
     "servers-idle": [servers(count, 6_000) for count in (9, 18, 36, 72)],
     "sizes": [Case(f"n{n // 1000}k", steady(n), more="verify") for n in (20_000, 60_000, 600_000)],
     "full-size": [Case("n2400k", steady(2_400_000, 245), more="verify")],
-    "timeline": [Case("timeline", steady(60_000), APART, more="timeline")],
 }
 
 
-def anonymity(parmix, out, window_ms):
+def anonymity(parmix, out):
     report = json.loads((out / "anonymity.json").read_text())
     return " ".join(f"{key}={value:.6g}" for key, value in report.items() if isinstance(value, (int, float)))
 
 
-def verify(parmix, out, window_ms):
+def verify(parmix, out):
     """`parmix verify` in a process of its own, under GNU time's eye."""
     timed = ["/usr/bin/time", "-f", "wall_s=%e user_s=%U system_s=%S peak_kib=%M exit=%x"]
     done = subprocess.run([*timed, parmix, "verify", out / "record"], capture_output=True, text=True)
     return done.stderr.splitlines()[-1]
-
-
-def timeline(parmix, out, window_ms):
-    """Each server's tasks as kind, start and length, in twentieths of a second; capitals are checks."""
-    rows = {}
-    for span in map(json.loads, (out / "timeline.jsonl").open()):
-        if span["finished_ms"] is not None:
-            start, end = (round((span[key] - window_ms) / 50) for key in ("started_ms", "finished_ms"))
-            kind = {"shuffle": "s", "share": "d", "output": "o"}[span["kind"]]
-            kind = kind if span["checking"] is None else kind.upper()
-            rows.setdefault(span["server"], []).append(f"{kind}{start}+{end - start}")
-    return "|".join("".join(rows[server]) for server in sorted(rows))
 
 
 def figures(summary, server_count):
@@ -142,7 +129,7 @@ def play(case, parmix, scratch):
         line += figures(summary, round_["servers"])
         notes = summary["crashes"]
         if case.more and summary["outcome"] == "published":
-            notes.append(globals()[case.more](parmix, out, round_["window_s"] * 1000))
+            notes.append(globals()[case.more](parmix, out))
         line.append(" ".join(notes).replace(",", " "))
     print(",".join(map(short, line)), flush=True)
 
