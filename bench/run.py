@@ -57,6 +57,8 @@ def servers(count, n):
 
 
 FULL = steady(200_000, 22)
+# The closing surge is 4.5 times the mean rate, so this peaks at 10,000 a second.
+SURGE = "-n 200000 --window-s 90"
 MINUTE = "-n 600000 --steady --window-s 60.5 --give-up-s 4"
 EXPERIMENTS = {
     "headline": [
@@ -67,6 +69,7 @@ EXPERIMENTS = {
         Case("baseline-mirrors", FULL, "--wait-for-mirrors", other=True),
         Case("mirrors", FULL, "--wait-for-mirrors"),
     ],
+    "surge": [Case("baseline-surge", SURGE, other=True), Case("surge", SURGE)],
     "lanes": [Case("clean", FULL), Case("lanes-off", FULL, lanes=False)],
     "faults": [Case(it, f"{FULL} --faults {it}") for it in ("kill-one", "pause-one", "kill-many")],
     "batches": [batches(count, faults) for faults in (None, "kill-many") for count in (9, 1, 18, 36)],
@@ -138,7 +141,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("experiments", nargs="+", choices=EXPERIMENTS)
     parser.add_argument("--parmix", default="target/release/parmix")
-    parser.add_argument("--other", help="the build that `headline`, `mirrors` or `verifiers` compares with")
+    parser.add_argument("--other", help="the build that an experiment compares with")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--only", nargs="+", metavar="CASE", help="leave out the other cases")
     parser.add_argument("--no-header", action="store_true")

@@ -23,7 +23,7 @@ By the design's figures, nearly half of it was six constant-time multiplications
 |---|---|
 | A table with a row for each byte of the factor, using dalek's additions | Kept. A shuffle of 266,667 rows fell from 5.5–6.2 s to 3.3–4.0 s. |
 | Make the masks during the window | Not built. They could not then depend on the input's digest, which is what keeps two shuffles of a slot unrelated if a board forks. It also takes 2 GB a server. |
-| Double each ciphertext at each step, so that compression can be batched | Not built. By count it saves 23 µs of about 110, but changes the statement that is proved, and both verifiers. |
+| Double each ciphertext at each step, so that compression can be batched | Not built. It changes the statement that is proved, and both verifiers. We later [got most of it](cheaper-secrets.md) without that. |
 | Add the masks in eight lanes | Not built. Secrets stay with dalek. |
 
 The table's addresses depend on the factors, which dalek's do not. We accept that because the prover already reads its input
@@ -66,7 +66,8 @@ A model of whole steps, over all sets of dead servers, compared who should begin
 | spread evenly over the living | 5, 6, 6 |
 
 Even spreading wins a seventh, with three dead only. But it needs every server to agree on the whole set of the dead; where
-they differ, nobody begins a batch until the wait for lateness runs out. We kept the ring.
+they differ, nobody begins a batch until the wait for lateness runs out. We kept the ring, until we saw that the board can supply
+the agreement: [takeover](takeover.md#spreading-orphaned-batches).
 
 ## Thin links
 
