@@ -5,47 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use parmix_crypto::{BatchId, ServerId};
 
 use super::{
-    candidates, follows_on, is_spot_check,
+    candidates,
+    duty::{Duty, Kind, needed, open_duties},
+    follows_on, is_spot_check,
     pace::{Pace, first_patience_ms},
 };
 use crate::{Mix, Progress, Task, Work};
 
-/// Something that the round needs from some server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Duty {
-    /// Vouch for an offer, or accuse it.
-    Check(Work),
-    /// Make an offer.
-    Do(Task),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
-    Check,
-    Shuffle,
-    Share,
-    Output,
-}
-
-impl Duty {
-    fn kind(self) -> Kind {
-        match self {
-            Self::Check(_) => Kind::Check,
-            Self::Do(Task::Shuffle { .. }) => Kind::Shuffle,
-            Self::Do(Task::Share { .. }) => Kind::Share,
-            Self::Do(Task::Output { .. }) => Kind::Output,
-        }
-    }
-
-    /// Whether `server`'s part in it is on the board.
-    pub fn delivered_by(self, mix: &Mix, server: ServerId) -> bool {
-        match self {
-            Self::Do(task) => mix.offer(Work { task, author: server }).is_some(),
-            Self::Check(work) => mix.offer(work).is_some_and(|offered| offered.judged_by(server)),
-        }
-    }
-}
-
+/// One server's part in one duty.
 struct Call {
     at_ms: u64,
     delivered_ms: Option<u64>,
@@ -90,8 +57,10 @@ impl Rota {
         let Some(mix) = progress.mix().filter(|_| progress.ending().is_none()) else {
             return self.duties.clear();
         };
-        let mut open = open_duties(progress, mix);
-        open.retain(|&duty, _| !self.puts_off(progress, mix, duty, present));
+        let mut open: BTreeMap<_, _> = (open_duties(progress, mix).into_iter())
+            .filter(|&duty| !self.puts_off(progress, mix, duty, present))
+            .map(|duty| (duty, Calls::new()))
+            .collect();
         let mut before = std::mem::take(&mut self.duties);
         let wanted = wanted_offers(&before);
         for (&duty, calls) in &mut before {
@@ -195,6 +164,7 @@ impl Rota {
         }
     }
 
+    /// Remembers, of a duty that is over, who was late and beaten, and who won in time.
     fn close(&mut self, progress: &Progress, mix: &Mix, duty: Duty, calls: &Calls) {
         let won = |server: ServerId| match duty {
             Duty::Do(Task::Share { .. }) => Some(duty.delivered_by(mix, server)),
@@ -214,6 +184,7 @@ impl Rota {
         }
     }
 
+    /// Calls more servers to a duty, until as many can be counted on as it needs.
     fn staff(
         &self,
         progress: &Progress,
@@ -305,44 +276,11 @@ fn wanted_offers(duties: &BTreeMap<Duty, Calls>) -> BTreeSet<Work> {
     wanted
 }
 
-/// A share is never accepted, so that it lies unused says nothing of its author.
+/// The authors of offers that are overdue for acceptance. Shares are never accepted, and do not count.
 fn unserving(duties: &BTreeMap<Duty, Calls>) -> BTreeSet<ServerId> {
     let to_accept =
         duties.iter().filter(|(duty, _)| matches!(duty.kind(), Kind::Shuffle | Kind::Output));
     let calls = to_accept.flat_map(|(_, calls)| calls);
     let overdue = calls.filter(|(_, call)| call.was_late && call.delivered_ms.is_some());
     overdue.map(|(&server, _)| server).collect()
-}
-
-/// How many more servers a duty needs.
-fn needed(progress: &Progress, mix: &Mix, duty: Duty) -> usize {
-    let threshold = progress.round().threshold();
-    match duty {
-        Duty::Do(Task::Share { .. }) => threshold,
-        Duty::Do(_) => 1,
-        Duty::Check(work) => mix.offer(work).map_or(0, |offered| {
-            threshold.saturating_sub(offered.vouchers().len().max(offered.accusers().len()))
-        }),
-    }
-}
-
-fn open_duties(progress: &Progress, mix: &Mix) -> BTreeMap<Duty, Calls> {
-    let threshold = progress.round().threshold();
-    let unblamed = |server| !progress.blamed().contains_key(&server);
-    let to_do = mix.due().filter(|&task| match task {
-        Task::Output { batch } => {
-            let shares = mix.offers_for(Task::Share { batch });
-            shares.filter(|share| unblamed(share.work().author)).count() >= threshold
-        }
-        _ => true,
-    });
-    let to_check = mix.offers().filter(|offered| {
-        let Work { task, author } = offered.work();
-        let needs_vouches = || !matches!(task, Task::Share { .. }) && mix.is_due(task);
-        offered.vouchers().len() < threshold
-            && unblamed(author)
-            && (!offered.accusers().is_empty() || needs_vouches())
-    });
-    let duties = to_do.map(Duty::Do).chain(to_check.map(|offered| Duty::Check(offered.work())));
-    duties.map(|duty| (duty, Calls::new())).collect()
 }

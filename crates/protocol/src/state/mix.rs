@@ -1,4 +1,7 @@
-//! The rules of mixing and decryption. Who goes when is only policy, and is not decided here.
+//! The state of mixing and decryption: what is due, and on what input. Who goes when is only policy, and
+//! is not decided here.
+
+mod judging;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,11 +13,8 @@ use parmix_crypto::{
     shuffle,
 };
 
-use super::{
-    Invalid, Offered,
-    blame::{Blamed, Evidence, blame},
-};
-use crate::{Blob, Held, Offer, Round, Source, Task, Work, concat, layout::Layout, tally::Tally};
+use super::{Invalid, Offered};
+use crate::{Blob, Held, Round, Source, Task, Work, concat, layout::Layout, tally::Tally};
 
 /// Every offer since the coin, and which were accepted.
 #[derive(Clone)]
@@ -249,141 +249,4 @@ impl Mix {
         };
         Some(Source::Blobs(parts))
     }
-
-    pub(super) fn add_offer(
-        &mut self,
-        author: ServerId,
-        offer: &Offer,
-        blamed: &mut Blamed,
-    ) -> Result<(), Invalid> {
-        let (task, work) = (offer.task, Work { task: offer.task, author });
-        check_unblamed(author, blamed)?;
-        if let Some(first) = self.offer(work) {
-            if first.offer() == offer {
-                return Err(Invalid::Repeated);
-            }
-            blame(blamed, author, Evidence::TwoOffers { task });
-            return Ok(());
-        }
-        if !self.is_due(task) {
-            return Err(Invalid::NotDue(task));
-        }
-        self.check_distinct(work)?;
-        match self.shape(author, offer) {
-            Some(offered) => self.settle(offered, blamed),
-            None => blame(blamed, author, Evidence::Misshapen { task }),
-        }
-        Ok(())
-    }
-
-    fn shape(&self, author: ServerId, offer: &Offer) -> Option<Offered> {
-        let mut expected: Vec<_> =
-            self.blob_lens(offer.task).iter().map(|&len| len as u64).collect();
-        if let (Task::Output { .. }, [_, limit], [_, tally]) =
-            (offer.task, expected.as_mut_slice(), offer.blobs.as_slice())
-        {
-            *limit = tally.len.min(*limit);
-        }
-        if !offer.blobs.iter().map(|blob| blob.len).eq(expected) {
-            return None;
-        }
-        let mut offered = Offered::new(author, offer.clone());
-        if let Task::Output { batch } = offer.task {
-            let claim = Claim::from_bytes(self.round.width(), &offer.claim).ok()?;
-            let own =
-                claim.check_endorsement(&self.keys, author, batch, &offer.endorsement).ok()?;
-            offered.claim = Some((claim, vec![own]));
-        } else if !offer.claim.is_empty() || !offer.endorsement.is_empty() {
-            return None;
-        }
-        Some(offered)
-    }
-
-    pub(super) fn vouch(
-        &mut self,
-        server: ServerId,
-        work: Work,
-        offer: &Digest,
-        endorsement: &[u8],
-        blamed: &mut Blamed,
-    ) -> Result<(), Invalid> {
-        let mut offered = self.open_to_judgement(server, work, offer, blamed)?;
-        if let Some((claim, endorsements)) = &mut offered.claim {
-            let checked =
-                claim.check_endorsement(&self.keys, server, work.task.batch(), endorsement);
-            endorsements.push(checked.map_err(|_| Invalid::FalseEndorsement)?);
-        } else if !endorsement.is_empty() {
-            return Err(Invalid::FalseEndorsement);
-        }
-        offered.vouchers.insert(server);
-        self.settle(offered, blamed);
-        Ok(())
-    }
-
-    pub(super) fn accuse(
-        &mut self,
-        server: ServerId,
-        work: Work,
-        offer: &Digest,
-        blamed: &mut Blamed,
-    ) -> Result<(), Invalid> {
-        let mut offered = self.open_to_judgement(server, work, offer, blamed)?;
-        offered.accusers.insert(server);
-        self.settle(offered, blamed);
-        Ok(())
-    }
-
-    /// An offer stays open to judgement after another has won its task, so that its lie can be named.
-    fn open_to_judgement(
-        &self,
-        server: ServerId,
-        work: Work,
-        digest: &Digest,
-        blamed: &Blamed,
-    ) -> Result<Offered, Invalid> {
-        check_unblamed(server, blamed)?;
-        check_unblamed(work.author, blamed)?;
-        let offered = self.offer(work).filter(|offered| offered.digest() == *digest);
-        let offered = offered.ok_or(Invalid::UnknownOffer(work))?;
-        if offered.judged_by(server) {
-            return Err(Invalid::Repeated);
-        }
-        if offered.vouchers.len() >= self.round.threshold() {
-            return Err(Invalid::Accepted(work));
-        }
-        Ok(offered.clone())
-    }
-
-    /// Stores an offer, and draws the consequences if T+1 servers now agree about it. Its blobs then
-    /// go into the record, where they also prove wrong whoever signed the opposite.
-    fn settle(&mut self, offered: Offered, blamed: &mut Blamed) {
-        let Work { task, author } = offered.work();
-        if offered.accusers.len() >= self.round.threshold() {
-            blame(blamed, author, Evidence::Accused { task });
-            // Endorsing a false output's claim is no lie: it is how the output is tested.
-            for &voucher in offered.vouchers.iter().filter(|_| offered.claim.is_none()) {
-                blame(blamed, voucher, Evidence::FalseVouch { task, author });
-            }
-        } else if offered.vouchers.len() >= self.round.threshold() {
-            let holds = offered.claim.as_ref().is_none_or(|(claim, endorsements)| {
-                claim.holds(&self.keys, endorsements) == Ok(true)
-            });
-            if !holds {
-                blame(blamed, author, Evidence::FalseOutput { task });
-            } else if !matches!(task, Task::Share { .. }) && !self.authors.contains_key(&task) {
-                self.authors.insert(task, author);
-                if let Task::Shuffle { step, .. } = task {
-                    *self.passed.entry(step).or_default() += 1;
-                }
-                for &accuser in &offered.accusers {
-                    blame(blamed, accuser, Evidence::FalseAccusation { task, author });
-                }
-            }
-        }
-        self.offers.insert(offered.work(), Arc::new(offered));
-    }
-}
-
-fn check_unblamed(server: ServerId, blamed: &Blamed) -> Result<(), Invalid> {
-    if blamed.contains_key(&server) { Err(Invalid::Blamed(server)) } else { Ok(()) }
 }

@@ -1,0 +1,75 @@
+//! What the round needs from its servers, as the board alone says.
+
+use parmix_crypto::ServerId;
+
+use crate::{Mix, Progress, Task, Work};
+
+/// Something that the round needs from some server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Duty {
+    /// Vouch for an offer, or accuse it.
+    Check(Work),
+    /// Make an offer.
+    Do(Task),
+}
+
+/// Duties of one kind take about as long as each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Check,
+    Shuffle,
+    Share,
+    Output,
+}
+
+impl Duty {
+    pub(super) fn kind(self) -> Kind {
+        match self {
+            Self::Check(_) => Kind::Check,
+            Self::Do(Task::Shuffle { .. }) => Kind::Shuffle,
+            Self::Do(Task::Share { .. }) => Kind::Share,
+            Self::Do(Task::Output { .. }) => Kind::Output,
+        }
+    }
+
+    /// Whether `server`'s part in it is on the board.
+    pub fn delivered_by(self, mix: &Mix, server: ServerId) -> bool {
+        match self {
+            Self::Do(task) => mix.offer(Work { task, author: server }).is_some(),
+            Self::Check(work) => mix.offer(work).is_some_and(|offered| offered.judged_by(server)),
+        }
+    }
+}
+
+/// How many more servers a duty needs.
+pub(super) fn needed(progress: &Progress, mix: &Mix, duty: Duty) -> usize {
+    let threshold = progress.round().threshold();
+    match duty {
+        Duty::Do(Task::Share { .. }) => threshold,
+        Duty::Do(_) => 1,
+        Duty::Check(work) => mix.offer(work).map_or(0, |offered| {
+            threshold.saturating_sub(offered.vouchers().len().max(offered.accusers().len()))
+        }),
+    }
+}
+
+/// The tasks that can be done now, and the offers that still need judging.
+pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> Vec<Duty> {
+    let threshold = progress.round().threshold();
+    let unblamed = |server| !progress.blamed().contains_key(&server);
+    let to_do = mix.due().filter(|&task| match task {
+        Task::Output { batch } => {
+            let shares = mix.offers_for(Task::Share { batch });
+            shares.filter(|share| unblamed(share.work().author)).count() >= threshold
+        }
+        _ => true,
+    });
+    let to_check = mix.offers().filter(|offered| {
+        let Work { task, author } = offered.work();
+        let needs_vouches = || !matches!(task, Task::Share { .. }) && mix.is_due(task);
+        offered.vouchers().len() < threshold
+            && unblamed(author)
+            && (!offered.accusers().is_empty() || needs_vouches())
+    });
+    to_do.map(Duty::Do).chain(to_check.map(|offered| Duty::Check(offered.work()))).collect()
+}

@@ -1,0 +1,70 @@
+//! What a server begins before it is called, so that the round waits less once it is.
+
+use parmix_crypto::ServerId;
+use parmix_protocol::{
+    Mix, Offered, Progress, Task, Work,
+    schedule::{Duty, follows_on},
+};
+
+use super::{Chore, Contact, Mixer, Plan};
+
+impl Mixer {
+    /// The offers after which, if they are accepted, the next step will be this server's.
+    pub(super) fn anticipate(
+        &self,
+        progress: &Progress,
+        mix: &Mix,
+        contact: &Contact,
+    ) -> Vec<Chore> {
+        let shuffles = mix.due().filter_map(|task| Some((task, task.next_step()?)));
+        let early = shuffles.filter(|&(_, next)| follows_on(mix, next)).flat_map(|(task, next)| {
+            mix.offers_for(task).filter(move |offered| {
+                let work = offered.work();
+                let line = self.rota.line_up(progress, Duty::Check(work), &contact.present);
+                let may_follow =
+                    |&author: &ServerId| mix.check_distinct(Work { task: next, author }).is_ok();
+                offered.accusers().is_empty()
+                    && self.rota.is_open(Duty::Check(work))
+                    && line.into_iter().find(may_follow) == Some(self.me)
+            })
+        });
+        early.map(|offered| Chore::Anticipate(offered.work())).collect()
+    }
+
+    /// Whoever will combine a batch's shares fetches each as it is offered.
+    pub(super) fn prefetch_shares(
+        &self,
+        progress: &Progress,
+        mix: &Mix,
+        contact: &Contact,
+        plan: &mut Plan,
+    ) {
+        for task in mix.due() {
+            let Task::Share { batch } = task else { continue };
+            let output = Duty::Do(Task::Output { batch });
+            if self.rota.line_up(progress, output, &contact.present).first() == Some(&self.me) {
+                let shares = self.usable_shares(progress, mix, batch);
+                plan.fetch
+                    .extend(shares.take(progress.round().threshold()).flat_map(Offered::held));
+            }
+        }
+    }
+
+    /// While an author is at work, those who will check it fetch its input.
+    pub(super) fn prefetch_inputs(
+        &self,
+        progress: &Progress,
+        mix: &Mix,
+        contact: &Contact,
+        plan: &mut Plan,
+    ) {
+        for (duty, author, _) in self.rota.pending() {
+            let Duty::Do(task @ Task::Shuffle { .. }) = duty else { continue };
+            let check = Duty::Check(Work { task, author });
+            let checkers = self.rota.line_up(progress, check, &contact.present);
+            if checkers.iter().take(progress.round().threshold() - 1).any(|&it| it == self.me) {
+                plan.fetch.extend(mix.source(task).iter().flat_map(|it| it.blobs()).cloned());
+            }
+        }
+    }
+}
