@@ -12,7 +12,7 @@ use super::{
     apply,
     field::{
         Fe, Wide,
-        limbs::{CARRIABLE, COUNT, FE, PLACE, WIDE, fe, of_lane, wide},
+        limbs::{CARRIABLE, CARRIED, COUNT, FE, PLACE, WIDE, fe, of_lane, wide},
     },
     vectorised,
 };
@@ -82,7 +82,7 @@ fn check_elements(a: Fe, b: Fe) {
 #[apply(vectorised)]
 fn check_wides(a: Wide, b: Wide, any: Wide) {
     for lane in 0..LANES {
-        let of = |element: Fe| value(element, lane, FE);
+        let of = |element: Fe| value(element, lane, CARRIED);
         let (x, y) = (value(a, lane, WIDE), value(b, lane, WIDE));
         assert_eq!(of(a.add(&b)), (&x + &y) % p());
         assert_eq!(of(a.sub(&b)), (&x + p() - &y) % p());

@@ -8,6 +8,7 @@ pub const PLACE: [usize; COUNT + 1] = [0, 51, 102, 153, 204, 255];
 pub const FE: [(i128, i128); COUNT] = [(0, (1 << 51) + (1 << 18) - 1); COUNT];
 pub const WIDE: [(i128, i128); COUNT] = [(0, (1 << 61) - 1); COUNT];
 pub const CARRIABLE: [(i128, i128); COUNT] = [(0, (1 << 64) - 1); COUNT];
+pub const CARRIED: [(i128, i128); COUNT] = FE;
 
 pub fn wide(limbs: [[i128; COUNT]; LANES]) -> Wide {
     Wide(std::array::from_fn(|k| must_cast(limbs.map(|lane| lane[k] as u64))))
