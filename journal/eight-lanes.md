@@ -61,7 +61,7 @@ The crate was to stay only if a whole round got 1.5 times cheaper. 200,000 ballo
 | the largest server, MiB | 474, 466 | 627, 620, 618 |
 
 The cheapest run without lanes costs 1.74 times the dearest with them, so the crate stays. A processor without IFMA
-gains nothing, and not every recent server has it: our other benchmark host did not.
+gained nothing, and not every recent server has it: our other benchmark host did not. See [lanes-without-ifma](lanes-without-ifma.md).
 
 ## Wrong guesses
 
@@ -81,7 +81,7 @@ A wrong answer here could pass a forged shuffle, so:
 - Each operation is compared with dalek: encodings around 0, p and every power of two, the other spellings of a point,
   a bad word at every place of every length up to 73, equal and opposite points in one bucket, digits that carry.
 - The fuzz target `lanes` makes the same comparisons. 22,380 inputs in 76 s found no difference. That is a short run.
-- `make test` runs the tests of `crates/crypto` with lanes and without. A processor that has no IFMA tests only dalek.
+- `make test` runs the tests of `crates/crypto` with lanes and without. A processor tests only the backends that it can run.
 - We broke the crate in 15 ways, such as dropping each of the decoder's checks. The tests noticed 13. One of the other two
   changed no result. The last was a real gap: comparing only four limbs of five passed every test, since random elements
   never differ in one limb alone. It has a test now.
