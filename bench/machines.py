@@ -10,6 +10,9 @@ A case is words joined by hyphens: `b18` for eighteen batches; `lost` to kill th
 eighths of the shuffles are accepted; and the name of a build, given as `--build NAME=PATH`. A build
 named `cascade` is taken to make four shuffles in all. The cases take turns.
 
+`m36` asks for 36 servers, and as many batches. With fewer hosts than nodes, the nodes are dealt round
+them, and only each host's first can be lost, restarted or put on a timeline.
+
 The clients' machine tells the others each round's seed and time, asks each for its report when the
 round is over, and hangs up. Every key follows from the seed, so use a network that nobody else can reach.
 """
@@ -27,6 +30,7 @@ import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import mean
 from urllib.request import urlopen
 
 from run import COLUMNS, anonymity, figures, short, verify
@@ -41,7 +45,8 @@ SURGE = 4.5
 class Case:
     name: str
     parmix: str
-    batches: int = SERVERS
+    servers: int = SERVERS
+    batches: int = 0
     lost: bool = False
     cascade: bool = False
 
@@ -55,9 +60,15 @@ class Case:
                 case.parmix, case.cascade = builds[word], word == "cascade"
             elif word[:1] == "b" and word[1:].isdigit():
                 case.batches = int(word[1:])
+            elif word[:1] == "m" and word[1:].isdigit():
+                case.servers = int(word[1:])
             else:
-                sys.exit(f"{name}: `{word}` is not bN, `lost`, or a build named with --build")
+                sys.exit(f"{name}: `{word}` is not mN, bN, `lost`, or a build named with --build")
+        case.batches = case.batches or case.servers
         return case
+
+    def nodes_at(self, place, hosts):
+        return range(place, max(self.servers, 3 * THRESHOLD - 1), len(hosts.split(",")))
 
     def shuffles(self):
         return THRESHOLD if self.cascade else 2 * THRESHOLD * self.batches
@@ -70,7 +81,7 @@ def window_s(args):
 def write_workload(case, args, scratch, seed, submissions):
     shape = f"-n {submissions} --members {args.n + args.n // 24} --window-s {window_s(args)}"
     shape += f" --full-comments --batches {case.batches} --give-up-s {args.give_up_s} --seed {seed}"
-    shape += "" if args.surge else " --steady"
+    shape += f" --servers {case.servers}" + ("" if args.surge else " --steady")
     subprocess.run([case.parmix, "workload", scratch / "vote", *shape.split()], check=True, capture_output=True)
 
 
@@ -79,10 +90,11 @@ def rehearse(case, scratch, flags):
     return subprocess.run(command, capture_output=True, text=True)
 
 
-def prepare(case, args, scratch, seed, open_at):
+def prepare(case, args, scratch, seed, open_at, nodes=()):
     flags = f"--prepare --hosts {args.hosts} --seed {seed} --open-at {open_at}"
     flags += "" if args.mirrors else " --no-mirror"
-    done = rehearse(case, scratch, flags + " --only" + ("" if args.node is None else f" {args.node}"))
+    flags += f" --threads {args.threads}" if args.threads else ""
+    done = rehearse(case, scratch, f"{flags} --only {','.join(map(str, nodes))}")
     if done.returncode:
         sys.exit(done.stderr)
 
@@ -106,15 +118,23 @@ def play_clients(case, args, scratch, listener):
     if (out / "summary.json").exists():
         shutil.copy(out / "summary.json", args.logs / f"{case.name}-{seed}.json")
         summary = json.loads((out / "summary.json").read_text())
-        line += figures(summary, SERVERS)
+        line += figures(summary, case.servers)
         if summary["outcome"] == "published":
             notes = [anonymity, verify] if args.verify_again else [anonymity]
             more = [note(case.parmix, out) for note in notes]
+            more += own_accounts(summary["nodes"][: case.servers])
             more += [f"restart_s={it['restart_s']:.1f}" for it in reports if "restart_s" in it]
             if args.timeline:
                 more.append("timeline=" + "|".join(it["tasks"] for it in reports[:SERVERS]))
             line.append(" ".join(more))
     print(",".join(map(short, line)), flush=True)
+
+
+def own_accounts(servers):
+    """The means of what the servers say that they used from the seal to the result: CPU, and MiB by kind."""
+    accounts = [it["seal_to_result"] for it in servers if it.get("seal_to_result")]
+    flat = [{"own_cpu_s": it["cpu_s"]} | it["received_mib"] for it in accounts]
+    return [f"{key}={mean(it[key] for it in flat):.3g}" for key in (flat[0] if flat else ())]
 
 
 def ask_for_report(node):
@@ -130,12 +150,15 @@ def play_node(case, args, scratch):
             sys.exit(f"the clients are at {name} and this node at {case.name}; give both the same arguments")
         # A node needs only the round's settings, which do not depend on the requests.
         write_workload(case, args, scratch, seed, 1)
-        prepare(case, args, scratch, seed, open_at)
+        numbers = case.nodes_at(args.node, args.hosts)
+        prepare(case, args, scratch, seed, open_at, numbers)
         doomed = case.lost and args.node in args.lose
         command = [case.parmix, "serve", scratch / f"out/nodes/{args.node}", "--events"]
         log_path = args.logs / f"{name}-{seed}.log"
         with log_path.open("a", buffering=1) as log:
             node = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
+            folders = [scratch / f"out/nodes/{number}" for number in numbers[1:]]
+            neighbours = [subprocess.Popen([case.parmix, "serve", it], stderr=log) for it in folders]
             last = math.ceil(case.shuffles() * 3 / 8) if doomed else None
             follower = threading.Thread(target=follow, args=(node, log, last))
             follower.start()
@@ -151,9 +174,10 @@ def play_node(case, args, scratch):
                 clients.sendall(json.dumps(report).encode() + b"\n")
                 told.read()
             finally:
-                node.kill()
+                for process in [node, *neighbours]:
+                    process.kill()
+                    process.wait()
                 follower.join()
-                node.wait()
 
 
 def status(args):
@@ -216,7 +240,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("cases", nargs="+")
-    add("--hosts", required=True, help="nine servers and two witnesses, joined by commas")
+    add("--hosts", required=True, help="the nodes' machines, servers first, joined by commas")
     add("--clients", required=True, metavar="HOST", help="the machine that plays the clients")
     add("--node", type=int, help="this machine's place in --hosts; leave it out on the clients' machine")
     add("--port", type=int, default=6999, help="on the clients' machine")
@@ -225,6 +249,7 @@ def main():
     add("-n", type=int, default=400_000, help="ballots")
     add("--rate", type=int, default=10_000, help="submissions a second")
     add("--surge", action="store_true", help="an opening rush, and a closing surge that peaks at --rate")
+    add("--threads", type=int, help="for each node, where several share a machine")
     add("--runs", type=int, default=3)
     add("--lose", type=lambda text: set(map(int, text.split(","))), default="2,3,4", help="who is killed")
     add("--lead-s", type=float, help="the time for keys and encryption; the default suits 8 cores")

@@ -60,18 +60,46 @@ def sizes():
 
 
 def servers():
-    figure, both = plt.subplots(1, 2, figsize=(9, 4), layout="constrained")
-    for axes, key, label in zip(both, ("mean_cpu_s", "mean_mib"), ("CPU seconds", "MiB received")):
-        for n, color in ((6, ORANGE), (24, BLUE)):
-            found = runs("without-ifma", rf"m\d+-{n}k")
-            points = [(int(re.match(r"m(\d+)", it["case"])[1]), float(it[key])) for it in found]
-            series(axes, points, color=color, label=f"{n},000 ballots")
-        first = median(y for count, y in points if count == 9)
+    counts = [9, 18, 36, 72]
+    kinds = ["shuffles", "shares", "outputs", "certificates", "votes", "blocks", "statements", "pulses"]
+
+    def points(pattern, *keys):
+        found = runs("many-servers", pattern)
+        return [(int(re.match(r"m(\d+)", it["case"])[1]), sum(float(it[key]) for key in keys)) for it in found]
+
+    figure, three = plt.subplots(1, 3, figsize=(12, 4), layout="constrained")
+    for axes, keys, label, ticks in zip(
+        three,
+        (["own_cpu_s"], kinds, ["result_s"]),
+        ("CPU seconds a server", "MiB received by a server", "seconds from cutoff to result"),
+        ([20, 50, 100, 200], [100, 200, 400, 800], [10, 20, 50, 100]),
+    ):
+        now = points(r"m\d+", *keys)
+        series(axes, points(r"m\d+-before", *keys), color=ORANGE, label="before")
+        series(axes, now, color=BLUE, label="now")
+        first = median(y for count, y in now if count == 9)
         axes.plot([9, 72], [first, first / 8], ":", color=GREY, label="1/M")
-        log_axes(axes, [9, 18, 36, 72], [2, 5, 10, 20, 50])
-        axes.set(xlabel="servers, M", ylabel=f"{label} a server, cutoff to result")
-    both[0].legend()
+        log_axes(axes, counts, ticks)
+        axes.set(xlabel="servers, M", ylabel=label)
+    three[0].legend()
     save(figure, "work-against-m")
+
+    figure, both = plt.subplots(1, 2, figsize=(10, 4.2), layout="constrained", sharey=True)
+    for axes, pattern, title in zip(both, (r"m\d+-before", r"m\d+"), ("before", "now")):
+        for label, keys, color in (
+            ("shuffles", ["shuffles"], BLUE),
+            ("decryption shares", ["shares"], "#8ecbee"),
+            ("outputs", ["outputs"], GREEN),
+            ("certificates", ["certificates"], ORANGE),
+            ("votes", ["votes"], "#cc79a7"),
+            ("blocks, statements, pulses", ["blocks", "statements", "pulses"], GREY),
+        ):
+            series(axes, points(pattern, *keys), color=color, label=label)
+        log_axes(axes, counts, [0.1, 1, 10, 100, 1000])
+        axes.set(xlabel="servers, M", title=title)
+    both[0].set(ylabel="MiB received by a server, seal to result")
+    figure.legend(*both[0].get_legend_handles_labels(), loc="outside right center")
+    save(figure, "traffic-against-m")
 
 
 def timeline():

@@ -51,11 +51,6 @@ def small(count, n):
     return Case(f"b{count}-n{n}", f"{steady(n, 3)} --batches {count}", APART, more="anonymity")
 
 
-def servers(count, n):
-    workload = f"{steady(n, 3 + n * count / 80_000)} --servers {count} --batches {count}"
-    return Case(f"m{count}-{n // 1000}k", workload, f"{LEAN} --threads 2")
-
-
 FULL = steady(200_000, 22)
 # The closing surge is 4.5 times the mean rate, so this peaks at 10,000 a second.
 SURGE = "-n 200000 --window-s 90"
@@ -76,8 +71,6 @@ EXPERIMENTS = {
     "anonymity": [small(count, n) for n in (2_400, 8_100) for count in (9, 18, 36)],
     "intake": [Case("intake", MINUTE), Case("intake-kill", f"{MINUTE} --faults kill-busiest")],
     "verifiers": [Case("everyone", steady(36_000), APART, other=True), Case("four", steady(36_000), APART)],
-    "servers": [servers(count, 24_000) for count in (9, 18, 36, 72)],
-    "servers-idle": [servers(count, 6_000) for count in (9, 18, 36, 72)],
     "sizes": [Case(f"n{n // 1000}k", steady(n), more="verify") for n in (20_000, 60_000, 600_000)],
     "full-size": [Case("n2400k", steady(2_400_000, 245), more="verify")],
 }

@@ -34,7 +34,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [parallel-or-cascade](parallel-or-cascade.md): nine batches against a true cascade: 2.4 times faster, for 1.5 times the CPU
 - [who-verifies](who-verifies.md): T+1 checks of a shuffle against everyone checking everything
 - [batch-count](batch-count.md): more batches than servers gain nothing, and why not even after deaths
-- [scaling-with-servers](scaling-with-servers.md): what stops a server's work falling as 1/M
+- [scaling-with-servers](scaling-with-servers.md): what stopped a server's work falling as 1/M, and what still does
 
 ## Members and auditors
 
