@@ -63,6 +63,7 @@ pub enum Name {
     Silent,
     Tag,
     Withhold,
+    // New lies go last: the simulation seeds each case by its place here.
     FalseTally,
 }
 

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parmix_protocol::Ending;
+use parmix_rehearsal::lies::Name;
 
 use super::{cores, play_all};
 use crate::{
     model::run,
     random::{lies, scenario},
+    scenario::Scenario,
 };
 
 const SEEDS_A_CORE: u64 = 20;
@@ -49,6 +51,17 @@ fn every_promise_holds_under_random_faults_and_lies() {
     }
     let told: BTreeSet<_> = reports.iter().flat_map(|report| &report.told).collect();
     assert_eq!(told, lies().iter().collect());
+}
+
+#[test]
+fn every_promise_holds_under_random_faults_when_the_liars_also_offer_false_tallies() {
+    let with_liars = (0..FEWEST_SEEDS).map(scenario).filter_map(|scenario| {
+        let liars = Vec::from_iter((0..scenario.servers).filter(|&it| scenario.is_liar(it)));
+        let lying = |scenario: Scenario, &liar| scenario.with_lie(liar, Name::FalseTally);
+        (!liars.is_empty()).then(|| liars.iter().fold(scenario, lying))
+    });
+    let reports = play_all(&Vec::from_iter(with_liars));
+    assert!(reports.iter().any(|report| report.told.contains(&Name::FalseTally)));
 }
 
 #[test]
