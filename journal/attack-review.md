@@ -65,7 +65,33 @@ work out of turn takes no time. With no liar it takes 27.8 s.
 | `bad-share` | 30.7, 30.7 | 35.3, 35.5 | 35.1, 36.7 |
 | `false-accuse` | 30.8, 30.8 | 38.3, 39.1 | 45.4, 45.3 |
 
-Liars can always play dead, so the first row is the floor. None of these lies now costs over 7.4 s more than that; it was 19.4 s.
+Liars can always play dead, so the first row is the floor. We concluded that no lie now cost over 7.4 s more than that, and
+**one seed had flattered us.** Checked independently at 13 seeds, `ration` by server 2 took 35.1 to 47.8 s, and four of them broke
+the test's bound of 43.7 s. In the two that we traced, the liar withheld a share from a combiner, which is given up on after twice the patience for an
+output. That patience had grown to 14 s in one, because an output's time counted from its call, with the wait behind the same server's shares.
+
+| tried | `ration` by server 2, 13 seeds |
+|---|---|
+| nothing | 35.1 to 47.8 s |
+| call for other shares as soon as the first combiner is late | 35.1 to 47.5 s |
+| **count an output's time from when its server was free to begin it** | 35.1 to 41.6 s |
+| both | 35.1 to 40.9 s |
+
+We kept only the one in bold. The other asks for T+1 more shares whenever a combiner is merely slow. Without liars, 18 loaded runs with none
+or three dead took the same time to the millisecond either way. The test now has all 13 seeds. The least and the most of eight seeds, afterwards:
+
+| lie | server 2 | 1, 2, 3 | 0, 3, 6 |
+|---|---|---|---|
+| none: they are dead | 31.9 to 34.2 | 41.6 to 43.5 | 37.1 to 38.6 |
+| `identity` | 33.3 to 35.8 | 28.9 to 36.7 | 27.5 to 31.5 |
+| `ration` | 35.1 to 41.6 | 32.6 to 36.4 | 31.1 to 34.8 |
+| `tag` | 31.0 to 35.9 | 38.2 to 41.8 | 37.6 to 39.2 |
+| `withhold` | 36.5 to 37.4 | 47.1 to 48.7 | 36.0 to 37.8 |
+| `withhold@decrypt` | 36.4 to 38.4 | 38.0 to 45.8 | 35.7 to 37.5 |
+| `bad-share` | 29.9 to 30.8 | 34.5 to 36.9 | 35.1 to 36.4 |
+| `false-accuse` | 31.1 to 33.0 | 34.6 to 48.4 | 35.3 to 46.2 |
+
+In each column the worst run with liars is within 10 s of the best with dead servers.
 
 Liars could also get round the first rule by accusing each other's beaten offers, which then must be checked. Such checks now go to
 the back of a server's queue. None of our liars does this, so the order is tested and the gain is not measured.

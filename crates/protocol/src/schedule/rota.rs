@@ -157,6 +157,10 @@ impl Rota {
                         .filter(|_| follows_on(mix, task))
                         .map_or(began_ms, |ms| ms.min(began_ms));
                 }
+                if duty.kind() == Kind::Output {
+                    // Time spent behind shares is excused as it passes, and must not also stretch the patience.
+                    began_ms = self.start_ms(Kind::Output, server, began_ms);
+                }
                 if sets_pace {
                     self.paces.entry(duty.kind()).or_default().delivered(server, began_ms, now_ms);
                 }
@@ -236,13 +240,7 @@ impl Rota {
     fn due_ms(&self, mix: &Mix, duty: Duty, server: ServerId, call: &Call) -> Option<u64> {
         let patience = self.patience_ms(mix, duty.kind());
         let Some(delivered_ms) = call.delivered_ms else {
-            // Shares and outputs stand in one queue, so delivering either is an excuse.
-            let queue = match duty.kind() {
-                Kind::Share | Kind::Output => &[Kind::Share, Kind::Output][..],
-                kind => &[kind],
-            };
-            let paces = queue.iter().filter_map(|kind| self.paces.get(kind));
-            return Some(paces.fold(call.at_ms, |ms, pace| pace.start(server, ms)) + patience);
+            return Some(self.start_ms(duty.kind(), server, call.at_ms) + patience);
         };
         // An offer may be withheld. It is given up on after a second set of servers has tried to use it.
         let users = match duty {
@@ -254,6 +252,17 @@ impl Rota {
             Duty::Do(_) => Kind::Check,
         };
         Some(delivered_ms + 2 * self.patience_ms(mix, users))
+    }
+
+    /// When a server could have begun what it was called to. Shares and outputs stand in one queue, so
+    /// delivering either is an excuse.
+    fn start_ms(&self, kind: Kind, server: ServerId, called_ms: u64) -> u64 {
+        let queue = match kind {
+            Kind::Share | Kind::Output => &[Kind::Share, Kind::Output][..],
+            kind => &[kind],
+        };
+        let paces = queue.iter().filter_map(|kind| self.paces.get(kind));
+        paces.fold(called_ms, |ms, pace| pace.start(server, ms))
     }
 
     fn patience_ms(&self, mix: &Mix, kind: Kind) -> u64 {

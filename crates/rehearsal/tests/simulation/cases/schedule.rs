@@ -110,9 +110,11 @@ fn three_servers_that_withhold_all_they_offer_cost_no_more_than_three_dead_ones_
 
 #[test]
 fn a_liar_that_offers_every_shuffle_out_of_turn_costs_no_more_than_a_dead_one_and_one_wait() {
-    let liar = |name| paced(|_| 1000).with_lie(2, name);
-    let gone = dead(&[2], Cue::Start, CUTOFF_MS - 5000);
-    let reports = publish_all(&[gone, liar(Name::Identity), liar(Name::Ration)]);
+    let liar = |name, seed| Scenario { seed, ..paced(|_| 1000).with_lie(2, name) };
+    let mut scenarios = vec![dead(&[2], Cue::Start, CUTOFF_MS - 5000)];
+    scenarios.extend((0..3).map(|seed| liar(Name::Identity, seed)));
+    scenarios.extend((0..13).map(|seed| liar(Name::Ration, seed)));
+    let reports = publish_all(&scenarios);
     for report in &reports[1..] {
         assert!(report.took_ms <= reports[0].took_ms + ONE_WAIT_MS, "{} ms", report.took_ms);
         assert!(shuffles_by(report, 2) <= 2 * 8, "more than its turn and one other at each step");
