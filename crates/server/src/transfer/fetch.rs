@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{FETCHES_A_PEER, PASS_HEADER, pass_digest};
+use super::{FETCHES_A_PEER, PASS_HEADER, names::Names, pass_digest};
 use crate::disk::{Disk, Files};
 
 /// A transfer that brings nothing for this long is dropped.
@@ -85,6 +85,7 @@ impl Fetcher {
         });
         let http = reqwest::Client::builder()
             .no_proxy()
+            .dns_resolver(Names::new())
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(STALL)
             .read_timeout(STALL)

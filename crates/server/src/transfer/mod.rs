@@ -5,6 +5,7 @@
 //! bandwidth; it protects no secret.
 
 mod fetch;
+mod names;
 mod serve;
 
 pub(crate) use fetch::Fetcher;
