@@ -254,6 +254,17 @@ mod tests {
     }
 
     #[test]
+    fn the_largest_counts_add_up_and_a_false_number_of_rankings_is_refused() {
+        let mut bytes = Tally::new(&form()).to_bytes();
+        let counts = bytes.len() - 4;
+        bytes[..counts].fill(0xff);
+        let most = Tally::from_bytes(&form(), &bytes).unwrap();
+        assert_eq!(most.clone().merge(most).ballots, 2 * u64::from(u32::MAX));
+        bytes.fill(0xff);
+        assert_eq!(Tally::from_bytes(&form(), &bytes), None);
+    }
+
+    #[test]
     fn a_batch_of_full_and_distinct_rankings_reaches_the_limit() {
         let ballot = |ranking: [u16; 3]| {
             Some(Ballot { choices: vec![vec![], vec![], ranking.into()], comment: String::new() })

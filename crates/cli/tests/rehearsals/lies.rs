@@ -89,6 +89,11 @@ fn a_false_decryption_share_is_named() {
 }
 
 #[test]
+fn a_false_tally_is_named() {
+    assert_eq!(named(&play(&[(4, "false-tally")])), ["4 accused"]);
+}
+
+#[test]
 fn a_false_accuser_frames_nobody_and_is_named() {
     assert_eq!(play(&[(2, "false-accuse")]).summary.blamed, [2]);
     assert_eq!(play(&[(5, "false-accuse")]).summary.blamed, [5]);

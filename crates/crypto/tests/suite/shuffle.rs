@@ -103,6 +103,21 @@ fn the_thread_count_changes_no_byte() {
     assert!(one == three && one == eight);
 }
 
+/// A server that comes back on another processor must give the same shuffle. The sizes lie on both sides of
+/// the choice of mask table, and the last ends in a part too short for lanes.
+#[test]
+fn large_batches_give_the_same_bytes_on_every_backend() {
+    let world = World::small();
+    let digests = [511, 512, 4096 + 2048 + 31].map(|rows| {
+        let mixed = shuffle::shuffle(&SLOT, world.key(), &secret(1), &world.batch(rows)).unwrap();
+        hex::encode(&hash(&[mixed.output, mixed.proof].concat())[..12])
+    });
+    assert_eq!(
+        digests,
+        ["9b2e8fe660b2c9f6f28974f6", "cafe419e81cc67036a79e4c1", "0fa61730ed36087cfd5e5fd3"]
+    );
+}
+
 fn other_slots() -> [Slot; 4] {
     [
         Slot { round: OTHER_ROUND, ..SLOT },
