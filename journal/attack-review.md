@@ -138,6 +138,65 @@ By reading, unless a test is named.
   that it has journalled, and such votes count as remembered.
 - **Memory and disk.** Each server has one offer for a task, and a large invalid statement blames its author, once.
 
+## A second reading, of the work for speed
+
+Again by someone who had written none of it, in under half an hour. Read: the AVX2 field and halving, the mask tables, tallies
+as blobs, the relaying of certificates, the rota's new rules, and repair. It found no way to link, drop or forge a ballot.
+
+### A peer's host name could take a node's threads
+
+A node's blocking threads were cut from 512 to 64. Chores, gossip, stores and served blobs all need one, and so does a lookup of a
+host name, which goes on after its fetch has given up. A liar runs its own name server, and withholds an offer so that it is
+asked again and again. Four fetches a peer, each given up after 5 s, against lookups of 10 to 30 s, make 8 to 24 threads a liar.
+That is arithmetic, and was not played against a real resolver: at worst three liars could take all 64, and the liars of a
+larger board easily. No rehearsal has a hostile name server.
+
+Each name now has one lookup at a time. Without that, `a_name_that_never_resolves_leaves_threads_for_other_work` fails.
+The board dials each peer once at a time, on threads of its own, and was left alone.
+
+### Nothing pinned the bytes of a large shuffle
+
+The shuffle's vectors stop at seven rows. Lanes begin at 32 and the wide table at 512, and the test of thread counts compared a backend only
+with itself. Had two backends differed, a server that moved to another machine without its journal would have signed a second shuffle.
+They do not differ: IFMA, AVX2 and plain dalek give the digests that the prover gave before it had halving or wide tables, and
+`large_batches_give_the_same_bytes_on_every_backend` keeps them.
+
+### Left
+
+- **A result can outlive its plaintexts.** Nodes used to fetch each output as it was accepted, and now take only its tally until
+  the round ends. If T liars gave shares and vouched, one honest server holds the plaintexts until then. If it loses its disk, the result is
+  served, and is right, but can never be verified. Repair uses only shares that are on the board, and the board takes none for an
+  accepted output. It is the same four faults that lose a shuffle. Found by reading.
+- **On a board of twelve nodes or more, liars can keep a node from seeing certificates,** if they are all of its relays and
+  send it none of the votes that a quorum needs. It hears from everyone at the next skipped view, its own turn to lead at the latest. Found by reading. Eleven
+  nodes relay to all, as before.
+
+### Sound
+
+- **The floating-point field.** Each bound in its notes was derived again. A column's sum is at most `96·2⁴³` of the `2⁵¹` units
+  that the rounder allows. It needs rounding to nearest, which Rust assumes and nothing here changes, and a true fused
+  multiply-add, which is an intrinsic behind a check of the processor. The `lanes` fuzz target ran 90,208 inputs through both
+  backends in 440 s on two busy cores, with no difference from dalek. Random inputs do not reach the bounds; the tests of limbs do.
+- **Halving** divides by zero only for the identity, with either sign of the root, and serves only the prover. It is given encodings,
+  which carry nothing of how a point was made.
+- **Hostile tallies,** offered by a liar to live nodes (four servers and a witness, 400 spoiled ballots). Each time every honest node
+  served the result, the comments, and a record that verifies, as files and as an archive:
+
+  | the tally | the liar is |
+  |---|---|
+  | a ballot too many; empty; all bits set | accused |
+  | a byte over the limit; said to have 2⁶⁴ − 1 bytes | blamed for a misshapen offer |
+  | withheld; the true digest with a length of 0, or a byte short; another blob's digest | passed over |
+
+  A checker compares a tally with its own byte for byte, and decodes none that is not accepted. So a million false rankings cost
+  it a download, within the limit. An honest tally cannot pass that limit, since no ballot ranks more than its question allows.
+- **The rota.** A check is put off only while a server ahead is present, called and not yet late. Lateness is never forgotten, and each
+  excuse uses up one of finitely many tasks. `unserving` and stand-ins only reorder the line, and no server passes over itself. So
+  each honest server calls itself in the end, whatever the others believe. 600 new seeds of the simulation passed, and 40 of the
+  board at 16 nodes.
+- **A share made again** needs the accepted mix as the first did, and is made only for a batch for which the board holds this server's share.
+- **Statements that a voter does not check again** are those whose very bytes it has pooled, and it pools only what it has checked.
+
 ## The board's corrupt-store test
 
 It hung on its first run, and its author added 30 blocks to the set-up. That was right: the store keeps its last 24 blocks in
