@@ -33,3 +33,16 @@ keeps its cover while it has a lie still to tell.
   the board.
 - A false offer that is beaten before any honest server has looked at it, or whose accusations are still short of T+1 when
   the round ends. Of a server's offers out of turn, [only one a step](attack-review.md#liars-could-double-the-time-to-the-result) is looked at.
+
+### A gang's false tallies
+
+The test of every lie first demanded that all who offer a false tally be named, failed, and was loosened to "at least one" on the
+guess that the round ends first. Traced independently, the guess was half the story. A false tally can be offered only with the last
+shares in, about a second before the end. The liar's accomplices are among those called to check it, and they keep silent until they are
+late. In the failing run the offer had three accusers of the four that it needed. Over six seeds, a lone liar was named in all 12 runs,
+and a gang of three was named in full in 15 of 24.
+
+We tried to keep the strict demand by pausing an honest combiner, so that the round would last longer. It did not last long enough, and with
+one honest checker fewer, one run named nobody. Naming all for certain would mean that the result waits for accusations, which we
+will not have. So the tests demand less than for other provable lies, and more than they did: a lone liar is named, and of a gang one is
+named and every one stands accused on the board. No false tally is ever counted.

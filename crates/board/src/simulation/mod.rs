@@ -27,9 +27,12 @@ use crate::{Mode, links::Lane};
 const SEEDS_A_CORE: u64 = 16;
 const A_WHILE: Duration = Duration::from_secs(60);
 
+fn setting(name: &str) -> Option<u64> {
+    env::var(name).ok().map(|text| text.parse().unwrap())
+}
+
 #[test]
 fn random_faults_never_fork_lose_or_stop_the_board() {
-    let setting = |name| env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     if let Some(seed) = setting("BOARD_SEED") {
         tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::from_default_env())
@@ -82,8 +85,11 @@ fn a_certificate_that_only_silent_nodes_hold_still_reaches_the_others() {
 
 #[test]
 fn random_faults_do_not_stop_a_board_so_large_that_certificates_go_to_few() {
-    let seeds = env::var("BOARD_SEEDS").map_or(4, |text| text.parse().unwrap());
-    (0..seeds).into_par_iter().for_each(|seed| drop(faults::run_on(seed, 16)));
+    let all = 0..setting("BOARD_SEEDS").unwrap_or(4);
+    let seeds = setting("BOARD_SEED").map_or(all, |seed| seed..seed + 1);
+    let fails = |&seed: &u64| catch_unwind(|| faults::run_on(seed, 16)).is_err();
+    let failed: Vec<_> = seeds.into_par_iter().filter(fails).collect();
+    assert!(failed.is_empty(), "set BOARD_SEED to replay one of {failed:?}");
 }
 
 #[test]
