@@ -68,7 +68,7 @@ work out of turn takes no time. With no liar it takes 27.8 s.
 Liars can always play dead, so the first row is the floor. We concluded that no lie now cost over 7.4 s more than that, and
 **one seed had flattered us.** Checked independently at 13 seeds, `ration` by server 2 took 35.1 to 47.8 s, and four of them broke
 the test's bound of 43.7 s. In the two that we traced, the liar withheld a share from a combiner, which is given up on after twice the patience for an
-output. That patience had grown to 14 s in one, because an output's time counted from its call, with the wait behind the same server's shares.
+output. That patience had grown to about 7 s in one and 14 s in the other, because an output's time counted from its call, with the wait behind the same server's shares.
 
 | tried | `ration` by server 2, 13 seeds |
 |---|---|

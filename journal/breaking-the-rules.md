@@ -29,6 +29,7 @@ mutation tool because every mutant costs a rebuild. The price is that a patch go
 | voters do not authenticate entries | a forged statement is final |
 | a server vouches for blobs that it has not fetched | it signs for what it does not hold |
 | a failed write is ignored | the same |
+| a server vouches for an output without counting its plaintexts | the tally is not that of the outputs |
 | a wiped server votes before it has its blobs back | it votes without a shuffle that it signed for |
 
 The patches named `board-*` break the engine's rules, and are caught by its own simulation.
