@@ -42,7 +42,8 @@ shares in, about a second before the end. The liar's accomplices are among those
 late. In the failing run the offer had three accusers of the four that it needed. Over six seeds, a lone liar was named in all 12 runs,
 and a gang of three was named in full in 15 of 24.
 
-We tried to keep the strict demand by pausing an honest combiner, so that the round would last longer. It did not last long enough, and with
-one honest checker fewer, one run named nobody. Naming all for certain would mean that the result waits for accusations, which we
-will not have. So the tests demand less than for other provable lies, and more than they did: a lone liar is named, and of a gang one is
-named and every one stands accused on the board. No false tally is ever counted.
+We tried to keep the strict demand by pausing an honest combiner, so that the round would last longer. It did not last long enough, and we
+wrongly concluded that naming all would mean making the result wait. The fault was in the schedule, which called just enough checkers.
+Once an output has one accuser, it now calls T more, so that T+1 of them are honest. All 36 runs then named every liar, and the
+strict demand is back in the test. It is still a race with the honest output, and nothing waits for it. A false accusation costs three more checks
+of an output, which are the cheapest kind.

@@ -48,7 +48,11 @@ pub(super) fn needed(progress: &Progress, mix: &Mix, duty: Duty) -> usize {
         Duty::Do(Task::Share { .. }) => threshold,
         Duty::Do(_) => 1,
         Duty::Check(work) => mix.offer(work).map_or(0, |offered| {
-            threshold.saturating_sub(offered.vouchers().len().max(offered.accusers().len()))
+            let (vouchers, accusers) = (offered.vouchers().len(), offered.accusers().len());
+            // The round is about to end, so there is no time to wait for accomplices who keep silent.
+            let is_last_chance = matches!(work.task, Task::Output { .. }) && accusers > 0;
+            let spare = if is_last_chance { threshold - 1 } else { 0 };
+            (threshold + spare).saturating_sub(vouchers.max(accusers))
         }),
     }
 }

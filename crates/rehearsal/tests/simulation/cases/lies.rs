@@ -9,10 +9,7 @@ use parmix_rehearsal::{
 };
 
 use super::{play_all, publish_all};
-use crate::{
-    model::Report,
-    scenario::{Cue, Demand, Harm, Restart, Scenario, Strike},
-};
+use crate::scenario::{Cue, Demand, Harm, Restart, Scenario, Strike};
 
 /// Odd and even servers tell different forms of a lie, so it takes three of a kind to muster T.
 const GANGS: [&[usize]; 6] = [&[2], &[3], &[1, 2, 3], &[0, 4, 7], &[0, 2, 4], &[1, 3, 5]];
@@ -25,16 +22,13 @@ fn told_by(name: Name, liars: &[usize]) -> Scenario {
 #[test]
 fn every_lie_is_told_and_changes_nothing_and_those_that_can_be_proved_are_named() {
     use Name::*;
-    let provable = [BadDeal, BadShare, Drop, Duplicate, Equivocate, FalseAccuse, Replace, Tag];
+    let provable =
+        [BadDeal, BadShare, Drop, Duplicate, Equivocate, FalseAccuse, FalseTally, Replace, Tag];
     let cases: Vec<_> =
         Name::all().iter().flat_map(|&name| GANGS.map(|liars| (name, liars))).collect();
     let scenarios: Vec<_> = cases.iter().map(|&(name, liars)| told_by(name, liars)).collect();
     for ((name, liars), report) in cases.into_iter().zip(publish_all(&scenarios)) {
         assert!(report.told.contains(&name), "{name} was never told by {liars:?}");
-        if name == FalseTally {
-            check_false_tallies(liars, &report);
-            continue;
-        }
         let blamed: BTreeSet<_> = report.blamed.keys().map(|server| server.index()).collect();
         let expected = liars.iter().copied().filter(|_| provable.contains(&name)).collect();
         assert_eq!(blamed, expected, "{name} by {liars:?}: {:?}", report.blamed);
@@ -42,21 +36,14 @@ fn every_lie_is_told_and_changes_nothing_and_those_that_can_be_proved_are_named(
 }
 
 #[test]
-fn whoever_offers_a_false_tally_is_named_or_stands_accused_when_the_round_ends() {
+fn whoever_offers_a_false_tally_is_named_before_the_round_ends() {
     let cases = Vec::from_iter((0..6).flat_map(|seed| GANGS.map(|liars| (seed, liars))));
     let told = |&(seed, liars)| Scenario { seed, ..told_by(Name::FalseTally, liars) };
     let reports = publish_all(&Vec::from_iter(cases.iter().map(told)));
     for (&(_, liars), report) in cases.iter().zip(&reports) {
-        check_false_tallies(liars, report);
+        let blamed = Vec::from_iter(report.blamed.keys().map(|server| server.index()));
+        assert_eq!(blamed, liars, "{report:?}");
     }
-}
-
-/// A liar alone is always named. The result waits for no accusation, though, and accomplices who are called
-/// to check keep silent until they are late, so some of a gang may end with fewer than T+1 accusers.
-fn check_false_tallies(liars: &[usize], report: &Report) {
-    let blamed = Vec::from_iter(report.blamed.keys().map(|server| server.index()));
-    assert!(!blamed.is_empty() && blamed.iter().all(|it| liars.contains(it)), "{report:?}");
-    assert_eq!(Vec::from_iter(report.accused.iter().copied()), liars, "{report:?}");
 }
 
 /// That is a fourth fault. The liars show their first shuffles to server 4 alone, and then to nobody.
