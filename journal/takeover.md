@@ -36,3 +36,31 @@ phase takes five steps' time instead of four.
 
 - Liars could stretch the wait with offers that nobody had asked for: see [attack-review](attack-review.md).
 - On full links, working servers looked absent: see [following-the-bottleneck](following-the-bottleneck.md#thin-links).
+
+## Spreading orphaned batches
+
+In the timeline of 1.2 million ballots on eleven machines, with servers 2, 3 and 4 killed, server 5 began four batches of the second
+phase. Four servers then made seven shuffles and seven shares while two made four, and one combined four outputs in a row. The round
+took 70 s against 49. We had [turned down even spreading](following-the-bottleneck.md#three-servers-lost) because it needs agreement on
+who is dead. But the second phase begins only when the first is final, and the board then shows who was skipped at its last step and
+vouched for nothing there. `schedule/stand_in.rs` deals those servers' batches evenly over the rest, and decryption follows the last author.
+
+Our first rule counted everyone who was skipped. A liar who won a step out of turn then made an honest server look dead, and a fault test
+failed; hence the vouches.
+
+The same timelines showed two smaller things. A combiner fetched no share until all four were offered, and now fetches each as it comes. And a
+healthy round combined one output twice, because a server that was still making shares was counted late with its output.
+
+400,000 ballots on eleven machines with those three killed, the builds taking turns:
+
+| | seconds to the result | the busiest server's MiB |
+|---|---|---|
+| the ring, `d74a317` | 27.7, 27.7, 26.9 | 630 to 636 |
+| all three changes, `d41a4f9` | 25.1, 25.4, 24.5 | 566 to 573 |
+
+What is left is the phase in which the servers die: its orphans still queue at the first server after the gap, for about an eighth of
+that round. Spreading those would have to rest on pulses.
+
+Fetching shares early also broke a test in which three neighbours withhold their outputs. It had passed by luck: on twelve other seeds the
+code before took 51 to 55 s against a bound of 48. A server was still waited for with one offer while another of its offers was overdue. It no
+longer is, and those seeds take 37 to 39 s.
