@@ -124,6 +124,10 @@ def told(run, server):
     return [lie for lie in run.lies[server] if f"told the lie {lie}" in run.logs.get(server, "")]
 
 
+def is_miscount(run, offer):
+    return any(true.task == offer.task and true.blobs[1] != offer.blobs[1] for true in run.record.accepted("output"))
+
+
 def proof_against(run, server):
     """A lie of this server that honest servers could have proved, if it told one."""
     lies = set(told(run, server))
@@ -135,6 +139,8 @@ def proof_against(run, server):
         return "a false shuffle"
     if "bad-share" in lies and "share" in served:
         return "a false share"
+    if "false-tally" in lies and any(is_miscount(run, offer) for offer in own if offer.task.kind in served):
+        return "a false tally"
     if any(author == server for author, *_ in offered_twice(run)):
         return "two shuffles for one slot"
     if any(server in offer.accusers and offer.accepted_at is not None for offer in offers(run)):

@@ -3,6 +3,7 @@
 from collections import Counter
 from functools import lru_cache
 from math import isclose, isqrt, log2, sqrt
+from struct import pack
 
 from .checks import check
 
@@ -73,14 +74,10 @@ def the_records_plaintexts_are_those_ballots(run):
         yield f"the record lacks {missing} ballots, and has {others} other rows for {spoiled} spoiled inputs"
 
 
-@check("2")
-def the_tally_counts_those_ballots(run):
-    if not run.published:
-        return
-    ballots = cast(run)
+def tally_of(settings, ballots):
     wanted = {"spoiled": ballots.pop(SPOILED, 0), "ballots": ballots.total(), "questions": []}
     wanted["comments"] = sum(count for (_, comment), count in ballots.items() if comment)
-    for number, question in enumerate(run.round.get("questions", [])):
+    for number, question in enumerate(settings.get("questions", [])):
         answers = Counter(choices[number] for choices, _ in ballots.elements())
         tally = {"blank": answers.pop((), 0), "counts": [0] * question["options"]}
         for answer, count in answers.items():
@@ -89,7 +86,32 @@ def the_tally_counts_those_ballots(run):
         if question.get("ranked"):
             tally["rankings"] = [[list(answer), count] for answer, count in sorted(answers.items())]
         wanted["questions"].append(tally)
+    return wanted
+
+
+@check("2")
+def the_tally_counts_those_ballots(run):
+    wanted = tally_of(run.round, cast(run)) if run.published else {}
     yield from (f"the tally's {name} are wrong" for name in wanted if run.record.result["tally"][name] != wanted[name])
+
+
+def tally_bytes(tally):
+    """The bytes of docs/spec.md, 3.8."""
+    data = pack("<III", tally["ballots"], tally["spoiled"], tally["comments"])
+    for question in tally["questions"]:
+        data += pack(f"<{1 + len(question['counts'])}I", question["blank"], *question["counts"])
+        if "rankings" in question:
+            data += pack("<I", len(question["rankings"]))
+            data += b"".join(pack(f"<I{len(rank)}HI", len(rank), *rank, n) for rank, n in question["rankings"])
+    return data
+
+
+@check("2")
+def each_accepted_tally_counts_its_batch(run):
+    for offer in run.record.accepted("output") if run.published else []:
+        ballots = Counter(content(line) for line in run.outputs if line["batch"] == offer.task.batch)
+        if run.record.blob(offer.blobs[1]) != tally_bytes(tally_of(run.round, ballots)):
+            yield f"the tally that server {offer.author} gave for batch {offer.task.batch} is false"
 
 
 @check("6")

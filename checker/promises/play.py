@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 from random import Random
 
-from . import clients, oddities  # noqa: F401 (it registers scenarios)
+from . import aftermath, clients, oddities  # noqa: F401 (it registers scenarios)
+from .onlooker import watch
 from .scenarios import SCENARIOS
 from .verdict import BROKEN, judge
 
@@ -26,20 +27,25 @@ def write_workload(folder, name, seed, voters=None):
     requests = clients.requests(random, settings, voters, scenario.more_requests)
     for file, lines in (("clients", requests), ("faults", scenario.faults)):
         (folder / f"{file}.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+    return scenario
 
 
-def play(parmix, folder, flags=()):
+def play(parmix, folder, flags=(), wiped_after_result=None):
     """Rehearses `folder/workload` into `folder/out`, and returns the verdict on it."""
     workload, out = folder / "workload", folder / "out"
     shutil.rmtree(out, ignore_errors=True)
-    done = subprocess.run([parmix, "rehearse", workload, "--out", out, *flags], capture_output=True, text=True)
-    (folder / "rehearse.log").write_text(done.stdout + done.stderr)
-    complaint = [f"parmix rehearse exited with {done.returncode}: {(done.stdout + done.stderr)[-600:].strip()}"]
+    with open(folder / "rehearse.log", "w") as log:
+        if wiped_after_result:
+            code = aftermath.rehearse(parmix, workload, out, flags, log, wiped_after_result)
+        else:
+            command = [parmix, "rehearse", workload, "--out", out, *flags]
+            code = watch(subprocess.Popen(command, stdout=log, stderr=log), out)
+    complaint = [f"parmix rehearse exited with {code}: {(folder / 'rehearse.log').read_text()[-600:].strip()}"]
     if not (out / "summary.json").exists():
         return False, complaint
     held, report = judge(workload, out)
     # The rehearsal verifies the proofs, so its "no" counts, though its "yes" does not.
-    return (False, complaint + report) if done.returncode else (held, report)
+    return (False, complaint + report) if code else (held, report)
 
 
 def main():
@@ -55,8 +61,8 @@ def main():
     failed = False
     for name in args.scenarios:
         folder = args.out / f"{name}-{args.seed}"
-        write_workload(folder / "workload", name, args.seed, args.submissions)
-        held, report = play(args.parmix, folder, shlex.split(args.flags))
+        scenario = write_workload(folder / "workload", name, args.seed, args.submissions)
+        held, report = play(args.parmix, folder, shlex.split(args.flags), scenario.wiped_after_result)
         print(
             f"== {name}, seed {args.seed}: {'PASS' if held else f'FAIL, see {folder}'}", *report, sep="\n", flush=True
         )

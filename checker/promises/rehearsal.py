@@ -35,6 +35,7 @@ class Rehearsal:
             list(lines(out / f"{name}.jsonl")) for name in ("inputs", "output", "shuffles")
         )
         self.events = optional_lines(out / "logs/events.jsonl")
+        self.served = optional_lines(out / "served.jsonl")
         self.logs = {int(log.stem[5:]): log.read_text(errors="replace") for log in out.glob("logs/node-*.log")}
         self.anonymity = json.loads((out / "anonymity.json").read_bytes())
         self.summary = json.loads((out / "summary.json").read_bytes())

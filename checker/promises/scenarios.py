@@ -13,6 +13,7 @@ class Scenario:
     settings: dict = field(default_factory=dict)
     voters: int = 300
     more_requests: object = None
+    wiped_after_result: list = field(default_factory=list)
 
     def round(self):
         usual = {"window_s": 16, "servers": 9, "tolerate": 3, "comment_bytes": 140, "give_up_s": 300}
@@ -69,6 +70,45 @@ def liars(random):
     return Scenario(faults, {"window_s": 60}, 200_000)
 
 
+def neighbours(random):
+    first = random.randrange(9)
+    return [(first + k) % 9 for k in range(3)]
+
+
+@scenario
+def neighbours_lost(random):
+    """Three neighbours die in the last step of phase one, and their batches must be spread."""
+    return Scenario([fault("kill", node, "step:3", 0.3) for node in neighbours(random)], {"window_s": 60}, 200_000)
+
+
+@scenario
+def neighbours_wiped(random):
+    """Three neighbours lose their data in the last step of phase one, and again during decryption."""
+    moments = [("step:3", 0.3), ("decrypt", 0.4)]
+    faults = [fault("kill", node, *at, 0.2, disk="empty") for node in neighbours(random) for at in moments]
+    return Scenario(faults, {"window_s": 60}, 200_000)
+
+
+@scenario
+def false_tallies(random):
+    """Three neighbours shuffle truly but out of turn, so that they are still trusted when they miscount."""
+    a, b, c = neighbours(random)
+    faults = liar(a, "identity", "false-tally", "false-attest") + liar(b, "false-tally", "false-attest")
+    return Scenario(faults + liar(c, "ration", "false-attest"), {"window_s": 60}, 200_000)
+
+
+@scenario
+def wiped_after_the_result(random):
+    """Three neighbours lose their data as soon as any node has the result."""
+    return Scenario([], {"window_s": 60}, 200_000, wiped_after_result=neighbours(random))
+
+
+@scenario
+def outputs_lost(_):
+    """Far beyond T: every server loses its data at the result, so what no witness holds must be computed again."""
+    return Scenario([], {"window_s": 60}, 200_000, wiped_after_result=list(range(9)))
+
+
 @scenario
 def small_crashes(_):
     faults = [
@@ -85,6 +125,11 @@ def small_crashes(_):
 def small_liars(_):
     faults = liar(0, "censor", "tag") + liar(1, "false-refuse", "false-accuse") + liar(5, "bad-deal", "false-key")
     return Scenario(faults, {"window_s": 20, "batches": 5})
+
+
+@scenario
+def small_aftermath(_):
+    return Scenario([], {**SMALL, "window_s": 4}, wiped_after_result=[1])
 
 
 @scenario

@@ -6,7 +6,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from . import faults, intake, mixing, outputs  # noqa: F401 (they register the checks)
+from . import faults, intake, mixing, outputs, serving  # noqa: F401 (they register the checks)
 from .board import Invalid
 from .checks import CHECKS, PROMISES
 from .rehearsal import Rehearsal
@@ -31,6 +31,12 @@ def facts(run):
         yield f"{len(early)} good ballots missed the cutoff, the earliest sent {max(early):.0f} ms before it"
     if run.lies:
         yield "lies told: " + "; ".join(f"{server} {' '.join(mixing.told(run, server))}" for server in run.lies)
+    for path in dict.fromkeys(line["path"] for line in run.served):
+        if times := [line["ms"] for line in run.served if line["path"] == path and line["answer"] is not None]:
+            last_s = (max(times) - run.cutoff_ms) / 1000
+            yield f"{len(times)} nodes served {path}, the last {last_s:.1f} s after the cutoff"
+    if not run.served:
+        yield "no node was seen to serve a result, so what the public is told was not checked"
     if not run.record:
         yield "there is no record, so certificates and the board were not checked"
 

@@ -1,6 +1,6 @@
 """Ways to falsify a good history. Each names the check that must notice."""
 
-from promises import faults, intake, mixing, outputs
+from promises import faults, intake, mixing, outputs, serving
 from promises.board import Invalid
 
 DOCTORS = []
@@ -192,6 +192,37 @@ def other_plaintexts_in_the_record(run):
 @caught_by(outputs.the_tally_counts_those_ballots)
 def a_miscount(run):
     run.record.result["tally"]["questions"][0]["counts"][0] += 1
+
+
+@caught_by(outputs.each_accepted_tally_counts_its_batch)
+def tallies_of_other_batches(run):
+    first, second, *_ = run.record.accepted("output")
+    first.blobs[1], second.blobs[1] = second.blobs[1], first.blobs[1]
+
+
+def served(run, path):
+    return next(each for each in run.served if each["path"] == path)
+
+
+@caught_by(serving.every_node_serves_the_records_result, "small-aftermath")
+def a_node_that_adds_up_wrongly(run):
+    served(run, "result")["answer"]["tally"]["spoiled"] += 1
+
+
+@caught_by(serving.every_node_serves_the_comments_that_were_cast, "small-aftermath")
+def a_comment_left_out(run):
+    served(run, "comments.csv")["answer"].pop()
+
+
+@caught_by(serving.every_node_serves_the_same_record, "small-aftermath")
+def a_blob_left_out(run):
+    files = served(run, "record.tar")["answer"]
+    del files[next(name for name in files if "blobs" in name)]
+
+
+@caught_by(serving.no_node_keeps_the_public_waiting, "small-aftermath")
+def a_record_never_served(run):
+    served(run, "record.tar")["answer"] = None
 
 
 @caught_by(outputs.arrival_does_not_decide_the_batch)

@@ -15,14 +15,14 @@ from promises.rehearsal import Rehearsal, lines
 
 from .doctors import DOCTORS
 
-SCENARIOS = ("small-crashes", "small-liars", "small-blackout")
+SCENARIOS = ("small-crashes", "small-liars", "small-blackout", "small-aftermath")
 PARMIX = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug/parmix"
 RUNS = ROOT / "out/promises/tests"
 
 
 def rehearse(name):
-    write_workload(RUNS / name / "workload", name, seed=1)
-    return play(PARMIX, RUNS / name, ["--threads", "2"])
+    scenario = write_workload(RUNS / name / "workload", name, seed=1)
+    return play(PARMIX, RUNS / name, ["--threads", "2"], scenario.wiped_after_result)
 
 
 def load(name):

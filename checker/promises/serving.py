@@ -1,0 +1,53 @@
+"""What the nodes told the public, held against the record and the ballots."""
+
+from collections import Counter
+
+from blake3 import blake3
+
+from .checks import check
+from .outputs import cast
+
+# An export has a space for each control character but the line feed.
+BLANKED = {code: " " for code in (*range(0x20), *range(0x7F, 0xA0)) if code != 0x0A}
+
+
+def answers(run, path):
+    honest = (line for line in run.served if line["path"] == path and line["node"] not in run.lies)
+    return [(line["node"], line["answer"]) for line in honest if run.record and line["answer"] is not None]
+
+
+@check("2")
+def every_node_serves_the_records_result(run):
+    """A node adds up the batches' tallies without their plaintexts, so it could err where the record does not."""
+    for node, result in answers(run, "result"):
+        if result != run.record.result:
+            yield f"node {node} served another result than the record has"
+
+
+@check("2")
+def every_node_serves_the_comments_that_were_cast(run):
+    for node, comments in answers(run, "comments.csv"):
+        wanted = Counter(ballot[1].translate(BLANKED) for ballot in cast(run).elements() if ballot and ballot[1])
+        # An apostrophe may be put before a comment, to keep a spreadsheet from running it.
+        if Counter(text if text in wanted else text.removeprefix("'") for text in comments) != wanted:
+            yield f"node {node} served other comments than were cast"
+
+
+@check("2")
+def every_node_serves_the_same_record(run):
+    for node, files in answers(run, "record.tar"):
+        folder = run.record.folder
+        wanted = {f"record/blobs/{blob.name}": blob.name for blob in folder.glob("blobs/*")}
+        for name in ("manifest.json", "roll.bin"):
+            wanted[f"record/{name}"] = blake3((folder / name).read_bytes()).hexdigest()
+        # Honest copies may differ in these two (docs/spec.md, 4.1).
+        wanted |= {name: files.get(name, "missing") for name in ("record/board.log", "record/result.json")}
+        if files != wanted:
+            yield f"node {node} served a record with other files"
+
+
+@check("4")
+def no_node_keeps_the_public_waiting(run):
+    for line in run.served:
+        if line["answer"] is None:
+            yield f"node {line['node']} had not served {line['path']} after {line['ms'] - line['asked_ms']} ms"
