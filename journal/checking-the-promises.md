@@ -41,3 +41,30 @@ and then falsify them in memory. One test requires that every check has a falsif
 
 We expected trouble from wiping four nodes of five while the fifth was cut off, from clocks that leap past the cutoff and come
 back, from servers that can speak and not hear, and from 400 ballots of one member at one instant. None broke a promise.
+
+## Again, once nodes publish without the plaintexts
+
+The checker read `result.json` from the record, which is fetched through one node. That was enough while every node counted the
+plaintexts. Now each adds up the batches' tallies, so a node could serve a wrong result beside a right record, and could have a
+result and nothing to show for it. Nothing here would have noticed either. So an onlooker asks every node for its result, and
+each accepted tally is compared, byte for byte, with one made from the outputs.
+
+A rehearsal applies no fault once there is a result, and soon stops its nodes. For the moment just after, the checker starts the
+nodes itself with `--prepare` and `--attach`, wipes some when the first has a result, and asks all for the result, the comments
+and the record. With all nine servers wiped, the comments took 75 s, which fits two waits of 30 s before lost work is done again.
+
+Two mistakes were the onlooker's own. It expected `comments.csv` to be exact but for apostrophes, as the organiser's guide said;
+the export also blanks control characters, and now the guide says so. And it once waited at the addresses of a round that the
+rehearsal had [thrown away](rehearsal-opening-time.md), and so checked nothing, in silence. It now follows the manifest, and the
+verdict says when no result was seen.
+
+**Three of seven large runs broke promise 4**, on a host with a load of 85 to 330. In the first, the nodes had 5 cores in the
+window and admitted 2,000 ballots a second of the 3,400 offered. After the seal, the backlog got its refusals at about 1,200 a
+second beside the mix, so 26,580 clients gave up unanswered. That is the cost of
+[checking each late ballot in full](bad-disks-and-floods.md#overload), and it is not mended. Starvation is the likely cause, but
+these runs cannot show that it is the only one.
+
+**An equivocator went unnamed.** It also forged gossip, for which the others stopped hearing it, so its 20 pairs of shuffles
+arrived in two bursts, up to 38 s after they were made. By then each slot was taken, no honest node saw both of a pair, and none
+reached the board. The specification promises blame only for a second offer on the board, so the check asks for more. We left it
+as strict as it was, and count the run as failed.
