@@ -43,6 +43,7 @@ fn whoever_offers_a_false_tally_is_named_before_the_round_ends() {
     for (&(_, liars), report) in cases.iter().zip(&reports) {
         let blamed = Vec::from_iter(report.blamed.keys().map(|server| server.index()));
         assert_eq!(blamed, liars, "{report:?}");
+        assert_eq!(Vec::from_iter(report.accused.iter().copied()), liars, "{report:?}");
     }
 }
 

@@ -63,6 +63,8 @@ pub struct Report {
     /// From the cutoff to the ending.
     pub took_ms: u64,
     pub blamed: BTreeMap<ServerId, Evidence>,
+    /// The authors of offers that anyone accused.
+    pub accused: BTreeSet<usize>,
     pub told: BTreeSet<Name>,
     /// Who shuffled each batch and step.
     pub authors: BTreeMap<(u16, u16), usize>,
@@ -162,6 +164,9 @@ impl World {
             self.check_record(&progress);
             self.report.ending = progress.ending().cloned();
             self.report.blamed = progress.blamed().clone();
+            let offers = progress.mix().into_iter().flat_map(|mix| mix.offers());
+            let accused = offers.filter(|offered| !offered.accusers().is_empty());
+            self.report.accused = accused.map(|offered| offered.work().author.index()).collect();
         }
         self.report.took_ms = self.board.ended_ms.unwrap_or(self.now_ms).saturating_sub(CUTOFF_MS);
         self.report.authors = self.watch.authors();
