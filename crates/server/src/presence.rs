@@ -27,6 +27,8 @@ pub struct Presence {
     me: NodeId,
     peers: BTreeMap<NodeId, Peer>,
     last_block_ms: Option<u64>,
+    /// When blocks last came again after a stall.
+    resumed_ms: Option<u64>,
     absent_ms: u64,
 }
 
@@ -54,7 +56,8 @@ impl Presence {
     /// Everyone counts as present until they have had time to say so.
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let peers = round.nodes().map(|node| (node, Peer { can_work: true, ..Peer::default() }));
-        Self { peers: peers.collect(), round, me, last_block_ms: None, absent_ms: ABSENT_MS }
+        let peers = peers.collect();
+        Self { peers, round, me, last_block_ms: None, resumed_ms: None, absent_ms: ABSENT_MS }
     }
 
     /// Notes a pulse.
@@ -85,6 +88,9 @@ impl Presence {
 
     /// Notes a final block, after which there are `inputs`.
     pub fn block(&mut self, inputs: u32, now_ms: u64) {
+        if self.last_block_ms.is_some() && !self.board_moves(now_ms) {
+            self.resumed_ms = Some(now_ms);
+        }
         self.last_block_ms = Some(now_ms);
         self.absent_ms =
             ABSENT_MS + u64::from(inputs) / self.round.server_count() as u64 / ROWS_A_MS;
@@ -104,7 +110,11 @@ impl Presence {
     /// What the mixer needs to know, given whether this node has caught up.
     pub fn contact(&self, caught_up: bool, now_ms: u64) -> Contact {
         let since_ms = self.heard_since_ms(now_ms);
-        let can_work = |&server: &_| self.heard(NodeId::from(server), since_ms) == Some(true);
+        // In a stall everyone says that it cannot work, and on full links the next pulse is slow to come.
+        let just_resumed = self.resumed_ms.is_some_and(|resumed_ms| resumed_ms >= since_ms);
+        let can_work = |&server: &_| {
+            self.heard(NodeId::from(server), since_ms).is_some_and(|can| can || just_resumed)
+        };
         let present = self.round.servers().filter(can_work).collect();
         Contact { in_step: caught_up && self.board_moves(now_ms), present }
     }

@@ -1,5 +1,7 @@
 //! The failure detector on links that are full.
 
+use std::collections::BTreeMap;
+
 use parmix_protocol::chain::NodeId;
 use parmix_server::presence::{PULSE_MS, Presence};
 
@@ -32,4 +34,22 @@ fn silence_is_borne_longer_when_more_than_t_nodes_were_held_up_and_not_when_liar
 #[test]
 fn a_node_whose_blob_is_arriving_is_not_absent() {
     assert!(!is_absent(0, true));
+}
+
+#[test]
+fn a_server_that_could_not_work_while_the_board_stood_still_has_time_to_say_that_it_can() {
+    let round = Setup::new(&Scenario::nine_batches(0), &mut Dice::new(0, 0)).round;
+    let mut presence = Presence::new(round.clone(), NodeId(0));
+    let mut present_at = |now_ms, block: bool| {
+        round.nodes().for_each(|node| presence.pulse(node, node != SILENT, now_ms));
+        if block {
+            presence.block(0, now_ms);
+        }
+        presence.contact(true, now_ms).present.len()
+    };
+    let stall = 2000..9000;
+    let times = (PULSE_MS..=12_000).step_by(PULSE_MS as usize);
+    let present: BTreeMap<_, _> =
+        times.map(|ms| (ms, present_at(ms, !stall.contains(&ms)))).collect();
+    assert_eq!([1000, 9000, 10_000, 12_000].map(|ms| present[&ms]), [8, 9, 9, 8]);
 }
