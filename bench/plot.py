@@ -103,7 +103,7 @@ def servers():
 
 
 def timeline():
-    (run,) = runs("without-ifma", "timeline")
+    (run,) = (it for it in runs("full-size", "clean|mirrors") if "timeline=" in it["more"])
     kinds = {
         "s": ("shuffle", BLUE),
         "S": ("check a shuffle", "#8ecbee"),
@@ -112,10 +112,10 @@ def timeline():
         "O": ("check an output", "#93dcc4"),
     }
     figure, axes = plt.subplots(figsize=(10, 4.5), layout="constrained")
-    rows = run["more"].split("|")
+    rows = run["more"].split("timeline=")[1].split("|")
     for server, row in enumerate(rows):
         for kind, start, length in re.findall(r"(\D)(\d+)\+(\d+)", row):
-            span, top = (int(start) / 20, int(length) / 20), server - 0.38 * kind.islower()
+            span, top = (int(start) / 10, int(length) / 10), server - 0.38 * kind.islower()
             axes.broken_barh([span], (top, 0.38), facecolor=kinds[kind][1], edgecolor="white", linewidth=0.6)
     axes.axvline(float(run["result_s"]), color=GREY, linestyle=":")
     axes.set(xlabel="seconds after the cutoff", ylabel="server", yticks=range(len(rows)), xlim=0)

@@ -78,6 +78,13 @@ is arriving counts as present, and the limit on silence grows when pulses from T
 414 s, with 74 shuffles, and the busiest server took in 3,196 MiB instead of 4,393. That is 270 s of the link's time;
 we take the rest to be waiting for the slowest of three transfers at each step.
 
+At `a603401`, with each machine's sending capped, the round took 421 s and exactly 72 shuffles. With receiving capped too, it never got
+past the second step. No statement reached the board from 33 to 46 s. At 42.7 s six servers began spare shuffles within 0.3 s of each
+other, each for one or two servers just before it, whose offers were 10 to 15 s old. Our first guess was impatience, but offers of different
+ages would not fall due together. A stall of the board explains it: after 5 s without a block every node says that it cannot work, the next
+block puts all back in step at once, and the pulses that would say so wait behind blobs. The spare shuffles then share the links with
+the wanted ones, which become late in earnest. Nothing damps that.
+
 ## What is left
 
 At full size, shuffles are about 60% of a server's time and decryption shares about 20%. Both are dalek's arithmetic on
