@@ -70,5 +70,5 @@ so binaries still run on any x86-64.
 ## What is left
 
 Proving fell from 112 µs a row to 81, before the last change to the table, and a share from 96 to 80. In a round's profile, masks
-are now about 18%, shares 13%, the prover's multiscalar multiplications 11% and its decompressions 10%. All four are dalek's, and
+are now about 16%, shares 13%, the prover's multiscalar multiplications 11% and its decompressions 10%. All four are dalek's, and
 dalek takes a point only as an encoding, so it cannot be given those that the lanes have decoded.

@@ -60,7 +60,8 @@ The crate was to stay only if a whole round got 1.5 times cheaper. 200,000 ballo
 | verifying the record, s | 5.6, 6.6 | 2.0, 2.0, 1.8 |
 | the largest server, MiB | 474, 466 | 627, 620, 618 |
 
-The cheapest run without lanes costs 1.74 times the dearest with them, so the crate stays. A processor without IFMA
+The cheapest run without lanes costs 1.74 times the dearest with them, so the crate stays. We later repeated this with the sides taking turns, at `37dc194`:
+4.93, 4.94 and 5.04 ms without lanes, and 2.24, 2.28 and 2.16 with them. A processor without IFMA
 gained nothing, and not every recent server has it: our other benchmark host did not. See [lanes-without-ifma](lanes-without-ifma.md).
 
 ## Wrong guesses

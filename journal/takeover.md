@@ -37,6 +37,16 @@ phase takes five steps' time instead of four.
 - Liars could stretch the wait with offers that nobody had asked for: see [attack-review](attack-review.md).
 - On full links, working servers looked absent: see [following-the-bottleneck](following-the-bottleneck.md#thin-links).
 
+## Full links
+
+At full size, with each machine capped at 100 Mbit/s in both directions, a round choked. The logs fit this story. Blobs held up the board for over
+5 s, so every server said that it could not work. When a block came, each was in step at once but still had its neighbours' old pulses. Six
+took over steps that were already on offer, the rival blobs filled the links further, and it happened again. For one limit of silence after a stall, a
+server that is heard from now counts as able to work. Nothing yet limits rival offers once links are full.
+
+The same runs showed that shares are given up on too soon: 2 and 5 spare ones of 36 on fast links, and 26 on thin ones. We tried counting a share's time from
+when its combiner had finished its own shares. In simulation that saved none of three spare shares, and broke the bound on three withholders, so it is not in.
+
 ## Spreading orphaned batches
 
 In the timeline of 1.2 million ballots on eleven machines, with servers 2, 3 and 4 killed, server 5 began four batches of the second
