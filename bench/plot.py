@@ -38,22 +38,24 @@ def save(figure, name):
     figure.savefig(HERE.parent / "docs" / "img" / f"{name}.png", dpi=110)
 
 
+def times(found):
+    return [(int(it["inputs"]), float(it["result_s"])) for it in found]
+
+
 def sizes():
     figure, axes = plt.subplots(figsize=(8, 4.5), layout="constrained")
-    for file, label, color in (
-        ("without-ifma", "one host, no IFMA", ORANGE),
-        ("with-ifma", "one host, IFMA", GREEN),
-        ("eleven-machines", "eleven machines", BLUE),
+    for file, commits, label, color in (
+        ("without-ifma", "9cdb4bc|a603401", "one host, no IFMA", ORANGE),
+        ("with-ifma", "37dc194", "one host, IFMA", GREEN),
+        ("eleven-machines", ".*", "eleven machines, earlier code", BLUE),
     ):
-        now, before = (
-            [(int(it["inputs"]), float(it["result_s"])) for it in runs(file, pattern)]
-            for pattern in (r"clean|mirrors|n\d+k", "baseline.*")
-        )
-        series(axes, now, color=color, label=label)
-        axes.scatter(*zip(*before), marker="x", color=color)
+        now = [it for it in runs(file, r"clean|surge|n\d+k.*") if re.fullmatch(commits, it["commit"])]
+        series(axes, times(now), color=color, label=label)
+        axes.scatter(*zip(*times(runs(file, "baseline.*"))), marker="x", color=color)
+    axes.scatter(*zip(*times(runs("full-size", "clean|mirrors"))), marker="^", color=BLUE, label="eleven machines")
     axes.scatter([], [], marker="x", color=GREY, label="the baseline")
     axes.plot([1e6, 1e7], [10, 100], ":", color=GREY, label="a slope of 1")
-    log_axes(axes, [20_000, 200_000, 600_000, 2_400_000, 10_000_000], [10, 30, 100, 300])
+    log_axes(axes, [20_000, 200_000, 600_000, 2_400_000, 10_000_000], [3, 10, 30, 100, 300])
     axes.set(xlabel="ballots", ylabel="seconds from cutoff to result")
     axes.legend()
     save(figure, "time-against-n")

@@ -92,7 +92,7 @@ because it builds two ledgers for each input.
 
 ## A hiccup near capacity
 
-Intake collapsed twice at 10,000 a second on hosts that were short of processors. We suspected the new cap on blocking threads, so we
+Intake collapsed three times at about 10,000 a second on hosts that were short of processors. We suspected the new cap on blocking threads, so we
 provoked it in the builds before and after: eleven nodes and the clients on one 8-core machine, a window of 60 s, and every node paused for
 6 s. Each run had a machine of its own, and the pairs shared a seed.
 
@@ -102,5 +102,5 @@ provoked it in the builds before and after: eleven nodes and the clients on one 
 | 170,000 | p99 of receipts, s | 23.0, 27.6, 16.5 | 20.6, 7.9, 10.1 |
 | | requests refused or unanswered; about 2,500 should be | 40,908, 53,388, 26,450 | 36,381, 2,480, 2,549 |
 
-So the cap is not to blame. Both builds recover at 1,800 a second, and at 2,800 the backlog may never clear. Every node checks every
+So the cap does not seem to be to blame, though we kept no history of those three. Both builds recover at 1,800 a second, and at 2,800 the backlog may never clear. Every node checks every
 submission alone, for about 0.17 ms; checking them in batches is the next thing to try.
