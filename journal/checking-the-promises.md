@@ -68,3 +68,8 @@ these runs cannot show that it is the only one.
 arrived in two bursts, up to 38 s after they were made. By then each slot was taken, no honest node saw both of a pair, and none
 reached the board. The specification promises blame only for a second offer on the board, so the check asks for more. We left it
 as strict as it was, and count the run as failed.
+
+On the final code, with new seeds and the host to themselves, `crashes` and `liars` held: no client went unanswered, and all three
+liars were named. That fits starvation as the cause, at 3,400 ballots a second. It does not show that overload is safe. Two
+full-size benchmarks at three times that rate each left over a million requests unanswered, and the rehearsal's own judge passed both, as it passed
+our three: it sets no limit on unanswered clients.
