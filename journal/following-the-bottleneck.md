@@ -81,7 +81,7 @@ we take the rest to be waiting for the slowest of three transfers at each step.
 At `a603401`, with each machine's sending capped, the round took 421 s and exactly 72 shuffles. With receiving capped too, it never got
 past the second step. No statement reached the board from 33 to 46 s. At 42.7 s six servers began spare shuffles within 0.3 s of each
 other, each for one or two servers just before it, whose offers were 10 to 15 s old. Our first guess was impatience, but offers of different
-ages would not fall due together. A stall of the board explains it: after 5 s without a block every node says that it cannot work, the next
+ages would not fall due together. A [stall of the board](takeover.md#full-links) would explain it: after 5 s without a block every node says that it cannot work, the next
 block puts all back in step at once, and the pulses that would say so wait behind blobs. The spare shuffles then share the links with
 the wanted ones, which become late in earnest. Nothing damps that.
 

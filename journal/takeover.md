@@ -44,6 +44,10 @@ At full size, with each machine capped at 100 Mbit/s in both directions, a round
 took over steps that were already on offer, the rival blobs filled the links further, and it happened again. For one limit of silence after a stall, a
 server that is heard from now counts as able to work. Nothing yet limits rival offers once links are full.
 
+With that change, the same seed and caps on other machines gave a result in 406 s, with exactly 72 shuffles. That is weak evidence. The board made more than
+a block a second, where in the choked round it had made one in two or three, and in the last two minutes, the only ones that we watched, no gap reached 3 s. The change
+may never have acted.
+
 The same runs showed that shares are given up on too soon: 2 and 5 spare ones of 36 on fast links, and 26 on thin ones. We tried counting a share's time from
 when its combiner had finished its own shares. In simulation that saved none of three spare shares, and broke the bound on three withholders, so it is not in.
 
