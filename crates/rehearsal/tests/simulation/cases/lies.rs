@@ -32,6 +32,9 @@ fn every_lie_is_told_and_changes_nothing_and_those_that_can_be_proved_are_named(
         let blamed: BTreeSet<_> = report.blamed.keys().map(|server| server.index()).collect();
         let expected = liars.iter().copied().filter(|_| provable.contains(&name)).collect();
         assert_eq!(blamed, expected, "{name} by {liars:?}: {:?}", report.blamed);
+        if name == FalseTally {
+            assert_eq!(Vec::from_iter(report.accused.iter().copied()), liars, "{report:?}");
+        }
     }
 }
 
