@@ -45,12 +45,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         micros(n, || lanes.combine(&[Scalar::ONE], &decoded, &Scalar::ONE)),
     );
     report(
-        "encode dalek's points",
-        micros(n, || Vec::from_iter(points.iter().map(RistrettoPoint::compress))),
+        "decode for dalek, encode",
         micros(n, || {
-            let doubles = RistrettoPoint::double_and_compress_batch(&points);
-            lanes.halve(&Vec::from_iter(doubles.iter().map(|double| double.0)))
+            let points = words.iter().filter_map(|word| CompressedRistretto(*word).decompress());
+            Vec::from_iter(points.map(|point| point.compress()))
         }),
+        micros(n, || lanes.halve(&words).map(|it| RistrettoPoint::double_and_compress_batch(&it))),
     );
     for (name, weights) in [("term of 128 bits", &short), ("term of 253 bits", &long)] {
         report(

@@ -26,11 +26,7 @@ impl Lanes {
         match self.0 {}
     }
 
-    pub fn halve(self, _: &[Word]) -> Option<Vec<Word>> {
-        match self.0 {}
-    }
-
-    pub fn halves_cheaply(self) -> bool {
+    pub fn halve<'a>(self, _: impl IntoIterator<Item = &'a Word>) -> Option<Vec<RistrettoPoint>> {
         match self.0 {}
     }
 

@@ -1,10 +1,10 @@
-//! The interface, and the only `unsafe`: entering code that needs the processor's features.
+//! The interface, which enters code that needs the processor's features.
 
 use std::any::Any;
 
 use curve25519_dalek::{RistrettoPoint, Scalar, ristretto::CompressedRistretto};
 
-use crate::{Word, avx2, ifma};
+use crate::{Word, avx2, handover, ifma};
 
 /// Proof that this processor can run one of the backends.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +52,7 @@ impl Lanes {
     pub fn detect() -> impl Iterator<Item = Self> {
         [(Backend::Ifma, ifma::detected()), (Backend::Avx2, avx2::detected())]
             .into_iter()
+            .filter(|_| handover::works())
             .filter_map(|(backend, detected)| detected.then_some(Self(backend)))
     }
 
@@ -69,14 +70,16 @@ impl Lanes {
         Some(enter!(self, |curve| Points(Box::new(curve::decode(&words)?))))
     }
 
-    /// The encoding of half of each point, unless a word is not the canonical encoding of one.
-    pub fn halve(self, words: &[Word]) -> Option<Vec<Word>> {
-        enter!(self, |curve| curve::halve(words))
-    }
-
-    /// Whether the four square roots of [`Lanes::halve`] take less time than one of dalek's.
-    pub fn halves_cheaply(self) -> bool {
-        matches!(self.0, Backend::Ifma)
+    /// Half of each point in dalek's form, unless a word is not the canonical encoding of one.
+    ///
+    /// A half is right only up to a point of order eight, which doubling hides. So add and multiply
+    /// halves freely, but **double before comparing or encoding**, as `double_and_compress_batch` does.
+    pub fn halve<'a>(
+        self,
+        words: impl IntoIterator<Item = &'a Word>,
+    ) -> Option<Vec<RistrettoPoint>> {
+        let words = Vec::from_iter(words.into_iter().copied());
+        enter!(self, |curve| curve::halve(&words))
     }
 
     /// `Σᵢ weights[i]·Pᵢ`, where `P₀, P₁, …` are all of `parts` in turn. Like `zip`, it stops when

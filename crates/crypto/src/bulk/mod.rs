@@ -82,7 +82,7 @@ impl<'a> Rows<'a> {
 }
 
 /// Writes `columns` side by side into `rows`.
-pub(crate) fn interleave(columns: &[Vec<Word>], rows: &mut [Word]) {
+fn interleave(columns: &[Vec<Word>], rows: &mut [Word]) {
     for (j, column) in columns.iter().enumerate() {
         let cells = rows.iter_mut().skip(j).step_by(columns.len());
         cells.zip(column).for_each(|(cell, word)| *cell = *word);
@@ -95,15 +95,6 @@ pub(crate) fn check_points(words: &[Word]) -> Result<()> {
         Some(lanes) => lanes.decode(words).map(drop).ok_or(Error::Point),
         None => words.iter().try_for_each(|word| group::point(word).map(drop)),
     }
-}
-
-/// The encodings of points that are about to be published. Runs on the calling thread.
-pub(crate) fn encode(points: &[RistrettoPoint]) -> Vec<Word> {
-    let Some(lanes) = lanes_for(points.len()).filter(|lanes| lanes.halves_cheaply()) else {
-        return points.iter().map(|point| point.compress().0).collect();
-    };
-    let doubles = RistrettoPoint::double_and_compress_batch(points);
-    lanes.halve(&Vec::from_iter(doubles.iter().map(|double| double.0))).expect("dalek encoded them")
 }
 
 /// `Σᵢ weights[i]·rows[i][column]`. There must be one weight for each row.
@@ -142,6 +133,7 @@ pub(crate) fn generator_sum(values: &[Scalar]) -> RistrettoPoint {
     }
 }
 
-fn lanes_for(rows: usize) -> Option<Lanes> {
+/// The lanes, unless there are none or too few rows to repay them.
+pub(crate) fn lanes_for(rows: usize) -> Option<Lanes> {
     Lanes::get().filter(|_| rows >= FEWEST_ROWS_FOR_LANES)
 }

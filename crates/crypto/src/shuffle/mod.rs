@@ -3,8 +3,10 @@
 mod masks;
 mod proof;
 mod prover;
+mod reencrypt;
 mod verifier;
 
+use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
 use zeroize::{Zeroize, Zeroizing};
 
 pub(crate) use self::{
@@ -74,4 +76,12 @@ impl Slot {
         context.key(key).batch(self.batch).step(self.step).server(self.server).bulk(input);
         context
     }
+}
+
+/// Secret scalars meet a variable-time algorithm here; see `docs/side-channels.md`.
+fn secret_sum<'a>(
+    scalars: &[Scalar],
+    points: impl IntoIterator<Item = &'a RistrettoPoint>,
+) -> RistrettoPoint {
+    RistrettoPoint::vartime_multiscalar_mul(scalars, points)
 }

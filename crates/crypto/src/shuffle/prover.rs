@@ -1,22 +1,21 @@
 //! The shuffler's side. Names follow the notes.
 
-use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
+use curve25519_dalek::Scalar;
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::{
-    MaskTable, Shuffled,
+    Shuffled,
     proof::{self, Commitments, Openings, Responses, proof_len},
+    reencrypt::reencrypt,
+    secret_sum,
 };
 use crate::{
     Error, PublicKey, Result,
-    bulk::{self, CHUNK, Rows, generators},
-    group::{self, Element, Word},
+    bulk::{CHUNK, Rows, generators},
+    group::Element,
     transcript::Transcript,
 };
-
-/// Re-encryptions that one thread does together.
-const TASK: usize = 2048;
 
 type Secrets = Zeroizing<Vec<Scalar>>;
 
@@ -76,68 +75,9 @@ fn secrets(values: impl IndexedParallelIterator<Item = Scalar>) -> Secrets {
     Zeroizing::new(values.collect())
 }
 
-/// Secret scalars meet a variable-time algorithm here; see `docs/side-channels.md`.
-fn secret_sum<'a>(
-    scalars: &[Scalar],
-    points: impl IntoIterator<Item = &'a RistrettoPoint>,
-) -> RistrettoPoint {
-    RistrettoPoint::vartime_multiscalar_mul(scalars, points)
-}
-
 fn commit(values: &[Scalar], blinding: &Scalar) -> Element {
     let sum = generators::sum_chunks(values, |values, generators| secret_sum(values, generators));
     (sum + *generators::BLINDING * blinding).into()
-}
-
-/// The output, and `Σ φᵢ·C'ᵢ` for each column. `φ` depends on no challenge, so the sums are taken
-/// while the output is still decompressed.
-fn reencrypt(
-    key: &PublicKey,
-    input: Rows,
-    order: &[u32],
-    rho: &[Scalar],
-    phi: &[Scalar],
-) -> Result<(Vec<u8>, Vec<RistrettoPoint>)> {
-    let mut output = vec![0; input.bytes().len()];
-    let tables = key.mask_tables(order.len());
-    let targets = output.as_chunks_mut().0.par_chunks_mut(CHUNK * tables.len());
-    let sums = (targets, order.par_chunks(CHUNK), rho.par_chunks(CHUNK), phi.par_chunks(CHUNK))
-        .into_par_iter()
-        .map(|(target, order, rho, phi)| {
-            let columns = tables.par_iter().enumerate().map(|(j, table)| {
-                let (points, words) = reencrypt_column(input, j, table, order, rho)?;
-                Ok((words, secret_sum(phi, &points)))
-            });
-            let (words, sums): (Vec<_>, Vec<_>) = columns.collect::<Result<_>>()?;
-            bulk::interleave(&words, target);
-            Ok(sums)
-        })
-        .try_reduce_with(|a, b| Ok(a.iter().zip(b).map(|(a, b)| a + b).collect()))
-        .ok_or(Error::Length)??;
-    Ok((output, sums))
-}
-
-fn reencrypt_column(
-    input: Rows,
-    column: usize,
-    table: &MaskTable,
-    order: &[u32],
-    rho: &[Scalar],
-) -> Result<(Vec<RistrettoPoint>, Vec<Word>)> {
-    let mut points = vec![RistrettoPoint::default(); order.len()];
-    let mut words = vec![Word::default(); order.len()];
-    let targets = (points.par_chunks_mut(TASK), words.par_chunks_mut(TASK));
-    (targets, order.par_chunks(TASK), rho.par_chunks(TASK)).into_par_iter().try_for_each(
-        |((points, words), order, rho)| {
-            for (point, &source) in points.iter_mut().zip(order) {
-                *point = group::point(input.get(source as usize, column).ok_or(Error::Length)?)?;
-            }
-            table.mask(points, rho);
-            words.copy_from_slice(&bulk::encode(points));
-            Ok(())
-        },
-    )?;
-    Ok((points, words))
 }
 
 /// The prover's state in the single value product argument.

@@ -69,13 +69,6 @@ pub fn decode_abreast<const N: usize>(words: &[Word]) -> Option<[Decoded; N]> {
 
 #[apply(vectorised)]
 pub fn encode<const N: usize>(points: &[Point; N]) -> [[Word; LANES]; N] {
-    encode_if_even(points).map(|(s, _)| s.write())
-}
-
-/// Each `s`, and the lanes whose point is twice another and not of order four or less. Only a point
-/// that is twice another has an encoding.
-#[apply(vectorised)]
-pub fn encode_if_even<const N: usize>(points: &[Point; N]) -> [(Fe, Mask); N] {
     let mut parts = [[Fe::ZERO; 2]; N];
     let mut radicands = [Fe::ZERO; N];
     for ((Point { x, y, z, .. }, parts), radicand) in
@@ -85,8 +78,8 @@ pub fn encode_if_even<const N: usize>(points: &[Point; N]) -> [(Fe, Mask); N] {
         (*parts, *radicand) = ([u1, u2], u1.mul(&u2.square()));
     }
     let roots = inverse_roots(&radicands);
-    let mut encodings = [(Fe::ZERO, 0); N];
-    for (((Point { x, y, z, t }, [u1, u2]), (invsqrt, was_square)), encoding) in
+    let mut encodings = [[Word::default(); LANES]; N];
+    for (((Point { x, y, z, t }, [u1, u2]), (invsqrt, _)), encoding) in
         points.iter().zip(&parts).zip(&roots).zip(&mut encodings)
     {
         let (den1, den2) = (invsqrt.mul(u1), invsqrt.mul(u2));
@@ -95,7 +88,7 @@ pub fn encode_if_even<const N: usize>(points: &[Point; N]) -> [(Fe, Mask); N] {
         let (x, y) = (x.or_where(rotate, &y.mul(&Fe::I)), y.or_where(rotate, &x.mul(&Fe::I)));
         let den_inv = den2.or_where(rotate, &den1.mul(&Fe::INVSQRT_A_MINUS_D));
         let y = y.or_where(x.mul(&z_inv).is_negative(), &y.neg());
-        *encoding = (den_inv.mul(&z.sub(&y)).abs(), *was_square);
+        *encoding = den_inv.mul(&z.sub(&y)).abs().write();
     }
     encodings
 }

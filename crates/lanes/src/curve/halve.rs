@@ -1,13 +1,16 @@
 //! Half of a point, by square roots. The notes derive the formulas, with these names.
 
+use bytemuck::must_cast;
+use curve25519_dalek::RistrettoPoint;
+
 use super::{
     apply,
-    encoding::{ABREAST, Decoded, decode_abreast, encode_if_even, inverse_roots},
+    encoding::{ABREAST, Decoded, decode_abreast, inverse_roots},
     field::Fe,
     point::Point,
     vectorised,
 };
-use crate::{LANES, Word};
+use crate::{LANES, Word, handover};
 
 /// `√(−1 − d)`.
 const C: Fe =
@@ -15,19 +18,14 @@ const C: Fe =
 /// `√(√−1/d)`.
 const KAPPA: Fe =
     Fe::constant([0xf63ac7e4c56a2540, 0x430cf920516d7c05, 0x65c35b01d94aab62, 0x00c4ba48a0ac8d59]);
-/// `(√−1·y, y)` has order eight.
-const Y_OF_ORDER_EIGHT: Fe =
-    Fe::constant([0xb027b2c28f95e826, 0xf098eff289f4c345, 0x3933c6d305acdfd5, 0x05fc536d880238b1]);
 
 #[apply(vectorised)]
-pub fn halve(words: &[Word]) -> Option<Vec<Word>> {
-    let (x, y) = (Y_OF_ORDER_EIGHT.mul(&Fe::I), Y_OF_ORDER_EIGHT);
-    let order_eight = Point { x, y, z: Fe::ONE, t: x.mul(&y) };
+pub fn halve(words: &[Word]) -> Option<Vec<RistrettoPoint>> {
     let mut halves = Vec::with_capacity(words.len().next_multiple_of(ABREAST * LANES));
     for group in words.chunks(ABREAST * LANES) {
-        for half in halve_on_curve(&decode_abreast(group)?) {
-            let [(first, _), (second, even)] = encode_if_even(&[half, half.add(&order_eight)]);
-            halves.extend(first.or_where(even, &second).write());
+        for Point { x, y, z, t } in halve_on_curve(&decode_abreast(group)?) {
+            let lanes = x.write().into_iter().zip(y.write()).zip(z.write()).zip(t.write());
+            halves.extend(lanes.map(|(((x, y), z), t)| handover::point(must_cast([x, y, z, t]))));
         }
     }
     halves.truncate(words.len());
@@ -52,6 +50,8 @@ fn halve_on_curve(points: &[Decoded; ABREAST]) -> [Point; ABREAST] {
         let one_minus_r = Fe::ONE.sub(r);
         let y = KAPPA.mul(&one_minus_r).or_where(*was_square, one_minus_q).mul(root);
         let z = Fe::ONE.add(r).or_where(*was_square, &one_minus_r).mul(&y);
+        let identity = point.x.equals(&Fe::ZERO);
+        let (y, z) = (y.or_where(identity, &Fe::ONE), z.or_where(identity, &Fe::ONE));
         *half = Point { x: point.x, y: y.mul(&z), z, t: point.x.mul(&y) };
     }
     halves

@@ -2,7 +2,8 @@
 //! target shares this file.
 
 use curve25519_dalek::{
-    RistrettoPoint, Scalar, ristretto::CompressedRistretto, traits::VartimeMultiscalarMul,
+    RistrettoPoint, Scalar, constants::RISTRETTO_BASEPOINT_POINT as G,
+    ristretto::CompressedRistretto, traits::VartimeMultiscalarMul,
 };
 use parmix_lanes::{Lanes, Points, Word};
 
@@ -14,17 +15,28 @@ fn in_lanes(lanes: Lanes, points: &[RistrettoPoint]) -> Points {
 /// Both accept or both refuse, what was accepted encodes as it did, and its halves agree.
 pub fn decode(words: &[Word]) {
     let valid = words.iter().all(|word| CompressedRistretto(*word).decompress().is_some());
-    let halves = Option::from_iter(words.iter().map(|word| {
-        let half = CompressedRistretto(*word).decompress()? * Scalar::ONE.div_by_2();
-        Some(half.compress().0)
-    }));
     for lanes in Lanes::detect() {
-        assert_eq!(lanes.halve(words), halves, "{lanes:?}");
+        let halves = lanes.halve(words);
+        assert_eq!(halves.is_some(), valid, "{lanes:?} {words:02x?}");
+        if let Some(halves) = halves {
+            check_halves(words, &halves);
+        }
         let points = lanes.decode(words);
         assert_eq!(points.is_some(), valid, "{lanes:?} {words:02x?}");
         if let Some(points) = points {
             assert_eq!(lanes.combine(&[Scalar::ONE], &[points], &Scalar::ONE), words, "{lanes:?}");
         }
+    }
+}
+
+/// Halves double to the words in both of dalek's ways, also once something has been added to them.
+fn check_halves(words: &[Word], halves: &[RistrettoPoint]) {
+    for shift in [RistrettoPoint::default(), G] {
+        let points = words.iter().filter_map(|word| CompressedRistretto(*word).decompress());
+        let expected = Vec::from_iter(points.map(|point| (point + shift + shift).compress()));
+        let halves = Vec::from_iter(halves.iter().map(|half| half + shift));
+        assert_eq!(RistrettoPoint::double_and_compress_batch(&halves), expected);
+        assert_eq!(Vec::from_iter(halves.iter().map(|half| (half + half).compress())), expected);
     }
 }
 
