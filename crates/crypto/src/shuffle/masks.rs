@@ -1,20 +1,25 @@
 //! The multiples `ρ·Y` that re-encrypt a batch.
 //!
 //! Dalek's table hides its lookups by reading all of each row, so its rows are short and it needs 64
-//! additions. These have long rows, and need as few as 23. No branch depends on `ρ`, but the addresses do;
+//! additions. These have long rows, and need as few as 21. No branch depends on `ρ`, but the addresses do;
 //! see `docs/side-channels.md`. Use them for nothing but a shuffle's factors.
 
-use std::{iter::successors, sync::OnceLock};
+use std::{iter::successors, ptr, sync::OnceLock};
 
+use branches::prefetch_read_data;
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::Identity};
 
-const SCALAR_BITS: usize = 253;
+/// Scalars reach just past `2²⁵²`, so the highest digit may be one more than the others can.
+const SCALAR_BITS: usize = 252;
 /// Makes a table of 0.4 MB.
 const NARROW_BITS: usize = 6;
-/// Makes a table of 7.5 MB, one row of which fits in a core's cache beside the points.
-const WIDE_BITS: usize = 11;
+/// Makes a table of 14 MB.
+const WIDE_BITS: usize = 12;
 /// From this many rows on, the wide table repays its making within a round.
 const FEWEST_ROWS_FOR_WIDE: usize = 512;
+/// An entry is asked for this many additions early, since a miss takes about as long as one.
+const LOOK_AHEAD: usize = 6;
+const CACHE_LINE: usize = 64;
 
 /// A key's tables, each set made when it is first needed. Both give the same points.
 #[derive(Default)]
@@ -38,7 +43,7 @@ impl MaskTables {
     }
 }
 
-/// Row `k` holds `d·2^(bits·k)·Y` for each `d` below `2^bits`.
+/// Row `k` holds `d·2^(bits·k)·Y` for each `d` up to `2^bits`.
 pub(crate) struct MaskTable {
     bits: usize,
     rows: Vec<Vec<RistrettoPoint>>,
@@ -51,20 +56,22 @@ impl MaskTable {
             let multiples = successors(Some(RistrettoPoint::identity()), |sum| Some(sum + unit));
             let mut row = Vec::with_capacity((1 << bits) + 1);
             row.extend(multiples.take((1 << bits) + 1));
-            unit = row.pop().unwrap_or_default();
+            unit = row.last().copied().unwrap_or_default();
             row
         };
-        Self { bits, rows: (0..SCALAR_BITS.div_ceil(bits)).map(row).collect() }
+        Self { bits, rows: (0..SCALAR_BITS / bits).map(row).collect() }
     }
 
     /// Adds `factors[i]·Y` to each `points[i]`.
     pub(crate) fn mask(&self, points: &mut [RistrettoPoint], factors: &[Scalar]) {
-        let mut cached = Vec::new();
         for (k, row) in self.rows.iter().enumerate() {
-            // Copying a row brings it into the cache far more cheaply than a miss for each entry.
-            cached.clone_from(row);
+            let entry = |factor| row.get(self.digit(factor, k)).expect("a row has every digit");
+            let mut upcoming = factors.iter().skip(LOOK_AHEAD);
             for (point, factor) in points.iter_mut().zip(factors) {
-                *point += cached.get(self.digit(factor, k)).expect("a row has every digit");
+                if let Some(upcoming) = upcoming.next() {
+                    prefetch(entry(upcoming));
+                }
+                *point += entry(factor);
             }
         }
     }
@@ -73,7 +80,14 @@ impl MaskTable {
         let first = self.bits * k;
         let bytes = factor.as_bytes().iter().skip(first / 8).take(3);
         let rest = bytes.rfold(0, |rest, &byte| rest << 8 | usize::from(byte)) >> (first % 8);
-        rest & ((1 << self.bits) - 1)
+        if k + 1 == self.rows.len() { rest } else { rest & ((1 << self.bits) - 1) }
+    }
+}
+
+fn prefetch(entry: &RistrettoPoint) {
+    let last = size_of_val(entry) - 1;
+    for offset in [0, CACHE_LINE, 2 * CACHE_LINE, last] {
+        prefetch_read_data::<_, 0>(ptr::from_ref(entry).wrapping_byte_add(offset));
     }
 }
 

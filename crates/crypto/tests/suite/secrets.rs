@@ -98,6 +98,7 @@ fn no_plain_copy_of_a_secret_is_left_in_freed_memory() {
         ("the permutation's seed", seed.0),
         ("the permutation", order_bytes.try_into().unwrap()),
         ("a re-encryption factor", rho.to_bytes()),
+        ("half a re-encryption factor", rho.div_by_2().to_bytes()),
         ("a nonce", private.draw(b'f').scalar().to_bytes()),
     ]);
     let deals = Vec::from_iter(world.dealers.iter().map(|dealer| dealer.parse().unwrap()));
