@@ -1,6 +1,6 @@
 //! What the exit code tells a script.
 
-use std::{io, process::ExitCode};
+use std::{io, mem, process::ExitCode};
 
 pub const HELP: &str = "\
 Exit codes:
@@ -25,7 +25,10 @@ impl From<Exit> for ExitCode {
     }
 }
 
+/// Says what went wrong, as the last line of the process.
 pub fn report(error: &anyhow::Error) -> ExitCode {
+    // Never given back: threads that are still winding down would log after the advice, and bury it.
+    mem::forget(io::stderr().lock());
     let reader_left = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     if !error.downcast_ref().is_some_and(reader_left) {
         eprintln!("error: {error:#}");
