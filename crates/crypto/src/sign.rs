@@ -6,9 +6,10 @@
 use std::fmt;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use zeroize::Zeroizing;
 
-use crate::{Error, Result, ids::public_bytes};
+use crate::{Digest, Error, Result, ids::public_bytes};
 
 public_bytes! {
     /// The public half of a [`SigningKey`].
@@ -61,4 +62,18 @@ impl VerifyingKey {
             point.compress() == encoding && point.is_torsion_free() && !point.is_small_order()
         })
     }
+}
+
+/// Checks many signatures at once, for about half the work.
+///
+/// Under ZIP-215 this accepts exactly when [`VerifyingKey::verify`] accepts each, but for a chance
+/// of 2⁻¹²⁸. The weights that fold the equations come from a hash of all of them.
+pub fn verify_all(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> Result<()> {
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    let mut seed = blake3::Hasher::new_derive_key("parmix v1 fold signatures");
+    for (key, message, signature) in signed {
+        seed.update(&key.0).update(&Digest::of(message.as_ref()).0).update(&signature.0);
+        batch.queue((key.0.into(), signature.0.into(), message));
+    }
+    batch.verify(ChaCha20Rng::from_seed(seed.finalize().into())).map_err(|_| Error::Signature)
 }

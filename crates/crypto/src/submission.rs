@@ -52,12 +52,32 @@ pub fn opening(
 ///
 /// The error is [`Error::Length`], [`Error::Point`] or [`Error::Proof`]: the first that applies.
 pub fn check(round: RoundId, key: &PublicKey, member: MemberId, bytes: &[u8]) -> Result<()> {
+    let (statement, proof) = claim(round, key, member, bytes)?;
+    statement.verify(proof)
+}
+
+/// Accepts if [`check`] accepts each, for about half the work. The error does not say which is false.
+pub fn check_all<'a>(
+    round: RoundId,
+    key: &PublicKey,
+    all: impl IntoIterator<Item = (MemberId, &'a [u8])>,
+) -> Result<()> {
+    Statement::verify_all(all.into_iter().map(|(member, bytes)| claim(round, key, member, bytes)))
+}
+
+/// Checks the ciphertext's points, and returns what is to be proved of it with the proof.
+fn claim<'a>(
+    round: RoundId,
+    key: &PublicKey,
+    member: MemberId,
+    bytes: &'a [u8],
+) -> Result<(Statement<1>, &'a [u8])> {
     let mut reader = Reader::new(bytes, len(key.width()))?;
     let ciphertext = reader.words(key.width() + 1)?;
     let (first, others) = ciphertext.split_first().ok_or(Error::Length)?;
     let first = Element::decode(first)?.nonzero()?;
     bulk::check_points(others)?;
-    statement(round, key, member, ciphertext.as_flattened(), first).verify(reader.rest())
+    Ok((statement(round, key, member, ciphertext.as_flattened(), first), reader.rest()))
 }
 
 /// Checks a submission as [`check`] does, and that `r` is its randomizer. Returns its plaintext.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parmix_crypto::{Digest, PublicKey, ServerId};
+use rayon::prelude::*;
 
 use crate::{
     Invalid, Offer, Roll, Round, Signable, Signed, Submission, Work, signed::encode, submission,
@@ -86,8 +87,8 @@ impl Entry {
 
     /// Checks that it comes from whom it names, and a submission's proof under `key`.
     ///
-    /// This is the costly half of validity and depends on no other entry, so callers run it on all
-    /// cores, and only once. [`Draft::apply`](crate::Draft::apply) is the other half.
+    /// This is the costly half of validity and depends on no other entry, so callers run it
+    /// only once. [`Draft::apply`](crate::Draft::apply) is the other half.
     pub fn authenticate(
         &self,
         round: &Round,
@@ -99,6 +100,33 @@ impl Entry {
                 Ok(submission.check(round, roll, key.ok_or(Invalid::NotOpen)?)?)
             }
             Self::Statement(signed) => Ok(signed.check(round)?),
+        }
+    }
+
+    /// The position of the first that fails [`Entry::authenticate`], and why. It uses every core.
+    pub fn first_forged(
+        entries: &[&Self],
+        round: &Round,
+        roll: &Roll,
+        key: Option<&PublicKey>,
+    ) -> Option<(usize, Invalid)> {
+        let parts = entries.par_chunks(Submission::CHECKED_TOGETHER).enumerate();
+        parts.find_map_first(|(part, entries)| {
+            let submissions = Vec::from_iter(entries.iter().filter_map(|it| it.submission()));
+            let cleared =
+                key.is_some_and(|key| Submission::are_authentic(&submissions, round, roll, key));
+            let numbered = (part * Submission::CHECKED_TOGETHER..).zip(entries);
+            numbered
+                .filter(|(_, entry)| !cleared || entry.submission().is_none())
+                .find_map(|(at, entry)| Some((at, entry.authenticate(round, roll, key).err()?)))
+        })
+    }
+
+    /// The submission, if it is one.
+    pub fn submission(&self) -> Option<&Submission> {
+        match self {
+            Self::Submission(submission) => Some(submission),
+            Self::Statement(_) => None,
         }
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use parmix_crypto::{
     Digest, Error, MemberId, PublicKey, RoundId,
-    sign::{Signature, SigningKey},
+    sign::{self, Signature, SigningKey, VerifyingKey},
     submission as encrypted,
 };
 
@@ -12,6 +12,7 @@ use crate::{Reason, Roll, Round};
 pub(crate) const TAG: u8 = 0;
 const HEAD_LEN: usize = 1 + 4;
 const SIGNATURE_LEN: usize = 64;
+const FEWEST_TOGETHER: usize = 2;
 
 /// A submission of the right shape. [`Submission::check`] says whether it is genuine.
 #[derive(Clone, Debug)]
@@ -24,6 +25,9 @@ pub struct Submission {
 }
 
 impl Submission {
+    /// So many are best checked together. More would save little, and keep other cores idle.
+    pub const CHECKED_TOGETHER: usize = 256;
+
     /// The length of every submission of a round.
     pub fn len(round: &Round) -> usize {
         HEAD_LEN + encrypted::len(round.width()) + SIGNATURE_LEN
@@ -65,12 +69,30 @@ impl Submission {
 
     /// Checks all that does not depend on other submissions: the roll, the signature and the proof.
     pub fn check(&self, round: &Round, roll: &Roll, key: &PublicKey) -> Result<(), Reason> {
-        let signer = roll.key(self.member).ok_or(Reason::NotOnRoll)?;
-        let (signed, signature) = self.bytes.split_last_chunk().ok_or(Reason::Malformed)?;
-        signer
-            .verify(&signed_digest(round.id(), signed).0, &Signature(*signature))
-            .map_err(|_| Reason::BadSignature)?;
+        let (signer, digest, signature) = self.signed(round, roll)?;
+        signer.verify(&digest, &signature).map_err(|_| Reason::BadSignature)?;
         self.check_proof(round, key)
+    }
+
+    /// Whether each passes [`Submission::check`]. Many together take about half the work.
+    pub fn are_authentic(all: &[&Self], round: &Round, roll: &Roll, key: &PublicKey) -> bool {
+        if all.len() < FEWEST_TOGETHER {
+            return all.iter().all(|one| one.check(round, roll, key).is_ok());
+        }
+        let signed: Result<Vec<_>, _> = all.iter().map(|one| one.signed(round, roll)).collect();
+        let bodies = all.iter().map(|one| (one.member, one.body()));
+        signed.is_ok_and(|signed| sign::verify_all(&signed).is_ok())
+            && encrypted::check_all(round.id(), key, bodies).is_ok()
+    }
+
+    fn signed(
+        &self,
+        round: &Round,
+        roll: &Roll,
+    ) -> Result<(VerifyingKey, [u8; 32], Signature), Reason> {
+        let signer = roll.key(self.member).ok_or(Reason::NotOnRoll)?;
+        let (unsigned, signature) = self.bytes.split_last_chunk().ok_or(Reason::Malformed)?;
+        Ok((signer, signed_digest(round.id(), unsigned).0, Signature(*signature)))
     }
 
     /// Checks the points and the proof, which needs no roll, so a client can do it too.

@@ -2,7 +2,7 @@ use bytes::Bytes;
 use parmix_conformance::{Parties, Play, TIMES};
 use parmix_crypto::{Digest, MemberId, hazmat};
 use parmix_protocol::{
-    BadBlock, Invalid, Phase, Reason, Seal, Statement, Submission, chain::Block,
+    BadBlock, Entry, Invalid, Phase, Reason, Seal, Statement, Submission, chain::Block,
 };
 
 use crate::{judge, phase, progress, small};
@@ -44,6 +44,40 @@ fn each_bad_submission_gets_its_own_reason() {
         (signed(&play, 1, &body), Reason::BadProof),
     ] {
         assert_eq!(play.judge(submission), Err(reason.into()));
+    }
+}
+
+#[test]
+fn the_first_forged_entry_is_found_among_many_that_are_checked_together() {
+    let play = open();
+    let entry = |bytes| Entry::parse(play.round(), bytes).unwrap();
+    let good = Vec::from_iter((0..9).map(|member| entry(play.submission(member, 0))));
+    let statement = play.says(0, Statement::Abort("enough".into()));
+    let unsigned = |bytes: &Bytes| {
+        let mut bytes = bytes.to_vec();
+        let in_s = bytes.len() - 20;
+        bytes[in_s] ^= 1;
+        Bytes::from(bytes)
+    };
+    let forgeries = [
+        play.submission(14, 0),
+        unsigned(&play.submission(0, 0)),
+        signed(&play, 1, parse(&play, play.submission(0, 0)).body()),
+        unsigned(&statement),
+    ];
+    let (statement, forgeries) = (entry(statement), forgeries.map(entry));
+    let (round, roll, key) = (play.round(), &play.parties.roll, Some(play.key()));
+    let together = Submission::CHECKED_TOGETHER;
+    let honest = Vec::from_iter(good.iter().chain([&statement]).cycle().take(2 * together + 1));
+    assert_eq!(Entry::first_forged(&honest, round, roll, key), None);
+    assert_eq!(Entry::first_forged(&honest, round, roll, None), Some((0, Invalid::NotOpen)));
+    for forged in &forgeries {
+        let why = forged.authenticate(round, roll, key).unwrap_err();
+        for at in [0, together - 1, together, 2 * together] {
+            let mut entries = honest.clone();
+            (entries[2 * together], entries[at]) = (&forgeries[0], forged);
+            assert_eq!(Entry::first_forged(&entries, round, roll, key), Some((at, why.clone())));
+        }
     }
 }
 

@@ -1,10 +1,14 @@
 #![doc = include_str!("notes.md")]
 
-use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
+use curve25519_dalek::{
+    RistrettoPoint, Scalar,
+    traits::{IsIdentity, VartimeMultiscalarMul},
+};
 
 use crate::{
     Result,
     group::{self, Element, G, Reader, WORD, require},
+    stream::Stream,
     transcript::Transcript,
 };
 
@@ -20,10 +24,43 @@ pub(crate) struct Statement<const BASES: usize> {
     images: Vec<[Element; BASES]>,
 }
 
+/// A decoded proof, with its challenge.
+struct Proof {
+    commitments: Vec<Element>,
+    c: Scalar,
+    responses: Vec<Scalar>,
+}
+
 impl Statement<1> {
     /// The prover knows the logarithm of each of `points`.
     pub fn knowledge(context: Transcript, points: impl IntoIterator<Item = Element>) -> Self {
         Self::new(context, [G], points.into_iter().map(|point| [point]).collect())
+    }
+
+    /// Checks many proofs in one multiscalar multiplication. It does not say which one is false.
+    pub fn verify_all<'a>(
+        proofs: impl IntoIterator<Item = Result<(Self, &'a [u8])>>,
+    ) -> Result<()> {
+        let mut seed = Vec::new();
+        let mut equations = Vec::new();
+        for claim in proofs {
+            let (mut statement, proof) = claim?;
+            let Proof { commitments, c, responses } = statement.read(proof)?;
+            seed.extend(c.as_bytes().iter().chain(proof));
+            let rows = statement.images.into_iter().zip(commitments).zip(responses);
+            equations.extend(rows.map(|(([image], commitment), s)| (image, commitment, c, s)));
+        }
+        let weights = Stream::new("parmix v1 fold proofs", &seed).weights(equations.len());
+        let (mut factors, mut points) = (Vec::new(), Vec::new());
+        let mut of_g = Scalar::ZERO;
+        for ((image, commitment, c, s), weight) in equations.iter().zip(weights) {
+            factors.extend([weight, weight * c]);
+            points.extend([commitment.point(), image.point()]);
+            of_g -= weight * s;
+        }
+        factors.push(of_g);
+        points.push(G.point());
+        require(RistrettoPoint::vartime_multiscalar_mul(factors, points).is_identity())
     }
 }
 
@@ -63,13 +100,17 @@ impl<const BASES: usize> Statement<BASES> {
         proof
     }
 
-    pub fn verify(mut self, proof: &[u8]) -> Result<()> {
+    fn read(&mut self, proof: &[u8]) -> Result<Proof> {
         let secrets = self.images.len();
         let mut reader = Reader::new(proof, proof_len(secrets, BASES))?;
         let commitments = reader.elements(secrets * BASES)?;
         let responses = reader.scalars(secrets)?;
         let c = self.context.elements(&commitments).draw(b'c').scalar();
+        Ok(Proof { commitments, c, responses })
+    }
 
+    pub fn verify(mut self, proof: &[u8]) -> Result<()> {
+        let Proof { commitments, c, responses } = self.read(proof)?;
         for ((images, commitments), s) in
             self.images.iter().zip(commitments.chunks(BASES)).zip(&responses)
         {

@@ -1,5 +1,5 @@
 use curve25519_dalek::{EdwardsPoint, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
-use parmix_crypto::sign::{Signature, SigningKey, VerifyingKey};
+use parmix_crypto::sign::{self, Signature, SigningKey, VerifyingKey};
 use proptest::prelude::*;
 use sha2::{Digest, Sha512};
 
@@ -99,6 +99,35 @@ fn the_edge_cases_get_the_verdicts_of_zip_215() {
         assert_eq!(key.verify(MESSAGE, &signature).is_ok(), valid, "{name}");
         assert_eq!(key.is_strong(), strong, "{name}");
     }
+}
+
+/// An honest signature of each of so many keys.
+fn crowd(count: u8) -> Vec<(VerifyingKey, [u8; 1], Signature)> {
+    let keys = (0..count).map(|n| (SigningKey::from_seed(&[n; 32]), [n]));
+    keys.map(|(key, message)| (key.public(), message, key.sign(&message))).collect()
+}
+
+#[test]
+fn the_edge_cases_get_the_same_verdicts_in_a_crowd() {
+    let crowd = crowd(3);
+    let with = |cases: &[&Case]| {
+        let honest = crowd.iter().map(|(key, message, signature)| (*key, &message[..], *signature));
+        let all = honest.chain(cases.iter().map(|case| (case.key, MESSAGE, case.signature)));
+        sign::verify_all(&Vec::from_iter(all)).is_ok()
+    };
+    let cases = edge_cases();
+    cases.iter().for_each(|case| assert_eq!(with(&[case]), case.valid, "{}", case.name));
+    assert!(with(&Vec::from_iter(cases.iter().filter(|case| case.valid))));
+}
+
+#[test]
+fn two_false_signatures_do_not_cancel_in_a_crowd() {
+    let mut crowd = crowd(120);
+    assert!(sign::verify_all(&crowd).is_ok());
+    for ((.., signature), error) in crowd.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+        add_to_last_scalar(&mut signature.0, error);
+    }
+    assert!(sign::verify_all(&crowd).is_err());
 }
 
 #[test]

@@ -116,6 +116,38 @@ fn related_and_malformed_inputs_are_refused_with_their_reason() {
     }
 }
 
+/// Checks `own`, which [`MEMBER`] sent, in the middle of so many honest submissions.
+fn check_among(world: &World, honest: u32, own: &[&[u8]]) -> Result<(), Error> {
+    let others = Vec::from_iter((0..honest).map(|n| (MemberId(n), world.submission(n as usize))));
+    let mut all = Vec::from_iter(others.iter().map(|(member, bytes)| (*member, &bytes[..])));
+    let middle = all.len() / 2;
+    all.splice(middle..middle, own.iter().map(|bytes| (MEMBER, *bytes)));
+    submission::check_all(ROUND, world.key(), all)
+}
+
+#[test]
+fn no_forgery_hides_among_honest_submissions() {
+    let world = World::small();
+    for honest in [0, 1, 100] {
+        assert_eq!(check_among(&world, honest, &[]), Ok(()));
+        for (name, bytes, error) in forgeries(&world) {
+            assert_eq!(check_among(&world, honest, &[&bytes]), Err(error), "{name}");
+        }
+    }
+}
+
+#[test]
+fn two_false_proofs_do_not_cancel() {
+    let world = World::small();
+    let [more, less] = [Scalar::ONE, -Scalar::ONE].map(|error| {
+        let mut bytes = world.submission(MEMBER.0 as usize);
+        assert_eq!(check(&world, &bytes), Ok(()));
+        add_to_last_scalar(&mut bytes, error);
+        bytes
+    });
+    assert_eq!(check_among(&world, 2, &[&more, &less]), Err(Error::Proof));
+}
+
 #[test]
 fn a_proof_holds_for_no_other_round_key_or_member() {
     let world = World::small();

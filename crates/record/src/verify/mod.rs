@@ -16,7 +16,6 @@ use parmix_protocol::{
     Blob, Entry, Invalid, Phase, Reason, Receipt, ReceiptError, Roll, Round, State, chain::Block,
     result::RoundResult,
 };
-use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::{
@@ -106,18 +105,14 @@ fn check_board(
 }
 
 fn authenticate(round: &Round, roll: &Roll, stretch: &Stretch) -> Result<(), Flaw> {
-    let first = stretch.entries.par_iter().find_map_first(|(place, entry)| {
-        let why = entry.authenticate(round, roll, stretch.key.as_ref()).err()?;
-        let signer = match (entry, &why) {
-            (
-                Entry::Submission(submission),
-                Invalid::Refused(Reason::BadPoint | Reason::BadProof),
-            ) => Some(Signer::Member(submission.member())),
-            _ => None,
-        };
-        Some(Flaw::Entry { place: *place, signer, why })
-    });
-    first.map_or(Ok(()), Err)
+    let entries = Vec::from_iter(stretch.entries.iter().map(|(_, entry)| entry));
+    let Some((at, why)) = Entry::first_forged(&entries, round, roll, stretch.key.as_ref()) else {
+        return Ok(());
+    };
+    let (place, entry) = stretch.entries.get(at).expect("it is one of these");
+    let is_signed = matches!(why, Invalid::Refused(Reason::BadPoint | Reason::BadProof));
+    let signer = entry.submission().filter(|_| is_signed).map(|it| Signer::Member(it.member()));
+    Err(Flaw::Entry { place: *place, signer, why })
 }
 
 /// An input that went through the whole mix, and is among the outputs.

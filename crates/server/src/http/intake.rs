@@ -14,7 +14,10 @@ use parmix_protocol::{Place, Reason, Refusal, Signed, Submission};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary};
-use crate::{Node, ledger::Standing};
+use crate::{
+    Node,
+    ledger::{Ledger, Standing},
+};
 
 /// A submission that is still in no block is passed on again after this long.
 const REPEAT: Duration = Duration::from_secs(2);
@@ -81,13 +84,13 @@ type Decision = Result<Place, Reason>;
 
 async fn decide(api: &Api, submission: &Submission) -> Result<Decision, Unavailable> {
     let (node, ledger) = (&api.node, &api.node.ledger);
-    // What counts is when it arrived, not how long it then queued here.
+    // What counts is when it arrived, not when it is passed on again.
     let arrived_ms = node.clock.now_ms();
     if let Standing::Input(place) = ledger.standing(submission) {
         return Ok(Ok(place));
     }
     let mut passed_on = ledger.is_pooled(submission);
-    if !passed_on && let Err(reason) = check(api, submission).await? {
+    if !passed_on && let Err(reason) = check(ledger, submission)? {
         return Ok(Err(reason));
     }
     let times = node.round().manifest().times;
@@ -102,7 +105,6 @@ async fn decide(api: &Api, submission: &Submission) -> Result<Decision, Unavaila
                 propose(node, submission)?;
             }
         }
-        passed_on = false;
         let repeat_at = Instant::now() + REPEAT;
         loop {
             match ledger.standing(submission) {
@@ -114,27 +116,21 @@ async fn decide(api: &Api, submission: &Submission) -> Result<Decision, Unavaila
                 break;
             }
         }
+        // In a long queue it is only waiting its turn, and repeating it would add to the load.
+        passed_on = ledger.has_backlog() && ledger.is_pooled(submission);
     }
     Err(UNDECIDED)
 }
 
-async fn check(api: &Api, submission: &Submission) -> Result<Result<(), Reason>, Unavailable> {
-    let progress = api.node.ledger.snapshot().progress;
-    let Some(key) = progress.key().cloned() else {
-        return if progress.closed() { Ok(Err(Reason::Closed)) } else { Err(NO_KEY) };
-    };
-    let core = api.checking.clone().acquire_owned().await.map_err(|_| BUSY)?;
-    let (ledger, submission) = (api.node.ledger.clone(), submission.clone());
-    let check = move || {
-        let _core = core;
-        // A client that tires of the queue asks another server, which may have passed it on by now.
-        let is_input = || matches!(ledger.standing(&submission), Standing::Input(_));
-        if ledger.is_pooled(&submission) || is_input() {
-            return Ok(());
-        }
-        submission.check(ledger.round(), ledger.roll(), &key)
-    };
-    tokio::task::spawn_blocking(check).await.map_err(|_| BUSY)
+/// This takes 0.1 ms on the request's own thread. Handing it to another takes far longer on a busy
+/// host, and would bound intake by the scheduler's delay.
+fn check(ledger: &Ledger, submission: &Submission) -> Result<Result<(), Reason>, Unavailable> {
+    let progress = ledger.snapshot().progress;
+    match progress.key() {
+        Some(key) => Ok(submission.check(ledger.round(), ledger.roll(), key)),
+        None if progress.closed() => Ok(Err(Reason::Closed)),
+        None => Err(NO_KEY),
+    }
 }
 
 fn propose(node: &Arc<Node>, submission: &Submission) -> Result<(), Unavailable> {

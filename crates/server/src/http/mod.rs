@@ -30,7 +30,7 @@ use parmix_protocol::{
     Entry, GiveUp, Round, Signed, Statement, Submission,
     api::{Problem, Status},
 };
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::OnceCell;
 use tower_http::cors::CorsLayer;
 pub(crate) use turns::{Turn, Turns};
 use utoipa::OpenApi;
@@ -50,8 +50,6 @@ struct Api {
     key: OnceCell<Bytes>,
     /// Submissions that are being checked, or wait for a block.
     submitting: Turns<Origin>,
-    /// Cores for checking them.
-    checking: Arc<Semaphore>,
     /// Parts of the record that are being sent.
     downloads: Turns<Origin>,
     archives: archive::Archives,
@@ -86,7 +84,6 @@ pub(crate) fn router(node: &Arc<Node>) -> Router {
         certifier: Certifier::new(node.board.clone()),
         key: OnceCell::new(),
         submitting: Turns::new(submitting, submitting),
-        checking: Arc::new(Semaphore::new(rayon::current_num_threads())),
         downloads: Turns::new(record::MOST_AT_ONCE, record::MOST_AN_ORIGIN),
         archives: archive::Archives::new(),
         results: results::Results::new(),

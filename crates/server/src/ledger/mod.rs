@@ -4,14 +4,18 @@ mod statements;
 mod submissions;
 mod voting;
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::HashSet,
+    sync::{Arc, OnceLock},
+};
 
 use parking_lot::{Mutex, RwLock};
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{
     Entry, Mix, Phase, Place, Progress, Reason, Roll, Round, Signed, State, Statement, Submission,
-    chain::Block,
+    chain::{Block, MAX_BLOCK_BYTES},
 };
+use rayon::prelude::*;
 use statements::StatementPool;
 use submissions::SubmissionPool;
 use tokio::sync::watch;
@@ -100,6 +104,11 @@ impl Ledger {
         self.submissions.lock().len()
     }
 
+    /// Whether more submissions are waiting than one block holds.
+    pub fn has_backlog(&self) -> bool {
+        self.pooled() * Submission::len(&self.round) > MAX_BLOCK_BYTES
+    }
+
     /// Keeps an authentic submission for a block. Returns false if there is no room.
     pub fn pool_submission(&self, submission: Submission) -> bool {
         let state = self.state.read();
@@ -113,22 +122,27 @@ impl Ledger {
         self.statements.lock().insert(&state, signed, from_author);
     }
 
-    /// Checks and pools a submission that a peer passed on, unless that could change nothing.
+    /// Checks and pools the submissions that a peer passed on, but for those that could change nothing.
     ///
-    /// Returns false if it is not authentic. An honest peer would have seen that.
-    pub fn pool_forwarded(&self, submission: Submission) -> bool {
+    /// Stops and returns false if one is not authentic. An honest peer would have seen that.
+    pub fn pool_forwarded(&self, submissions: &[Submission]) -> bool {
         let progress = self.snapshot().progress;
-        let known = self.submissions.lock().of_member(submission.member()).is_some();
-        if let Some(key) = progress.key()
-            && !known
-            && self.standing(&submission) == Standing::Undecided
-        {
-            if submission.check(&self.round, &self.roll, key).is_err() {
-                return false;
+        let Some(key) = progress.key() else { return true };
+        submissions.par_chunks(Submission::CHECKED_TOGETHER).all(|part| {
+            let mut members = HashSet::new();
+            let is_news = |it: &&Submission| {
+                let is_waiting = self.submissions.lock().of_member(it.member()).is_some();
+                !is_waiting
+                    && self.standing(it) == Standing::Undecided
+                    && members.insert(it.member())
+            };
+            let news = Vec::from_iter(part.iter().filter(is_news));
+            let authentic = Submission::are_authentic(&news, &self.round, &self.roll, key);
+            if authentic {
+                news.into_iter().for_each(|it| _ = self.pool_submission(it.clone()));
             }
-            self.pool_submission(submission);
-        }
-        true
+            authentic
+        })
     }
 
     /// Applies the next final block. Its entries were authenticated by the honest part of its quorum.
@@ -140,10 +154,7 @@ impl Ledger {
         let entries = state.apply(block)?;
         let state = parking_lot::RwLockWriteGuard::downgrade(state);
         self.statements.lock().review(&state);
-        let inputs = entries.iter().filter_map(|entry| match entry {
-            Entry::Submission(submission) => Some(submission),
-            Entry::Statement(_) => None,
-        });
+        let inputs = entries.iter().filter_map(Entry::submission);
         {
             let mut pool = self.submissions.lock();
             inputs.clone().for_each(|input| pool.remove(input.member()));

@@ -8,12 +8,8 @@ use parmix_protocol::{
     Draft, Entry, Invalid, Phase, Reason, State,
     chain::{Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES},
 };
-use rayon::prelude::*;
 
 use super::Ledger;
-
-/// Fewer entries than this are checked sooner on one core than other cores can be woken.
-const ENTRIES_A_CORE: usize = 32;
 
 impl Ledger {
     /// Whether a block after `pending` would pass a deadline or carry an entry.
@@ -111,8 +107,8 @@ impl Ledger {
             };
             entries.into_iter().filter(|entry| !seen(entry)).collect()
         };
-        let authentic = |entry: &Entry| entry.authenticate(&self.round, &self.roll, key.as_ref());
-        if let Err(error) = unseen.par_iter().with_min_len(ENTRIES_A_CORE).try_for_each(authentic) {
+        let all = Vec::from_iter(&unseen);
+        if let Some((_, error)) = Entry::first_forged(&all, &self.round, &self.roll, key.as_ref()) {
             tracing::warn!(%error, "refusing a proposed block");
             return Verdict::Reject;
         }

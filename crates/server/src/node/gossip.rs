@@ -9,7 +9,6 @@ use parmix_protocol::{
     chain::NodeId,
     traffic::{Kind, Meter},
 };
-use rayon::prelude::*;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{Error, Node};
@@ -21,7 +20,8 @@ const INBOX_MESSAGES: usize = 64;
 const GATHER_MS: u64 = 10;
 const MOST_FORWARDED_BYTES: usize = 1 << 17;
 const MOST_MESSAGE_BYTES: usize = 1 << 18;
-const SUBMISSIONS_A_CORE: usize = 64;
+/// Messages that have queued up are checked together, so a node that falls behind gets faster.
+const MESSAGES_AT_ONCE: usize = 16;
 /// After a message that no honest node would send, its queue rests. So forgeries cost next to nothing.
 const PENALTY: Duration = Duration::from_secs(1);
 
@@ -54,18 +54,22 @@ pub(super) struct Inboxes {
     pub(super) received: Arc<Meter>,
 }
 
-pub(super) type Inbox = (NodeId, mpsc::Receiver<Bytes>);
+/// The other ends of one peer's queues.
+pub(super) struct Inbox {
+    from: NodeId,
+    submissions: mpsc::Receiver<Bytes>,
+    others: mpsc::Receiver<Bytes>,
+}
 
 impl Inboxes {
     pub(super) fn new(round: &Round) -> (Self, Vec<Inbox>) {
-        let mut receivers = Vec::new();
-        let mut queue = |node| {
-            let (sender, receiver) = mpsc::channel(INBOX_MESSAGES);
-            receivers.push((node, receiver));
-            sender
+        let for_peer = |from| {
+            let (to_submissions, submissions) = mpsc::channel(INBOX_MESSAGES);
+            let (to_others, others) = mpsc::channel(INBOX_MESSAGES);
+            ([to_submissions, to_others], Inbox { from, submissions, others })
         };
-        let queues = round.nodes().map(|node| [queue(node), queue(node)]).collect();
-        (Self { queues, received: Arc::default() }, receivers)
+        let (queues, inboxes) = round.nodes().map(for_peer).unzip();
+        (Self { queues, received: Arc::default() }, inboxes)
     }
 
     pub(super) fn deliver(&self, from: NodeId, bytes: Bytes) {
@@ -89,8 +93,9 @@ impl Node {
         to_forward: mpsc::Receiver<Bytes>,
         tasks: &mut JoinSet<Result<(), Error>>,
     ) {
-        for (from, inbox) in inboxes {
-            tasks.spawn(self.clone().listen(from, inbox));
+        for Inbox { from, submissions, others } in inboxes {
+            tasks.spawn(self.clone().listen_for_submissions(from, submissions));
+            tasks.spawn(self.clone().listen(from, others));
         }
         tasks.spawn(self.clone().pass_on(to_forward));
         tasks.spawn(self.clone().beat());
@@ -157,14 +162,25 @@ impl Node {
                 Ok(Gossip::Statement(signed)) => {
                     tokio::task::spawn_blocking(move || node.take_statement(from, signed)).await?
                 }
-                Ok(Gossip::Submissions(all)) => {
-                    tokio::task::spawn_blocking(move || node.take_submissions(&all)).await?
-                }
-                Err(_) => false,
+                Ok(Gossip::Submissions(_)) | Err(_) => false,
             };
             if !honest {
-                tracing::warn!(peer = %from, "a peer sent forged or malformed gossip");
-                tokio::time::sleep(PENALTY).await;
+                rest(from).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn listen_for_submissions(
+        self: Arc<Self>,
+        from: NodeId,
+        mut inbox: mpsc::Receiver<Bytes>,
+    ) -> Result<(), Error> {
+        let mut waiting = Vec::new();
+        while inbox.recv_many(&mut waiting, MESSAGES_AT_ONCE).await > 0 {
+            let (node, messages) = (self.clone(), std::mem::take(&mut waiting));
+            if !tokio::task::spawn_blocking(move || node.take_submissions(messages)).await? {
+                rest(from).await;
             }
         }
         Ok(())
@@ -182,15 +198,27 @@ impl Node {
         authentic
     }
 
-    /// Stops at the first that is not authentic, and returns whether there was none.
-    fn take_submissions(&self, all: &[u8]) -> bool {
-        let each = all.par_chunks(Submission::len(self.round()));
-        let authentic = each.with_min_len(SUBMISSIONS_A_CORE).all(|bytes| {
-            // Each is copied, or one that waits long would keep its whole message in memory.
-            Submission::parse(self.round(), Bytes::copy_from_slice(bytes))
-                .is_ok_and(|submission| self.ledger.pool_forwarded(submission))
-        });
+    /// Returns whether they are all well formed and authentic.
+    fn take_submissions(&self, messages: Vec<Bytes>) -> bool {
+        let mut submissions = Vec::new();
+        for message in messages {
+            let Ok(Gossip::Submissions(all)) = borsh::from_slice(&message) else { return false };
+            for bytes in all.chunks(Submission::len(self.round())) {
+                // Each is copied, or one that waits long would keep its whole message in memory.
+                let Ok(parsed) = Submission::parse(self.round(), Bytes::copy_from_slice(bytes))
+                else {
+                    return false;
+                };
+                submissions.push(parsed);
+            }
+        }
+        let authentic = self.ledger.pool_forwarded(&submissions);
         self.board.wake();
         authentic
     }
+}
+
+async fn rest(peer: NodeId) {
+    tracing::warn!(%peer, "a peer sent forged or malformed gossip");
+    tokio::time::sleep(PENALTY).await;
 }

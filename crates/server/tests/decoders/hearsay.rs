@@ -55,9 +55,8 @@ fn deliver(play: &Play, ledger: &Ledger, bytes: &[u8]) {
     match borsh::from_slice(bytes) {
         Ok(Gossip::Submissions(all)) => {
             let parse = |bytes: &[u8]| Submission::parse(round, bytes.to_vec().into()).ok();
-            for submission in all.chunks(Submission::len(round)).filter_map(parse) {
-                ledger.pool_forwarded(submission);
-            }
+            let submissions = all.chunks(Submission::len(round)).filter_map(parse);
+            ledger.pool_forwarded(&Vec::from_iter(submissions));
         }
         Ok(Gossip::Statement(signed)) => {
             let entry = play.says(signed.server.0, signed.body);

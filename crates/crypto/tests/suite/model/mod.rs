@@ -183,3 +183,9 @@ pub fn off_by_one(scalars: &[Scalar], j: usize) -> Vec<Scalar> {
     scalars[j] += Scalar::ONE;
     scalars
 }
+
+/// Makes a proof or a signature false by exactly `error`.
+pub fn add_to_last_scalar(bytes: &mut [u8], error: Scalar) {
+    let last = bytes.last_chunk_mut().unwrap();
+    *last = (Scalar::from_bytes_mod_order(*last) + error).to_bytes();
+}

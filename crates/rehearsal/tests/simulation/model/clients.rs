@@ -181,7 +181,7 @@ impl World {
     fn forward(&mut self, node: usize, submission: &Submission) {
         for peer in (0..self.nodes.len()).filter(|&peer| peer != node) {
             let submission = submission.clone();
-            self.gossip(node, peer, move |ledger| _ = ledger.pool_forwarded(submission));
+            self.gossip(node, peer, move |ledger| _ = ledger.pool_forwarded(&[submission]));
         }
     }
 
