@@ -7,7 +7,7 @@ use parmix_protocol::api::Problem;
 use reqwest::{RequestBuilder, Response, StatusCode, header::CONTENT_TYPE, redirect};
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::{Error, Fault, Options, printable};
@@ -22,6 +22,8 @@ pub(crate) struct Endpoint {
     pub url: String,
     http: reqwest::Client,
     connections: Semaphore,
+    /// How long a post waits for one of them.
+    queueing: Duration,
     timeout: Duration,
 }
 
@@ -46,22 +48,27 @@ impl Endpoint {
             url: url.trim_end_matches('/').to_owned(),
             http: http.clone(),
             connections: Semaphore::new(options.connections),
+            queueing: options.hedge / 8 * 7,
             timeout: options.timeout,
         };
         Ok(urls.iter().map(endpoint).collect())
     }
 
     pub async fn get(&self, path: &str, limit: usize) -> Result<Bytes, Fault> {
+        let _connection = self.connections.acquire().await;
         self.send(self.http.get(format!("{}{path}", self.url)), limit).await?.accepted()
     }
 
+    /// A post that is still without a connection when the next node is about to be asked is dropped.
+    /// Sent late, it would most likely repeat work that another node has done.
     pub async fn post(&self, path: &str, kind: &str, body: Bytes) -> Result<Answer, Fault> {
+        let connection = timeout(self.queueing, self.connections.acquire()).await;
+        let _connection = connection.map_err(|_| Fault::Slow)?;
         let request = self.http.post(format!("{}{path}", self.url));
         self.send(request.header(CONTENT_TYPE, kind).body(body), SMALL).await
     }
 
     async fn send(&self, request: RequestBuilder, limit: usize) -> Result<Answer, Fault> {
-        let _connection = self.connections.acquire().await;
         let response = by(Instant::now() + self.timeout, request.send()).await?;
         let status = response.status();
         let body = self.read(response, if status.is_success() { limit } else { SMALL }).await?;
@@ -107,4 +114,13 @@ async fn by<T>(
 fn root_cause(error: &reqwest::Error) -> String {
     let root = std::iter::successors(error.source(), |&cause| cause.source()).last();
     printable(&root.map_or_else(|| error.to_string(), ToString::to_string))
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_post_leaves_the_queue_for_a_connection_before_the_next_node_is_asked() {
+    let options = Options { connections: 0, ..Options::default() };
+    let node = Endpoint::all(&["http://127.0.0.1:1".into()], &options).unwrap().remove(0);
+    let answer = timeout(options.hedge, node.post("/", "text/plain", Bytes::new())).await;
+    assert!(matches!(answer, Ok(Err(Fault::Slow))));
 }

@@ -33,6 +33,9 @@ const SLACK: f64 = 1.4;
 const DISK_BYTES_PER_S: f64 = 200e6;
 /// Beyond these, more threads for the clients only take cores from the nodes.
 const CLIENT_THREADS: usize = 6;
+/// To each server: about as many requests as it takes in hand. Many more would use up this machine's
+/// ports, which members on their own machines do not share.
+const MOST_CONNECTIONS: usize = 6000;
 
 /// The window opened before the rehearsal was ready.
 #[derive(Debug, thiserror::Error)]
@@ -121,7 +124,7 @@ impl Rehearsal {
         let per_connection = if workload.has_cuts() { 3 } else { 1 };
         let connections =
             (parmix_server::make_room_for_files() * 3 / 4 / per_connection / round.server_count())
-                .max(1);
+                .clamp(1, MOST_CONNECTIONS);
         let members = parmix_client::Options { connections, ..Default::default() };
         let observer =
             parmix_client::Options { timeout: Duration::from_secs(3), ..Default::default() };
