@@ -17,7 +17,7 @@ use serde::Serialize;
 use crate::{
     Played, Rehearsal,
     clients::{Answer, Outcome},
-    cluster::Usage,
+    cluster::Gauge,
     jsonl,
     judge::Case,
     progress,
@@ -46,7 +46,7 @@ impl Rehearsal {
             &self.out.logs().join("events.jsonl"),
         )?;
 
-        let cpu = || Usage::of(std::process::id()).cpu;
+        let cpu = || Gauge::of(std::process::id()).read().cpu;
         let (began, cpu_before) = (Instant::now(), cpu());
         let record = self.verified_record(&mut played.broken)?;
         let (verify, verify_cpu) = (began.elapsed(), cpu() - cpu_before);
@@ -139,10 +139,17 @@ impl Rehearsal {
             receipt: count(Outcome::Receipt),
             refused: count(Outcome::Refused),
             unknown: count(Outcome::Unknown),
+            answers_owed: self.workload.troubled_nodes() <= self.nodes_to_spare(),
             missed_cutoff: in_time
                 .filter(|(_, answer)| answer.reason == Some(Reason::Closed))
                 .count(),
         }
+    }
+
+    /// So many can fail or lie at once, and members must still get their answers.
+    fn nodes_to_spare(&self) -> usize {
+        let on_the_board = self.round.manifest().node_count() - self.round.committee().quorum();
+        on_the_board.min(self.workload.round.tolerate.into())
     }
 
     /// The record, if there is one that can be read. One that does not verify is a breach.

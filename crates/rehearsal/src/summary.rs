@@ -118,6 +118,8 @@ pub struct Requests {
     pub refused: usize,
     /// Neither, within a minute.
     pub unknown: usize,
+    /// Whether so few nodes ever failed or lied that this cannot explain an unknown outcome.
+    pub answers_owed: bool,
     /// Of those refused, the good ones that were due before the cutoff and did not get in by then.
     pub missed_cutoff: usize,
 }
@@ -162,7 +164,7 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
             inputs,
-            requests: Requests { receipt, refused, unknown, missed_cutoff },
+            requests: Requests { receipt, refused, unknown, missed_cutoff, .. },
             costs,
             ..
         } = self;
@@ -202,11 +204,29 @@ impl fmt::Display for Summary {
         }
         self.crashes.iter().try_for_each(|crash| writeln!(f, "Warning: {crash}."))?;
         self.broken.iter().try_for_each(|breach| writeln!(f, "FAILED: {breach}."))?;
-        f.write_str(if self.broken.is_empty() {
-            "Every promise held."
+        if !self.broken.is_empty() {
+            f.write_str("A promise was broken.")
+        } else if self.requests.went_unanswered() {
+            write!(
+                f,
+                "FAILED: no answer was wrong, but {unknown} requests got none, and the faults do not \
+                 explain that. Are there too few cores for this rate?"
+            )
+        } else if *unknown > 0 {
+            write!(
+                f,
+                "No answer was wrong. {unknown} requests got none, with so many nodes failing."
+            )
         } else {
-            "A promise was broken."
-        })
+            f.write_str("Every promise held.")
+        }
+    }
+}
+
+impl Requests {
+    /// Whether clients were left without answers that they were owed.
+    pub fn went_unanswered(&self) -> bool {
+        self.answers_owed && self.unknown > 0
     }
 }
 

@@ -32,5 +32,11 @@ impl Command {
 }
 
 fn exit_code(summary: &Summary) -> ExitCode {
-    if summary.broken.is_empty() { ExitCode::SUCCESS } else { Exit::Wrong.into() }
+    if !summary.broken.is_empty() {
+        Exit::Wrong.into()
+    } else if summary.requests.went_unanswered() {
+        Exit::Unavailable.into()
+    } else {
+        ExitCode::SUCCESS
+    }
 }

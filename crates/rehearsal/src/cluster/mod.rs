@@ -20,7 +20,7 @@ pub use disk::remove;
 use parmix_protocol::chain::NodeId;
 use parmix_server::folder::Peer;
 pub use ports::Ports;
-pub use process::{Process, Usage};
+pub use process::{Gauge, Process, Usage};
 
 use self::{
     faults::Strike,

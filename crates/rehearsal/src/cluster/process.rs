@@ -1,8 +1,9 @@
 //! One run of a child process, which cannot outlive the rehearsal.
 
 use std::{
-    fs,
+    fs::File,
     io::{self, BufRead, BufReader},
+    os::unix::fs::FileExt,
     process::{Child, Command, ExitStatus, Stdio},
     sync::mpsc,
     thread,
@@ -20,22 +21,40 @@ pub struct Usage {
     pub peak_rss_bytes: u64,
 }
 
-impl Usage {
-    /// The usage of a process so far, or nothing on a system without `/proc`.
+/// A process's files in `/proc`. They stay open, since busy clients can use up every descriptor.
+pub struct Gauge {
+    stat: Option<File>,
+    status: Option<File>,
+}
+
+impl Gauge {
     pub fn of(pid: u32) -> Self {
-        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+        let open = |file| File::open(format!("/proc/{pid}/{file}")).ok();
+        Self { stat: open("stat"), status: open("status") }
+    }
+
+    /// The usage so far, or nothing on a system without `/proc`.
+    pub fn read(&self) -> Usage {
+        let read = |file: &Option<File>| {
+            let mut text = vec![0; 1 << 14];
+            let len = file.as_ref().and_then(|file| file.read_at(&mut text, 0).ok());
+            text.truncate(len.unwrap_or(0));
+            String::from_utf8_lossy(&text).into_owned()
+        };
         // The command's name may hold spaces; utime and stime are the 12th and 13th fields after it.
-        let stat = read("stat");
+        let stat = read(&self.stat);
         let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
         let ticks: u64 = fields.skip(11).take(2).filter_map(|n| n.parse::<u64>().ok()).sum();
-        let peak_kib = (read("status").lines())
+        let peak_kib = (read(&self.status).lines())
             .find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
-        Self {
+        Usage {
             cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()),
             peak_rss_bytes: peak_kib.unwrap_or(0u64) * 1024,
         }
     }
+}
 
+impl Usage {
     /// This run and a later one together.
     pub fn then(self, later: Self) -> Self {
         Self {
@@ -50,6 +69,7 @@ impl Usage {
 /// It is reaped only then, so that its id can never name another process.
 pub struct Process {
     child: Child,
+    gauge: Gauge,
     reader: Option<thread::JoinHandle<()>>,
 }
 
@@ -70,7 +90,8 @@ impl Process {
             let lines = output.into_iter().flat_map(|output| BufReader::new(output).lines());
             lines.map_while(Result::ok).for_each(|line| on_line(&line));
         })?;
-        Ok(Self { child: child.recv().map_err(io::Error::other)??, reader: Some(reader) })
+        let child: Child = child.recv().map_err(io::Error::other)??;
+        Ok(Self { gauge: Gauge::of(child.id()), child, reader: Some(reader) })
     }
 
     /// Stops or continues the process.
@@ -91,7 +112,7 @@ impl Process {
 
     /// What it has used so far. Once it has ended, its memory is no longer known.
     pub fn usage(&self) -> Usage {
-        Usage::of(self.child.id())
+        self.gauge.read()
     }
 
     /// Kills the process if it still runs, and returns once all its output has been handled.

@@ -5,6 +5,7 @@ mod request;
 mod round;
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
 };
@@ -94,6 +95,12 @@ impl Workload {
     /// The nodes that lie at some time, ascending.
     pub fn liars(&self) -> Vec<usize> {
         (0..self.round.nodes()).filter(|&node| self.lies().any(|lie| lie.server == node)).collect()
+    }
+
+    /// How many nodes fail or lie at some time.
+    pub fn troubled_nodes(&self) -> usize {
+        let failing = self.timed_faults().map(|fault| fault.server);
+        failing.chain(self.liars()).collect::<BTreeSet<_>>().len()
     }
 }
 
