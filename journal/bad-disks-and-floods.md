@@ -68,6 +68,8 @@ Three changes were made for that guess, and **none shows a gain above**:
 - Once T + 1 servers are busy, a client pauses before each request. By its arithmetic that is 30 to 60 requests a minute
   where there were some 290. No server said "busy" in these runs, since the driver opens too few connections to fill one.
 
+That held for those runs only. [Later ones](overload.md) showed goodput falling, and the queue for a core is gone.
+
 **Left open.** A server takes up to 6,144 submissions at once however slow it is, so an overloaded one queues (p99 of 15 s in
 the first pair) long before it says "busy". And a late ballot is checked in full by every server that is asked, while the mix
 needs the cores.
@@ -102,5 +104,11 @@ provoked it in the builds before and after: eleven nodes and the clients on one 
 | 170,000 | p99 of receipts, s | 23.0, 27.6, 16.5 | 20.6, 7.9, 10.1 |
 | | requests refused or unanswered; about 2,500 should be | 40,908, 53,388, 26,450 | 36,381, 2,480, 2,549 |
 
-So the cap does not seem to be to blame, though we kept no history of those three. Both builds recover at 1,800 a second, and at 2,800 the backlog may never clear. Every node checks every
-submission alone, for about 0.17 ms; checking them in batches is the next thing to try.
+So the cap does not seem to be to blame, though we kept no history of those three. Both builds recover at 1,800 a second, and at 2,800 the backlog may never clear. The causes
+were found later: see [overload](overload.md).
+
+## The last line
+
+A node whose disk fails must end its log with what to do. Once, in the tests, a library's thread that was winding down logged "mailbox
+closed" after that. The test was right, since an operator reads the last line. The process now keeps the lock on standard error from
+its last message until it exits.
