@@ -5,7 +5,7 @@ use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 /// Values that one thread reads at a time.
-const STRIDE: usize = 1024;
+const STRIDE: usize = 4096;
 
 /// A reader of the extendable output of a tagged hash. It is wiped when dropped.
 #[derive(Clone)]

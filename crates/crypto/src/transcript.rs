@@ -7,7 +7,7 @@ use crate::{
 };
 
 /// Below this many bytes, hashing on one thread is quicker than sharing the work.
-const PARALLEL_HASH_BYTES: usize = 1 << 20;
+const PARALLEL_HASH_BYTES: usize = 1 << 23;
 
 /// A growing string of fields, hashed in the domain of one tag.
 ///

@@ -60,7 +60,7 @@ fn blocks(n: usize, fill: impl Fn(&Block) + Sync) -> Vec<Arc<Block>> {
         }
         cache.iter().take(count).cloned().collect()
     };
-    blocks.par_iter().for_each(|block| fill(block));
+    blocks.par_iter().with_min_len(CHUNK / BLOCK).for_each(|block| fill(block));
     blocks
 }
 

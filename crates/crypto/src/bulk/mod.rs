@@ -17,6 +17,8 @@ use crate::{
 };
 
 /// Rows in one multiscalar multiplication. Longer ones save little and take more memory.
+///
+/// Also the fewest rows of scalars that are worth waking a thread for.
 pub(crate) const CHUNK: usize = 4096;
 
 /// A sum in lanes empties hundreds of buckets however short it is, so dalek does the shortest.

@@ -47,7 +47,9 @@ pub(crate) fn shuffle_in_order(
     let e = proof::draw_e(&mut transcript, &output, &c_a, n);
 
     let b = secrets(order.par_iter().map(|&a| e.get(a as usize).copied().unwrap_or_default()));
-    let rho_sum = Zeroizing::new(b.par_iter().zip(&*rho).map(|(b, rho)| b * rho).sum::<Scalar>());
+    let rho_sum = Zeroizing::new(
+        b.par_iter().zip(&*rho).with_min_len(CHUNK).map(|(b, rho)| b * rho).sum::<Scalar>(),
+    );
     drop((e, rho));
     let c_b = commit(&b, &r_b);
     let (y, z) = proof::draw_y_z(&mut transcript, &c_b);
@@ -64,15 +66,17 @@ pub(crate) fn shuffle_in_order(
     let head_len = proof.len();
     proof.resize(proof_len(n, key.width()), 0);
     let rows: &mut [Responses] = proof.split_at_mut(head_len).1.as_chunks_mut().0.as_chunks_mut().0;
-    (rows, product.responses(u), &*b, &*phi).into_par_iter().for_each(|(row, (v, p), b, phi)| {
-        *row = [v.to_bytes(), p.to_bytes(), (u * b + phi).to_bytes()];
-    });
+    (rows, product.responses(u), &*b, &*phi).into_par_iter().with_min_len(CHUNK).for_each(
+        |(row, (v, p), b, phi)| {
+            *row = [v.to_bytes(), p.to_bytes(), (u * b + phi).to_bytes()];
+        },
+    );
     Ok(Shuffled { output, proof })
 }
 
 /// Collects into one allocation of the right size, so that no copy escapes wiping.
 fn secrets(values: impl IndexedParallelIterator<Item = Scalar>) -> Secrets {
-    Zeroizing::new(values.collect())
+    Zeroizing::new(values.with_min_len(CHUNK).collect())
 }
 
 fn commit(values: &[Scalar], blinding: &Scalar) -> Element {

@@ -29,7 +29,7 @@ pub(super) fn reencrypt(
     let form = bulk::lanes_for(order.len()).map_or(Form::Whole, Form::Halved);
     let tables = key.mask_tables(order.len());
     let mut moves = Zeroizing::new(Vec::from_iter(order.iter().copied().zip(0_usize..)));
-    moves.par_sort_unstable();
+    moves.sort_unstable();
 
     let output = Mutex::new(vec![0; input.bytes().len()]);
     let chunks = moves.par_chunks(order.len().div_ceil(order.len().div_ceil(CHUNK)));

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Error, PublicKey, Result,
-    bulk::{self, Rows, generators},
+    bulk::{self, CHUNK, Rows, generators},
     group::{Element, require, scalar},
     transcript::Transcript,
 };
@@ -56,7 +56,7 @@ impl Verifier<'_> {
     /// (V3)
     fn check_product(&self) -> Result<()> {
         let Self { y, z, u, .. } = self;
-        let factors = self.e.par_iter().enumerate();
+        let factors = self.e.par_iter().enumerate().with_min_len(CHUNK);
         let product: Scalar = factors.map(|(i, e)| y * Scalar::from(i as u64) + e - z).product();
         let [_, last, _] = self.responses.last().ok_or(Error::Length)?;
         require(scalar(last)? == u * product)
@@ -72,7 +72,7 @@ impl Verifier<'_> {
         let (uz, first) = (u * z, u.to_bytes());
         let before = rayon::iter::once(&first).chain(self.responses.par_iter().map(|[_, p, _]| p));
         let mut values = vec![Scalar::ZERO; self.responses.len()];
-        (&mut values, self.responses, before).into_par_iter().try_for_each(
+        (&mut values, self.responses, before).into_par_iter().with_min_len(CHUNK).try_for_each(
             |(value, [v, p, b], before)| {
                 let (v, p, b, before) = (scalar(v)?, scalar(p)?, scalar(b)?, scalar(before)?);
                 *value = alpha * (v + uz) + beta * (u * p - before * v) + gamma * b;
@@ -95,6 +95,7 @@ impl Verifier<'_> {
         let mut b = vec![Scalar::ZERO; self.responses.len()];
         b.par_iter_mut()
             .zip(self.responses)
+            .with_min_len(CHUNK)
             .try_for_each(|(value, [_, _, b])| scalar(b).map(|b| *value = b))?;
         let (inputs, outputs) =
             rayon::join(|| bulk::column_sums(input, &self.e), || bulk::column_sums(output, &b));
