@@ -6,7 +6,10 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use parmix_crypto::{Digest, PublicKey, RoundId};
 use parmix_protocol::{Receipt, Round, chain::NodeId, manifest::MAX_MANIFEST_BYTES};
-use tokio::{sync::OnceCell, time::timeout};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::timeout,
+};
 
 use crate::{
     Error, Failures, Fault,
@@ -24,6 +27,9 @@ pub struct Options {
     pub timeout: Duration,
     /// The most requests at a time to one node.
     pub connections: usize,
+    /// The most submissions under way at a time. Others wait their turn, within their patience: were
+    /// all of a long backlog to go round the servers, their timers would leave no time for sending.
+    pub submissions: usize,
 }
 
 impl Default for Options {
@@ -33,6 +39,7 @@ impl Default for Options {
             patience: Duration::from_secs(60),
             timeout: Duration::from_secs(15),
             connections: 1024,
+            submissions: 1 << 15,
         }
     }
 }
@@ -46,6 +53,7 @@ pub(crate) struct Shared {
     pub nodes: Vec<Endpoint>,
     pub options: Options,
     pub key: OnceCell<PublicKey>,
+    pub under_way: Semaphore,
     /// Headers with their proofs of finality, hashed together, that were found to hold.
     pub certified: Mutex<HashSet<Digest>>,
 }
@@ -58,7 +66,8 @@ impl Client {
         urls.extend(manifest.nodes().skip(urls.len()).map(|node| node.url.clone()));
         let nodes = Endpoint::all(&urls, &options)?;
         let (key, certified) = Default::default();
-        Ok(Self(Arc::new(Shared { round, nodes, options, key, certified })))
+        let under_way = Semaphore::new(options.submissions);
+        Ok(Self(Arc::new(Shared { round, nodes, options, key, under_way, certified })))
     }
 
     /// Gets the manifest of round `id` from any of `urls`, and from then on uses its addresses.

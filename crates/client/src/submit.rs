@@ -52,6 +52,10 @@ impl Client {
     /// Sends `bytes` to `first`, and on round the servers until the outcome is certain or
     /// [`Options::patience`](crate::Options::patience) runs out.
     pub async fn submit(&self, bytes: Bytes, first: ServerId) -> Outcome {
+        let give_up = Instant::now() + self.0.options.patience;
+        let Ok(_turn) = timeout_at(give_up, self.0.under_way.acquire()).await else {
+            return Outcome::Unknown(Failures::default());
+        };
         let (count, now) = (self.round().server_count(), Instant::now());
         let servers = self.servers().cycle().skip(first.index()).take(count);
         let [luck, ..] = Digest::of(&bytes).0;
@@ -65,7 +69,7 @@ impl Client {
             brake: Brake::new(self.round().threshold(), self.0.options.hedge, luck, now),
             failures: Failures::default(),
         };
-        let outcome = timeout_at(now + self.0.options.patience, errand.run()).await;
+        let outcome = timeout_at(give_up, errand.run()).await;
         outcome.unwrap_or(Outcome::Unknown(errand.failures))
     }
 

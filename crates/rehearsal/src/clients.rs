@@ -57,7 +57,7 @@ pub struct Clients<'a> {
 impl Clients<'_> {
     /// Blocks until every request has ended, and returns their answers in the order of the lines.
     ///
-    /// No request waits for another, so a slow cluster cannot lighten its own load.
+    /// Each is timed from when it was due, so a slow cluster cannot hide the queue that it causes.
     pub fn play(&self, history: &Path, bar: &WeakProgressBar) -> Result<Vec<Answer>> {
         let history = jsonl::Writer::create(history)?;
         let (done, ended) = mpsc::channel();

@@ -239,3 +239,14 @@ async fn with_only_liars_there_is_no_record() {
     let fetched = client.fetch_record(NodeId(0), dir.path(), |_| {}).await;
     assert!(matches!(fetched, Err(Error::Unavailable { what: "a blob", .. })));
 }
+
+#[tokio::test]
+async fn a_submission_that_gets_no_turn_is_not_sent_and_ends_with_its_patience() {
+    let nodes = Nodes::start(honest).await;
+    let client = nodes.client_with(Options { submissions: 0, patience: BRIEF, ..untimed() });
+    let outcome = submit(&client, input(0)).await;
+    assert!(matches!(&outcome, Outcome::Unknown(tried) if tried.0.is_empty()), "{outcome:?}");
+
+    let client = nodes.client_with(Options { submissions: 1, ..untimed() });
+    tokio::join!(assert_receipt(&client, input(0)), assert_receipt(&client, input(1)));
+}
