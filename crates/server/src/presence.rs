@@ -1,6 +1,9 @@
 //! Who has been heard from lately.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use parmix_protocol::{Round, chain::NodeId};
 
@@ -12,13 +15,21 @@ pub const PULSE_MS: u64 = 250;
 const ABSENT_MS: u64 = 1250;
 /// Large batches fill the links and delay pulses. This many rows buy one more millisecond.
 const ROWS_A_MS: u64 = 200;
-/// When pulses from T+1 nodes have lately been late, the links are to blame. Silence may then last this
-/// many times their delay more, up to a limit.
+/// When pulses have lately been late from T+1 nodes, or from any while our link is full, the links are to
+/// blame. Silence may then last this many times their delay more, up to a limit.
 const LATE_PULSE_FACTOR: u64 = 8;
 const MOST_EXTRA_MS: u64 = 12_000;
 const LATELY_MS: u64 = 20_000;
 /// An idle board makes a block a second, so this long without one means that it, or we, are cut off.
 const STALE_MS: u64 = 5000;
+/// After this long without a block, what others have done may be waiting for one.
+const HELD_UP_MS: u64 = 1500;
+/// A link is full when, over this time, wanted blobs came at this share of its best rate. Liars who want
+/// it to look full must then really deliver.
+const FULL_OVER_MS: u64 = 2000;
+const FULL_LINK_SHARE: u64 = 4;
+/// Taken for the best rate until a better one is seen, in bytes a second.
+const LEAST_RATE: u64 = 1 << 18;
 
 /// One node's failure detector. It may be wrong, which costs only time. Its clock starts at 0 and
 /// must not count time in which the node itself was stopped.
@@ -30,6 +41,9 @@ pub struct Presence {
     /// When blocks last came again after a stall.
     resumed_ms: Option<u64>,
     absent_ms: u64,
+    /// Recent times, each with the bytes of blobs that had arrived by then.
+    arrivals: VecDeque<(u64, u64)>,
+    link_is_full: bool,
 }
 
 /// What has been heard from one node.
@@ -38,6 +52,8 @@ struct Peer {
     /// When its last pulse came, or 0.
     pulse_ms: u64,
     can_work: bool,
+    /// When it last said that it could work.
+    able_ms: Option<u64>,
     catching_up: bool,
     /// The worst recent delay of its pulses, and when that pulse came.
     delay_ms: u64,
@@ -57,7 +73,16 @@ impl Presence {
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let peers = round.nodes().map(|node| (node, Peer { can_work: true, ..Peer::default() }));
         let peers = peers.collect();
-        Self { peers, round, me, last_block_ms: None, resumed_ms: None, absent_ms: ABSENT_MS }
+        Self {
+            peers,
+            round,
+            me,
+            last_block_ms: None,
+            resumed_ms: None,
+            absent_ms: ABSENT_MS,
+            arrivals: VecDeque::new(),
+            link_is_full: false,
+        }
     }
 
     /// Notes a pulse.
@@ -69,6 +94,7 @@ impl Presence {
             (peer.delay_ms, peer.delayed_at_ms) = (delay_ms, now_ms);
         }
         (peer.pulse_ms, peer.can_work) = (now_ms, can_work);
+        peer.able_ms = can_work.then_some(now_ms).or(peer.able_ms);
     }
 
     /// Notes whether a node says that it is catching up.
@@ -84,6 +110,15 @@ impl Presence {
     /// Notes that a node is sending a blob, which may be just what holds its pulses up.
     pub fn sending(&mut self, from: NodeId, now_ms: u64) {
         self.peers.entry(from).and_modify(|peer| peer.sent_ms = now_ms);
+    }
+
+    /// Notes how many bytes of wanted blobs have arrived in all, and the best rate of any transfer so far.
+    pub fn arrived(&mut self, bytes: u64, best_rate: u64, now_ms: u64) {
+        self.arrivals.retain(|&(at_ms, _)| now_ms <= at_ms + FULL_OVER_MS);
+        self.arrivals.push_back((now_ms, bytes));
+        let lately = self.arrivals.front().map_or(0, |&(_, before)| bytes.saturating_sub(before));
+        self.link_is_full =
+            lately * 1000 / FULL_OVER_MS >= best_rate.max(LEAST_RATE) / FULL_LINK_SHARE;
     }
 
     /// Notes a final block, after which there are `inputs`.
@@ -113,10 +148,13 @@ impl Presence {
         // In a stall everyone says that it cannot work, and on full links the next pulse is slow to come.
         let just_resumed = self.resumed_ms.is_some_and(|resumed_ms| resumed_ms >= since_ms);
         let can_work = |&server: &_| {
-            self.heard(NodeId::from(server), since_ms).is_some_and(|can| can || just_resumed)
+            let is_able = |peer: &Peer| peer.can_work || peer.able_ms >= Some(since_ms);
+            self.heard(NodeId::from(server), since_ms).is_some_and(|it| is_able(it) || just_resumed)
         };
         let present = self.round.servers().filter(can_work).collect();
-        Contact { in_step: caught_up && self.board_moves(now_ms), present }
+        let held_up = self.last_block_ms.is_some_and(|last_ms| now_ms > last_ms + HELD_UP_MS);
+        let congested = self.link_is_full || held_up;
+        Contact { in_step: caught_up && self.board_moves(now_ms), present, congested }
     }
 
     /// A node that has not been heard from since this time is absent.
@@ -124,12 +162,13 @@ impl Presence {
         let mut delays: Vec<_> =
             self.peers.values().map(|peer| peer.recent_delay_ms(now_ms)).collect();
         delays.sort_unstable();
-        let common_ms = delays.iter().nth_back(self.round.threshold() - 1).unwrap_or(&0);
-        now_ms.saturating_sub(self.absent_ms + MOST_EXTRA_MS.min(LATE_PULSE_FACTOR * common_ms))
+        let disbelieved = if self.link_is_full { 0 } else { self.round.threshold() - 1 };
+        let delay_ms = delays.iter().nth_back(disbelieved).unwrap_or(&0);
+        now_ms.saturating_sub(self.absent_ms + MOST_EXTRA_MS.min(LATE_PULSE_FACTOR * delay_ms))
     }
 
-    fn heard(&self, node: NodeId, since_ms: u64) -> Option<bool> {
+    fn heard(&self, node: NodeId, since_ms: u64) -> Option<&Peer> {
         let peer = self.peers.get(&node)?;
-        (node == self.me || peer.pulse_ms.max(peer.sent_ms) >= since_ms).then_some(peer.can_work)
+        (node == self.me || peer.pulse_ms.max(peer.sent_ms) >= since_ms).then_some(peer)
     }
 }

@@ -40,7 +40,8 @@ impl Disk for HoldsAll {
 
 /// Polls, and finishes the check that the mixer starts.
 fn next_check(mixer: &mut Mixer, play: &Play, now_ms: u64) -> Work {
-    let contact = Contact { in_step: true, present: play.round().servers().collect() };
+    let present = play.round().servers().collect();
+    let contact = Contact { in_step: true, present, congested: false };
     let started = mixer.poll(play.state().progress(), &contact, now_ms).start;
     let checked = |chore| if let Chore::Check(work) = chore { Some(work) } else { None };
     let work = started.into_iter().find_map(checked).unwrap();

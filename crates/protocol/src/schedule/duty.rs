@@ -1,5 +1,7 @@
 //! What the round needs from its servers, as the board alone says.
 
+use std::collections::BTreeSet;
+
 use parmix_crypto::ServerId;
 
 use crate::{Mix, Progress, Task, Work};
@@ -13,22 +15,18 @@ pub enum Duty {
     Do(Task),
 }
 
-/// Duties of one kind take about as long as each other.
+/// A server works through each of its queues one duty at a time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Kind {
-    Check,
-    Shuffle,
-    Share,
-    Output,
+pub(super) enum Queue {
+    Checking,
+    Making,
 }
 
 impl Duty {
-    pub(super) fn kind(self) -> Kind {
+    pub(super) fn queue(self) -> Queue {
         match self {
-            Self::Check(_) => Kind::Check,
-            Self::Do(Task::Shuffle { .. }) => Kind::Shuffle,
-            Self::Do(Task::Share { .. }) => Kind::Share,
-            Self::Do(Task::Output { .. }) => Kind::Output,
+            Self::Check(_) => Queue::Checking,
+            Self::Do(_) => Queue::Making,
         }
     }
 
@@ -58,7 +56,7 @@ pub(super) fn needed(progress: &Progress, mix: &Mix, duty: Duty) -> usize {
 }
 
 /// The tasks that can be done now, and the offers that still need judging.
-pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> Vec<Duty> {
+pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
     let threshold = progress.round().threshold();
     let unblamed = |server| !progress.blamed().contains_key(&server);
     let to_do = mix.due().filter(|&task| match task {

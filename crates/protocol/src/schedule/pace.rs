@@ -2,41 +2,74 @@
 
 use std::collections::BTreeMap;
 
-use parmix_crypto::ServerId;
+use parmix_crypto::{BatchId, ServerId};
+
+use super::duty::Queue;
+use crate::Mix;
 
 /// Covers a few slow blocks, however small the work.
 const FLOOR_MS: u64 = 1500;
 /// A server may be this many times slower than the median before it is late.
 const SLACK: u64 = 3;
 
-/// The times taken for one kind of duty.
+/// The times that shuffles and checks have taken. A share or an output is less work than a shuffle, and
+/// there are too few of them to learn from, so they get a shuffle's time.
 #[derive(Default)]
 pub(super) struct Pace {
-    sorted_ms: Vec<u64>,
-    last_delivery_ms: BTreeMap<ServerId, u64>,
+    shuffles: Times,
+    checks: Times,
 }
 
 impl Pace {
-    /// When `server` could have begun a duty that it was called to at `called_ms`. A server with a
-    /// queue is not late while it keeps delivering.
-    pub(super) fn start(&self, server: ServerId, called_ms: u64) -> u64 {
-        self.last_delivery_ms.get(&server).map_or(called_ms, |&last| last.max(called_ms))
+    pub(super) fn note(&mut self, queue: Queue, server: ServerId, took_ms: u64, mix: &Mix) {
+        let times = match queue {
+            Queue::Making => &mut self.shuffles,
+            Queue::Checking => &mut self.checks,
+        };
+        times.note(server, took_ms, usize::from(mix.phase_steps()) - 1);
     }
 
-    pub(super) fn delivered(&mut self, server: ServerId, called_ms: u64, now_ms: u64) {
-        let took = now_ms.saturating_sub(called_ms);
-        self.sorted_ms.insert(self.sorted_ms.partition_point(|&other| other < took), took);
-        self.last_delivery_ms.insert(server, now_ms);
-    }
-
-    /// Nothing is learned from fewer than `enough` deliveries, which could all be liars'.
-    pub(super) fn patience_ms(&self, enough: usize) -> Option<u64> {
-        let median = self.sorted_ms.get(self.sorted_ms.len() / 2)?;
-        (self.sorted_ms.len() >= enough).then_some(FLOOR_MS + SLACK * median)
+    /// How long a server may take over one duty.
+    pub(super) fn patience_ms(&self, queue: Queue, mix: &Mix) -> u64 {
+        let learned = |times: &Times| Some(FLOOR_MS + SLACK * times.usual_ms?);
+        // Several times what one slow core needs.
+        let unlearned = 2 * FLOOR_MS + mix.layout().size(BatchId(0)) as u64;
+        let making = learned(&self.shuffles).unwrap_or(unlearned);
+        match queue {
+            Queue::Making => making,
+            Queue::Checking => learned(&self.checks).unwrap_or(unlearned.min(SLACK * making)),
+        }
     }
 }
 
-/// The wait before anything has been learned: several times what one slow core needs.
-pub(super) fn first_patience_ms(rows: usize) -> u64 {
-    2 * FLOOR_MS + rows as u64
+#[derive(Default)]
+struct Times {
+    sorted_ms: BTreeMap<ServerId, Vec<u64>>,
+    usual_ms: Option<u64>,
+}
+
+impl Times {
+    /// Each server has one say, however often it delivers, and the quickest `liars` are never believed.
+    fn note(&mut self, server: ServerId, took_ms: u64, liars: usize) {
+        let own = self.sorted_ms.entry(server).or_default();
+        own.insert(own.partition_point(|&other| other < took_ms), took_ms);
+        let medians = self.sorted_ms.values().filter_map(|own| own.get(own.len() / 2).copied());
+        let mut medians: Vec<_> = medians.collect();
+        medians.sort_unstable();
+        self.usual_ms = medians.get(liars.max(medians.len() / 2)).copied();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn liars_cannot_quicken_the_pace_however_often_they_deliver() {
+        let mut times = Times::default();
+        (0..30).for_each(|turn| times.note(ServerId(turn % 3), 0, 3));
+        assert_eq!(times.usual_ms, None);
+        times.note(ServerId(3), 1000, 3);
+        assert_eq!(times.usual_ms, Some(1000));
+    }
 }

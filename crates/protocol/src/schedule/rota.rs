@@ -5,86 +5,77 @@ use std::collections::{BTreeMap, BTreeSet};
 use parmix_crypto::{BatchId, ServerId};
 
 use super::{
-    candidates,
-    duty::{Duty, Kind, needed, open_duties},
-    follows_on, is_spot_check,
-    pace::{Pace, first_patience_ms},
+    call::{Call, Calls, Standing},
+    duty::{Duty, Queue, needed, open_duties},
+    pace::Pace,
+    ring::{Ring, follows_on},
 };
 use crate::{Mix, Progress, Task, Work};
 
-/// One server's part in one duty.
-struct Call {
-    at_ms: u64,
-    delivered_ms: Option<u64>,
-    was_late: bool,
-    /// The server delivered before it was called, and its turn has not come since.
-    unasked: bool,
-}
+/// Waiting counts this many times less while the node is congested. It still counts, so that liars who
+/// feign congestion can only put off their turn to be late.
+const CONGESTED_SLOWDOWN: u64 = 4;
+/// The same, once the work of more than T authors is late as well. Spare work would keep the links full.
+const PILED_UP_SLOWDOWN: u64 = 16;
 
-type Calls = BTreeMap<ServerId, Call>;
-
-/// Calls servers to duties, and calls more when they fail. A server once called stays called, and the
-/// first to be accepted wins.
+/// Calls the first servers in each duty's line that can be counted on. When one fails, the next is
+/// called, and let go again if the first turns up after all. The first to be accepted wins.
+#[derive(Default)]
 pub struct Rota {
     me: Option<ServerId>,
+    ring: Ring,
     duties: BTreeMap<Duty, Calls>,
-    paces: BTreeMap<Kind, Pace>,
+    pace: Pace,
     /// When each batch's latest shuffle was offered.
     offered_ms: BTreeMap<BatchId, u64>,
-    /// Those who were late and then beaten, at checking (`true`) or at doing. They are called last, so
-    /// that one slow server costs one wait and not one for each step.
-    tardy: BTreeSet<(ServerId, bool)>,
-    /// Those with an offer that has gone unaccepted for too long. They are called last to do anything
-    /// meanwhile, so that neighbours who withhold are waited for together and not one after another.
-    unserving: BTreeSet<ServerId>,
+    /// Those who were late and then beaten, or whose offer is overdue. They are called last until they next
+    /// win, so that one slow server costs one wait, and neighbours who withhold are waited for together.
+    tardy: BTreeSet<(ServerId, Queue)>,
+    congested: bool,
+    now_ms: u64,
 }
 
 impl Rota {
     /// An empty rota for the node of server `me`, or of a witness.
     pub fn new(me: Option<ServerId>) -> Self {
-        Self {
-            me,
-            duties: BTreeMap::new(),
-            paces: BTreeMap::new(),
-            offered_ms: BTreeMap::new(),
-            tardy: BTreeSet::new(),
-            unserving: BTreeSet::new(),
-        }
+        Self { me, ..Self::default() }
+    }
+
+    /// Says whether the node's link is full or the board is held up. Spare work would then only make it
+    /// worse, and others' delays are likely not their fault.
+    pub fn set_congested(&mut self, congested: bool) {
+        self.congested = congested;
     }
 
     /// Brings the rota up to date. `now_ms` is any clock that does not jump.
     pub fn update(&mut self, progress: &Progress, present: &BTreeSet<ServerId>, now_ms: u64) {
+        let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.now_ms, now_ms));
         let Some(mix) = progress.mix().filter(|_| progress.ending().is_none()) else {
             return self.duties.clear();
         };
-        let mut open: BTreeMap<_, _> = (open_duties(progress, mix).into_iter())
-            .filter(|&duty| !self.puts_off(progress, mix, duty, present))
-            .map(|duty| (duty, Calls::new()))
-            .collect();
+        self.ring.update(progress, mix);
+        let counted_ms = self.counted_ms(progress, elapsed_ms);
         let mut before = std::mem::take(&mut self.duties);
-        let wanted = wanted_offers(&before);
-        for (&duty, calls) in &mut before {
-            // Liars can make any number of other offers, and decide how long checking them takes.
-            let sets_pace = !matches!(duty, Duty::Check(work) if !wanted.contains(&work));
-            self.note_deliveries(mix, duty, calls, sets_pace, now_ms);
+        before.values_mut().flat_map(Calls::values_mut).for_each(|it| it.waited_ms += counted_ms);
+        self.note_deliveries(mix, &mut before);
+        let open = open_duties(progress, mix);
+        for (duty, calls) in before.extract_if(.., |duty, _| !open.contains(duty)) {
+            self.close(progress, mix, duty, &calls);
         }
-        for (duty, calls) in before {
-            match open.get_mut(&duty) {
-                Some(open) => *open = calls,
-                None => self.close(progress, mix, duty, &calls),
+        // Shares depend on how their output fares, and checks on how their task does.
+        for duty in open.into_iter().rev() {
+            if !self.puts_off(progress, mix, duty) {
+                let mut calls = before.remove(&duty).unwrap_or_default();
+                self.staff(progress, mix, duty, &mut calls, present);
+                self.duties.insert(duty, calls);
             }
         }
-        self.unserving = unserving(&open);
-        for (&duty, calls) in &mut open {
-            self.staff(progress, mix, duty, calls, present, now_ms);
-        }
-        self.duties = open;
     }
 
     /// Each call that has not been answered on the board, with its time.
     pub fn pending(&self) -> impl Iterator<Item = (Duty, ServerId, u64)> {
         self.duties.iter().flat_map(|(&duty, calls)| {
-            let pending = calls.iter().filter(|(_, call)| call.delivered_ms.is_none());
+            let pending = calls.iter().filter(|(_, call)| call.is_pending());
             pending.map(move |(&server, call)| (duty, server, call.at_ms))
         })
     }
@@ -101,175 +92,160 @@ impl Rota {
         duty: Duty,
         present: &BTreeSet<ServerId>,
     ) -> Vec<ServerId> {
-        let mut line = candidates(progress, duty);
+        let mut line = self.ring.candidates(progress, duty);
         line.retain(|server| present.contains(server));
         line.sort_by_key(|&server| self.is_tardy(server, duty));
         line
     }
 
-    /// Whether this is the check of an offer that jumps a queue. Were all those checked, a quick liar could
-    /// take every batch, and its neighbours would have everyone's work.
-    fn puts_off(
-        &self,
-        progress: &Progress,
-        mix: &Mix,
-        duty: Duty,
-        present: &BTreeSet<ServerId>,
-    ) -> bool {
-        let Duty::Check(work @ Work { task, author }) = duty else { return false };
-        let Some(calls) = self.duties.get(&Duty::Do(task)) else { return false };
-        let asked = |server: &ServerId| calls.get(server).filter(|call| !call.unasked);
-        if matches!(task, Task::Share { .. }) || asked(&author).is_some() {
-            return false;
-        }
-        let mut ahead =
-            candidates(progress, Duty::Do(task)).into_iter().take_while(|&it| it != author);
-        ahead.any(|it| present.contains(&it) && asked(&it).is_some_and(|call| !call.was_late))
-            && !is_spot_check(progress, mix, work)
-    }
-
     /// A server never passes over itself: the others may still be counting on it.
     fn is_tardy(&self, server: ServerId, duty: Duty) -> bool {
-        let was_beaten = self.tardy.contains(&(server, duty.kind() == Kind::Check));
-        (Some(server) != self.me && was_beaten) || self.is_unserving(server, duty)
+        Some(server) != self.me && self.tardy.contains(&(server, duty.queue()))
     }
 
-    fn is_unserving(&self, server: ServerId, duty: Duty) -> bool {
-        Some(server) != self.me && duty.kind() != Kind::Check && self.unserving.contains(&server)
+    /// How much of the time that has passed is held against those who are waited for.
+    fn counted_ms(&self, progress: &Progress, elapsed_ms: u64) -> u64 {
+        if !self.congested {
+            return elapsed_ms;
+        }
+        let mut late_authors = BTreeSet::new();
+        for (&duty, calls) in &self.duties {
+            let late = calls.iter().filter(|(_, call)| call.is_late);
+            late_authors.extend(late.map(|(&server, _)| match duty {
+                Duty::Check(work) => work.author,
+                Duty::Do(_) => server,
+            }));
+        }
+        let piles_up = late_authors.len() >= progress.round().threshold();
+        elapsed_ms.div_ceil(if piles_up { PILED_UP_SLOWDOWN } else { CONGESTED_SLOWDOWN })
     }
 
-    fn note_deliveries(
-        &mut self,
-        mix: &Mix,
-        duty: Duty,
-        calls: &mut Calls,
-        sets_pace: bool,
-        now_ms: u64,
-    ) {
-        for (&server, call) in calls {
-            if call.delivered_ms.is_none() && duty.delivered_by(mix, server) {
-                call.delivered_ms = Some(now_ms);
-                let mut began_ms = call.at_ms;
-                if let Duty::Do(task @ Task::Shuffle { batch, .. }) = duty {
-                    // An early start must not make shuffles look quicker than one that starts cold.
-                    let input_ms = self.offered_ms.insert(batch, now_ms);
-                    began_ms = input_ms
-                        .filter(|_| follows_on(mix, task))
-                        .map_or(began_ms, |ms| ms.min(began_ms));
+    /// Notes what has reached the board. The wait for a duty begins anew when one ahead of it in its server's
+    /// queue is delivered.
+    fn note_deliveries(&mut self, mix: &Mix, duties: &mut BTreeMap<Duty, Calls>) {
+        // Liars can make any number of other offers, and decide how long checking them takes.
+        let wanted = wanted_offers(duties);
+        let mut worked_off = Vec::new();
+        for (&duty, calls) in duties.iter_mut() {
+            let is_wanted = !matches!(duty, Duty::Check(work) if !wanted.contains(&work));
+            for (&server, call) in calls {
+                if call.delivered || !duty.delivered_by(mix, server) {
+                    continue;
                 }
-                if duty.kind() == Kind::Output {
-                    // Time spent behind shares is excused as it passes, and must not also stretch the patience.
-                    began_ms = self.start_ms(Kind::Output, server, began_ms);
-                }
-                if sets_pace {
-                    self.paces.entry(duty.kind()).or_default().delivered(server, began_ms, now_ms);
+                call.deliver();
+                if is_wanted && call.is_asked() {
+                    worked_off.push((server, duty.queue(), call.at_ms));
+                    self.learn_pace(mix, duty, server, call.at_ms);
                 }
             }
         }
+        for (server, queue, called_ms) in worked_off {
+            let queued = duties.iter_mut().filter(|(duty, _)| duty.queue() == queue);
+            let calls = queued.filter_map(|(_, calls)| calls.get_mut(&server));
+            let behind = calls.filter(|call| !call.delivered && call.at_ms >= called_ms);
+            behind.for_each(|call| call.waited_ms = 0);
+        }
     }
 
-    /// Remembers, of a duty that is over, who was late and beaten, and who won in time.
-    fn close(&mut self, progress: &Progress, mix: &Mix, duty: Duty, calls: &Calls) {
-        let won = |server: ServerId| match duty {
-            Duty::Do(Task::Share { .. }) => Some(duty.delivered_by(mix, server)),
-            Duty::Do(task) => Some(mix.accepted_offer(task)?.work().author == server),
-            // Nobody is to blame for not checking blobs that were never served.
-            Duty::Check(work) => (mix.offer(work)?.vouchers().len()
-                >= progress.round().threshold())
-            .then(|| duty.delivered_by(mix, server)),
+    fn learn_pace(&mut self, mix: &Mix, duty: Duty, server: ServerId, called_ms: u64) {
+        let began_ms = match duty {
+            Duty::Check(_) => called_ms,
+            Duty::Do(task @ Task::Shuffle { batch, .. }) => {
+                // An early start must not make shuffles look quicker than one that starts cold.
+                let input_ms = self.offered_ms.insert(batch, self.now_ms);
+                input_ms.filter(|_| follows_on(mix, task)).map_or(called_ms, |ms| ms.min(called_ms))
+            }
+            Duty::Do(_) => return,
         };
-        for (&server, call) in calls {
-            let mark = (server, duty.kind() == Kind::Check);
-            match won(server) {
-                Some(true) if !call.was_late => drop(self.tardy.remove(&mark)),
-                Some(false) if call.was_late => drop(self.tardy.insert(mark)),
-                _ => {}
-            }
-        }
+        self.pace.note(duty.queue(), server, self.now_ms.saturating_sub(began_ms), mix);
     }
 
-    /// Calls more servers to a duty, until as many can be counted on as it needs.
+    /// Remembers, of a duty that is over, who won, and who was late and beaten.
+    fn close(&mut self, progress: &Progress, mix: &Mix, duty: Duty, calls: &Calls) {
+        let winners = match duty {
+            // The board does not say which shares were used.
+            Duty::Do(Task::Share { .. }) => None,
+            Duty::Do(task) => mix.accepted_offer(task).map(|it| [it.work().author].into()),
+            // Nobody is to blame for not checking blobs that were never served.
+            Duty::Check(work) => (mix.offer(work).map(|offered| offered.vouchers()))
+                .filter(|vouchers| vouchers.len() >= progress.round().threshold())
+                .map(|vouchers| vouchers - &[work.author].into()),
+        };
+        let Some(winners): Option<BTreeSet<_>> = winners else { return };
+        let late = calls.iter().filter(|(_, call)| call.is_late);
+        self.tardy.extend(late.map(|(&server, _)| (server, duty.queue())));
+        self.tardy.retain(|(server, queue)| *queue != duty.queue() || !winners.contains(server));
+    }
+
+    /// Whether this is the check of an offer that jumps a queue. Were all those checked, a quick liar could
+    /// take every batch, and rival offers would share full links until all were late.
+    fn puts_off(&self, progress: &Progress, mix: &Mix, duty: Duty) -> bool {
+        let Duty::Check(work @ Work { task, author }) = duty else { return false };
+        let Some(calls) = self.duties.get(&Duty::Do(task)) else { return false };
+        if matches!(task, Task::Share { .. }) || calls.get(&author).is_some_and(Call::is_asked) {
+            return false;
+        }
+        let line = self.ring.candidates(progress, Duty::Do(task));
+        let mut ahead = line.iter().take_while(|&&it| it != author).filter_map(|it| calls.get(it));
+        ahead.any(|call| call.standing == Standing::CountedOn)
+            && (self.congested || !self.ring.is_spot_check(progress, mix, work))
+    }
+
+    /// Goes down a duty's line until as many can be counted on as it needs. So an offer that nobody asked
+    /// for, which may be withheld, relieves nobody who comes before its author.
     fn staff(
-        &self,
+        &mut self,
         progress: &Progress,
         mix: &Mix,
         duty: Duty,
         calls: &mut Calls,
         present: &BTreeSet<ServerId>,
-        now_ms: u64,
     ) {
-        let line = self.line_up(progress, duty, present);
-        let call =
-            |delivered_ms, unasked| Call { at_ms: now_ms, delivered_ms, was_late: false, unasked };
-        for &server in &line {
-            if duty.delivered_by(mix, server) && !self.is_tardy(server, duty) {
-                calls.entry(server).or_insert(call(Some(now_ms), true));
-            }
-        }
-        let is_counted_on = |server, call: &mut Call| {
-            let due_ms = self.due_ms(mix, duty, server, call);
-            call.was_late |= due_ms.is_some_and(|due_ms| now_ms > due_ms);
-            // Whoever seems to withhold one offer is not waited for with its next.
-            let withheld = call.delivered_ms.is_some() && self.is_unserving(server, duty);
-            !withheld && due_ms.is_some_and(|due_ms| now_ms <= due_ms)
-        };
+        calls.values_mut().for_each(|call| call.standing = Standing::Unasked);
         let mut missing = needed(progress, mix, duty);
-        for (&server, call) in
-            calls.iter_mut().filter(|(it, call)| line.contains(it) && !call.unasked)
-        {
-            missing = missing.saturating_sub(is_counted_on(server, call).into());
-        }
-        // An offer that nobody asked for may be withheld, so it relieves nobody who comes before its author.
-        for server in line {
-            match calls.get_mut(&server) {
-                _ if missing == 0 => break,
-                Some(call) if call.unasked => {
-                    call.unasked = false;
-                    missing -= usize::from(is_counted_on(server, call));
-                }
-                None if !duty.delivered_by(mix, server) => {
-                    calls.insert(server, call(None, false));
-                    missing -= 1;
-                }
-                _ => {}
+        for server in self.line_up(progress, duty, present) {
+            let delivered = duty.delivered_by(mix, server);
+            if missing == 0 && !delivered && !calls.get(&server).is_some_and(|call| call.is_late) {
+                calls.remove(&server);
+                continue;
+            }
+            let call = calls.entry(server).or_insert_with(|| Call::new(self.now_ms, delivered));
+            if missing > 0 && self.can_count_on(mix, duty, server, call) {
+                call.standing = Standing::CountedOn;
+                missing -= 1;
+            } else if missing > 0 || call.is_late {
+                call.standing = Standing::Doubted;
             }
         }
     }
 
-    /// Until when a call is counted on, if it is at all.
-    fn due_ms(&self, mix: &Mix, duty: Duty, server: ServerId, call: &Call) -> Option<u64> {
-        let patience = self.patience_ms(mix, duty.kind());
-        let Some(delivered_ms) = call.delivered_ms else {
-            return Some(self.start_ms(duty.kind(), server, call.at_ms) + patience);
-        };
-        // An offer may be withheld. It is given up on after a second set of servers has tried to use it.
-        let users = match duty {
-            Duty::Check(_) => return None,
-            Duty::Do(task @ Task::Share { .. }) => {
-                let offered = mix.offer(Work { task, author: server })?;
-                offered.accusers().is_empty().then_some(Kind::Output)?
+    fn can_count_on(&mut self, mix: &Mix, duty: Duty, server: ServerId, call: &mut Call) -> bool {
+        let outlasts = |times, queue| call.waited_ms > times * self.pace.patience_ms(queue, mix);
+        match duty {
+            _ if !call.delivered => call.is_late |= outlasts(1, duty.queue()),
+            Duty::Check(_) => return false,
+            Duty::Do(task @ Task::Share { batch }) => {
+                let offered = mix.offer(Work { task, author: server });
+                let is_accused = offered.is_some_and(|it| !it.accusers().is_empty());
+                call.is_late |= is_accused || (outlasts(1, Queue::Making) && self.is_stuck(batch));
             }
-            Duty::Do(_) => Kind::Check,
-        };
-        Some(delivered_ms + 2 * self.patience_ms(mix, users))
+            // It may be withheld. It is given up on after a second set of servers has tried to check it.
+            Duty::Do(_) if call.is_late || outlasts(2, Queue::Checking) => {
+                call.is_late = true;
+                self.tardy.insert((server, Queue::Making));
+            }
+            Duty::Do(_) => {}
+        }
+        // Whoever seems to withhold one offer is not waited for with its next.
+        !(call.is_late || (call.delivered && self.is_tardy(server, duty)))
     }
 
-    /// When a server could have begun what it was called to. Shares and outputs stand in one queue, so
-    /// delivering either is an excuse.
-    fn start_ms(&self, kind: Kind, server: ServerId, called_ms: u64) -> u64 {
-        let queue = match kind {
-            Kind::Share | Kind::Output => &[Kind::Share, Kind::Output][..],
-            kind => &[kind],
-        };
-        let paces = queue.iter().filter_map(|kind| self.paces.get(kind));
-        paces.fold(called_ms, |ms, pace| pace.start(server, ms))
-    }
-
-    fn patience_ms(&self, mix: &Mix, kind: Kind) -> u64 {
-        let learned = |kind| self.paces.get(&kind)?.patience_ms(mix.phase_steps().into());
-        let first = first_patience_ms(mix.layout().size(BatchId(0)));
-        let like_a_shuffle = || learned(Kind::Shuffle).map(|shuffle| first.min(3 * shuffle));
-        learned(kind).or_else(like_a_shuffle).unwrap_or(first)
+    /// Whether a batch's combiner is late, which is the only sign that a share is withheld.
+    fn is_stuck(&self, batch: BatchId) -> bool {
+        self.duties.get(&Duty::Do(Task::Output { batch })).is_some_and(|calls| {
+            calls.values().any(|call| call.is_pending() && call.is_late)
+                && !calls.values().any(|it| it.delivered && it.standing == Standing::CountedOn)
+        })
     }
 }
 
@@ -278,18 +254,9 @@ fn wanted_offers(duties: &BTreeMap<Duty, Calls>) -> BTreeSet<Work> {
     let mut wanted = BTreeSet::new();
     for (&duty, calls) in duties {
         if let Duty::Do(task) = duty {
-            let asked = calls.iter().filter(|(_, call)| !call.unasked);
+            let asked = calls.iter().filter(|(_, call)| call.is_asked());
             wanted.extend(asked.map(|(&author, _)| Work { task, author }));
         }
     }
     wanted
-}
-
-/// The authors of offers that are overdue for acceptance. Shares are never accepted, and do not count.
-fn unserving(duties: &BTreeMap<Duty, Calls>) -> BTreeSet<ServerId> {
-    let to_accept =
-        duties.iter().filter(|(duty, _)| matches!(duty.kind(), Kind::Shuffle | Kind::Output));
-    let calls = to_accept.flat_map(|(_, calls)| calls);
-    let overdue = calls.filter(|(_, call)| call.was_late && call.delivered_ms.is_some());
-    overdue.map(|(&server, _)| server).collect()
 }

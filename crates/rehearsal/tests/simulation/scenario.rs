@@ -28,6 +28,8 @@ pub struct Scenario {
     /// Servers, then witnesses.
     pub machines: Vec<Machine>,
     pub weather: Weather,
+    /// Without them, a blob takes no longer than a message.
+    pub thin_links: Option<Links>,
     pub strikes: Vec<Strike>,
     pub demand: Demand,
 }
@@ -48,6 +50,14 @@ pub struct Weather {
     pub lost_gossip_percent: u64,
     /// How often a block with a quorum's votes stays short of final, and may then be abandoned.
     pub unsettled_percent: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Links {
+    /// How long an idle link takes to carry a batch, a share or an output.
+    pub batch_ms: u64,
+    /// The most that each transfer on a link delays a small message.
+    pub queue_ms: u64,
 }
 
 /// What a run must achieve besides never being wrong.
@@ -172,6 +182,7 @@ impl Scenario {
                 lost_gossip_percent: 0,
                 unsettled_percent: 0,
             },
+            thin_links: None,
             strikes: Vec::new(),
             demand: Demand::Receipts,
         }

@@ -38,6 +38,8 @@ pub struct Contact {
     pub in_step: bool,
     /// The servers that say they can work, itself included.
     pub present: BTreeSet<ServerId>,
+    /// Whether blobs fill its link, or blocks are slow to come.
+    pub congested: bool,
 }
 
 /// What a node should do now.
@@ -65,6 +67,8 @@ pub struct Mixer {
     rota_ms: u64,
     polled_ms: u64,
     standstill: Standstill,
+    /// What it was fetching when it could last work.
+    fetching: Vec<Held>,
     running: BTreeMap<Queue, Chore>,
     done: BTreeMap<Chore, Done>,
     combining: BTreeMap<BatchId, Vec<ServerId>>,
@@ -82,6 +86,7 @@ impl Mixer {
             rota_ms: 0,
             polled_ms: 0,
             standstill: Standstill::default(),
+            fetching: Vec::new(),
             running: BTreeMap::new(),
             done: BTreeMap::new(),
             combining: BTreeMap::new(),
@@ -97,6 +102,7 @@ impl Mixer {
         let can_work = contact.in_step && contact.present.len() >= progress.round().threshold();
         if can_work && progress.ending().is_none() {
             self.rota_ms += elapsed_ms;
+            self.rota.set_congested(contact.congested);
             self.rota.update(progress, &contact.present, self.rota_ms);
             chores.extend(self.ceremony(progress));
             if let Some(mix) = progress.mix() {
@@ -108,6 +114,12 @@ impl Mixer {
         }
         for chore in chores {
             self.pursue(chore, progress, now_ms, &mut plan);
+        }
+        if can_work || progress.ending().is_some() {
+            self.fetching.clone_from(&plan.fetch);
+        } else {
+            // These transfers may be what holds the board up. Begun again, they would do so again.
+            plan.fetch.extend(self.fetching.iter().cloned());
         }
         plan.fetch.retain(|held| !self.disk.holds(held.blob));
         plan

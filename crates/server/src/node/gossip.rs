@@ -139,6 +139,8 @@ impl Node {
             for sender in self.fetcher.senders() {
                 self.presence.lock().sending(sender, self.clock.steady_ms());
             }
+            let (bytes, best_rate) = (self.fetcher.headway(), self.fetcher.best_rate());
+            self.presence.lock().arrived(bytes, best_rate, self.clock.steady_ms());
             let can_work = self.has_worker && self.contact().in_step;
             let gave_up = self.server().and_then(|me| self.gave_up.lock().get(&me).cloned());
             self.broadcast(&Gossip::Pulse { can_work, catching_up: !self.caught_up(), gave_up });

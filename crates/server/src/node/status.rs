@@ -50,7 +50,7 @@ impl Node {
     }
 
     fn missing(&self) -> Missing {
-        let Contact { in_step, present } = self.contact();
+        let Contact { in_step, present, .. } = self.contact();
         let can_work =
             |&it: &_| present.contains(&it) && (self.has_worker || Some(it) != self.server());
         let unable = self.round().servers().filter(|server| in_step && !can_work(server));

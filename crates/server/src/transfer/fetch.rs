@@ -26,14 +26,18 @@ use tokio::{
 use super::{FETCHES_A_PEER, PASS_HEADER, names::Names, pass_digest};
 use crate::disk::{Disk, Files};
 
-/// A transfer that brings nothing for this long is dropped.
-const STALL: Duration = Duration::from_secs(5);
+const CONNECT: Duration = Duration::from_secs(10);
+/// A transfer that brings nothing for this long is dropped. On a full link TCP backs off for many seconds,
+/// and beginning again would fill it further. Other peers are asked long before.
+const STALL: Duration = Duration::from_secs(30);
 /// One more peer is asked when, in this time, no transfer of a blob has brought [`BRISK_BYTES`], or the
 /// link has carried a small part of what it can. The first goes on, so a wrong guess costs some bytes
 /// twice but never the blob.
 const HEDGE: Duration = Duration::from_secs(1);
 const BRISK_BYTES: u64 = 1 << 17;
 const IDLE_LINK_SHARE: u64 = 10;
+/// Nobody more is asked while other blobs take this share of the link, which has no room for a second copy.
+const BUSY_LINK_SHARE: u64 = 2;
 /// A slow disk must not take the threads that gossip and chores need.
 const STORES_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_millis(300);
@@ -49,6 +53,14 @@ struct Peer {
     sent: AtomicBool,
 }
 
+/// How far the transfers of one blob have got.
+#[derive(Default)]
+struct Reach {
+    /// Since the last time that all had failed.
+    lately: AtomicU64,
+    ever: AtomicU64,
+}
+
 pub(crate) struct Fetcher {
     me: NodeId,
     peers: Vec<Peer>,
@@ -58,6 +70,8 @@ pub(crate) struct Fetcher {
     fetching: Mutex<HashMap<Blob, Weak<tokio::sync::Mutex<()>>>>,
     stores: Semaphore,
     received: Meter,
+    /// Bytes received, without those that came twice. No liar can send more than is wanted.
+    headway: AtomicU64,
     /// The best rate of any transfer so far, in bytes a second.
     best_rate: AtomicU64,
 }
@@ -87,7 +101,7 @@ impl Fetcher {
             .no_proxy()
             .dns_resolver(Names::new())
             .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(STALL)
+            .connect_timeout(CONNECT)
             .read_timeout(STALL)
             .build()
             .map_err(io::Error::other)?;
@@ -100,12 +114,21 @@ impl Fetcher {
             fetching,
             stores: Semaphore::new(STORES_AT_ONCE),
             received: Meter::default(),
+            headway: 0.into(),
             best_rate: 0.into(),
         })
     }
 
     pub(crate) fn received(&self) -> Received {
         self.received.read()
+    }
+
+    pub(crate) fn headway(&self) -> u64 {
+        self.headway.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn best_rate(&self) -> u64 {
+        self.best_rate.load(Ordering::Relaxed)
     }
 
     /// The peers that have sent something since the last call.
@@ -123,11 +146,12 @@ impl Fetcher {
         absent: impl Fn() -> Vec<NodeId>,
     ) -> io::Result<()> {
         let (blob, turn) = (held.blob, self.turn_for(held.blob).lock_owned().await);
+        let reach = Reach::default();
         let bytes = loop {
             if self.files.holds(blob) {
                 return Ok(());
             }
-            match self.ask_around(held, self.line_up(held, &absent())).await {
+            match self.ask_around(held, self.line_up(held, &absent()), &reach).await {
                 Some(bytes) => break bytes,
                 None => tokio::time::sleep(RETRY).await,
             }
@@ -161,17 +185,21 @@ impl Fetcher {
     }
 
     /// Asks each peer in turn, until one gives the blob or all have failed.
-    async fn ask_around(&self, held: &Held, mut line: VecDeque<&Peer>) -> Option<Vec<u8>> {
-        let furthest = &AtomicU64::new(0);
+    async fn ask_around(
+        &self,
+        held: &Held,
+        mut line: VecDeque<&Peer>,
+        reach: &Reach,
+    ) -> Option<Vec<u8>> {
+        let furthest = &reach.lately;
         let mut transfers = FuturesUnordered::new();
         let (mut asked, mut ask_next) = (Vec::new(), true);
         loop {
             if ask_next && let Some(peer) = line.pop_front() {
                 asked.push(peer);
-                transfers.push(async move { (peer, self.download(peer, held, furthest).await) });
+                transfers.push(async move { (peer, self.download(peer, held, reach).await) });
             }
-            let (blob_before, link_before) =
-                (furthest.load(Ordering::Relaxed), self.received().total());
+            let (blob_before, link_before) = (furthest.load(Ordering::Relaxed), self.headway());
             let review_at = Instant::now() + HEDGE;
             ask_next = loop {
                 match timeout_at(review_at, transfers.next()).await {
@@ -189,9 +217,12 @@ impl Fetcher {
                     // While a liar drips, an honest holder that failed once must be asked again.
                     Ok(Some((peer, None))) => line.push_back(peer),
                     Err(_) => {
-                        let idle_below = self.best_rate.load(Ordering::Relaxed) / IDLE_LINK_SHARE;
-                        break furthest.load(Ordering::Relaxed) < blob_before + BRISK_BYTES
-                            || self.received().total() - link_before < idle_below;
+                        let of_blob = furthest.load(Ordering::Relaxed).saturating_sub(blob_before);
+                        break is_worth_hedging(
+                            of_blob,
+                            self.headway() - link_before,
+                            self.best_rate(),
+                        );
                     }
                 }
             };
@@ -199,7 +230,7 @@ impl Fetcher {
     }
 
     /// Reads no more than the blob's length, and believes nothing but its hash.
-    async fn download(&self, peer: &Peer, held: &Held, furthest: &AtomicU64) -> Option<Vec<u8>> {
+    async fn download(&self, peer: &Peer, held: &Held, reach: &Reach) -> Option<Vec<u8>> {
         let _turn = peer.turns.acquire().await.ok()?;
         let (blob, started) = (held.blob, Instant::now());
         let url = format!("http://{}/blobs/{}", peer.address, blob.digest);
@@ -215,7 +246,10 @@ impl Fetcher {
             peer.sent.store(true, Ordering::Relaxed);
             hasher.update(&chunk);
             bytes.extend_from_slice(&chunk);
-            furthest.fetch_max(bytes.len() as u64, Ordering::Relaxed);
+            let len = bytes.len() as u64;
+            reach.lately.fetch_max(len, Ordering::Relaxed);
+            let before = reach.ever.fetch_max(len, Ordering::Relaxed);
+            self.headway.fetch_add(len.saturating_sub(before), Ordering::Relaxed);
         }
         if bytes.len() as u64 == blob.len && hasher.finalize() == blob.digest.0 {
             let rate = blob.len as f64 / started.elapsed().as_secs_f64();
@@ -225,4 +259,10 @@ impl Fetcher {
         tracing::warn!(peer = %peer.id, blob = %blob.digest, "a peer sent a false blob");
         None
     }
+}
+
+/// Whether to ask one more peer, given the bytes that the last [`HEDGE`] brought of a blob and of all blobs.
+fn is_worth_hedging(of_blob: u64, of_all: u64, best_rate: u64) -> bool {
+    let has_room = of_all < BRISK_BYTES.max(best_rate / BUSY_LINK_SHARE);
+    (of_blob < BRISK_BYTES && has_room) || of_all < best_rate / IDLE_LINK_SHARE
 }

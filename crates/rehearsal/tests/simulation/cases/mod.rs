@@ -7,6 +7,7 @@ mod losses;
 mod presence;
 mod schedule;
 mod seeds;
+mod thin_links;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},

@@ -53,3 +53,21 @@ fn a_server_that_could_not_work_while_the_board_stood_still_has_time_to_say_that
         times.map(|ms| (ms, present_at(ms, !stall.contains(&ms)))).collect();
     assert_eq!([1000, 9000, 10_000, 12_000].map(|ms| present[&ms]), [8, 9, 9, 8]);
 }
+
+#[test]
+fn one_late_pulse_is_blamed_on_a_full_link_and_not_when_liars_let_blobs_trickle() {
+    const BEST_RATE: u64 = 10_000_000;
+    let round = Setup::new(&Scenario::nine_batches(0), &mut Dice::new(0, 0)).round;
+    let is_absent = |bytes_a_second: u64, one_is_late: bool| {
+        let mut presence = Presence::new(round.clone(), NodeId(0));
+        for now_ms in (PULSE_MS..=5000).step_by(PULSE_MS as usize) {
+            let held_up = |node| one_is_late && node == NodeId(1) && (2000..3000).contains(&now_ms);
+            let heard = round.nodes().filter(|&node| node != SILENT && !held_up(node));
+            heard.for_each(|node| presence.pulse(node, true, now_ms));
+            presence.arrived(bytes_a_second * now_ms / 1000, BEST_RATE, now_ms);
+        }
+        presence.absent(5000).contains(&SILENT)
+    };
+    assert!(!is_absent(BEST_RATE, true));
+    assert!(is_absent(BEST_RATE, false) && is_absent(BEST_RATE / 10, true));
+}

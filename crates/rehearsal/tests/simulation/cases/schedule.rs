@@ -40,7 +40,7 @@ fn a_healthy_cluster_does_no_shuffle_twice_however_slow_loaded_or_uneven() {
     far_apart.weather.latency_ms = 100;
     let uneven = paced(|node| 500 + 150 * node as u64);
     for report in publish_all(&[paced(|_| 1), paced(|_| 2500), loaded, far_apart, uneven]) {
-        assert_eq!(report.wasted(), 0);
+        assert_eq!((report.wasted(), report.shared, report.combined), (0, 36, 9));
         assert!(
             report
                 .authors
@@ -54,7 +54,7 @@ fn a_healthy_cluster_does_no_shuffle_twice_however_slow_loaded_or_uneven() {
 fn a_server_that_is_busy_with_its_shares_is_not_late_with_its_output() {
     let uneven = |slow| paced(|node| if node == slow { 2500 } else { 600 });
     for report in publish_all(&[uneven(0), uneven(4), uneven(7)]) {
-        assert_eq!(report.combined, 9);
+        assert_eq!((report.shared, report.combined), (36, 9));
     }
 }
 

@@ -93,7 +93,10 @@ impl World {
             let shown =
                 liar.map_or_else(|| block.clone(), |liar| liar.show(NodeId(voter as u16), block));
             let wait_ms = if voter == leader { Some(0) } else { self.vote(voter, &shown) };
-            let at_ms = wait_ms.map(|wait_ms| wait_ms + self.slowness(voter) * 2 * self.latency());
+            let at_ms = wait_ms.map(|wait_ms| {
+                let queued_ms = self.queue_ms(leader, voter) + self.queue_ms(voter, leader);
+                wait_ms + queued_ms + self.slowness(voter) * 2 * self.latency()
+            });
             votes.entry(shown.digest()).or_insert((shown, Vec::new())).1.extend(at_ms);
         }
         let quorum = self.setup.round.committee().quorum();

@@ -59,8 +59,12 @@ impl World {
 
     fn begin(&mut self, node: usize, chore: Chore, progress: Arc<Progress>) {
         self.trace(format_args!("node {node} begins {chore:?}"));
-        self.report.combined +=
-            usize::from(matches!(chore, Chore::Combine { .. }) && !self.scenario.is_liar(node));
+        match chore {
+            _ if self.scenario.is_liar(node) => {}
+            Chore::Share { .. } => self.report.shared += 1,
+            Chore::Combine { .. } => self.report.combined += 1,
+            _ => {}
+        }
         let percent = match chore {
             Chore::Shuffle { .. } | Chore::Anticipate(_) | Chore::Combine { .. } => 100,
             Chore::Check(_) | Chore::Share { .. } => 60,

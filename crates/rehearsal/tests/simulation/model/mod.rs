@@ -4,6 +4,7 @@ mod board;
 mod clients;
 mod disk;
 mod faults;
+mod links;
 mod mixing;
 mod node;
 mod setup;
@@ -21,7 +22,7 @@ use parmix_protocol::{Ending, Evidence, Progress};
 use parmix_record::verify_mirror;
 use parmix_rehearsal::lies::Name;
 
-use self::{board::Board, clients::Client, node::Node};
+use self::{board::Board, clients::Client, links::Flow, node::Node};
 use crate::{
     random::Dice,
     scenario::{CUTOFF_MS, Cue, Demand, Scenario},
@@ -45,6 +46,7 @@ pub struct World {
     nodes: Vec<Node>,
     board: Board,
     clients: Vec<Client>,
+    flows: Vec<Flow>,
     cued: BTreeSet<Cue>,
     /// The strikes that are in force, by their place in the scenario.
     in_force: BTreeSet<usize>,
@@ -65,6 +67,8 @@ pub struct Report {
     pub blamed: BTreeMap<ServerId, Evidence>,
     /// The authors of offers that anyone accused.
     pub accused: BTreeSet<usize>,
+    /// How many shuffles were offered on the board.
+    pub offered: usize,
     pub told: BTreeSet<Name>,
     /// Who shuffled each batch and step.
     pub authors: BTreeMap<(u16, u16), usize>,
@@ -72,6 +76,8 @@ pub struct Report {
     pub computed: BTreeMap<(usize, u16, u16), usize>,
     /// How often honest servers began to combine shares.
     pub combined: usize,
+    /// How many decryption shares honest servers began.
+    pub shared: usize,
     /// How often things of note happened, so that a test can tell that they did.
     pub seen: BTreeMap<&'static str, usize>,
 }
@@ -112,6 +118,7 @@ impl World {
             queued: 0,
             board: Board::default(),
             clients: Vec::new(),
+            flows: Vec::new(),
             cued: BTreeSet::new(),
             in_force: BTreeSet::new(),
             verbose,
@@ -124,6 +131,9 @@ impl World {
         self.plan_snapshots();
         self.plan_clients();
         self.next_view(0);
+        if self.scenario.thin_links.is_some() {
+            self.carry();
+        }
         self.cue(Cue::Start);
         let must_end = self.scenario.demand > Demand::Nothing;
         let limit_ms = CUTOFF_MS + if must_end { PATIENCE_MS } else { VIGIL_MS };
@@ -165,7 +175,10 @@ impl World {
             self.report.ending = progress.ending().cloned();
             self.report.blamed = progress.blamed().clone();
             let offers = progress.mix().into_iter().flat_map(|mix| mix.offers());
-            let accused = offers.filter(|offered| !offered.accusers().is_empty());
+            let offers = Vec::from_iter(offers);
+            self.report.offered =
+                offers.iter().filter(|it| it.work().task.next_step().is_some()).count();
+            let accused = offers.iter().filter(|offered| !offered.accusers().is_empty());
             self.report.accused = accused.map(|offered| offered.work().author.index()).collect();
         }
         self.report.took_ms = self.board.ended_ms.unwrap_or(self.now_ms).saturating_sub(CUTOFF_MS);

@@ -51,7 +51,11 @@ pub struct Process {
     /// What came while it was paused.
     pub backlog: Vec<Event>,
     pub presence: Presence,
+    /// What has come over thin links.
+    pub blob_bytes: u64,
     pub steady_ms: u64,
+    /// When the last pulse on its way from each peer arrives.
+    pulses_due_ms: BTreeMap<usize, u64>,
     read_ms: u64,
     silent_until_ms: u64,
 }
@@ -76,6 +80,11 @@ impl Process {
 
     pub fn height(&self) -> usize {
         self.ledger.snapshot().height as usize
+    }
+
+    pub fn took_in(&mut self, from: usize, bytes: u64) {
+        self.blob_bytes += bytes;
+        self.presence.sending(NodeId(from as u16), self.steady_ms);
     }
 
     pub fn contact(&self) -> Contact {
@@ -118,7 +127,9 @@ impl World {
             asked_by: Vec::new(),
             backlog: Vec::new(),
             presence: Presence::new(round, id),
+            blob_bytes: 0,
             steady_ms: 0,
+            pulses_due_ms: BTreeMap::new(),
             read_ms: self.now_ms,
             silent_until_ms: self.now_ms
                 + if restart.disk == Kept::Restored { REJOIN_MS } else { 0 },
@@ -175,15 +186,30 @@ impl World {
 
     fn tick(&mut self, node: usize) {
         self.in_process(node, PULSE_MS, move |world| world.tick(node));
+        self.gauge_link(node);
         let process = self.process(node);
         let can_work = process.server.is_some() && process.contact().in_step;
         for peer in 0..self.nodes.len() {
             if peer != node && self.reaches(node, peer) && self.is_awake(peer) {
-                let process = self.process(peer);
-                process.presence.pulse(NodeId(node as u16), can_work, process.steady_ms);
+                self.pulse(node, peer, can_work);
             }
         }
         self.follow(node);
+    }
+
+    /// Pulses keep their order, so one that is held up holds up those after it.
+    fn pulse(&mut self, from: usize, to: usize, can_work: bool) {
+        let hear = move |world: &mut Self| {
+            let process = world.process(to);
+            process.presence.pulse(NodeId(from as u16), can_work, process.steady_ms);
+        };
+        let (now_ms, queue_ms) = (self.now_ms, self.queue_ms(from, to));
+        let due_ms = self.process(to).pulses_due_ms.entry(from).or_default();
+        *due_ms = (now_ms + queue_ms).max(*due_ms);
+        match *due_ms - now_ms {
+            0 => hear(self),
+            delay_ms => self.in_process(to, delay_ms, hear),
+        }
     }
 
     /// Takes the final blocks that it lacks, and acts on them.
@@ -223,7 +249,7 @@ impl World {
     /// Sends something that may be lost, and whose sender will not know.
     pub(super) fn gossip(&mut self, from: usize, to: usize, take: impl FnOnce(&Ledger) + 'static) {
         if self.reaches(from, to) && !self.dice.percent(self.scenario.weather.lost_gossip_percent) {
-            let delay_ms = self.latency();
+            let delay_ms = self.latency() + self.queue_ms(from, to);
             self.in_process(to, delay_ms, move |world| take(&world.process(to).ledger));
         }
     }

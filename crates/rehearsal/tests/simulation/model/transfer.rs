@@ -2,11 +2,11 @@
 
 use std::collections::btree_map::Entry;
 
-use parmix_protocol::{Held, chain::NodeId};
+use parmix_protocol::{Blob, Held, chain::NodeId};
 use parmix_rehearsal::lies::Excuse;
 use parmix_server::disk::Disk;
 
-use super::World;
+use super::{World, links::Flow};
 
 const HEDGE_MS: u64 = 1000;
 const RETRY_MS: u64 = 300;
@@ -43,13 +43,21 @@ impl World {
                 return;
             }
             let Some(bytes) = bytes else { return world.ask_next(node, held, number, line) };
-            world.process(node).fetching.remove(&held.blob);
-            world.trace(format_args!("node {node} gets {:?} from node {peer}", held.blob.digest));
-            match world.nodes[node].disk.write(held.blob, &bytes) {
-                Ok(()) => world.poll(node),
-                Err(_) => world.stop_for_disk(node),
-            }
+            let blob = held.blob;
+            let arrive = Box::new(move |world: &mut Self| world.arrive(node, peer, blob, &bytes));
+            let Some(links) = world.scenario.thin_links else { return arrive(world) };
+            let bytes_left = world.full_size(&held, links);
+            world.flows.push(Flow { from: peer, to: node, blob, number, bytes_left, arrive });
         });
+    }
+
+    fn arrive(&mut self, node: usize, peer: usize, blob: Blob, bytes: &[u8]) {
+        self.process(node).fetching.remove(&blob);
+        self.trace(format_args!("node {node} gets {:?} from node {peer}", blob.digest));
+        match self.nodes[node].disk.write(blob, bytes) {
+            Ok(()) => self.poll(node),
+            Err(_) => self.stop_for_disk(node),
+        }
     }
 
     fn line_up(&mut self, node: usize, held: &Held) -> Vec<usize> {

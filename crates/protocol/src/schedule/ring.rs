@@ -1,0 +1,122 @@
+//! The order in which servers are called, as the board alone says.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parmix_crypto::{ServerId, Step};
+
+use super::Duty;
+use crate::{Mix, Progress, Task, Work};
+
+/// Whose turn `task` is when nobody fails, once its input is accepted.
+pub fn first_choice(progress: &Progress, task: Task) -> Option<ServerId> {
+    let (mix, servers) = (progress.mix()?, progress.round().server_count() as u16);
+    let turn = match task {
+        Task::Shuffle { batch, step } if !follows_on(mix, task) => batch.0 + step.0,
+        Task::Shuffle { step, .. } => author_before(mix, task, step)?.0 + 1,
+        Task::Share { .. } | Task::Output { .. } => author_before(mix, task, Step(mix.steps()))?.0,
+    };
+    Some(ServerId(turn % servers))
+}
+
+/// Whether `task` shuffles just what the step before gave, so that it can be begun early.
+pub fn follows_on(mix: &Mix, task: Task) -> bool {
+    matches!(task, Task::Shuffle { step, .. } if step.0 % mix.phase_steps() != 0)
+}
+
+/// The ring of servers, and where each duty's line begins in it.
+#[derive(Default)]
+pub(super) struct Ring {
+    /// Known once the first phase is over, and the same ever after.
+    stand_ins: Option<BTreeMap<Task, ServerId>>,
+}
+
+impl Ring {
+    pub(super) fn update(&mut self, progress: &Progress, mix: &Mix) {
+        if self.stand_ins.is_none() {
+            self.stand_ins = stand_ins(progress, mix);
+        }
+    }
+
+    /// Every server that may do a duty, in the order in which they are called.
+    pub(super) fn candidates(&self, progress: &Progress, duty: Duty) -> Vec<ServerId> {
+        let (task, first) = match duty {
+            Duty::Do(task) => (task, self.turn(progress, task)),
+            Duty::Check(work) => (work.task, Some(work.author)),
+        };
+        let (Some(mix), Some(first)) = (progress.mix(), first) else { return Vec::new() };
+        let needs_key_share = !matches!(task, Task::Shuffle { .. });
+        let eligible = |&server: &ServerId| {
+            let fits = match duty {
+                Duty::Do(task) => mix.check_distinct(Work { task, author: server }).is_ok(),
+                Duty::Check(work) => server != work.author,
+            };
+            fits && !progress.blamed().contains_key(&server)
+                && (!needs_key_share || progress.keygen().acked().contains(&server))
+        };
+        round_from(progress, first).filter(eligible).collect()
+    }
+
+    /// Of the shuffles or outputs that a server offers out of turn at one step, one is checked all the same,
+    /// so that a false one is named. Every node picks the same: the first that is still open, until one is
+    /// accepted.
+    pub(super) fn is_spot_check(&self, progress: &Progress, mix: &Mix, work: Work) -> bool {
+        let at_this_step = mix.layout().batch_ids().map(|batch| match work.task {
+            Task::Shuffle { step, .. } => Task::Shuffle { batch, step },
+            _ => Task::Output { batch },
+        });
+        let out_of_turn = at_this_step.filter(|&task| {
+            mix.offer(Work { task, ..work }).is_some()
+                && self.turn(progress, task) != Some(work.author)
+        });
+        let (open, decided): (Vec<_>, Vec<_>) = out_of_turn.partition(|&task| mix.is_due(task));
+        let won = |task| mix.accepted_offer(task).is_some_and(|it| it.work().author == work.author);
+        open.first() == Some(&work.task) && !decided.into_iter().any(won)
+    }
+
+    fn turn(&self, progress: &Progress, task: Task) -> Option<ServerId> {
+        let stand_in = self.stand_ins.as_ref().and_then(|stand_ins| stand_ins.get(&task));
+        stand_in.copied().or_else(|| first_choice(progress, task))
+    }
+}
+
+/// Who begins a batch's second phase in place of a server that failed in the first.
+///
+/// The ring alone would hand all the batches of failed neighbours to one server, and with them their
+/// later steps and their decryption to the few after it. Spreading them needs agreement on who has
+/// failed, so that is read from the board and not from pulses.
+fn stand_ins(progress: &Progress, mix: &Mix) -> Option<BTreeMap<Task, ServerId>> {
+    let step = Step(mix.phase_steps());
+    let mut failed = passed_over(progress, mix, Step(step.0 - 1))?;
+    // Liars who go out of turn can make others look skipped.
+    if failed.len() >= progress.round().threshold() {
+        failed.clear();
+    }
+    let is_orphan =
+        |&task: &Task| first_choice(progress, task).is_some_and(|it| failed.contains(&it));
+    let tasks = mix.layout().batch_ids().map(|batch| Task::Shuffle { batch, step });
+    let orphans: Vec<_> = tasks.filter(is_orphan).collect();
+    let working: Vec<_> = progress.round().servers().filter(|it| !failed.contains(it)).collect();
+    let deal = |(place, &task)| Some((task, *working.get(place * working.len() / orphans.len())?));
+    orphans.iter().enumerate().map(deal).collect()
+}
+
+/// The servers that the ring skipped at `step`, and that had no part in any shuffle accepted then.
+fn passed_over(progress: &Progress, mix: &Mix, step: Step) -> Option<BTreeSet<ServerId>> {
+    let (mut skipped, mut active) = (BTreeSet::new(), BTreeSet::new());
+    for task in mix.layout().batch_ids().map(|batch| Task::Shuffle { batch, step }) {
+        let accepted = mix.accepted_offer(task)?;
+        let ring = round_from(progress, first_choice(progress, task)?);
+        skipped.extend(ring.take_while(|&server| server != accepted.work().author));
+        active.extend(accepted.vouchers().union(accepted.accusers()));
+    }
+    Some(&skipped - &active)
+}
+
+fn round_from(progress: &Progress, first: ServerId) -> impl Iterator<Item = ServerId> {
+    progress.round().servers().cycle().skip(first.index()).take(progress.round().server_count())
+}
+
+fn author_before(mix: &Mix, task: Task, step: Step) -> Option<ServerId> {
+    let before = Task::Shuffle { batch: task.batch(), step: Step(step.0.checked_sub(1)?) };
+    Some(mix.accepted_offer(before)?.work().author)
+}
