@@ -11,6 +11,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [eight-lanes](eight-lanes.md): our own AVX-512 arithmetic for public points
 - [lanes-without-ifma](lanes-without-ifma.md): exact floating-point arithmetic for older processors, and why it only just stayed
 - [cheaper-secrets](cheaper-secrets.md): halving points to compress in batches, and tables that stay in the cache
+- [halving-the-input](halving-the-input.md): handing dalek halves of the public input, so that a shuffle needs none of its square roots
 - [ballot-encoding](ballot-encoding.md): bit fields that give each ballot exactly one plaintext
 - [anonymity-report](anonymity-report.md): figures that anyone can recompute, from a known set drawn by the coin
 

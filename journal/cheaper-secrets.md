@@ -72,3 +72,6 @@ so binaries still run on any x86-64.
 Proving fell from 112 µs a row to 81, before the last change to the table, and a share from 96 to 80. In a round's profile, masks
 are now about 16%, shares 13%, the prover's multiscalar multiplications 11% and its decompressions 10%. All four are dalek's, and
 dalek takes a point only as an encoding, so it cannot be given those that the lanes have decoded.
+
+We later [found a way](halving-the-input.md) to give it them. That replaced the halving of the output and the copying of rows, and
+showed that coarser loops do gain a little.

@@ -18,7 +18,7 @@ each can have a lane. dalek keeps its field private, so the arithmetic is ours: 
 | Two square roots side by side | A decoding took 0.38 µs with one, 0.25 with two and 0.26 with four. | |
 | dalek below 32 rows | A sum empties up to 640 rows of buckets however short it is. At 24 rows a verification took 117 µs a row in lanes and 118 with dalek; at 32 rows, 66 and 90. | |
 
-Points cross between the two libraries only as encodings. Generators are therefore made by dalek, compressed and decoded
+Points cross between the two libraries as encodings, but for [one later exception](halving-the-input.md). Generators are therefore made by dalek, compressed and decoded
 again, once. A server keeps both forms, 280 bytes a row; a process that only verifies keeps 120 instead of 160.
 
 ## Numbers
