@@ -12,8 +12,8 @@ const FLOOR_MS: u64 = 1500;
 /// A server may be this many times slower than the median before it is late.
 const SLACK: u64 = 3;
 
-/// The times that shuffles and checks have taken. A share or an output is less work than a shuffle, and
-/// there are too few of them to learn from, so they get a shuffle's time.
+/// The times that shuffles and checks have taken. A share or an output is no more work than a shuffle,
+/// and there are too few of them to learn from, so they get a shuffle's time.
 #[derive(Default)]
 pub(super) struct Pace {
     shuffles: Times,

@@ -15,7 +15,8 @@ use crate::{Mix, Progress, Task, Work};
 /// Waiting counts this many times less while the node is congested. It still counts, so that liars who
 /// feign congestion can only put off their turn to be late.
 const CONGESTED_SLOWDOWN: u64 = 4;
-/// The same, once the work of more than T authors is late as well. Spare work would keep the links full.
+/// The same, once the work of more than T authors is late as well, when spare work would keep the links
+/// full. Liars can bring that about by sitting on checks, so this too is finite.
 const PILED_UP_SLOWDOWN: u64 = 16;
 
 /// Calls the first servers in each duty's line that can be counted on. When one fails, the next is
