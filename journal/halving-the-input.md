@@ -89,7 +89,8 @@ That is 16% less with IFMA, and 8% less with AVX2. The readings of the unit scat
 are also cheaper than 32, where the same old code took 2.14 to 2.33 ms, so [the benchmarks](../docs/benchmarks.md) must say whether the target is met.
 
 We began to compare rounds with `--threads 32`, and gave up when the cores stayed shared. The old code took 2.01 ms. The newest got
-about half of its cores, and only 127,034 of 200,000 ballots came in.
+about half of its cores, and only 127,034 of 200,000 ballots came in; in a later round, 52,477 of 100,000. Other work was then
+taking four fifths of those cores. At half the rate it took in all of 30,000.
 
 ## What is left
 
