@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     io,
     net::{IpAddr, Ipv6Addr, SocketAddr},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -14,6 +15,7 @@ use axum::{
     http::{Request, StatusCode},
     response::{IntoResponse, Response},
 };
+use futures::FutureExt;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
@@ -137,9 +139,45 @@ impl Connection {
         };
         head.extensions.insert(self.origin);
         self.seat.waits_for_node();
-        let Ok(response) =
-            self.router.clone().oneshot(Request::from_parts(head, Body::from(body))).await;
+        let request = Request::from_parts(head, Body::from(body));
+        let mut handler = pin!(self.router.clone().oneshot(request));
+        let at_once = handler.as_mut().now_or_never();
+        let has_waited = at_once.is_none();
+        let Ok(response) = if let Some(response) = at_once { response } else { handler.await };
         self.seat.waits_for_client();
+        // Or a client that sends requests back to back would keep this thread for a run of them.
+        if !has_waited {
+            tokio::task::yield_now().await;
+        }
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use tokio::io::{AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn requests_sent_back_to_back_get_one_turn_on_the_thread_each() {
+        static HANDLED: AtomicUsize = AtomicUsize::new(0);
+        let router = Router::new().fallback(async || _ = HANDLED.fetch_add(1, Relaxed));
+        let origin = Origin::of(([10, 0, 0, 1], 0).into());
+        let seat = Seats::new(1).take(origin.0).unwrap();
+        let connection =
+            Arc::new(Connection { router, limits: Limits::new(1, 1, 1), origin, seat });
+        let (mut client, stream) = duplex(BUFFER_BYTES);
+        let request = b"POST / HTTP/1.1\r\nhost: x\r\ncontent-length: 1\r\n\r\nx";
+        client.write_all(&request.repeat(32)).await.unwrap();
+
+        let mut serving = pin!(connection.serve(stream));
+        for turns in 1..=8 {
+            assert_eq!(serving.as_mut().now_or_never(), None);
+            assert!(HANDLED.load(Relaxed) <= turns, "{HANDLED:?} in {turns} turns");
+        }
+        assert!(HANDLED.load(Relaxed) > 1);
     }
 }
