@@ -70,10 +70,31 @@ impl VerifyingKey {
 /// of 2⁻¹²⁸. The weights that fold the equations come from a hash of all of them.
 pub fn verify_all(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> Result<()> {
     let mut batch = ed25519_zebra::batch::Verifier::new();
+    for (key, message, signature) in signed {
+        batch.queue((key.0.into(), signature.0.into(), message));
+    }
+    batch.verify(ChaCha20Rng::from_seed(seed_of_weights(signed))).map_err(|_| Error::Signature)
+}
+
+/// A forger could choose whatever this left out so that two errors cancel.
+fn seed_of_weights(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> [u8; 32] {
     let mut seed = blake3::Hasher::new_derive_key("parmix v1 fold signatures");
     for (key, message, signature) in signed {
         seed.update(&key.0).update(&Digest::of(message.as_ref()).0).update(&signature.0);
-        batch.queue((key.0.into(), signature.0.into(), message));
     }
-    batch.verify(ChaCha20Rng::from_seed(seed.finalize().into())).map_err(|_| Error::Signature)
+    seed.finalize().into()
+}
+
+#[test]
+fn every_byte_of_every_key_message_and_signature_moves_the_weights() {
+    let seed_with = |changed: usize| {
+        let mut bytes = (0..).map(|at| u8::from(at == changed));
+        let mut signed = [(VerifyingKey([0; 32]), [0], Signature([0; 64])); 2];
+        for (key, message, signature) in &mut signed {
+            let all = key.0.iter_mut().chain(message).chain(&mut signature.0);
+            all.zip(&mut bytes).for_each(|(byte, value)| *byte = value);
+        }
+        seed_of_weights(&signed)
+    };
+    (0..2 * 97).for_each(|at| assert_ne!(seed_with(at), seed_with(usize::MAX), "{at}"));
 }

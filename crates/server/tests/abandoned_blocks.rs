@@ -1,13 +1,13 @@
-//! A node votes for blocks that may never become final, and must believe nothing because of them.
+//! A node votes for blocks that may never become final and hears from liars, and must believe nothing because of them.
 
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
 use std::sync::Arc;
 
 use parmix_board::Verdict;
-use parmix_conformance::{Plan, Play, TIMES};
-use parmix_crypto::ServerId;
-use parmix_protocol::{Roll, Statement};
+use parmix_conformance::{Parties, Plan, Play, TIMES};
+use parmix_crypto::{MemberId, ServerId};
+use parmix_protocol::{Roll, Statement, Submission};
 use parmix_server::ledger::Ledger;
 
 fn catch_up(ledger: &Ledger, play: &Play) {
@@ -53,4 +53,28 @@ fn a_submission_under_the_final_key_outlives_its_abandoned_block() {
     let submission = play.submission(0, 0);
     assert_eq!(vote_on_last_block(&ledger, play.post([submission.clone()])), Verdict::Accept);
     assert_eq!(ledger.propose(&[], play.now_ms).entries, [submission]);
+}
+
+#[test]
+fn no_forgery_is_pooled_with_the_true_submissions_that_a_peer_sends_beside_it() {
+    let mut play = Play::new(Plan::SMALL);
+    play.open();
+    let parse = |bytes| Submission::parse(play.round(), bytes).unwrap();
+    let signed = |member, body: &[u8]| {
+        let key = Parties::member_key(MemberId(member));
+        parse(Submission::sign(play.round().id(), MemberId(member), &key, body))
+    };
+    let [first, second] = [0, 1].map(|member| parse(play.submission(member, 0)));
+    // A copy under a member who has another in the same message, and under one who has not.
+    for forged in [signed(1, first.body()), signed(2, first.body())] {
+        for at in 0..=2 {
+            let (ledger, mut sent) = (ledger_after(&play), vec![first.clone(), second.clone()]);
+            sent.insert(at, forged.clone());
+            let is_skipped = forged.member() == second.member() && at == 2;
+            assert_eq!(ledger.pool_forwarded(&sent), is_skipped);
+            assert!(!ledger.is_pooled(&forged));
+            assert!(ledger.pool_forwarded(&[first.clone(), second.clone()]));
+            assert!(ledger.is_pooled(&first) && ledger.is_pooled(&second));
+        }
+    }
 }

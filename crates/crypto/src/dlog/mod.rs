@@ -31,6 +31,9 @@ struct Proof {
     responses: Vec<Scalar>,
 }
 
+/// `P`, `K`, `c` and `s`, which hold if `K + c·P = s·G`.
+type Equation = (Element, Element, Scalar, Scalar);
+
 impl Statement<1> {
     /// The prover knows the logarithm of each of `points`.
     pub fn knowledge(context: Transcript, points: impl IntoIterator<Item = Element>) -> Self {
@@ -41,16 +44,7 @@ impl Statement<1> {
     pub fn verify_all<'a>(
         proofs: impl IntoIterator<Item = Result<(Self, &'a [u8])>>,
     ) -> Result<()> {
-        let mut seed = Vec::new();
-        let mut equations = Vec::new();
-        for claim in proofs {
-            let (mut statement, proof) = claim?;
-            let Proof { commitments, c, responses } = statement.read(proof)?;
-            seed.extend(c.as_bytes().iter().chain(proof));
-            let rows = statement.images.into_iter().zip(commitments).zip(responses);
-            equations.extend(rows.map(|(([image], commitment), s)| (image, commitment, c, s)));
-        }
-        let weights = Stream::new("parmix v1 fold proofs", &seed).weights(equations.len());
+        let (equations, weights) = Self::weigh(proofs)?;
         let (mut factors, mut points) = (Vec::new(), Vec::new());
         let mut of_g = Scalar::ZERO;
         for ((image, commitment, c, s), weight) in equations.iter().zip(weights) {
@@ -61,6 +55,23 @@ impl Statement<1> {
         factors.push(of_g);
         points.push(G.point());
         require(RistrettoPoint::vartime_multiscalar_mul(factors, points).is_identity())
+    }
+
+    /// The weights depend on the responses too, or a forger could choose errors that cancel.
+    fn weigh<'a>(
+        proofs: impl IntoIterator<Item = Result<(Self, &'a [u8])>>,
+    ) -> Result<(Vec<Equation>, Vec<Scalar>)> {
+        let mut seed = Vec::new();
+        let mut equations = Vec::new();
+        for claim in proofs {
+            let (mut statement, proof) = claim?;
+            let Proof { commitments, c, responses } = statement.read(proof)?;
+            seed.extend(c.as_bytes().iter().chain(proof));
+            let rows = statement.images.into_iter().zip(commitments).zip(responses);
+            equations.extend(rows.map(|(([image], commitment), s)| (image, commitment, c, s)));
+        }
+        let weights = Stream::new("parmix v1 fold proofs", &seed).weights(equations.len());
+        Ok((equations, weights))
     }
 }
 
@@ -164,4 +175,31 @@ pub(crate) fn check_exponentiation(
     let images = reader.elements(keys.len())?;
     Statement::equality(context, base, keys, &images).verify(reader.rest())?;
     Ok(images)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Digest, RoundId};
+
+    fn statement(secret: Scalar) -> Statement<1> {
+        let context = Transcript::new("test", RoundId(Digest::default()));
+        Statement::knowledge(context, [(G.point() * secret).into()])
+    }
+
+    fn claims(all: &[(Scalar, Vec<u8>)]) -> impl Iterator<Item = Result<(Statement<1>, &[u8])>> {
+        all.iter().map(|(secret, proof)| Ok((statement(*secret), proof.as_slice())))
+    }
+
+    #[test]
+    fn errors_that_were_chosen_to_cancel_under_the_weights_are_refused() {
+        let mut all = [2_u8, 3].map(Scalar::from).map(|x| (x, statement(x).prove(&[x])));
+        assert_eq!(Statement::verify_all(claims(&all)), Ok(()));
+        let (_, weights) = Statement::weigh(claims(&all)).unwrap();
+        for ((_, proof), error) in all.iter_mut().zip([weights[1], -weights[0]]) {
+            let s = proof.last_chunk_mut().unwrap();
+            *s = (group::scalar(s).unwrap() + error).to_bytes();
+        }
+        assert!(Statement::verify_all(claims(&all)).is_err());
+    }
 }

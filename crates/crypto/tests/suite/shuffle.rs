@@ -87,9 +87,14 @@ fn tiny_prime_and_chunk_edge_sizes_work() {
 #[test]
 fn identity_points_and_equal_rows_can_be_shuffled() {
     let world = World::small();
-    let input = [vec![0; 96], world.batch(1), world.batch(1)].concat();
-    let mixed = shuffle::shuffle(&SLOT, world.key(), &secret(1), &input).unwrap();
-    assert_eq!(shuffle::verify(&SLOT, world.key(), &input, &mixed.output, &mixed.proof), Ok(()));
+    let rows = [vec![0; 96], world.batch(1), world.batch(1)].concat();
+    // The longer ones are halved in lanes.
+    for input in [rows.clone(), rows.repeat(15), vec![0; 96 * 45]] {
+        let Shuffled { output, proof } =
+            shuffle::shuffle(&SLOT, world.key(), &secret(1), &input).unwrap();
+        assert_eq!(shuffle::verify(&SLOT, world.key(), &input, &output, &proof), Ok(()));
+        assert_eq!(sorted_plaintexts(&world, &output), sorted_plaintexts(&world, &input));
+    }
 }
 
 #[test]
