@@ -197,6 +197,84 @@ They do not differ: IFMA, AVX2 and plain dalek give the digests that the prover 
 - **A share made again** needs the accepted mix as the first did, and is made only for a batch for which the board holds this server's share.
 - **Statements that a voter does not check again** are those whose very bytes it has pooled, and it pools only what it has checked.
 
+## A third reading, of batched checks and the new schedule
+
+Again by someone who had written none of it, in half an hour. Read: checking submissions together, the prover's halving and its
+hand-over to dalek, intake on the request's own thread, the client's queues, the lock on standard error, and the rewritten rota with
+its presence and fetching. It found no way to link, drop or forge a ballot, or to stop a round.
+
+### One address could make a server's receipts late
+
+A check used to go to another thread, which made its connection give way. On the request's own thread nothing did, and the HTTP
+library serves 16 requests that were sent back to back before it lets go. A forgery also held its turn only while it was checked, so its
+sender was never told "busy". One address kept 4,000 connections full, against a server with two threads. Seconds to a receipt from it, four in a row:
+
+| the flood | the hand-over, put back | on the request's thread | and giving way after each answer |
+|---|---|---|---|
+| forgeries | 1.5 to 1.8 | 4.7 to 6.4 | 0.04 to 1.2 |
+| replays of an input | 2.2 to 5.8 | 1.4 to 3.0 | 0.6 to 0.8 |
+
+Replays are never checked, so that row's first two cells differ by noise, and the weakness was older than the change. Only an answer that
+never had to wait gives way, so a receipt for a new ballot pays nothing.
+
+### Tests that could not see a break
+
+The code was right each time.
+
+| broken on purpose | the tests as they were | now |
+|---|---|---|
+| every proof has the weight 1 | fail | fail |
+| the proofs' weights do not depend on the responses, which lets two false proofs pass | **pass** | fail |
+| the signatures' weights do not depend on the signatures | **pass** | fail |
+| a peer's submissions are pooled although their batch failed | **pass**: the fuzzer's short run sent one at a time | fail |
+| halved factors are freed unwiped | fail | fail |
+
+The shuffle's test of identity points had three rows, and so never reached the lanes. It now does, and fails if they halve the identity wrongly.
+
+### The new schedule
+
+Every wait still ends: congestion slows a node's count of time but never stops it, and a call is forgotten only while a server ahead
+of it is counted on, whose own wait runs on. 600 new seeds of the simulation passed. Reading showed two levers. Liars who hold the board still
+and sit on checks can make waiting count 16 times less. And one vouch that nobody asked for clears a late checker's name, so it
+can cost a wait at each step, as one that is just in time always could.
+
+To weigh the first, liars who lead were made to waste their whole timeouts, of 1, 1.5 and 2.25 s in a row. That is our reading of the board, and
+was not played on a real one. Simulated seconds from cutoff to result, with a second a shuffle, at three seeds:
+
+| lie | by | old rota | new rota | they hold the board too: old | new | new, never congested |
+|---|---|---|---|---|---|---|
+| `withhold` | 1, 2, 3 | 47 | 47 to 48 | 119 to 121 | 118 to 124 | 120 to 132 |
+| `withhold` | 0, 3, 6 | 35 to 37 | 37 to 38 | 47 to 50 | 49 to 51 | 47 to 51 |
+| `ration` | 1, 2, 3 | 35 to 36 | 37 to 39 | 84 to 99 | 81 to 85 | 79 to 82 |
+| `ration` | 0, 3, 6 | 31 to 33 | 36 to 43 | 39 to 41 | 37 to 49 | 37 to 49 |
+
+So the slower count gave these liars nothing, and we had expected it to. Holding the board is what costs, and did before. With 10 s a shuffle it
+added a tenth or so at most. There `withhold` by 1, 2, 3 took 411 to 439 s, where the old rota was still decrypting at the simulation's limit of 600.
+
+### Left
+
+- **`ration` costs a few seconds more than it did,** and up to 12 in the table's last row.
+- **Liars who lead in a row** slow a small round by more than dead servers do, and no test plays them.
+- **A peer's forgery costs more:** up to 256 checks on each of four threads before its second of rest, where it cost one. By arithmetic that is a tenth of a core for each liar.
+- **A transfer from a host that lost power** is now given up after 30 s, not 5, and meanwhile that host is not asked for the blob again. The simulation has no such timeout.
+
+### Sound
+
+- **Batches accept what single checks accept.** Both decode with the same routines, require canonical scalars, and clear the cofactor of a signature.
+  The library deals its weights out in the order of a hash table, which no sender can steer. The second verifier checks one by one.
+- **Halves.** Any bits are a valid point for dalek, so the hand-over cannot corrupt memory. Its additions are complete on the whole curve, each
+  result is doubled before it is encoded, and its batched inversion skips zeros. Only canonical encodings come in, so a liar cannot pick a representative.
+  The lanes see the input alone. What is new in variable time, the sort and the scattered writes, is in [the list](../docs/side-channels.md).
+- **Not passing a ballot on again in a backlog** censors nobody: every pool is first come, first served, and every server leads in turn.
+- **The lock on standard error** is taken when all else has been dropped, by the thread that then prints and exits, and no thread is joined after it.
+
+### Changes to fault tests
+
+No limit, seed or schedule of faults changed, and no assertion was removed. The simulation's thin links draw no dice unless a case asks for them. Two of its
+cases now count shares too, and a rehearsal now fails if clients go unanswered without cause. One thing is milder: a rehearsal's clients keep at most
+32,768 submissions and 6,000 connections a server under way, and drop what they could not send in time. That lightens only a cluster that is far behind,
+and the wait still counts against it. The gossip fuzzer now pools a message's submissions all or none, as a node does.
+
 ## The board's corrupt-store test
 
 It hung on its first run, and its author added 30 blocks to the set-up. That was right: the store keeps its last 24 blocks in

@@ -41,7 +41,7 @@ since a server passed each waiting submission on again every 2 s. It no longer d
 turn to lead still comes, and takes the oldest first. [The benchmarks](../docs/benchmarks.md#intake) have old against new, in turn.
 
 **Checking together.** Signatures go to the batch verifier of `ed25519-zebra`, which under ZIP-215 accepts the same set as single checks.
-Proofs fold into one multiscalar multiplication. The weights come from a hash of everything, so verdicts can be repeated and the crate
+Proofs fold into one multiscalar multiplication. The weights come from a hash of everything, so the crate
 still does no I/O. Messages that queue up are merged, so a node gets cheaper as it falls behind. When a batch fails, each is checked
 alone for its reason. Members' own requests are not batched: one forgery would spoil the batch, anyone can send one, and those checks
 are only one in eleven. `parmix verify` uses the same code.
