@@ -256,7 +256,7 @@ added a tenth or so at most. There `withhold` by 1, 2, 3 took 411 to 439 s, wher
 - **`ration` costs a few seconds more than it did,** and up to 12 in the table's last row.
 - **Liars who lead in a row** slow a small round by more than dead servers do, and no test plays them.
 - **A peer's forgery costs more:** up to 256 checks on each of four threads before its second of rest, where it cost one. By arithmetic that is a tenth of a core for each liar.
-- **A transfer from a host that lost power** is now given up after 30 s, not 5, and meanwhile that host is not asked for the blob again. The simulation has no such timeout.
+- **A transfer from a host that lost power** is now waited for up to 30 s, not 5, and meanwhile that host is not asked for the blob again. The simulation has no such timeout.
 
 ### Sound
 
