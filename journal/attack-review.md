@@ -191,7 +191,7 @@ They do not differ: IFMA, AVX2 and plain dalek give the digests that the prover 
   A checker compares a tally with its own byte for byte, and decodes none that is not accepted. So a million false rankings cost
   it a download, within the limit. An honest tally cannot pass that limit, since no ballot ranks more than its question allows.
 - **The rota.** A check is put off only while a server ahead is present, called and not yet late. Lateness is never forgotten, and each
-  excuse uses up one of finitely many tasks. `unserving` and stand-ins only reorder the line, and no server passes over itself. So
+  excuse uses up one of finitely many tasks. Tardiness and stand-ins only reorder the line, and no server passes over itself. So
   each honest server calls itself in the end, whatever the others believe. 600 new seeds of the simulation passed, and 40 of the
   board at 16 nodes.
 - **A share made again** needs the accepted mix as the first did, and is made only for a batch for which the board holds this server's share.

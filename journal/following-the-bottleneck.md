@@ -83,7 +83,7 @@ past the second step. No statement reached the board from 33 to 46 s. At 42.7 s 
 other, each for one or two servers just before it, whose offers were 10 to 15 s old. Our first guess was impatience, but offers of different
 ages would not fall due together. A [stall of the board](takeover.md#full-links) would explain it: after 5 s without a block every node says that it cannot work, the next
 block puts all back in step at once, and the pulses that would say so wait behind blobs. The spare shuffles then share the links with
-the wanted ones, which become late in earnest. Nothing damps that.
+the wanted ones, which become late in earnest. Nothing damped that, [until we could make it happen](full-links.md).
 
 ## What is left
 

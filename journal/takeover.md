@@ -42,7 +42,7 @@ phase takes five steps' time instead of four.
 At full size, with each machine capped at 100 Mbit/s in both directions, a round choked. The logs fit this story. Blobs held up the board for over
 5 s, so every server said that it could not work. When a block came, each was in step at once but still had its neighbours' old pulses. Six
 took over steps that were already on offer, the rival blobs filled the links further, and it happened again. For one limit of silence after a stall, a
-server that is heard from now counts as able to work. Nothing yet limits rival offers once links are full.
+server that is heard from now counts as able to work. Nothing yet limited rival offers once links were full.
 
 With that change, the same seed and caps on other machines gave a result in 406 s, with exactly 72 shuffles. That is weak evidence. The board made more than
 a block a second, where in the choked round it had made one in two or three, and in the last two minutes, the only ones that we watched, no gap reached 3 s. The change
@@ -51,13 +51,15 @@ may never have acted.
 The same runs showed that shares are given up on too soon: 2 and 5 spare ones of 36 on fast links, and 26 on thin ones. We tried counting a share's time from
 when its combiner had finished its own shares. In simulation that saved none of three spare shares, and broke the bound on three withholders, so it is not in.
 
+Both were mended later, with changes to the rules above: see [full-links](full-links.md).
+
 ## Spreading orphaned batches
 
 In the timeline of 1.2 million ballots on eleven machines, with servers 2, 3 and 4 killed, server 5 began four batches of the second
 phase. Four servers then made seven shuffles and seven shares while two made four, and one combined four outputs in a row. The round
 took 70 s against 49. We had [turned down even spreading](following-the-bottleneck.md#three-servers-lost) because it needs agreement on
 who is dead. But the second phase begins only when the first is final, and the board then shows who was skipped at its last step and
-vouched for nothing there. `schedule/stand_in.rs` deals those servers' batches evenly over the rest, and decryption follows the last author.
+vouched for nothing there. `schedule/ring.rs` deals those servers' batches evenly over the rest, and decryption follows the last author.
 
 Our first rule counted everyone who was skipped. A liar who won a step out of turn then made an honest server look dead, and a fault test
 failed; hence the vouches.
