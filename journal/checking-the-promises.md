@@ -73,3 +73,18 @@ On the final code, with new seeds and the host to themselves, `crashes` and `lia
 liars were named. That fits starvation as the cause, at 3,400 ballots a second. It does not show that overload is safe. Two
 full-size benchmarks at three times that rate each left over a million requests unanswered, and the rehearsal's own judge passed both, as it passed
 our three: it sets no limit on unanswered clients.
+
+## After intake and the schedule changed
+
+The check was repeated once [overload](overload.md) and [full links](full-links.md) had been worked on: seven scenarios at 200,000
+submissions with new seeds, and one old seed that had failed, and [every promise held](../docs/promises.md#the-last-check). No check or limit was changed. The changes brought new
+promises, about batched checks, queues and full links, but no workload can provoke those, so the list names the tests that do.
+
+One change could have blinded the checker. A rehearsal now keeps at most 32,768 clients under way, and the checker counts its patience from
+`sent_ms`. Had that been the end of the wait, a starved member would have looked like a late one. So a round of five nodes was sent
+35,950 ballots in two seconds, while every node was stopped from outside for 68 s. No `sent_ms` was over 265 ms late, and the checker failed
+promise 4 for all 35,950. The rehearsal exited with 4, which no test covers. Of those unanswered ballots 2,373 were counted
+once the nodes woke, as `unknown` allows.
+
+The exit code is the milder judge. In `crashes` more than T nodes fail, though in turn, so the summary has `answers_owed` false, and
+the rehearsal would have passed however many went unanswered.
