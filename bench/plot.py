@@ -45,8 +45,8 @@ def times(found):
 def sizes():
     figure, axes = plt.subplots(figsize=(8, 4.5), layout="constrained")
     for file, commits, label, color in (
-        ("without-ifma", "9cdb4bc|a603401", "one host, no IFMA", ORANGE),
-        ("with-ifma", "37dc194", "one host, IFMA", GREEN),
+        ("without-ifma", "9cdb4bc|a603401", "one host, no IFMA, earlier code", ORANGE),
+        ("with-ifma", "d0b8a4c", "one host, IFMA", GREEN),
         ("eleven-machines", ".*", "eleven machines, earlier code", BLUE),
     ):
         now = [it for it in runs(file, r"clean|surge|n\d+k.*") if re.fullmatch(commits, it["commit"])]

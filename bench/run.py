@@ -55,7 +55,7 @@ FULL = steady(200_000, 22)
 # The closing surge is 4.5 times the mean rate, so this peaks at 10,000 a second.
 SURGE = "-n 200000 --window-s 90"
 MINUTE = "-n 600000 --steady --window-s 60.5 --give-up-s 4"
-FLOOD = "-n 420000 --steady --window-s 30.5 --give-up-s 4"
+FLOOD = "-n 300000 --steady --window-s 30.5 --give-up-s 4"
 EXPERIMENTS = {
     "headline": [
         Case("baseline", FULL, other=True),
@@ -71,7 +71,7 @@ EXPERIMENTS = {
     "batches": [batches(count, faults) for faults in (None, "kill-many") for count in (9, 1, 18, 36)],
     "anonymity": [small(count, n) for n in (2_400, 8_100) for count in (9, 18, 36)],
     "intake": [Case("intake", MINUTE), Case("intake-kill", f"{MINUTE} --faults kill-busiest")],
-    # More than 12 cores can take in: run it under `taskset -c 0-11`.
+    # Hold it to fewer cores than it needs, with `taskset`.
     "overload": [Case("baseline-overload", FLOOD, other=True), Case("overload", FLOOD)],
     "verifiers": [Case("everyone", steady(36_000), APART, other=True), Case("four", steady(36_000), APART)],
     "sizes": [Case(f"n{n // 1000}k", steady(n), more="verify") for n in (20_000, 60_000, 600_000)],

@@ -40,6 +40,9 @@ about 4,000 a second for 40 s, though every answer took longer than the clients'
 since a server passed each waiting submission on again every 2 s. It no longer does while more than a block's worth is waiting: its own
 turn to lead still comes, and takes the oldest first. [The benchmarks](../docs/benchmarks.md#intake) have old against new, in turn.
 
+Checking on the request's thread had a cost that we missed: one address could keep a thread with requests sent back to back.
+[The review](attack-review.md) found and mended that.
+
 **Checking together.** Signatures go to the batch verifier of `ed25519-zebra`, which under ZIP-215 accepts the same set as single checks.
 Proofs fold into one multiscalar multiplication. The weights come from a hash of everything, so the crate
 still does no I/O. Messages that queue up are merged, so a node gets cheaper as it falls behind. When a batch fails, each is checked
