@@ -47,7 +47,8 @@ Checking on the request's thread had a cost that we missed: one address could ke
 Proofs fold into one multiscalar multiplication. The weights come from a hash of everything, so the crate
 still does no I/O. Messages that queue up are merged, so a node gets cheaper as it falls behind. When a batch fails, each is checked
 alone for its reason. Members' own requests are not batched: one forgery would spoil the batch, anyone can send one, and those checks
-are only one in eleven. `parmix verify` uses the same code.
+are only one in eleven. `parmix verify` uses the same code. That a batch takes about half the work is our count of operations: we
+timed it only together with the first change.
 
 **What is left.** A refusal costs about eight receipts: it takes up to nine requests, and T+1 signatures to check. When 190,000 ballots
 were still waiting at the cutoff on those 12 cores, two thirds of them had no answer within their minute, since the mix had the

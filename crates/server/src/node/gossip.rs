@@ -22,7 +22,7 @@ const MOST_FORWARDED_BYTES: usize = 1 << 17;
 const MOST_MESSAGE_BYTES: usize = 1 << 18;
 /// Messages that have queued up are checked together, so a node that falls behind gets faster.
 const MESSAGES_AT_ONCE: usize = 16;
-/// After a message that no honest node would send, its queue rests. So forgeries cost next to nothing.
+/// After a message that no honest node would send, its queue rests. That bounds what forgeries cost.
 const PENALTY: Duration = Duration::from_secs(1);
 
 /// The first bytes of an encoded [`Gossip::Submissions`] and [`Gossip::Statement`].
