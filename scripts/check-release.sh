@@ -18,7 +18,7 @@ found=$(lab_parts parmix-cli)
 [[ -z $found ]] || fail "parmix is built with parts of the lab: $found"
 
 # Symbols hold the names of crates, modules and types, and hazmat's hashes have tags of their own.
-for name in parmix_lab parmix_crypto6hazmat 'parmix v2 hazmat' Outlet; do
+for name in parmix_lab parmix_crypto6hazmat 'parmix v3 hazmat' Outlet; do
     [[ $# == 1 ]] || grep -qF "$name" "$2" || fail "$2 does not hold '$name'; bring this check up to date."
     ! grep -qF "$name" "$1" || fail "$1 holds '$name'."
 done

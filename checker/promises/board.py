@@ -61,7 +61,7 @@ class Reader:
 
 
 def tagged(tag, data):
-    return blake3(data, derive_key_context="parmix v2 " + tag).digest()
+    return blake3(data, derive_key_context="parmix v3 " + tag).digest()
 
 
 @lru_cache(maxsize=1 << 16)
@@ -182,7 +182,7 @@ class Record:
                 raise Invalid("its headers form no chain")
             header = child
         views = varint(reader.number(8)) + varint(reader.number(8))
-        message = b"\x38parmix v2 board" + self.round + b"_FINALIZE\0" + views + tagged("header", header)
+        message = b"\x38parmix v3 board" + self.round + b"_FINALIZE\0" + views + tagged("header", header)
         votes = [(reader.number(2), reader.take(64)) for _ in range(reader.number(4))]
         signers = [node for node, _ in votes]
         if reader.rest() or signers != sorted(set(signers)) or len(signers) < quorum(len(self.keys)):
@@ -196,7 +196,7 @@ class Record:
         return frozenset(signers)
 
     def _read(self, log):
-        if log.take(16) != b"parmix v2 board\n":
+        if log.take(16) != b"parmix v3 board\n":
             raise Invalid("board.log has another beginning")
         parent, time_ms = tagged("genesis", self.round), 0
         while frame := log.sized():

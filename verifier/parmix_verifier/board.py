@@ -7,7 +7,7 @@ from .encoding import Reader, pieces
 from .errors import Refused, require
 from .hashing import tagged
 
-LOG_MAGIC = b"parmix v2 board\n"
+LOG_MAGIC = b"parmix v3 board\n"
 MAX_ENTRIES, MAX_ENTRY_BYTES, MAX_BODY_BYTES = 16_384, 262_144, 1_048_576
 
 
@@ -22,10 +22,10 @@ class Committee:
 
     @property
     def genesis(self):
-        return tagged("parmix v2 genesis", self.round)
+        return tagged("parmix v3 genesis", self.round)
 
     def message(self, view, parent_view, name):
-        return b"\x38parmix v2 board" + self.round + b"_FINALIZE\x00" + _varint(view) + _varint(parent_view) + name
+        return b"\x38parmix v3 board" + self.round + b"_FINALIZE\x00" + _varint(view) + _varint(parent_view) + name
 
 
 def _varint(x):
@@ -33,11 +33,11 @@ def _varint(x):
 
 
 def _leaf(entry):
-    return tagged("parmix v2 leaf", entry)
+    return tagged("parmix v3 leaf", entry)
 
 
 def _branch(left, right):
-    return tagged("parmix v2 branch", left + right)
+    return tagged("parmix v3 branch", left + right)
 
 
 def root_of(entries):
@@ -63,7 +63,7 @@ def _root_by_path(entry, index, count, path):
 class Header:
     def __init__(self, reader):
         data = reader.take(92)
-        self.name = tagged("parmix v2 header", data)
+        self.name = tagged("parmix v3 header", data)
         fields = Reader(data)
         self.height, _view, self.parent = fields.u64(), fields.u64(), fields.digest()
         self.time_ms, self.count, self.root = fields.u64(), fields.u32(), fields.digest()

@@ -57,12 +57,12 @@ class Setup:
 
     def opened(self, prefix, i, seed):
         """The ephemeral key, the boxes and the masks `r` that repetition `i` has with this seed."""
-        p = Transcript("parmix v2 deal masks", prefix + u16(i)).private(seed)
+        p = Transcript("parmix v3 deal masks", prefix + u16(i)).private(seed)
         r = p.draw(b"r").scalars(self.coefficients)
         e = p.draw(b"e").scalar()
         E, masks, b = mul_base(e), pieces(r, self.tolerate + 1), []
         for s, box_key in enumerate(self.box_keys):
-            pads = Stream("parmix v2 pad", prefix + u16(s) + E + mul(e, box_key) + b"p").scalars(len(masks))
+            pads = Stream("parmix v3 pad", prefix + u16(s) + E + mul(e, box_key) + b"p").scalars(len(masks))
             for r_j, pad in zip(masks, pads, strict=True):
                 b.append((sum((s + 1) ** k * r_jk for k, r_jk in enumerate(r_j)) + pad) % ORDER)
         return E, b, r
@@ -73,4 +73,4 @@ def repetition_hash(E, b, R):
 
 
 def challenge_of(prefix, A, hashes):
-    return tagged("parmix v2 deal challenge", b"".join([prefix, *A, *hashes]))
+    return tagged("parmix v3 deal challenge", b"".join([prefix, *A, *hashes]))

@@ -53,7 +53,7 @@ def submission_failure(manifest, roll, key, submission):
     if any(version > roll.version(member, issuer) for issuer, version in enumerate(versions)):
         return "early"
     unsigned = submission[: -64 * len(versions)]
-    message = tagged("parmix v2 submission signature", manifest.round + unsigned)
+    message = tagged("parmix v3 submission signature", manifest.round + unsigned)
     for issuer, signature in enumerate(pieces(submission[len(unsigned) :], 64)):
         if not signatures.is_valid(roll.key(member, issuer, versions[issuer]), message, signature):
             return "bad-signature"
@@ -77,7 +77,7 @@ def read_change(manifest, entry):
     signature = reader.take(64)
     reader.finish()
     require(issuer < len(manifest.issuers), f"there is no issuer {issuer}")
-    message = tagged("parmix v2 change", manifest.round + entry[1:-64])
+    message = tagged("parmix v3 change", manifest.round + entry[1:-64])
     require(signatures.is_valid(manifest.issuers[issuer], message, signature), "the issuer's signature is false")
     return Change(member, issuer, version, key)
 
@@ -125,11 +125,11 @@ class Offer:
 
     @property
     def digest(self):
-        return tagged("parmix v2 offer", self.encoding)
+        return tagged("parmix v3 offer", self.encoding)
 
     def check_signed_by(self, manifest, author, signature):
         """The signature must be that of the statement `Offer`."""
-        check_signed(manifest, "parmix v2 statement", author, b"\x03" + self.encoding, signature)
+        check_signed(manifest, "parmix v3 statement", author, b"\x03" + self.encoding, signature)
 
 
 def _task(reader):
@@ -182,5 +182,5 @@ def read_statement(manifest, entry):
     fields = [read(reader) for read in readers]
     signature = reader.take(64)
     reader.finish()
-    check_signed(manifest, "parmix v2 statement", server, entry[3:-64], signature)
+    check_signed(manifest, "parmix v3 statement", server, entry[3:-64], signature)
     return Statement(server, kind, fields)

@@ -55,4 +55,4 @@ class Transcript:
         return Stream(self.tag, self.t)
 
     def private(self, secret):
-        return Transcript("parmix v2 private", tagged(self.tag, self.t) + secret)
+        return Transcript("parmix v3 private", tagged(self.tag, self.t) + secret)

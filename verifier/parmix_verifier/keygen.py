@@ -59,11 +59,11 @@ def interpolate(values):
 
 def coin_share(keys, seal, server, data):
     """The value of a valid coin share."""
-    base = Stream("parmix v2 coin base", keys.context + seal + b"S").point()
-    transcript = Transcript("parmix v2 coin share", keys.context + seal + u16(server))
+    base = Stream("parmix v3 coin base", keys.context + seal + b"S").point()
+    transcript = Transcript("parmix v3 coin share", keys.context + seal + u16(server))
     [value] = exponentiation(transcript, base, [keys.coin_key(server)], data)
     return value
 
 
 def coin(keys, seal, values):
-    return tagged("parmix v2 coin", keys.context + seal + interpolate(values))
+    return tagged("parmix v3 coin", keys.context + seal + interpolate(values))

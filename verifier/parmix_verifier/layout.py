@@ -7,7 +7,7 @@ from .hashing import Stream, tagged
 
 
 def permutation(seed, n):
-    words, a = Stream("parmix v2 permutation", seed).words(), array("L", range(n))
+    words, a = Stream("parmix v3 permutation", seed).words(), array("L", range(n))
     for i in range(n - 1, 0, -1):
         limit = 2**32 - 2**32 % (i + 1)
         x = next(words)
@@ -35,5 +35,5 @@ class Layout:
 
     def assignment(self, coin, track_number):
         """For each batch, the numbers of its inputs."""
-        order = permutation(tagged("parmix v2 assignment", coin + bytes([track_number])), self.inputs)
+        order = permutation(tagged("parmix v3 assignment", coin + bytes([track_number])), self.inputs)
         return [order[self.start(i) : self.start(i + 1)] for i in range(self.batches)]

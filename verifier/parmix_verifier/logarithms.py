@@ -41,5 +41,5 @@ def encryption_failure(round_id, key, member, data):
     ciphertext, proof, c_0 = data[:-64], data[-64:], data[:32]
     if c_0 == IDENTITY or not is_point(proof[:32]) or refusal(points, ciphertext):
         return "point"
-    transcript = Transcript("parmix v2 submission", round_id + digest(key) + u32(member) + digest(ciphertext))
+    transcript = Transcript("parmix v3 submission", round_id + digest(key) + u32(member) + digest(ciphertext))
     return "proof" if refusal(check_knowledge, transcript, [c_0], proof) else None

@@ -110,7 +110,7 @@ def parse_json(data):
 def _parse_manifest(data):
     m = parse_json(data)
     require(type(m) is dict, "it is not an object")
-    require(m.get("version") == 2, "its version is not 2")
+    require(m.get("version") == 3, "its version is not 3")
     shape = _shape(m.get("languages"))
     require(_has_fields(m, shape), "it does not have the fields of a manifest, in order")
     for field, value in m.items():
@@ -124,7 +124,7 @@ class Manifest:
 
     def __init__(self, data):
         m = _parse_manifest(data)
-        self.round = tagged("parmix v2 manifest", data)
+        self.round = tagged("parmix v3 manifest", data)
         self.servers, self.tolerate = len(m["servers"]), m["tolerate"]
         self.members, self.roll = m["members"], bytes.fromhex(m["roll"])
         issuers, self.late_members, self.reissues = m["issuing"].values()

@@ -75,7 +75,7 @@ class Mix:
         return output_before(task.batch) if step > 0 else []
 
     def _check_names_its_input(self, offer):
-        name = tagged("parmix v2 input", self.coin + b"".join(blob.digest for blob in self.input_blobs(offer.task)))
+        name = tagged("parmix v3 input", self.coin + b"".join(blob.digest for blob in self.input_blobs(offer.task)))
         require(offer.input_name == name, "the offer does not give the name of its task's input")
 
     def _earlier_authors(self, task):
@@ -167,7 +167,7 @@ class Mix:
     def _digest(self):
         tasks = [Task("shuffle", batch, step) for batch in self.batches for step in range(self.last_step + 1)]
         listed = [u16(self.accepted[task].author) + self.accepted[task].offer.digest for task in tasks]
-        return tagged("parmix v2 mix", self.coin + u32(len(listed)) + b"".join(listed))
+        return tagged("parmix v3 mix", self.coin + u32(len(listed)) + b"".join(listed))
 
     def _settle(self, standing):
         task, author = standing.offer.task, standing.author

@@ -10,7 +10,7 @@ from .tally import tally
 def anonymity(layout, coin, track_number, first_batch):
     known = [(percent, layout.inputs * percent // 100) for percent in (0, 10, 40, 90)]
     known.append((None, min(layout.inputs, layout.assumed_known)))
-    stream = Stream("parmix v2 known inputs", coin + bytes([track_number]))
+    stream = Stream("parmix v3 known inputs", coin + bytes([track_number]))
     return [_scenario(layout, first_batch, percent, K, _unknown_rows(layout, stream, K)) for percent, K in known]
 
 

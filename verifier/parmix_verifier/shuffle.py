@@ -7,12 +7,12 @@ from .errors import require
 from .group import IDENTITY, ORDER, G, add, columns, combine, mul, points, scalars, sub, total
 from .hashing import Stream, Transcript, digest
 
-H = Stream("parmix v2 blinding generator", b"").point()
+H = Stream("parmix v3 blinding generator", b"").point()
 
 
 @cache
 def generator(i):
-    return Stream("parmix v2 generator", u32(i)).point()
+    return Stream("parmix v3 generator", u32(i)).point()
 
 
 def com(values, blinding):
@@ -32,7 +32,7 @@ def proof_length(width, rows):
 
 def start_transcript(keys, batch, step, server, before, after):
     statement = u16(batch) + u16(step) + u16(server) + digest(before) + digest(after)
-    return Transcript("parmix v2 shuffle", keys.context + statement)
+    return Transcript("parmix v3 shuffle", keys.context + statement)
 
 
 class Proof:

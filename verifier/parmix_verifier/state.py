@@ -163,7 +163,7 @@ class State:
         require(servers == sorted(set(servers)), "its servers are not strictly ascending")
         require(2 * len(servers) > m.servers, "no more than half of the servers consent")
         for server, signature in consents:
-            check_signed(m, "parmix v2 extension", server, u64(cutoff), signature)
+            check_signed(m, "parmix v3 extension", server, u64(cutoff), signature)
         self.cutoff = cutoff
         self.extensions.append({"cutoff_ms": cutoff, "servers": servers})
 

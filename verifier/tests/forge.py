@@ -60,7 +60,7 @@ def _node(number):
 def manifest_text(members=1, **changes):
     """Four servers that tolerate one. Every member on the roll has the same key."""
     manifest = {
-        "version": 2,
+        "version": 3,
         "languages": _ABSENT,
         "title": "TITLE",
         "description": _ABSENT,
@@ -101,10 +101,10 @@ def write_record(path, blocks, manifest=None, **result):
     By default the result is that of a round that server 0 aborts after the cutoff.
     """
     manifest = (manifest or manifest_text()).encode()
-    committee = board.Committee(tagged("parmix v2 manifest", manifest), [])
+    committee = board.Committee(tagged("parmix v3 manifest", manifest), [])
 
     def signed(server, statement):
-        signature = server_signature(committee.round, "parmix v2 statement", server, statement)
+        signature = server_signature(committee.round, "parmix v3 statement", server, statement)
         return b"\x01" + u16(server) + statement + signature
 
     log, name = board.LOG_MAGIC, committee.genesis
@@ -112,7 +112,7 @@ def write_record(path, blocks, manifest=None, **result):
         entries = [entry if type(entry) is bytes else signed(*entry) for entry in entries]
         header = u64(height) + u64(0) + name + u64(time) + u32(len(entries)) + board.root_of(entries)
         log += sized(header + b"".join(map(sized, entries)))
-        name = tagged("parmix v2 header", header)
+        name = tagged("parmix v3 header", header)
     votes = b"".join(u16(node) + sign(_seed(node), committee.message(0, 0, name))[1] for node in range(SERVERS))
     log += u32(0) + u32(0) + bytes(16) + u32(SERVERS) + votes
 

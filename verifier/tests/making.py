@@ -27,12 +27,12 @@ def as_point(piece):
 def encrypt(round_id, key, member, seed, plaintext):
     """*Making it*, in 1.7."""
     start = round_id + digest(key) + u32(member)
-    r = Stream("parmix v2 private", tagged("parmix v2 submission", start) + seed + plaintext + b"r").scalar()
+    r = Stream("parmix v3 private", tagged("parmix v3 submission", start) + seed + plaintext + b"r").scalar()
     rows = zip(pieces(plaintext, 30), pieces(key, 32), strict=True)
     ciphertext = mul(r, G) + b"".join(add(as_point(piece), mul(r, Y)) for piece, Y in rows)
     t = start + digest(ciphertext) + G + mul(r, G)
-    k = Stream("parmix v2 private", tagged("parmix v2 submission", t) + scalar_bytes(r) + b"k").scalar()
-    c = Stream("parmix v2 submission", t + mul(k, G) + b"c").scalar()
+    k = Stream("parmix v3 private", tagged("parmix v3 submission", t) + scalar_bytes(r) + b"k").scalar()
+    c = Stream("parmix v3 submission", t + mul(k, G) + b"c").scalar()
     return ciphertext + mul(k, G) + scalar_bytes(k + c * r)
 
 

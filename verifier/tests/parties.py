@@ -43,7 +43,7 @@ class Offer:
         named = zip(blobs, lengths or map(len, blobs), strict=True)
         names = b"".join(digest(blob) + u64(length) for blob, length in named)
         self.encoding = task + input_name + u32(len(blobs)) + names + sized(claim) + sized(endorsement)
-        self.digest = tagged("parmix v2 offer", self.encoding)
+        self.digest = tagged("parmix v3 offer", self.encoding)
 
     def stated(self):
         return self.author, b"\x03" + self.encoding
@@ -80,30 +80,30 @@ class Parties:
         if false_proof:
             encryption = encryption[:-32] + bytes(32)
         unsigned = bytes([2 * versions[0]]) + u32(member) + encryption + bytes(versions[1:])
-        signature = sign(MEMBER_SEED, tagged("parmix v2 submission signature", self.round + unsigned))[1]
+        signature = sign(MEMBER_SEED, tagged("parmix v3 submission signature", self.round + unsigned))[1]
         return unsigned + signature * len(versions)
 
     def change(self, member, version, issuer=0, action=b"\x00" + MEMBER_KEY):
         body = u32(member) + bytes([issuer, version]) + action
-        return b"\x03" + body + sign(ISSUER_SEEDS[issuer], tagged("parmix v2 change", self.round + body))[1]
+        return b"\x03" + body + sign(ISSUER_SEEDS[issuer], tagged("parmix v3 change", self.round + body))[1]
 
     def revocation(self, member, version, issuer=0):
         return self.change(member, version, issuer, b"\x01")
 
     def extend(self, server, cutoff, signers):
-        consents = [u16(s) + server_signature(self.round, "parmix v2 extension", s, u64(cutoff)) for s in signers]
+        consents = [u16(s) + server_signature(self.round, "parmix v3 extension", s, u64(cutoff)) for s in signers]
         return server, b"\x08" + u64(cutoff) + u32(len(consents)) + b"".join(consents)
 
     def expose(self, server, *offers):
-        signed = [one.encoding + server_signature(self.round, "parmix v2 statement", *one.stated()) for one in offers]
+        signed = [one.encoding + server_signature(self.round, "parmix v3 statement", *one.stated()) for one in offers]
         return server, b"\x09" + u16(offers[0].author) + b"".join(signed)
 
     def _coin_base(self, seal):
-        return Stream("parmix v2 coin base", self.context + seal + b"S").point()
+        return Stream("parmix v3 coin base", self.context + seal + b"S").point()
 
     def coin_share(self, server, seal):
-        transcript = Transcript("parmix v2 coin share", self.context + seal + u16(server))
+        transcript = Transcript("parmix v3 coin share", self.context + seal + u16(server))
         return server, b"\x02" + sized(exponentiate(transcript, self._coin_base(seal), [key_share(server)]))
 
     def coin(self, seal):
-        return tagged("parmix v2 coin", self.context + seal + mul(SECRET, self._coin_base(seal)))
+        return tagged("parmix v3 coin", self.context + seal + mul(SECRET, self._coin_base(seal)))

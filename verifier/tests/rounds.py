@@ -31,7 +31,7 @@ class Round:
         self.mixes = [Mixed(self, track, i * self.layout.batches) for i, track in enumerate(parties.manifest.tracks)]
 
     def input_name(self, blobs=()):
-        return tagged("parmix v2 input", self.coin + b"".join(map(digest, blobs)))
+        return tagged("parmix v3 input", self.coin + b"".join(map(digest, blobs)))
 
     def record(self, blocks, recorded=(), **result):
         """Each of `blocks` is a list of entries."""
@@ -78,14 +78,14 @@ class Mixed:
 
     def confirm(self, server):
         listed = [u16(one.author) + one.digest for one in sorted(self.shuffles, key=lambda one: one.task)]
-        return server, b"\x07" + tagged("parmix v2 mix", self.whole.coin + u32(len(listed)) + b"".join(listed))
+        return server, b"\x07" + tagged("parmix v3 mix", self.whole.coin + u32(len(listed)) + b"".join(listed))
 
     def plaintexts(self, batch=0):
         return b"".join(sub(row[32:], mul(SECRET, row[:32])) for row in pieces(self.rows[batch], 64))
 
     def _endorsement(self, server, batch, claim):
         statement = self.keys.context + digest(claim) + u16(self.first + batch) + u16(server)
-        return exponentiate(Transcript("parmix v2 endorsement", statement), claim[:32], [key_share(server)])
+        return exponentiate(Transcript("parmix v3 endorsement", statement), claim[:32], [key_share(server)])
 
     def output(self, server, *tallies, batch=0, lengths=None):
         blobs, rows, number = [self.plaintexts(batch), *tallies], self.rows[batch], self.first + batch

@@ -32,7 +32,7 @@ class Edges(BothVerifiers):
             ("lone surrogate", usual.replace("TITLE", "\\ud800"), False),
             ("upper case", usual.replace("ab" * 32, "AB" * 32), False),
             ("minus zero", usual.replace('"assumed_known": 0', '"assumed_known": -0'), False),
-            ("a real", manifest_text(version=2.0), False),
+            ("a real", manifest_text(version=3.0), False),
             ("a boolean", manifest_text(members=True), False),
             ("form reordered", manifest_text(form=dict(reversed(form().items()))), False),
             ("one as an object", manifest_text(form=form(kind={"one": None})), False),

@@ -96,7 +96,7 @@ class Rules(BothVerifiers):
 
         def shuffle(author, claim=b"", batch=0):
             blobs = [bytes(64), bytes(proof_length(1, 1))]
-            return Offer(author, shuffle_task(batch, 0), tagged("parmix v2 input", p.coin(seal)), blobs, claim)
+            return Offer(author, shuffle_task(batch, 0), tagged("parmix v3 input", p.coin(seal)), blobs, claim)
 
         def then(blocks, entry):
             return [*blocks, (0, [entry])]

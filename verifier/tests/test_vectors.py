@@ -109,8 +109,8 @@ class Vectors(unittest.TestCase):
         v, (setup, _) = vectors("keygen"), generated_keys()
         dealer, expected = v["deals"][0]["dealer"], x(v["deals"][0]["bytes"])
         secret = x(v["round_secrets"][dealer])
-        self.assertEqual(mul(Stream("parmix v2 box key", secret).scalar(), G), setup.box_keys[dealer])
-        p = Transcript("parmix v2 deal", setup.prefix(dealer)).private(secret)
+        self.assertEqual(mul(Stream("parmix v3 box key", secret).scalar(), G), setup.box_keys[dealer])
+        p = Transcript("parmix v3 deal", setup.prefix(dealer)).private(secret)
         coefficients = p.draw(b"a").scalars(setup.coefficients)
         self.assertEqual(deal(setup, dealer, coefficients, pieces(p.draw(b"s").read(32 * REPETITIONS), 32)), expected)
 
@@ -205,7 +205,7 @@ class Vectors(unittest.TestCase):
         plaintext = manifest.tracks[0].form.encode(v["ballot"]["choices"], v["ballot"]["comment"])
         encryption = encrypt(manifest.round, key, v["member"], x(v["encryption_seed"]), plaintext)
         unsigned = b"\x00" + u32(v["member"]) + encryption
-        _, signature = sign(x(v["signing_seed"]), tagged("parmix v2 submission signature", manifest.round + unsigned))
+        _, signature = sign(x(v["signing_seed"]), tagged("parmix v3 submission signature", manifest.round + unsigned))
         self.assertEqual(unsigned + signature, submission)
         self.assertIsNone(entries.submission_failure(manifest, roll, key, submission))
         self.assertEqual(entries.receipted(manifest, x(v["receipt"])), submission)
@@ -213,10 +213,10 @@ class Vectors(unittest.TestCase):
         reasons = "malformed not-on-roll bad-signature bad-point bad-proof already-submitted repeated closed".split()
         for case in v["refusals"]:
             body = x(case["body"]["submission"]) + bytes([reasons.index(case["body"]["reason"])])
-            entries.check_signed(manifest, "parmix v2 refusal", case["server"], body, x(case["signature"]))
+            entries.check_signed(manifest, "parmix v3 refusal", case["server"], body, x(case["signature"]))
         case = v["give_up"]
         text = case["body"]["reason"].encode()
-        entries.check_signed(manifest, "parmix v2 give up", case["server"], u32(len(text)) + text, x(case["signature"]))
+        entries.check_signed(manifest, "parmix v3 give up", case["server"], u32(len(text)) + text, x(case["signature"]))
         for case in v["statements"]:
             statement = entries.read_statement(manifest, x(case["entry"]))
             self.assertEqual((statement.server, statement.kind), (case["server"], case["name"].split()[0]))
@@ -237,7 +237,7 @@ class Vectors(unittest.TestCase):
         self.assertIsNone(entries.submission_failure(manifest, roll, x(v["key"]), submission))
         self.assertEqual(entries.member_of(submission), v["member"])
         self.assertEqual(entries.versions_of(manifest, submission), v["versions"])
-        message = tagged("parmix v2 submission signature", manifest.round + submission[:-128])
+        message = tagged("parmix v3 submission signature", manifest.round + submission[:-128])
         self.assertEqual(b"".join(sign(x(seed), message)[1] for seed in v["signing_seeds"]), submission[-128:])
 
     def test_batches(self):

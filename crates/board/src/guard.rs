@@ -87,7 +87,7 @@ impl Mark {
 
     fn encode(bound: u64) -> Vec<u8> {
         let bound = bound.to_le_bytes();
-        [bound.as_slice(), &Digest::tagged("parmix v2 journal mark", &[&bound]).0].concat()
+        [bound.as_slice(), &Digest::tagged("parmix v3 journal mark", &[&bound]).0].concat()
     }
 }
 

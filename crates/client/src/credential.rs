@@ -78,7 +78,7 @@ impl Credential {
 
     /// The key whose public half is on the roll, or in a change.
     pub fn signing_key(&self) -> SigningKey {
-        let seed = Digest::tagged("parmix v2 credential", &[&self.body()]).0;
+        let seed = Digest::tagged("parmix v3 credential", &[&self.body()]).0;
         SigningKey::from_seed(&Zeroizing::new(seed))
     }
 
@@ -134,7 +134,7 @@ impl Credential {
 
     fn checked(&self, check_len: usize) -> Zeroizing<Vec<u8>> {
         let body = self.body();
-        let check = Digest::tagged("parmix v2 credential check", &[&self.round.0.0, &body]).0;
+        let check = Digest::tagged("parmix v3 credential check", &[&self.round.0.0, &body]).0;
         Zeroizing::new(body.iter().chain(&check).take(BODY_LEN + check_len).copied().collect())
     }
 

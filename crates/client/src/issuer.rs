@@ -39,7 +39,7 @@ impl Issuer {
 
     /// The key that signs its changes. The manifest lists its public half.
     pub fn key(&self) -> SigningKey {
-        let seed = Digest::tagged("parmix v2 issuer key", &[self.seed.as_slice()]).0;
+        let seed = Digest::tagged("parmix v3 issuer key", &[self.seed.as_slice()]).0;
         SigningKey::from_seed(&Zeroizing::new(seed))
     }
 
@@ -82,7 +82,7 @@ impl Issuer {
 
     fn derive(&self, round: RoundId, member: MemberId, version: u8, salt: &[u8]) -> Credential {
         let parts = [self.seed.as_slice(), &member.0.to_le_bytes(), &[version], salt];
-        let digest = Zeroizing::new(Digest::tagged("parmix v2 issuer", &parts).0);
+        let digest = Zeroizing::new(Digest::tagged("parmix v3 issuer", &parts).0);
         let secret = Secret::new(*digest.first_chunk().expect("a secret is shorter than a digest"));
         Credential { round, member, issuer: self.id, version, secret }
     }

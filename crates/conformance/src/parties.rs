@@ -193,7 +193,7 @@ impl Parties {
 
     /// The seed of a party's `number`th secret of some kind.
     pub fn seed(kind: &str, number: u32) -> [u8; 32] {
-        Digest::tagged("parmix v2 played round", &[&number.to_le_bytes(), kind.as_bytes()]).0
+        Digest::tagged("parmix v3 played round", &[&number.to_le_bytes(), kind.as_bytes()]).0
     }
 
     /// A member's credential.

@@ -50,15 +50,15 @@ pub fn open(keys: &RoundKeys, shares: &[CoinShare]) -> Result<Digest> {
     let base = base(keys, seal);
     require(shares.iter().all(|share| share.base == base))?;
     let value = Element::from(quorum.interpolate(shares.iter().map(|share| share.image.point())));
-    Ok(keys.context("parmix v2 coin").digest(seal).elements([&value]).state())
+    Ok(keys.context("parmix v3 coin").digest(seal).elements([&value]).state())
 }
 
 fn base(keys: &RoundKeys, seal: &Digest) -> Element {
-    keys.context("parmix v2 coin base").digest(seal).draw(b'S').point().into()
+    keys.context("parmix v3 coin base").digest(seal).draw(b'S').point().into()
 }
 
 fn context(keys: &RoundKeys, server: ServerId, seal: &Digest) -> Transcript {
-    let mut context = keys.context("parmix v2 coin share");
+    let mut context = keys.context("parmix v3 coin share");
     context.digest(seal).server(server);
     context
 }

@@ -77,7 +77,7 @@ pub fn mark(points: &mut [u8]) -> Result<()> {
 pub fn rerandomize(key: &PublicKey, ciphertext: &[u8], seed: &[u8; 32]) -> Result<Vec<u8>> {
     let columns =
         Reader::new(ciphertext, ciphertext_len(key.width()))?.elements(key.width() + 1)?;
-    let r = Stream::new("parmix v2 hazmat factor", seed).scalar();
+    let r = Stream::new("parmix v3 hazmat factor", seed).scalar();
     Ok(key.mask(columns.iter().map(|column| *column.point()), &r))
 }
 
@@ -88,7 +88,7 @@ pub fn encrypt_garbage(
     member: MemberId,
     seed: &[u8; 32],
 ) -> Result<Vec<u8>> {
-    let logarithms = Stream::new("parmix v2 hazmat garbage", seed).scalars(key.width());
+    let logarithms = Stream::new("parmix v3 hazmat garbage", seed).scalars(key.width());
     let message: Vec<_> = logarithms.iter().map(RistrettoPoint::mul_base).collect();
     let r = submission::randomizer(round, key, member, &[], seed);
     submission::encrypt_points(round, key, member, &message, &r)
@@ -101,7 +101,7 @@ pub fn encrypt_with_shared_factor(
     member: MemberId,
     seed: &[u8; 32],
 ) -> Result<Vec<u8>> {
-    let r = Stream::new("parmix v2 hazmat factor", seed).scalar();
+    let r = Stream::new("parmix v3 hazmat factor", seed).scalar();
     submission::encrypt_points(round, key, member, &vec![*G.point(); key.width()], &r)
 }
 
@@ -121,7 +121,7 @@ pub struct LocalKeys {
 impl LocalKeys {
     /// Runs key generation among `servers` honest servers.
     pub fn new(round: RoundId, servers: u16, tolerate: u16, width: usize) -> Result<Self> {
-        let secret = |s: u16| Digest::tagged("parmix v2 hazmat secret", &[&s.to_le_bytes()]).0;
+        let secret = |s: u16| Digest::tagged("parmix v3 hazmat secret", &[&s.to_le_bytes()]).0;
         let secrets: Vec<_> = (0..servers).map(secret).map(RoundSecret::from_bytes).collect();
         let box_keys = secrets.iter().map(RoundSecret::box_key).collect();
         let setup = Setup { round, tolerate, width, box_keys };

@@ -10,7 +10,7 @@ use crate::{Digest, stream::Stream};
 ///
 /// Positions are 32 bits wide, like member numbers, so `n` is at most `u32::MAX`.
 pub fn from_seed(seed: &Digest, n: usize) -> Vec<u32> {
-    let mut words = Words::new(Stream::new("parmix v2 permutation", &seed.0));
+    let mut words = Words::new(Stream::new("parmix v3 permutation", &seed.0));
     let mut order: Vec<u32> = (0..=u32::MAX).take(n).collect();
     for last in (1..order.len()).rev() {
         order.swap(last, below(last as u64 + 1, || words.next()) as usize);

@@ -30,7 +30,7 @@ impl RoundSecret {
     }
 
     pub(crate) fn box_secret(&self) -> Zeroizing<Scalar> {
-        Zeroizing::new(Stream::new("parmix v2 box key", self.0.as_slice()).scalar())
+        Zeroizing::new(Stream::new("parmix v3 box key", self.0.as_slice()).scalar())
     }
 
     /// The randomness for the one task that `task` describes.
@@ -48,7 +48,7 @@ impl fmt::Debug for RoundSecret {
 impl BoxKey {
     /// A key whose secret nobody knows, for a server that has published none.
     pub fn ownerless(seed: &[u8]) -> Self {
-        Self(Stream::new("parmix v2 ownerless box key", seed).point().compress().0)
+        Self(Stream::new("parmix v3 ownerless box key", seed).point().compress().0)
     }
 
     /// Whether this is the canonical encoding of a point other than the identity.

@@ -74,7 +74,7 @@ impl VerifyingKey {
 /// of 2⁻¹²⁸. The weights come from a hash of all of them.
 pub fn verify_all(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> Result<()> {
     let weights =
-        Stream::new("parmix v2 signature weights", &seed_of_weights(signed)).weights(signed.len());
+        Stream::new("parmix v3 signature weights", &seed_of_weights(signed)).weights(signed.len());
     let (mut factors, mut points, mut of_base) = (Vec::new(), Vec::new(), Scalar::ZERO);
     for ((key, message, signature), weight) in signed.iter().zip(weights) {
         let ([r, s], []) = signature.0.as_chunks() else { return Err(Error::Signature) };
@@ -94,7 +94,7 @@ pub fn verify_all(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> Res
 /// Hashes every key, message and signature. If anything were left out, a forger could choose it so that two
 /// errors cancel.
 fn seed_of_weights(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> [u8; 32] {
-    let mut seed = blake3::Hasher::new_derive_key("parmix v2 fold signatures");
+    let mut seed = blake3::Hasher::new_derive_key("parmix v3 fold signatures");
     for (key, message, signature) in signed {
         seed.update(&key.0).update(&Digest::of(message.as_ref()).0).update(&signature.0);
     }

@@ -125,7 +125,7 @@ pub(crate) fn encrypt_points(
 }
 
 fn context(round: RoundId, key: &PublicKey, member: MemberId) -> Transcript {
-    let mut context = Transcript::new("parmix v2 submission", round);
+    let mut context = Transcript::new("parmix v3 submission", round);
     context.key(key).member(member);
     context
 }

@@ -92,7 +92,7 @@ impl Transcript {
     /// A side transcript that only the holder of `secret` can draw from. What is drawn there
     /// depends on all that is here, so no nonce can serve two statements.
     pub fn private<'a>(&self, secret: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        let mut private = Self::start("parmix v2 private", &self.state());
+        let mut private = Self::start("parmix v3 private", &self.state());
         secret.into_iter().fold(&mut private, Self::put);
         private
     }

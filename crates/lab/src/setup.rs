@@ -35,7 +35,7 @@ impl Seed {
 
     pub fn derive(&self, purpose: &str, number: i64) -> [u8; 32] {
         Digest::tagged(
-            "parmix v2 rehearsal",
+            "parmix v3 rehearsal",
             &[&self.0.0, &number.to_le_bytes(), purpose.as_bytes()],
         )
         .0

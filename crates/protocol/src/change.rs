@@ -63,7 +63,7 @@ impl Change {
     }
 
     fn signed_digest(&self, round: RoundId) -> Digest {
-        Digest::tagged("parmix v2 change", &[&round.0.0, &encode(self)])
+        Digest::tagged("parmix v3 change", &[&round.0.0, &encode(self)])
     }
 }
 

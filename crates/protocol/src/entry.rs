@@ -78,7 +78,7 @@ impl Statement {
 }
 
 impl Signable for Statement {
-    const TAG: &'static str = "parmix v2 statement";
+    const TAG: &'static str = "parmix v3 statement";
 }
 
 impl Signed<Statement> {
@@ -141,5 +141,5 @@ pub struct GiveUp {
 }
 
 impl Signable for GiveUp {
-    const TAG: &'static str = "parmix v2 give up";
+    const TAG: &'static str = "parmix v3 give up";
 }

@@ -28,7 +28,7 @@ pub struct Consent {
 }
 
 impl Signable for Consent {
-    const TAG: &'static str = "parmix v2 extension";
+    const TAG: &'static str = "parmix v3 extension";
 }
 
 /// The consents of a majority of the servers to one cutoff.

@@ -86,7 +86,7 @@ impl Layout {
     /// The inputs of each batch, by its [position](Self::position), as the coin orders them.
     /// Inputs are numbered in board order.
     pub fn assign(self, coin: &Digest) -> Vec<Vec<u32>> {
-        let seed = Digest::tagged("parmix v2 assignment", &[&coin.0, &[self.track.tag()]]);
+        let seed = Digest::tagged("parmix v3 assignment", &[&coin.0, &[self.track.tag()]]);
         let mut order = permutation::from_seed(&seed, self.inputs as usize).into_iter();
         self.batch_ids().map(|batch| order.by_ref().take(self.size(batch)).collect()).collect()
     }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The protocol version that this code speaks.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 /// The longest `manifest.json` that anyone reads.
 pub const MAX_MANIFEST_BYTES: usize = 16 << 20;
 /// The most nodes that a board may have.

@@ -69,5 +69,5 @@ pub struct Refusal {
 }
 
 impl Signable for Refusal {
-    const TAG: &'static str = "parmix v2 refusal";
+    const TAG: &'static str = "parmix v3 refusal";
 }

@@ -29,7 +29,7 @@ impl Round {
     /// Checks a manifest.
     pub fn new(manifest: Manifest) -> Result<Self, ManifestError> {
         manifest.check()?;
-        let id = RoundId(Digest::tagged("parmix v2 manifest", &[&manifest.to_bytes()]));
+        let id = RoundId(Digest::tagged("parmix v3 manifest", &[&manifest.to_bytes()]));
         let keys = manifest.nodes().map(|node| node.key).collect();
         let committee = Committee::new(id, keys, quorum_for(manifest.node_count()));
         let setup = Setup {

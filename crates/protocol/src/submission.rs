@@ -136,5 +136,5 @@ fn tail_len(issuers: usize) -> usize {
 }
 
 fn signed_digest(round: RoundId, unsigned: &[u8]) -> Digest {
-    Digest::tagged("parmix v2 submission signature", &[&round.0.0, unsigned])
+    Digest::tagged("parmix v3 submission signature", &[&round.0.0, unsigned])
 }

@@ -152,7 +152,7 @@ impl Source {
     /// step has no blobs: the coin commits to the seal, and so to the ciphertexts of every batch.
     pub fn name(coin: &Digest, blobs: impl IntoIterator<Item = Blob>) -> Digest {
         let digests: Vec<_> = blobs.into_iter().flat_map(|blob| blob.digest.0).collect();
-        Digest::tagged("parmix v2 input", &[&coin.0, &digests])
+        Digest::tagged("parmix v3 input", &[&coin.0, &digests])
     }
 }
 
@@ -188,7 +188,7 @@ impl Offer {
 
     /// The digest by which vouches and accusations name this offer.
     pub fn digest(&self) -> Digest {
-        Digest::tagged("parmix v2 offer", &[&encode(self)])
+        Digest::tagged("parmix v3 offer", &[&encode(self)])
     }
 }
 

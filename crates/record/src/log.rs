@@ -12,7 +12,7 @@ use parmix_protocol::chain::{Block, ChainError, Committee, Finality, Header};
 
 use crate::{Error, Flaw, error::at};
 
-const MAGIC: [u8; 16] = *b"parmix v2 board\n";
+const MAGIC: [u8; 16] = *b"parmix v3 board\n";
 const MAX_FINALITY_BYTES: u64 = 16 << 20;
 
 /// Writes a log, and checks nothing.

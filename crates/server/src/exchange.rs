@@ -244,7 +244,7 @@ impl Exchange {
     fn pass_digest(&self, from: NodeId, to: NodeId) -> Digest {
         let (federation, ends) =
             (self.membership.federation.id(), [from, to].map(|it| it.0.to_le_bytes()));
-        Digest::tagged("parmix v2 federation pass", &[&federation.0, ends.as_flattened()])
+        Digest::tagged("parmix v3 federation pass", &[&federation.0, ends.as_flattened()])
     }
 
     fn sender(&self, headers: &HeaderMap) -> Option<NodeId> {

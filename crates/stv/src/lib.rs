@@ -63,7 +63,7 @@ fn draw_lot(round: RoundId, question: usize, first_preferences: &[u64]) -> Vec<u
     let question = (question as u32).to_le_bytes();
     let mut options = Vec::from_iter(0..first_preferences.len() as u16);
     options.sort_by_cached_key(|option| {
-        Digest::tagged("parmix v2 lot", &[&round.0.0, &question, &option.to_le_bytes(), &counts])
+        Digest::tagged("parmix v3 lot", &[&round.0.0, &question, &option.to_le_bytes(), &counts])
     });
     options
 }

@@ -15,7 +15,7 @@ import {
 } from "./group.ts";
 import { hash, tagged } from "./hash.ts";
 
-const TAG = "parmix v2 submission";
+const TAG = "parmix v3 submission";
 
 export interface PublicKey {
   points: Point[];
@@ -96,5 +96,5 @@ function challenge(transcript: Uint8Array, commitment: Uint8Array): bigint {
 }
 
 function drawPrivate(transcript: Uint8Array, letter: string, ...secret: Uint8Array[]): bigint {
-  return drawScalar("parmix v2 private", tagged(TAG, transcript), ...secret, utf8(letter));
+  return drawScalar("parmix v3 private", tagged(TAG, transcript), ...secret, utf8(letter));
 }

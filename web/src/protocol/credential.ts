@@ -42,7 +42,7 @@ export function changeTo(credential: Credential, slot: Partial<HalfState>[]): Ch
 }
 
 const check = (round: Uint8Array, body: Uint8Array, length: number) =>
-  tagged("parmix v2 credential check", round, body).subarray(0, length);
+  tagged("parmix v3 credential check", round, body).subarray(0, length);
 
 /** Reads what follows the # of a link. */
 export function readCredential(text: string): Half {
@@ -53,7 +53,7 @@ export function readCredential(text: string): Half {
   ensure(equalBytes(found, check(round, body, LINK_CHECK_LEN)), "it is mistyped");
   const fields = new Reader(body);
   const [member, half] = [fields.u32(), fields.u8()];
-  const signingSeed = tagged("parmix v2 credential", body);
+  const signingSeed = tagged("parmix v3 credential", body);
   return { round, member, issuer: half >> 7, version: half & 127, signingSeed };
 }
 

@@ -7,7 +7,7 @@ import type { Extension } from "./api.ts";
 import type { Round } from "./round.ts";
 
 export const consentDigest = (round: Round, server: number, cutoffMs: number) =>
-  tagged("parmix v2 extension", round.id, u16(server), u64(cutoffMs));
+  tagged("parmix v3 extension", round.id, u16(server), u64(cutoffMs));
 
 /** Returns the new cutoff. */
 export function checkExtension(round: Round, { cutoff_ms, signatures }: Extension): number {

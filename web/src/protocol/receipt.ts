@@ -81,7 +81,7 @@ function readHeader(from: Reader) {
   const bytes = from.take(HEADER_LEN);
   const reader = new Reader(bytes);
   return {
-    digest: tagged("parmix v2 header", bytes),
+    digest: tagged("parmix v3 header", bytes),
     height: reader.u64(),
     view: reader.u64(),
     parent: reader.take(32),
@@ -93,13 +93,13 @@ function readHeader(from: Reader) {
 
 function rootOfPath(entry: Uint8Array, index: number, count: number, path: Uint8Array[]) {
   ensure(index < count, "not included");
-  let digest = tagged("parmix v2 leaf", entry);
+  let digest = tagged("parmix v3 leaf", entry);
   let used = 0;
   for (; count > 1; index >>>= 1, count = Math.ceil(count / 2)) {
     if (index % 2 === 0 && index + 1 === count) continue;
     const sibling = path[used++];
     ensure(sibling, "not included");
-    digest = tagged("parmix v2 branch", ...(index % 2 ? [sibling, digest] : [digest, sibling]));
+    digest = tagged("parmix v3 branch", ...(index % 2 ? [sibling, digest] : [digest, sibling]));
   }
   ensure(used === path.length, "not included");
   return digest;
@@ -107,7 +107,7 @@ function rootOfPath(entry: Uint8Array, index: number, count: number, path: Uint8
 
 /** The bytes that a node signs to finalize a block. The consensus engine dictates their layout. */
 export function voteMessage(round: Uint8Array, view: bigint, parent: bigint, block: Uint8Array) {
-  const namespace = concat(utf8("parmix v2 board"), round, utf8("_FINALIZE"));
+  const namespace = concat(utf8("parmix v3 board"), round, utf8("_FINALIZE"));
   const numbers = [EPOCH, view, parent].map(varint);
   return concat(varint(BigInt(namespace.length)), namespace, ...numbers, block);
 }

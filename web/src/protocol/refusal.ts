@@ -28,7 +28,7 @@ export interface Refusal {
 
 export function refusalDigest(round: Round, submission: Uint8Array, refusal: Refusal): Uint8Array {
   const reason = Uint8Array.of(REASONS.indexOf(refusal.reason));
-  return tagged("parmix v2 refusal", round.id, u16(refusal.server), hash(submission), reason);
+  return tagged("parmix v3 refusal", round.id, u16(refusal.server), hash(submission), reason);
 }
 
 export function checkRefusal(round: Round, submission: Uint8Array, answer: Uint8Array): Refusal {

@@ -5,7 +5,7 @@ import { tagged } from "../crypto/hash.ts";
 import { type Manifest, nodesOf } from "./api.ts";
 import { width } from "./form.ts";
 
-const VERSION = 2;
+const VERSION = 3;
 
 export interface Round {
   id: Uint8Array;
@@ -26,7 +26,7 @@ export const quorumOf = (nodes: number): number => nodes - Math.floor((nodes - 1
 
 /** With `expected`, it refuses the manifest of any other round. */
 export function readRound(bytes: Uint8Array, expected?: Uint8Array): Round {
-  const id = tagged("parmix v2 manifest", bytes);
+  const id = tagged("parmix v3 manifest", bytes);
   ensure(!expected || equalBytes(id, expected), "the manifest is of another round");
   const manifest: Manifest = JSON.parse(new TextDecoder().decode(bytes));
   ensure(manifest.version === VERSION, "the manifest is for another protocol version");

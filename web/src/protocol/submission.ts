@@ -20,7 +20,7 @@ export function signSubmission(credential: Credential, body: Uint8Array): Uint8A
   const { version, member, second } = credential;
   const versions = Uint8Array.from(second ? [second.version] : []);
   const unsigned = concat(Uint8Array.of(2 * version), u32(member), body, versions);
-  const digest = tagged("parmix v2 submission signature", credential.round, unsigned);
+  const digest = tagged("parmix v3 submission signature", credential.round, unsigned);
   return concat(unsigned, ...halvesOf(credential).map((half) => sign(half.signingSeed, digest)));
 }
 
@@ -42,7 +42,7 @@ export function versionsOf(round: Round, bytes: Uint8Array): { version: number }
 
 /** A name that a person can compare, and that is fixed before the ballot is signed or opened. */
 export function ballotCode(round: Round, { member, body }: Unsigned): string {
-  const digest = tagged("parmix v2 ballot code", round.id, u32(member), body);
+  const digest = tagged("parmix v3 ballot code", round.id, u32(member), body);
   const letters = Array.from(digest.subarray(0, CODE_LEN), (byte) => ALPHABET[byte % 32]);
   return letters.join("").replace(/.{4}(?!$)/g, "$& ");
 }

@@ -142,7 +142,7 @@ test("the checker does not take a voting link, nor the ballot page another round
   await paste(page, cluster.link());
   await heading(page, "That is your voting link");
   const body = new Uint8Array(32 + 17);
-  const check = tagged("parmix v2 credential check", body).subarray(0, 5);
+  const check = tagged("parmix v3 credential check", body).subarray(0, 5);
   await page.goto(`${cluster.ballotUrl}#${toBase64Url(concat(body, check))}`);
   await page.getByText("That link is for another vote").waitFor();
   await page.getByText(toHex(cluster.round.id)).waitFor();

@@ -145,7 +145,7 @@ test("a ballot that one issuer signed afresh is still the member's own", async (
   await page.route("**/v1/submissions", async (route) => {
     const sent = route.request().postDataBuffer()!;
     const signed = tagged(
-      "parmix v2 submission signature",
+      "parmix v3 submission signature",
       cluster.round.id,
       sent.subarray(0, -128),
     );

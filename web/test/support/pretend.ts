@@ -47,7 +47,7 @@ const node = (number: number) => ({
 });
 
 export const manifest: Manifest = {
-  version: 2,
+  version: 3,
   title: "Annual ballot",
   tolerate: 3,
   servers: [0, 1, 2, 3, 4, 5, 6, 7, 8].map(node),
@@ -83,8 +83,8 @@ export const credential = {
 /** A receipt for the only entry of a block, signed by the first `signers` nodes. */
 export function certify(entry: Uint8Array, signers = round.quorum): Uint8Array {
   const [one, zeros] = [fromHex("0100000000000000"), (length: number) => new Uint8Array(length)];
-  const header = concat(one, one, zeros(32), one, u32(1), tagged("parmix v2 leaf", entry));
-  const message = voteMessage(round.id, 1n, 0n, tagged("parmix v2 header", header));
+  const header = concat(one, one, zeros(32), one, u32(1), tagged("parmix v3 leaf", entry));
+  const message = voteMessage(round.id, 1n, 0n, tagged("parmix v3 header", header));
   const votes = Array.from({ length: signers }, (_, n) => concat(u16(n), sign(seed(n), message)));
   const certificate = concat(one, zeros(8), u32(signers), ...votes);
   return concat(u32(entry.length), entry, header, u32(0), u32(0), u32(0), certificate);

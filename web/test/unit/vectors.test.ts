@@ -135,15 +135,15 @@ test("two halves sign a submission as the vectors say", () => {
   assert.equal(toHex(signSubmission({ ...first!, second }, body)), changes.submission);
 });
 
-const CREDENTIAL = "AgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAQAAg3R3ZWx2ZSBieXRlc3aLqRaR";
-const CODE = "080G-0043-EHVP-AV3P-CMG6-4YBM-CNSQ-D2X9";
+const CREDENTIAL = "AgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAQAAg3R3ZWx2ZSBieXRlc0khTVs1";
+const CODE = "080G-0043-EHVP-AV3P-CMG6-4YBM-CNSM-J8AD";
 
 test("the specification's credential gives its key", () => {
   const { round, member, issuer, version, signingSeed } = readCredential(CREDENTIAL);
   assert.deepEqual([toHex(round), member, issuer, version], ["02".repeat(32), 258, 1, 3]);
   assert.equal(
     toHex(publicKey(signingSeed)),
-    "766783e3dbcba22d4b0fd70a4720ff6a5c73cc2dd375c91701a436581037229a",
+    "623998160c3c1ac6b0ad1909b4f788e4158843aa652fa1a64e7751529055c10a",
   );
 });
 

@@ -35,7 +35,7 @@ pub struct Order(pub Zeroizing<[u8; 32]>);
 
 impl Order {
     pub fn pseudonym(&self, id: &[u8]) -> Pseudonym {
-        let digest = Digest::tagged("parmix v2 issuer order", &[self.0.as_slice(), id]).0;
+        let digest = Digest::tagged("parmix v3 issuer order", &[self.0.as_slice(), id]).0;
         *digest.first_chunk().expect("a pseudonym is shorter than a digest")
     }
 

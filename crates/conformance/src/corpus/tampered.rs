@@ -69,7 +69,7 @@ fn manifests_and_rolls(files: &Files) -> Vec<Case> {
     let roll = |name, change: fn(&mut Vec<u8>)| {
         Case::refused("roll", name, "not the roll", files.clone().edit(ROLL, change))
     };
-    let version = "  \"version\": 2,\n";
+    let version = "  \"version\": 3,\n";
     vec![
         manifest("board", "option-renamed", "at block 1", "Option 1", "Option 2"),
         manifest("manifest", "reformatted", "reformatted", "\n  ", "\n "),
@@ -78,11 +78,11 @@ fn manifests_and_rolls(files: &Files) -> Vec<Case> {
             "field-added",
             "unknown field",
             version,
-            "  \"version\": 2,\n  \"x\": 1,\n",
+            "  \"version\": 3,\n  \"x\": 1,\n",
         ),
         manifest("manifest", "field-repeated", "duplicate field", version, &version.repeat(2)),
         manifest("manifest", "field-missing", "missing field", version, ""),
-        manifest("manifest", "other-version", "version 1", "\"version\": 2", "\"version\": 1"),
+        manifest("manifest", "other-version", "version 2", "\"version\": 3", "\"version\": 2"),
         manifest("manifest", "too-few-servers", "at least 9", "\"tolerate\": 2", "\"tolerate\": 4"),
         roll("changed", |keys| keys[420] ^= 1),
         roll("reordered", |keys| keys.rotate_left(32)),

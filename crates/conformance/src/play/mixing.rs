@@ -306,7 +306,7 @@ impl Play {
     pub fn confirmation(&self) -> Statement {
         let Mixing { coin, shuffles, .. } = self.mixing();
         let shuffles = borsh::to_vec(&Vec::from_iter(shuffles.values())).unwrap();
-        Statement::Confirm(Digest::tagged("parmix v2 mix", &[&coin.0, &shuffles]))
+        Statement::Confirm(Digest::tagged("parmix v3 mix", &[&coin.0, &shuffles]))
     }
 
     /// Posts a confirmation from each of these servers.

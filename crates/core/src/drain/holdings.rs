@@ -68,7 +68,7 @@ fn signed_digest(round: &Round, node: NodeId, cutoff_ms: u64, submissions: &[Dig
     let digests = Vec::from_iter(submissions.iter().flat_map(|digest| digest.0));
     let parts: [&[u8]; 4] =
         [&round.id().0.0, &node.0.to_le_bytes(), &cutoff_ms.to_le_bytes(), &digests];
-    Digest::tagged("parmix v2 held", &parts)
+    Digest::tagged("parmix v3 held", &parts)
 }
 
 /// The lists and echoes for one cutoff. Each node has its own quota of each, so a liar can crowd out

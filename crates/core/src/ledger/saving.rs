@@ -112,5 +112,5 @@ fn decode(round: &Round, record: &[u8]) -> Option<(Source, Pooled)> {
 }
 
 fn checksum(round: &Round, body: &[u8]) -> Digest {
-    Digest::tagged("parmix v2 saved submission", &[&round.id().0.0, body])
+    Digest::tagged("parmix v3 saved submission", &[&round.id().0.0, body])
 }

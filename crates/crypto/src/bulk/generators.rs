@@ -23,7 +23,7 @@ const SECRET_CHUNK: usize = 2048;
 
 /// `H`, which carries a commitment's blinding.
 pub(crate) static BLINDING: LazyLock<RistrettoBasepointTable> = LazyLock::new(|| {
-    RistrettoBasepointTable::create(&Stream::new("parmix v2 blinding generator", &[]).point())
+    RistrettoBasepointTable::create(&Stream::new("parmix v3 blinding generator", &[]).point())
 });
 
 /// The lock guards only the list. A thread that held it while rayon ran could steal a task that
@@ -39,7 +39,7 @@ impl Block {
     fn points(&self) -> &Points {
         self.points.get_or_init(|| {
             let generator =
-                |i| Stream::new("parmix v2 generator", &(i as u32).to_le_bytes()).point();
+                |i| Stream::new("parmix v3 generator", &(i as u32).to_le_bytes()).point();
             let words = (self.first..self.first + BLOCK).map(|i| generator(i).compress().0);
             Backend::get().decode(&Vec::from_iter(words)).expect("dalek encoded them")
         })

@@ -59,7 +59,7 @@ impl Claim {
         let key = keys.public_key();
         let rows = key.rows(batch)?;
         let messages = rows.alike(plaintexts, key.width())?;
-        let mut context = keys.context("parmix v2 claim");
+        let mut context = keys.context("parmix v3 claim");
         let weights = context.batch(id).bulk(batch).bulk(plaintexts).draw(b'e').weights(rows.len());
         let sums = rows.spending_roots(|rows| bulk::difference_sums(rows, messages, &weights))?;
         let mut sums = sums.into_iter().map(Element::from);
@@ -106,7 +106,7 @@ impl Claim {
     }
 
     fn subject(&self, keys: &RoundKeys) -> Transcript {
-        let mut context = keys.context("parmix v2 endorsement");
+        let mut context = keys.context("parmix v3 endorsement");
         context.bulk(&self.to_bytes());
         context
     }

@@ -89,7 +89,7 @@ pub fn combine(
 }
 
 fn batch_context(keys: &RoundKeys, id: BatchId, batch: Rows) -> Transcript {
-    let mut context = keys.context("parmix v2 decryption share");
+    let mut context = keys.context("parmix v3 decryption share");
     context.batch(id).bulk(batch.bytes());
     context
 }

@@ -50,6 +50,6 @@ impl KnowledgeBatch {
     /// or a forger could choose errors that cancel.
     pub(super) fn weights(&self) -> Vec<Scalar> {
         let seed = Vec::from_iter(self.scalars.iter().map(|(c, s)| [c.to_bytes(), *s]));
-        Stream::new("parmix v2 fold proofs", seed.as_flattened().as_flattened()).weights(seed.len())
+        Stream::new("parmix v3 fold proofs", seed.as_flattened().as_flattened()).weights(seed.len())
     }
 }

@@ -15,7 +15,7 @@ use crate::{
     sharing,
 };
 
-const DEAL: &str = "parmix v2 deal";
+const DEAL: &str = "parmix v3 deal";
 
 /// A deal whose proof holds, so that every server can open its shares. Clones share their memory.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use crate::{
     transcript::Transcript,
 };
 
-const MASKS: &str = "parmix v2 deal masks";
+const MASKS: &str = "parmix v3 deal masks";
 
 /// How many times the dealer encrypts masks to every server.
 const REPETITIONS: usize = 144;
@@ -158,7 +158,7 @@ impl<'a> Statement<'a> {
     }
 
     fn challenge(&self, repetitions: &[Digest]) -> Digest {
-        let mut context = self.setup.context("parmix v2 deal challenge", self.dealer);
+        let mut context = self.setup.context("parmix v3 deal challenge", self.dealer);
         repetitions.iter().fold(context.elements(self.commitments), Transcript::digest).state()
     }
 }
@@ -222,7 +222,7 @@ struct Pads {
 
 impl Pads {
     fn new(setup: &Setup, dealer: ServerId) -> Self {
-        Self { context: setup.context("parmix v2 pad", dealer), count: setup.polynomials() }
+        Self { context: setup.context("parmix v3 pad", dealer), count: setup.polynomials() }
     }
 
     fn of(&self, server: ServerId, ephemeral: &Word, shared: &Word) -> Zeroizing<Vec<Scalar>> {

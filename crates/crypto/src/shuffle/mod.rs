@@ -106,7 +106,7 @@ pub fn verify(
 impl Slot {
     /// The statement up to the output.
     pub(crate) fn context(&self, key: &PublicKey, input: &[u8]) -> Transcript {
-        let mut context = Transcript::new("parmix v2 shuffle", self.round);
+        let mut context = Transcript::new("parmix v3 shuffle", self.round);
         context.key(key).batch(self.batch).step(self.step).server(self.server).bulk(input);
         context
     }

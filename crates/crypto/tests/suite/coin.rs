@@ -9,11 +9,11 @@ pub const SEAL: Digest = Digest([5; 32]);
 const OTHER_SEAL: Digest = Digest([6; 32]);
 
 fn base(world: &World) -> Point {
-    world.start("parmix v2 coin base", &[&SEAL.0]).draw(b'S').point()
+    world.start("parmix v3 coin base", &[&SEAL.0]).draw(b'S').point()
 }
 
 fn start(world: &World, server: u16) -> Transcript {
-    world.start("parmix v2 coin share", &[&SEAL.0, &server.to_le_bytes()])
+    world.start("parmix v3 coin share", &[&SEAL.0, &server.to_le_bytes()])
 }
 
 /// The share of `server` as if its secret were greater by `error`.
@@ -24,7 +24,7 @@ pub fn model_share(world: &World, server: u16, error: u8, witness: Witness) -> V
 
 pub fn model_coin(world: &World) -> Digest {
     let value = encode(&[base(world) * world.whole_secrets().last().unwrap()]);
-    Digest(world.start("parmix v2 coin", &[&SEAL.0, &value]).xof(32).try_into().unwrap())
+    Digest(world.start("parmix v3 coin", &[&SEAL.0, &value]).xof(32).try_into().unwrap())
 }
 
 fn checked(world: &World, server: u16, seal: &Digest) -> CoinShare {

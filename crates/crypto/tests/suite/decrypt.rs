@@ -48,7 +48,7 @@ fn points(batch: &[u8], secrets: &[Scalar]) -> Vec<u8> {
 
 fn share_weights(world: &World, batch: &[u8], points: &[u8]) -> (Transcript, Vec<Scalar>) {
     let fields = [&ID.0.to_le_bytes()[..], &hash(batch), &LIAR.to_le_bytes(), &hash(points)];
-    let mut t = world.start("parmix v2 decryption share", &fields);
+    let mut t = world.start("parmix v3 decryption share", &fields);
     let weights = t.draw(b'e').weights(points.len() / 32 / world.setup.width);
     (t, weights)
 }
@@ -91,7 +91,7 @@ pub fn forged_shares(world: &World, batch: &[u8]) -> Vec<(String, Vec<u8>)> {
 
 pub fn model_claim(world: &World, batch: &[u8], plaintexts: &[u8]) -> (Vec<u8>, Vec<Scalar>) {
     let mut t =
-        world.start("parmix v2 claim", &[&ID.0.to_le_bytes(), &hash(batch), &hash(plaintexts)]);
+        world.start("parmix v3 claim", &[&ID.0.to_le_bytes(), &hash(batch), &hash(plaintexts)]);
     let e = t.draw(b'e').weights(plaintexts.len() / 32 / world.setup.width);
     let mut claim = fold(batch, &e);
     claim[1..].iter_mut().zip(fold(plaintexts, &e)).for_each(|(c, m)| *c -= m);
@@ -109,7 +109,7 @@ pub fn model_endorsement(
     let real = liar_secrets(world);
     let used = column.map_or(real.clone(), |j| off_by_one(&real, j));
     exponentiate(
-        world.start("parmix v2 endorsement", &fields),
+        world.start("parmix v3 endorsement", &fields),
         decode(claim)[0],
         &real,
         &used,

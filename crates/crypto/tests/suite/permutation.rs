@@ -72,7 +72,7 @@ fn a_shuffle_puts_its_plaintexts_in_every_order_equally_often() {
 proptest! {
     #[test]
     fn permutations_follow_the_specification(seed: [u8; 32], n in 0..700_usize) {
-        let bytes = Transcript::start("parmix v2 permutation", &[&seed]).xof(4 * n + 64);
+        let bytes = Transcript::start("parmix v3 permutation", &[&seed]).xof(4 * n + 64);
         let mut words = bytes.as_chunks().0.iter().map(|word| u64::from(u32::from_le_bytes(*word)));
         let mut expected = Vec::from_iter(0..n as u32);
         for i in (1..n as u64).rev() {

@@ -7,7 +7,7 @@ pub const MEMBER: MemberId = MemberId(0x0102_0304);
 pub const SEED: [u8; 32] = [9; 32];
 
 fn start(world: &World) -> Transcript {
-    world.start("parmix v2 submission", &[&MEMBER.0.to_le_bytes()])
+    world.start("parmix v3 submission", &[&MEMBER.0.to_le_bytes()])
 }
 
 /// `ciphertext`, and the proof of a member who believes that its randomizer is `r`.

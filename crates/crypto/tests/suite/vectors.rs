@@ -48,18 +48,18 @@ fn the_group_and_its_encodings() {
     let pieces = (0..12).map(|row| world.plaintext(row)).chain([vec![0xff; 30]]).map(|piece| {
         json!({"piece": hex(&piece), "point": hex(encode(&encoding::encode(&piece).unwrap()))})
     });
-    let stream = Transcript::start("parmix v2 example", &[b"abc"]);
+    let stream = Transcript::start("parmix v3 example", &[b"abc"]);
     let generators = crate::model::shuffle::Generators::hashed(3);
     let generators = [generators.g, vec![generators.h]].concat();
     let each = |words: Vec<u8>| Vec::from_iter(words.chunks(32).map(hex));
-    assert_eq!(Digest::tagged("parmix v2 example", &[b"abc"]).0[..], stream.xof(32));
+    assert_eq!(Digest::tagged("parmix v3 example", &[b"abc"]).0[..], stream.xof(32));
     pin(
         "encoding",
         &json!({
             "points": points,
             "pieces": Vec::from_iter(pieces),
             "stream": {
-                "tag": "parmix v2 example", "input": hex(b"abc"), "hash": Digest::of(b"abc"),
+                "tag": "parmix v3 example", "input": hex(b"abc"), "hash": Digest::of(b"abc"),
                 "xof": hex(stream.xof(128)), "scalars": each(encode_scalars(&stream.scalars(2))),
                 "weights": each(encode_scalars(&stream.weights(2))), "point": hex(encode(&[stream.point()])),
             },

@@ -117,7 +117,7 @@ impl Unknown {
     /// Takes out a uniform subset of `known` messages by selection sampling: each message in turn
     /// is known with probability (known still to draw) / (messages left).
     fn draw_known(&mut self, coin: &Digest, mut known: u64) {
-        let mut hasher = blake3::Hasher::new_derive_key("parmix v2 known inputs");
+        let mut hasher = blake3::Hasher::new_derive_key("parmix v3 known inputs");
         let mut stream = hasher.update(&coin.0).update(&[self.layout.track().tag()]).finalize_xof();
         let mut buffer = [[0; 4]; 4096];
         let mut left = u64::from(self.layout.inputs());

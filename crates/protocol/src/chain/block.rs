@@ -41,7 +41,7 @@ impl Header {
     /// The block's name.
     pub fn digest(&self) -> Digest {
         Digest::tagged(
-            "parmix v2 header",
+            "parmix v3 header",
             &[
                 &self.height.to_le_bytes(),
                 &self.view.to_le_bytes(),

@@ -74,7 +74,7 @@ impl Committee {
 
     /// What the block at height 1 names as its parent.
     pub fn genesis(&self) -> Digest {
-        Digest::tagged("parmix v2 genesis", &[&self.round.0.0])
+        Digest::tagged("parmix v3 genesis", &[&self.round.0.0])
     }
 
     /// The nodes' keys, in the manifest's order.
@@ -94,6 +94,6 @@ impl Committee {
 
     /// The prefix that binds every vote to this round.
     pub fn namespace(&self) -> Vec<u8> {
-        [b"parmix v2 board".as_slice(), &self.round.0.0].concat()
+        [b"parmix v3 board".as_slice(), &self.round.0.0].concat()
     }
 }

@@ -105,7 +105,7 @@ proptest! {
         let block = Block::new(height, Digest::of(b"parent"), time_ms, entries).in_view(view);
         let bytes = Bytes::from(borsh::to_vec(&block).unwrap());
         prop_assert_eq!(bytes.len(), block.encoded_len());
-        prop_assert_eq!(block.digest(), Digest::tagged("parmix v2 header", &[&bytes[..Header::LEN]]));
+        prop_assert_eq!(block.digest(), Digest::tagged("parmix v3 header", &[&bytes[..Header::LEN]]));
         prop_assert_eq!(&borsh::from_slice::<Block>(&bytes).unwrap(), &block);
         prop_assert_eq!(Block::from_bytes(&bytes), Ok(block));
     }

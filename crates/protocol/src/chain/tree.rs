@@ -68,9 +68,9 @@ pub(super) fn root_of_path(
 }
 
 fn leaf(entry: &[u8]) -> Digest {
-    Digest::tagged("parmix v2 leaf", &[entry])
+    Digest::tagged("parmix v3 leaf", &[entry])
 }
 
 fn branch(left: &Digest, right: &Digest) -> Digest {
-    Digest::tagged("parmix v2 branch", &[&left.0, &right.0])
+    Digest::tagged("parmix v3 branch", &[&left.0, &right.0])
 }

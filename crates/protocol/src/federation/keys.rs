@@ -56,7 +56,7 @@ impl OneTimeKey {
 }
 
 fn signed_digest(node: VerifyingKey, key: BoxKey, expires_ms: u64) -> Digest {
-    Digest::tagged("parmix v2 one-time key", &[&node.0, &key.0, &expires_ms.to_le_bytes()])
+    Digest::tagged("parmix v3 one-time key", &[&node.0, &key.0, &expires_ms.to_le_bytes()])
 }
 
 /// The one-time keys that a round takes. With the federation, they fix the manifest's nonce and its nodes.
@@ -73,7 +73,7 @@ pub struct RoundKeys {
 impl RoundKeys {
     /// The manifest's nonce. Through it, the round's id covers the federation and the witnesses' keys.
     pub fn nonce(&self, federation: &Federation) -> Digest {
-        Digest::tagged("parmix v2 nonce", &[&federation.id().0, &encode(self)])
+        Digest::tagged("parmix v3 nonce", &[&federation.id().0, &encode(self)])
     }
 
     /// The manifest's servers, and its witnesses.

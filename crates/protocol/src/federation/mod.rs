@@ -99,7 +99,7 @@ impl Federation {
 
     /// The hash of the file.
     pub fn id(&self) -> Digest {
-        Digest::tagged("parmix v2 federation", &[&self.to_bytes()])
+        Digest::tagged("parmix v3 federation", &[&self.to_bytes()])
     }
 
     /// M, the number of servers.

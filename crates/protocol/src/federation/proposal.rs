@@ -140,12 +140,12 @@ impl Terms {
     }
 
     fn digest(&self) -> Digest {
-        Digest::tagged("parmix v2 proposal", &[&encode(self)])
+        Digest::tagged("parmix v3 proposal", &[&encode(self)])
     }
 }
 
 /// What the organiser signs to send a round's files to one node. Anyone who has seen a proposal could repeat
 /// it, but only the organiser can make a node start to read an upload.
 pub fn upload_digest(round: RoundId, to: VerifyingKey) -> Digest {
-    Digest::tagged("parmix v2 upload", &[&round.0.0, &to.0])
+    Digest::tagged("parmix v3 upload", &[&round.0.0, &to.0])
 }

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use super::error::FolderError;
 
-const FORMAT: &str = "parmix v2 backup";
+const FORMAT: &str = "parmix v3 backup";
 const KEY_PREFIX: Hrp = Hrp::parse_unchecked("key");
 
 /// The key of one backup. It is written in Bech32m (BIP 350), which has no letters that look alike, and

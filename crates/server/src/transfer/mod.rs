@@ -31,5 +31,5 @@ pub(crate) fn connections() -> usize {
 
 /// What `from` signs to fetch from `to`.
 fn pass_digest(round: RoundId, from: NodeId, to: NodeId) -> Digest {
-    Digest::tagged("parmix v2 pass", &[&round.0.0, &from.0.to_le_bytes(), &to.0.to_le_bytes()])
+    Digest::tagged("parmix v3 pass", &[&round.0.0, &from.0.to_le_bytes(), &to.0.to_le_bytes()])
 }

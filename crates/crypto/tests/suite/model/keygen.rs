@@ -19,7 +19,7 @@ pub fn secret(server: u16) -> RoundSecret {
 }
 
 pub fn box_secret(server: u16) -> Scalar {
-    Transcript::start("parmix v2 box key", &[&secret_bytes(server)]).scalar()
+    Transcript::start("parmix v3 box key", &[&secret_bytes(server)]).scalar()
 }
 
 pub fn setup(round: RoundId, servers: u16, tolerate: u16, width: usize) -> Setup {
@@ -61,13 +61,13 @@ pub struct Repetition {
 impl Repetition {
     fn new(setup: &Setup, dealer: u16, number: u16, seed: &[u8]) -> Self {
         let threshold = usize::from(setup.tolerate) + 1;
-        let mut t = about_deal("parmix v2 deal masks", setup, dealer);
+        let mut t = about_deal("parmix v3 deal masks", setup, dealer);
         let mut private = t.append(&number.to_le_bytes()).private(seed);
         let masks = private.draw(b'r').scalars((setup.width + 1) * threshold);
         let e = private.draw(b'e').scalar();
         let ephemeral = times_g(&[e]);
         let boxes = (0..setup.box_keys.len() as u16).flat_map(|s| {
-            let mut t = about_deal("parmix v2 pad", setup, dealer);
+            let mut t = about_deal("parmix v3 pad", setup, dealer);
             t.append(&s.to_le_bytes()).append(&ephemeral).append(&times_g(&[e * box_secret(s)]));
             let pads = t.draw(b'p').scalars(setup.width + 1);
             masks.chunks(threshold).zip(pads).map(move |(mask, pad)| evaluate(mask, s) + pad)
@@ -98,7 +98,7 @@ impl Dealer {
     pub fn new(setup: &Setup, dealer: u16) -> Self {
         let threshold = usize::from(setup.tolerate) + 1;
         let mut private =
-            about_deal("parmix v2 deal", setup, dealer).private(&secret_bytes(dealer));
+            about_deal("parmix v3 deal", setup, dealer).private(&secret_bytes(dealer));
         let coefficients = private.draw(b'a').scalars((setup.width + 1) * threshold);
         let polynomials = coefficients.chunks(threshold).map(<[_]>::to_vec).collect();
         Self::of(setup, dealer, polynomials, &private.draw(b's').xof(32 * REPETITIONS))
@@ -123,7 +123,7 @@ impl Dealer {
     }
 
     pub fn challenge(&self) -> [u8; 32] {
-        let mut t = about_deal("parmix v2 deal challenge", &self.setup, self.dealer);
+        let mut t = about_deal("parmix v3 deal challenge", &self.setup, self.dealer);
         t.append(&encode(&self.commitments.concat()));
         for repetition in &self.repetitions {
             t.append(&hash(&[repetition.ciphertext(), times_g(&repetition.masks)].concat()));

@@ -72,7 +72,7 @@ impl Transcript {
     }
 
     pub fn private(&self, secret: &[u8]) -> Self {
-        Self::start("parmix v2 private", &[&self.xof(32), secret])
+        Self::start("parmix v3 private", &[&self.xof(32), secret])
     }
 }
 

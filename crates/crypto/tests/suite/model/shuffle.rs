@@ -28,8 +28,8 @@ pub struct Generators {
 
 impl Generators {
     pub fn hashed(n: usize) -> Self {
-        let g = |i: u32| Transcript::start("parmix v2 generator", &[&i.to_le_bytes()]).point();
-        let h = Transcript::start("parmix v2 blinding generator", &[]).point();
+        let g = |i: u32| Transcript::start("parmix v3 generator", &[&i.to_le_bytes()]).point();
+        let h = Transcript::start("parmix v3 blinding generator", &[]).point();
         Self { g: (0..n as u32).map(g).collect(), h }
     }
 
@@ -197,7 +197,7 @@ impl Statement {
         let Slot { round, batch, step, server } = self.slot;
         let numbers = [batch.0, step.0, server.0].map(u16::to_le_bytes).concat();
         let key = hash(&self.key.to_bytes());
-        Transcript::start("parmix v2 shuffle", &[&round.0.0, &key, &numbers, &hash(&self.input)])
+        Transcript::start("parmix v3 shuffle", &[&round.0.0, &key, &numbers, &hash(&self.input)])
     }
 
     /// `m` and `n`.

@@ -23,7 +23,7 @@ impl Mix {
         let shuffles =
             self.accepted_offers().filter(|it| matches!(it.id().task, Task::Shuffle { batch, .. } if self.layout().contains(batch)));
         let shuffles: Vec<_> = shuffles.map(|it| (it.id().author, it.digest())).collect();
-        Some(Digest::tagged("parmix v2 mix", &[&self.coin.0, &encode(&shuffles)]))
+        Some(Digest::tagged("parmix v3 mix", &[&self.coin.0, &encode(&shuffles)]))
     }
 
     /// The servers that have confirmed the current track's mix.
