@@ -1,6 +1,6 @@
 # Each target installs what it needs; see scripts/install.sh.
 .PHONY: demo release dist check test lint structure licences test-quick test-release test-rust test-backends test-taint \
-	test-verifier test-promises test-web check-promises check-dist mutations web bins
+	test-verifier test-promises test-models test-web check-promises check-dist mutations web bins
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(HOME)/.cargo/bin:$(PATH):$(abspath $(TARGET))/tools/bin
 
@@ -23,8 +23,8 @@ check: lint structure licences test-quick
 
 # Tools are installed first, one at a time. Tests that run clusters never share the cores with a compiler.
 SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 7) / 8 )))
-test: $(addprefix need-,rust lints curl pebble debhelper python deny node valgrind chromium firefox)
-	$(MAKE) $(SIDE_BY_SIDE) test-release test-taint lint structure licences test-backends
+test: $(addprefix need-,rust lints curl pebble debhelper python deny tlc node valgrind chromium firefox)
+	$(MAKE) $(SIDE_BY_SIDE) test-release test-taint lint structure licences test-backends test-models
 	$(MAKE) --no-print-directory test-rust
 	$(MAKE) $(SIDE_BY_SIDE) test-promises test-web test-verifier
 
@@ -69,6 +69,10 @@ test-verifier: bins need-python
 
 test-promises: bins need-python
 	checker/python -m unittest discover --start-directory checker/tests --top-level-directory checker
+
+# The TLA+ models. Some configurations break a rule on purpose, and TLC must find what goes wrong.
+test-models: need-python need-tlc
+	models/check
 
 test-web: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && npm test
