@@ -5,6 +5,7 @@
 //! open yet, not there yet, or catching up.
 
 pub mod bundle;
+pub mod shortage;
 pub mod traffic;
 
 use parmix_crypto::{Digest, RoundId, ServerId};
@@ -114,6 +115,19 @@ pub enum Voting {
     Closed,
 }
 
+/// A spell in which a node was too busy for some members. Their pages send again, here and to other servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct TurnedAway {
+    /// When it began, by the node's clock.
+    pub from_ms: u64,
+    /// When the node last turned someone away.
+    pub until_ms: u64,
+    /// How many times a ballot was told "busy".
+    pub ballots: u64,
+    /// How many connections were dropped before they could say what they wanted.
+    pub connections: u64,
+}
+
 /// One node's view of the round.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Status {
@@ -145,6 +159,8 @@ pub struct Status {
     /// How far its clock is ahead of most other nodes' (behind, if negative), if that is more than
     /// half the manifest's tolerance.
     pub clock_error_ms: Option<i64>,
+    /// The latest spells in which it was too busy for some members, oldest first.
+    pub turned_away: Vec<TurnedAway>,
     /// The nodes that it has not heard from lately.
     pub absent: Vec<NodeId>,
     /// Each batch, once the coin is open.

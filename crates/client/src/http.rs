@@ -3,7 +3,7 @@
 use std::{error::Error as _, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parmix_api::Problem;
+use parmix_api::{Problem, shortage::Shortage};
 use reqwest::{RequestBuilder, Response, StatusCode, header::CONTENT_TYPE, redirect};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -175,7 +175,14 @@ pub(crate) async fn by<T>(
     step: impl Future<Output = reqwest::Result<T>>,
 ) -> Result<T, NodeError> {
     let done = timeout_at(deadline, step).await.map_err(|_| NodeError::Slow)?;
-    done.map_err(|error| NodeError::Unreachable(root_cause(&error)))
+    done.map_err(|error| match Shortage::behind(&error) {
+        // The log says it too, since a submission that is then refused as late returns no failures.
+        Some(shortage) => {
+            shortage.warn("connect to a node");
+            NodeError::Unreachable(shortage.to_string())
+        }
+        None => NodeError::Unreachable(root_cause(&error)),
+    })
 }
 
 fn root_cause(error: &reqwest::Error) -> String {

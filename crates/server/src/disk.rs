@@ -12,7 +12,7 @@ use parmix_core::disk::{Disk, Note};
 use parmix_crypto::{BatchId, Digest, Step};
 use parmix_protocol::Blob;
 
-use crate::durable::write_durably;
+use crate::{durable::write_durably, open_files::patiently};
 
 /// The memory for blobs that jobs are about to read. It holds one step's blobs of a round of 2.4 million.
 const CACHE_BYTES: u64 = 512 << 20;
@@ -100,7 +100,7 @@ impl Files {
         let Some(blob) = held else { return };
         self.checked(blob, |path| {
             let mut hasher = blake3::Hasher::new();
-            hasher.update_reader(fs::File::open(path)?)?;
+            hasher.update_reader(patiently(|| fs::File::open(path))?)?;
             Ok((Digest(hasher.finalize().into()), ()))
         });
     }
@@ -141,8 +141,9 @@ impl Disk for Files {
 
     fn read(&self, blob: Blob) -> Option<Bytes> {
         let cached = self.cache.lock().iter().find(|(it, _)| *it == blob).cloned();
-        let read =
-            |path: &Path| fs::read(path).map(|bytes| (Blob::of(&bytes).digest, bytes.into()));
+        let read = |path: &Path| {
+            patiently(|| fs::read(path)).map(|bytes| (Blob::of(&bytes).digest, bytes.into()))
+        };
         match cached {
             Some((_, bytes)) if self.holds(blob) => Some(bytes),
             _ => self.checked(blob, read),
@@ -158,7 +159,7 @@ impl Disk for Files {
     }
 
     fn released(&self, batch: BatchId, step: Step) -> io::Result<Option<Digest>> {
-        match fs::read_to_string(self.release_path(batch, step)) {
+        match patiently(|| fs::read_to_string(self.release_path(batch, step))) {
             Ok(text) => text.parse().map(Some).map_err(io::Error::other),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),

@@ -1,11 +1,13 @@
 //! Writing files that survive a power cut whole, or not at all.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::OpenOptionsExt,
     path::Path,
 };
+
+use crate::open_files::patiently;
 
 /// The prefix of a temporary file's name. Such a file that is left after a crash can be deleted.
 const UNFINISHED: &str = ".unfinished-";
@@ -43,10 +45,11 @@ pub fn move_durably(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 fn write_with_mode(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
-    let mut file = tempfile::Builder::new()
-        .prefix(UNFINISHED)
-        .permissions(Permissions::from_mode(mode))
-        .tempfile_in(parent(path))?;
+    // `tempfile`'s own way of opening hides the error's number.
+    let create = |path: &Path| {
+        patiently(|| File::options().write(true).create_new(true).mode(mode).open(path))
+    };
+    let mut file = tempfile::Builder::new().prefix(UNFINISHED).make_in(parent(path), create)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
@@ -54,7 +57,7 @@ fn write_with_mode(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(parent(path))?.sync_all()
+    patiently(|| File::open(parent(path)))?.sync_all()
 }
 
 fn parent(path: &Path) -> &Path {

@@ -14,6 +14,7 @@ use commonware_runtime::{
     telemetry::metrics::{Metric, Registered},
 };
 use futures::future::select;
+use parmix_api::shortage::Shortage;
 use rand_core::{CryptoRng, TryCryptoRng, TryRng};
 
 use crate::{backoff::Backoff, pacemaker::Pacemaker};
@@ -84,16 +85,62 @@ impl<E: Environment, S: Storage> Storage for Context<E, S> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(S::Blob, u64, BlobVersion), Error> {
-        self.storage.open_versioned(partition, name, versions).await
+        loop {
+            match self.storage.open_versioned(partition, name, versions.clone()).await {
+                Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.storage.remove(partition, name).await
+        let mut is_retry = false;
+        loop {
+            match self.storage.remove(partition, name).await {
+                Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
+                // The first try removed it, and only could not sync the folder. Nothing rests on a removal.
+                Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) if is_retry => {
+                    return Ok(());
+                }
+                outcome => return outcome,
+            }
+            is_retry = true;
+        }
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.storage.scan(partition).await
+        // The storage does not say why it could not list a folder, and a journal that cannot be listed is
+        // discarded as corrupt. So ask the system, and try once more in case the shortage has just ended.
+        let mut has_had_files = false;
+        loop {
+            match self.storage.scan(partition).await {
+                Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
+                Err(Error::ReadFailed) if !can_open_a_file() => {
+                    has_had_files = false;
+                    self.wait_for_files().await;
+                }
+                Err(Error::ReadFailed) if !has_had_files => has_had_files = true,
+                outcome => return outcome,
+            }
+        }
     }
+}
+
+impl<E: Environment, S> Context<E, S> {
+    /// The engine stops at any error of its storage, and running out of descriptors is no reason to stop.
+    async fn wait_for_files(&self) {
+        Shortage::Files.warn("open the vote journal");
+        self.inner.sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn is_out_of_files(error: &Error) -> bool {
+    let (Error::BlobOpenFailed(.., cause) | Error::Io(cause)) = error else { return false };
+    Shortage::behind(cause.as_ref()).is_some()
+}
+
+fn can_open_a_file() -> bool {
+    std::fs::File::open("/").err().is_none_or(|error| Shortage::behind(&error).is_none())
 }
 
 impl<E: Environment, S: Storage> Supervisor for Context<E, S> {

@@ -12,6 +12,7 @@ use commonware_runtime::{
     telemetry::metrics::{Metric, Registered},
     tokio::Context,
 };
+use parmix_api::shortage::warn_if_short;
 use parmix_crypto::RoundId;
 use rand_core::{TryCryptoRng, TryRng};
 use tokio::{io::AsyncWriteExt, net::TcpStream, sync::mpsc};
@@ -60,7 +61,8 @@ impl Network for PortContext {
             socket.write_all(&self.line.round.0.0).await?;
             split(socket, self.line.patience)
         };
-        dial.await.map_err(|_| Error::ConnectionFailed)
+        let dialled = dial.await.inspect_err(|error| warn_if_short("call another node", error));
+        dialled.map_err(|_| Error::ConnectionFailed)
     }
 }
 

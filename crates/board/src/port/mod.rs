@@ -17,6 +17,7 @@ use std::{
 
 pub(crate) use context::PortContext;
 use parking_lot::Mutex;
+use parmix_api::shortage::warn_if_short;
 use parmix_crypto::{Digest, RoundId};
 use tokio::{
     io::AsyncReadExt,
@@ -81,8 +82,9 @@ impl Port {
     async fn accept(&self, listener: TcpListener) {
         let mut unnamed = VecDeque::<AbortHandle>::new();
         loop {
-            let Ok((stream, from)) = listener.accept().await else {
-                // Most likely the process is out of file descriptors.
+            let accepted = listener.accept().await;
+            let Ok((stream, from)) = accepted.inspect_err(|it| warn_if_short("accept a call", it))
+            else {
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };

@@ -140,9 +140,13 @@ async fn list_nodes(client: &Client, output: Output) -> Result<ExitCode> {
                     Mirror::Verified => ", has verified the record".into(),
                     Mirror::Refuted(why) => format!(", REFUTES the record: {}", printable(why)),
                 };
+                let overload = status.turned_away.last().map_or(String::new(), |spell| {
+                    format!(", TURNED BALLOTS AWAY until {}", utc(spell.until_ms))
+                });
                 let stage = stage_name(*stage);
-                let words =
-                    format!("{name}: {ready}, {stage}, block {height}, {inputs} {cast}{record}");
+                let words = format!(
+                    "{name}: {ready}, {stage}, block {height}, {inputs} {cast}{record}{overload}"
+                );
                 output.print(status, words)?;
             }
             Err(fault) => {
@@ -210,6 +214,14 @@ impl fmt::Display for Words<'_> {
         let is_named = status.stalled.as_ref().is_some_and(|stalled| !stalled.nodes.is_empty());
         if let Some(waiting) = status.waiting.as_ref().filter(|_| !is_named) {
             writeln!(f, "  It is {}", printable(&waiting.message))?;
+        }
+        for spell in &status.turned_away {
+            let (from, until) = (utc(spell.from_ms), utc(spell.until_ms));
+            writeln!(
+                f,
+                "  OVERLOADED: node {} turned ballots away from {from} to {until}.",
+                status.node
+            )?;
         }
         if !status.absent.is_empty() {
             writeln!(f, "  Not heard from: {}", node_names(round, status.absent.iter().copied()))?;

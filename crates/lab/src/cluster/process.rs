@@ -94,6 +94,15 @@ impl Process {
         Ok(Self { gauge: Gauge::of(child.id()), child, reader: Some(reader) })
     }
 
+    /// Sets how many files the process may have open, and returns the limit that it had.
+    #[cfg(target_os = "linux")]
+    pub fn limit_files(&self, files: u64) -> io::Result<u64> {
+        use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+        let limit = Rlimit { current: Some(files), ..getrlimit(Resource::Nofile) };
+        let before = prlimit(Some(Pid::from_child(&self.child)), Resource::Nofile, limit)?;
+        Ok(before.current.unwrap_or(u64::MAX))
+    }
+
     /// Stops or continues the process.
     pub fn set_stopped(&self, stopped: bool) {
         let signal = if stopped { Signal::STOP } else { Signal::CONT };

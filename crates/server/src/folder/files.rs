@@ -10,7 +10,10 @@ use serde::Serialize;
 use zeroize::Zeroizing;
 
 use super::error::{At, FolderError};
-use crate::durable::{remove_durably, write_durably};
+use crate::{
+    durable::{remove_durably, write_durably},
+    open_files::patiently,
+};
 
 pub(super) type Seed = Zeroizing<[u8; 32]>;
 
@@ -21,7 +24,7 @@ pub struct Lock(File);
 
 impl Lock {
     pub(super) fn try_on(dir: &Path) -> Result<Self, FolderError> {
-        let file = File::open(dir).at(dir)?;
+        let file = patiently(|| File::open(dir)).at(dir)?;
         match file.try_lock() {
             Ok(()) => Ok(Self(file)),
             Err(TryLockError::WouldBlock) => Err(FolderError::InUse(dir.into())),
@@ -30,7 +33,7 @@ impl Lock {
     }
 
     pub(super) fn wait_for(dir: &Path) -> Result<Self, FolderError> {
-        let file = File::open(dir).at(dir)?;
+        let file = patiently(|| File::open(dir)).at(dir)?;
         file.lock().at(dir).map(|()| Self(file))
     }
 }
@@ -53,7 +56,7 @@ pub(super) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Fold
 }
 
 pub(super) fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
-    unless_missing(fs::read(path)).at(path)
+    unless_missing(patiently(|| fs::read(path))).at(path)
 }
 
 /// What a folder holds, or nothing if there is no such folder.
@@ -77,7 +80,7 @@ pub(super) fn read_seed(path: &Path) -> Result<Option<Seed>, FolderError> {
 /// Overwrites a seed and deletes it. Returns whether there was one.
 pub(super) fn destroy_seed(path: &Path) -> Result<bool, FolderError> {
     let destroy = || {
-        let mut file = OpenOptions::new().write(true).open(path)?;
+        let mut file = patiently(|| OpenOptions::new().write(true).open(path))?;
         file.write_all(&[0; 32])?;
         file.sync_all()?;
         remove_durably(path)

@@ -143,6 +143,7 @@ impl RunningRound {
             peers,
             monitor: Monitor::new(&round, me),
             notices: Default::default(),
+            turned_away: Default::default(),
             results,
         });
 

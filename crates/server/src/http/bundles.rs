@@ -22,7 +22,7 @@ use parmix_protocol::Submission;
 use tokio::{sync::Semaphore, task::yield_now};
 
 use super::{
-    Api, BUSY, Origin, Shared, Unavailable,
+    Api, Origin, Quota, Shared, Unavailable,
     intake::{self, WITNESS},
     openapi::Binary,
 };
@@ -38,6 +38,8 @@ const PART_LEN: usize = 40;
 
 /// Whose bundle is checked next, in any round.
 pub(super) struct Turns {
+    /// Bundles that wait for their turn. Their connections cannot be evicted, so they may be only a few of all.
+    waiting: Quota<Origin>,
     checking: Semaphore,
     queues: [Semaphore; QUEUES],
     hasher: RandomState,
@@ -45,16 +47,20 @@ pub(super) struct Turns {
 
 impl Turns {
     pub(super) fn new() -> Self {
+        let waiting = super::connections() / 10;
         Self {
+            waiting: Quota::new(waiting, waiting),
             checking: Semaphore::new(CHECKED_AT_ONCE),
             queues: std::array::from_fn(|_| Semaphore::new(CHECKED_AT_ONCE)),
             hasher: RandomState::new(),
         }
     }
 
-    /// Waits until a bundle from `origin` may be checked, which it may while the result is held.
+    /// Waits until a bundle from `origin` may be checked, which it may while the result is held. `None` means
+    /// that too many wait.
     async fn take(&self, origin: Origin) -> Option<impl Send> {
         let queue = self.queues.get(self.hasher.hash_one(origin) as usize % QUEUES)?;
+        let _waiting = self.waiting.take(origin)?;
         Some((queue.acquire().await.ok()?, self.checking.acquire().await.ok()?))
     }
 }
@@ -80,14 +86,16 @@ pub(super) async fn submit(
     if body.is_empty() || body.len() > MOST_BYTES || !body.len().is_multiple_of(len) {
         return Ok((StatusCode::BAD_REQUEST, Body::empty()));
     }
-    let permit = api.bundled.take_many(origin, body.len() / len).ok_or(BUSY)?;
+    let permit = api
+        .bundled
+        .take_many(origin, body.len() / len)
+        .ok_or_else(|| api.turn_away(body.len() / len))?;
     // Copies, so that a pooled submission does not keep its whole bundle in memory.
     let sent = Vec::from_iter(body.chunks(len).map(Bytes::copy_from_slice));
     let parse = |bytes: &Bytes| Submission::parse(node.round(), bytes.clone());
     let parsed = Vec::from_iter(sent.iter().map(parse));
     let mut admissions = {
-        let _connection = api.hold_connection(origin)?;
-        let _turn = api.port.turns.take(origin).await.ok_or(BUSY)?;
+        let _turn = api.port.turns.take(origin).await.ok_or_else(|| api.turn_away(sent.len()))?;
         admit_all(&api, &Vec::from_iter(parsed.iter().flatten()), arrived_ms).await.into_iter()
     };
 

@@ -113,6 +113,7 @@ pub(super) async fn decision(
 ) -> Result<Decision, Unavailable> {
     match admission {
         Admission::Decided(decision) => return Ok(decision),
+        Admission::Retry(Retry::Busy) => return Err(api.turn_away(1)),
         Admission::Retry(retry) => return Err(retry.into()),
         Admission::Accepted | Admission::Wait => {}
     }

@@ -178,7 +178,14 @@ async fn document() -> impl IntoResponse {
 impl Api {
     /// Lets a request with submissions keep its connection from eviction, while the result is held.
     fn hold_connection(&self, origin: Origin) -> Result<impl Send + use<>, Unavailable> {
-        self.submitting.take(origin).zip(self.port.submitting.take(origin)).ok_or(BUSY)
+        let permits = self.submitting.take(origin).zip(self.port.submitting.take(origin));
+        permits.ok_or_else(|| self.turn_away(1))
+    }
+
+    /// Says "busy" to `ballots` ballots, and keeps the record of that.
+    fn turn_away(&self, ballots: usize) -> Unavailable {
+        self.node.turned_away.note(self.node.clock.now_ms(), ballots as u64, 0);
+        BUSY
     }
 
     /// The node, if it may answer.

@@ -4,6 +4,7 @@
 //! waited longest, from the address that has the most such connections.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, HashMap},
     net::IpAddr,
     sync::Arc,
@@ -54,7 +55,11 @@ impl ConnectionLimit {
         {
             let mut table = self.table.lock();
             if table.taken >= self.capacity {
-                let (&crowd, waiting) = table.waiting.iter().max_by_key(|(_, it)| it.len())?;
+                // Among equal crowds the oldest goes. In hash order, it would be each newcomer in turn.
+                let rank = |(_, it): &(_, &BTreeMap<u64, _>)| {
+                    (it.len(), Reverse(it.keys().next().copied()))
+                };
+                let (&crowd, waiting) = table.waiting.iter().max_by_key(rank)?;
                 let longest = *waiting.first_key_value()?.0;
                 table.remove(crowd, longest)?.notify_one();
             }
@@ -113,6 +118,16 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn with_one_connection_for_each_address_the_oldest_idlers_go_first() {
+        let limit = ConnectionLimit::new(100);
+        let taken =
+            Vec::from_iter((0..110).map(|host| limit.take([10, 0, 0, host].into()).unwrap()));
+        for (number, admitted) in taken.iter().enumerate() {
+            assert_eq!(admitted.evicted().now_or_never().is_some(), number < 10, "{number}");
+        }
+    }
 
     #[test]
     fn a_newcomer_evicts_the_longest_idler_of_the_biggest_crowd_and_never_a_request_in_hand() {

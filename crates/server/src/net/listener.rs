@@ -83,10 +83,13 @@ pub(crate) async fn accept(
     let limit = ConnectionLimit::new(connections);
     loop {
         limit.vacated().await;
-        let Ok((stream, address)) = listener.accept().await else {
-            // Most likely the process is out of file descriptors. Wait for some to come free.
-            tokio::time::sleep(Duration::from_millis(50)).await;
-            continue;
+        let (stream, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                parmix_api::shortage::warn_if_short("accept a connection", &error);
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                continue;
+            }
         };
         let origin = Origin::of(address);
         let Some(admitted) = limit.take(origin.0) else { continue };

@@ -12,6 +12,7 @@ mod notices;
 mod results;
 mod saving;
 mod status;
+mod turned_away;
 
 use std::{io, sync::Arc};
 
@@ -29,6 +30,7 @@ use parmix_crypto::{ServerId, sign::SigningKey};
 use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId};
 pub(crate) use results::{Published, Results};
 pub(crate) use saving::keep_saving;
+use turned_away::Spells;
 
 use crate::{Error, clock::Clock, disk::Files, peers::SharedPeers, transfer::Fetcher};
 
@@ -47,6 +49,7 @@ pub struct Node {
     pub(crate) peers: Arc<SharedPeers>,
     pub(crate) monitor: Monitor,
     pub(crate) notices: Notices,
+    pub(crate) turned_away: Spells,
     pub(crate) results: Arc<Results>,
 }
 
@@ -85,6 +88,11 @@ impl Node {
     /// it goes on serving the record when the other nodes are long gone.
     pub fn may_answer(&self) -> bool {
         self.caught_up() || self.results.published.get().is_some()
+    }
+
+    /// When, by its own clock, it was last too busy for someone who may have been a member.
+    pub fn last_shed_ms(&self) -> Option<u64> {
+        self.turned_away.last_ms()
     }
 
     pub(crate) async fn watch_board(self: Arc<Self>) -> Result<(), Error> {

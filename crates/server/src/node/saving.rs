@@ -13,7 +13,7 @@ use parmix_core::{
     ledger::{Ledger, Save},
 };
 
-use crate::{Error, clock::Clock, disk::Files, durable::write_durably};
+use crate::{Error, clock::Clock, disk::Files, durable::write_durably, open_files::patiently};
 
 /// Gives the ledger what was saved, and returns the task that goes on saving until the seal.
 pub(crate) fn keep_saving(
@@ -54,7 +54,7 @@ fn save(path: &Path, files: &Files, ledger: &Ledger, now_ms: u64) -> io::Result<
 }
 
 fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::options().append(true).open(path)?;
+    let mut file = patiently(|| File::options().append(true).open(path))?;
     file.write_all(bytes)?;
     file.sync_data()
 }

@@ -50,6 +50,7 @@ impl Node {
             waiting: self.waiting_for_blobs(progress).or_else(|| waiting(progress, &missing)),
             stalled,
             clock_error_ms,
+            turned_away: self.turned_away.all(),
             absent: missing.absent,
             batches: batches.unwrap_or_default(),
             blamed: Blame::all(progress.blamed()),

@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use parmix_api::shortage::warn_if_short;
 use parmix_api::traffic::{Meter, Received};
 use parmix_core::{disk::Disk, job::JobError, peers::Request};
 use parmix_crypto::sign::SigningKey;
@@ -200,7 +201,8 @@ impl Fetcher {
         let (blob @ Blob { digest, len }, Range { start, end }) = (request.blob, request.pieces());
         let url = format!("http://{address}/blobs/{digest}?len={len}&first={start}&end={end}");
         let response = self.http.get(url).header(PASS_HEADER, pass).send();
-        let mut response = response.await.ok()?.error_for_status().ok()?;
+        let response = response.await.inspect_err(|error| warn_if_short("fetch a blob", error));
+        let mut response = response.ok()?.error_for_status().ok()?;
         let mut chunk = Bytes::new();
         for piece in start..end {
             let proven_len = tree::proven_len(blob, piece);

@@ -163,6 +163,11 @@ impl Nodes {
         fs::read_to_string(self.path(format!("{node}.log"))).unwrap()
     }
 
+    /// Sets how many files a running node may have open, and returns the limit that it had.
+    pub fn limit_files(&self, node: usize, files: u64) -> u64 {
+        self.processes[node].as_ref().unwrap().limit_files(files).unwrap()
+    }
+
     pub fn peak_memory(&self, node: usize) -> u64 {
         self.processes[node].as_ref().unwrap().usage().peak_rss_bytes
     }

@@ -40,10 +40,11 @@ fn with_few_files() -> Nodes {
     nodes
 }
 
-async fn connect(attacker: u8, target: SocketAddr) -> io::Result<TcpStream> {
+async fn connect(attacker: u16, target: SocketAddr) -> io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_recv_buffer_size(4096)?;
-    socket.bind(([127, 0, 0, 2 + attacker], 0).into())?;
+    let [high, low] = attacker.to_be_bytes();
+    socket.bind(([127, 1, high, low], 0).into())?;
     socket.connect(target).await
 }
 
@@ -61,7 +62,7 @@ fn post_in(round: &Round, path: &str, declared_len: usize, body: &[u8]) -> Vec<u
 fn stall(nodes: &Nodes, target: SocketAddr, count: usize, openings: &[&[u8]]) -> Vec<TcpStream> {
     let open = |(number, opening): (usize, &&[u8])| {
         nodes.runtime.block_on(async {
-            let mut stream = connect(number as u8 % 8, target).await.unwrap();
+            let mut stream = connect(number as u16 % 8, target).await.unwrap();
             // The node may have hung up already.
             let _ = stream.write_all(opening).await;
             stream
@@ -194,16 +195,26 @@ struct Answers {
 
 /// Sends `request` again and again, each time on a new connection.
 async fn flood(target: SocketAddr, request: Arc<[u8]>, answers: Arc<Answers>) {
-    for _ in 0..500 {
+    flood_from(0, Duration::from_millis(250), target, request, answers).await;
+}
+
+async fn flood_from(
+    attacker: u16,
+    pause: Duration,
+    target: SocketAddr,
+    request: Arc<[u8]>,
+    answers: Arc<Answers>,
+) {
+    for _ in 0..125_000 / pause.as_millis() {
         let exchange = async {
-            let mut stream = connect(0, target).await?;
+            let mut stream = connect(attacker, target).await?;
             stream.write_all(&request).await?;
             let mut status = [0; 12];
             stream.read_exact(&mut status).await.map(|_| status)
         };
         let is_busy = exchange.await.is_ok_and(|status| status.ends_with(b"503"));
         if is_busy { &answers.busy } else { &answers.others }.fetch_add(1, Relaxed);
-        tokio::time::sleep(Duration::from_millis(250)).await;
+        tokio::time::sleep(pause).await;
     }
 }
 
@@ -302,4 +313,53 @@ fn a_flood_of_forged_bundles_is_told_busy_while_each_in_a_members_bundle_gets_it
     drop(attackers);
     nodes.until_status(0, |status| status.inputs == 12);
     assert!(nodes.peak_memory(0) < MOST_MEMORY, "{}", nodes.peak_memory(0));
+}
+
+#[test]
+fn bundles_that_wait_for_their_turn_take_no_permits_from_single_submissions() {
+    let mut nodes = with_few_files();
+    nodes.open();
+    let (target, mut forged) = (nodes.settings(0).listen.http, nodes.ballot().to_vec());
+    forged[100] ^= 1;
+    // The bundles are small enough that their own quota of submissions does not stop them first.
+    let forgeries = forged.repeat(60);
+    let request: Arc<[u8]> = post(&nodes, "/v1/bundles", forgeries.len(), &forgeries).into();
+    let (answers, mut attackers) = (Arc::new(Answers::default()), JoinSet::new());
+    // Addresses that hold one permit each may take the last ones too.
+    for attacker in 0..330 {
+        let flood = flood_from(
+            attacker,
+            Duration::from_millis(10),
+            target,
+            request.clone(),
+            answers.clone(),
+        );
+        attackers.spawn_on(flood, nodes.runtime.handle());
+    }
+    eventually("the flood was told busy", || (answers.busy.load(Relaxed) > 50).then_some(()));
+    let member = Member { nodes: &nodes, url: nodes.url(0) };
+    (0..16).for_each(|_| member.votes());
+}
+
+/// The nodes run with `--stop-on-failure`, so a round that had to start again would end its process.
+#[test]
+fn a_node_that_runs_out_of_files_says_so_and_carries_on_when_it_has_some_again() {
+    let mut nodes = Nodes::new();
+    nodes.open();
+    nodes.vote(4);
+    let limit = nodes.limit_files(0, 0);
+    // Its links stay open, so it goes on voting, and needs new files for its journal.
+    nodes.vote(4);
+    let _waits_to_be_accepted = stall(&nodes, nodes.settings(0).listen.http, 1, &[b""]);
+    eventually("the node said why", || nodes.log(0).contains("out of file descr").then_some(()));
+    nodes.limit_files(0, limit);
+    nodes.until_status(0, |status| status.inputs == 8);
+
+    // Now in the mix, where it has blobs to fetch and to store.
+    nodes.close();
+    nodes.until_status(0, |status| status.stage >= Stage::Sealed);
+    nodes.limit_files(0, 0);
+    nodes.until_status(1, |status| status.stage == Stage::Published);
+    nodes.limit_files(0, limit);
+    nodes.finish(0);
 }
