@@ -25,5 +25,12 @@ gaps between slots, spare bits, fill, limit), and other implementations can copy
 ballots are decoded and counted in 52 ms on one 32-core host. A test decodes all 65,536 values of a small form's fields
 and finds each of its 2,100 ballots exactly once.
 
-**What this does not prevent.** Several points decode to the same 30 bytes, so a member can still mark their own output.
-They could as well use the comment.
+**One point for each answer** (2027-01-05). About 4,000 points decode to the same 30 bytes. We had waved that away, since a member
+"could as well use the comment". That stopped being true when comments were mixed apart: the counter was then a 12-bit tag on the
+answers, which a buyer could ask for and find in the record. In a track without comments, a row is now spoiled unless each point has
+the least counter. A tagged vote thus does not count, so a buyer gets nothing but an abstention.
+
+The check tries three lower counters for each point on average, whatever counter its maker chose, eight at a time on the vector
+backends. We did not apply it to rows with a comment, which have room for any mark.
+
+**What this does not prevent.** A rare set of answers is still a tag, and a member can still prove their vote by giving up its randomness.

@@ -105,3 +105,9 @@ def combine(factors, bases):
 def carried(row):
     """The bytes that these concatenated points carry (1.4)."""
     return b"".join(point[1:31] for point in pieces(row, 32))
+
+
+def is_least(point):
+    """Whether no lower counter gives a point that carries the same bytes (1.4)."""
+    counter = point[0] // 2 + 128 * point[31]
+    return not any(is_point(bytes([2 * (k % 128)]) + point[1:31] + bytes([k // 128])) for k in range(counter))

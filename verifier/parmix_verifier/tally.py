@@ -3,7 +3,7 @@
 from collections import Counter
 
 from .encoding import pieces, u16, u32
-from .group import carried
+from .group import carried, is_least
 
 TOTALS = ("ballots", "spoiled", "comments")
 
@@ -13,7 +13,7 @@ def count(form, plaintexts):
     counts = Counter()
     for row in pieces(plaintexts, 32 * form.width):
         ballot = form.decode(carried(row))
-        if ballot is None:
+        if ballot is None or (form.comment_bytes == 0 and not all(map(is_least, pieces(row, 32)))):
             counts["spoiled"] += 1
             continue
         answers, comment = ballot

@@ -94,6 +94,26 @@ pub fn encrypt_garbage(
     submission::encrypt_points(round, key, member, &message, &r)
 }
 
+/// A valid submission of `plaintext`, whose first point is tagged with a counter that is not the least.
+pub fn encrypt_tagged(
+    round: RoundId,
+    key: &PublicKey,
+    member: MemberId,
+    plaintext: &[u8],
+    seed: &[u8; 32],
+) -> Result<Vec<u8>> {
+    let mut message = crate::encoding::encode(plaintext)?;
+    let first = message.first_mut().ok_or(Error::Length)?;
+    let mut word = first.compress();
+    let tagged = (1..128).find_map(|high| {
+        word.0[31] = high;
+        word.decompress()
+    });
+    *first = tagged.ok_or(Error::Unencodable)?;
+    let r = submission::randomizer(round, key, member, plaintext, seed);
+    submission::encrypt_points(round, key, member, &message, &r)
+}
+
 /// A valid submission whose `rG` depends on `seed` alone, so that two members can share it.
 pub fn encrypt_with_shared_factor(
     round: RoundId,

@@ -64,9 +64,8 @@ impl Tally {
     /// Counts a decrypted batch, one row of points an output, on all cores.
     pub fn of(form: &Form, plaintexts: &[u8]) -> Self {
         plaintexts
-            .par_chunks(form.row_len())
-            .with_min_len(1024)
-            .fold(|| Self::new(form), |tally, row| tally.count(form.decode_row(row)))
+            .par_chunks(2048 * form.row_len())
+            .map(|rows| form.decode_rows(rows).into_iter().fold(Self::new(form), Self::count))
             .reduce(|| Self::new(form), Self::merge)
     }
 
@@ -244,6 +243,23 @@ mod tests {
         let tally = Tally::of(&form(), &batch());
         assert_eq!(json!(tally), expected(1));
         assert_eq!(serde_json::from_value::<Tally>(expected(1)).unwrap(), tally);
+    }
+
+    #[test]
+    fn answers_under_any_counter_but_the_least_are_spoiled() {
+        let form = Form { comment_bytes: 0, ..form() };
+        let ballot = Ballot { choices: vec![vec![1], vec![], vec![]], comment: String::new() };
+        let least = encoding::encode(&form.encode(&ballot).unwrap()).unwrap()[0].compress();
+        let mut rows = Vec::new();
+        for (low, high) in (0..128).flat_map(|low| [0, 1, 127].map(|high| (low, high))) {
+            let mut other = least;
+            (other.0[0], other.0[31]) = (2 * low, high);
+            rows.extend(other.decompress().map(|_| other.0));
+        }
+        let tally = Tally::of(&form, rows.as_flattened());
+        assert!(rows.len() > 50);
+        assert_eq!((tally.ballots, tally.spoiled), (1, rows.len() as u64 - 1));
+        assert_eq!(form.decode_row(&least.0), Some(ballot));
     }
 
     #[test]

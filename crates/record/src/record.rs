@@ -114,8 +114,9 @@ impl Record {
         blobs.map(move |(track, batch, blob)| {
             let (form, track) = (track.form(), track.name());
             let plaintexts = self.folder.blob(blob)?;
-            let rows = plaintexts.par_chunks(form.row_len());
-            Ok(rows.map(|row| Output { batch, track, ballot: form.decode_row(row) }).collect())
+            let parts = plaintexts.par_chunks(2048 * form.row_len());
+            let ballots = parts.flat_map_iter(|rows| form.decode_rows(rows));
+            Ok(ballots.map(|ballot| Output { batch, track, ballot }).collect())
         })
     }
 

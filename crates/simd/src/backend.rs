@@ -94,6 +94,11 @@ impl Backend {
         Some(enter!(self, |curve| Points(Box::new(curve::decode(&words)?))))
     }
 
+    /// For each word, whether it is the canonical encoding of a point.
+    pub fn are_points(self, words: &[Word]) -> Vec<bool> {
+        enter!(self, |curve| curve::are_points(words))
+    }
+
     /// As [`Backend::decode`], but several times faster for words that were decoded before.
     ///
     /// Nearly all of decoding is one square root a point. This leaves those in `roots`, and takes

@@ -23,6 +23,10 @@ pub fn decode(words: &[Word]) -> Option<Points> {
     points.collect::<Option<_>>().map(Points)
 }
 
+pub fn are_points(words: &[Word]) -> Vec<bool> {
+    words.iter().map(|&word| CompressedRistretto(word).decompress().is_some()).collect()
+}
+
 pub fn decode_with_roots(words: &[Word], _roots: &mut [Word]) -> Option<Points> {
     decode(words)
 }

@@ -173,8 +173,11 @@ impl Play {
         let ballot = self.parties.plan.ballot(member);
         let mut plaintext = ballot.map_or(form.spoiled(), |ballot| form.encode(&ballot).unwrap());
         // With comments apart, members 6 and 7 spoil only their answers, and member 8 only the comment.
+        // Member 6 does it by tagging the answers with a counter.
+        let tags = member.0 == 6 && form.tracks().contains(&Track::Answers);
+        let encrypt = if tags { parmix_crypto::hazmat::encrypt_tagged } else { encrypt };
         let spoiled = match member.0 {
-            6 | 7 => Some(Track::Answers),
+            7 => Some(Track::Answers),
             8 => Some(Track::Comments),
             _ => None,
         };

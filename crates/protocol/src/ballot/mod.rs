@@ -233,8 +233,28 @@ impl Form {
 
     /// The ballot in one row of a decrypted batch, or `None` if it is spoiled.
     pub fn decode_row(&self, points: &[u8]) -> Option<Ballot> {
-        let (points, _) = points.as_chunks();
-        self.decode(points.iter().map(encoding::decode).collect::<Vec<_>>().as_flattened())
+        self.decode_rows(points).pop().flatten()
+    }
+
+    /// [`decode_row`](Self::decode_row) for each of several rows, which is cheaper.
+    pub fn decode_rows(&self, rows: &[u8]) -> Vec<Option<Ballot>> {
+        let (points, _) = rows.as_chunks();
+        let mut ballots = Vec::with_capacity(points.len() / self.width());
+        for row in points.chunks(self.width()) {
+            let plaintext: Vec<_> = row.iter().map(encoding::decode).collect();
+            ballots.push(self.decode(plaintext.as_flattened()));
+        }
+        // A buyer could ask for a counter of their choice, and find that vote in the record. A row with a
+        // comment has room for any mark, so there the check would gain nothing.
+        if self.comment_bytes == 0 {
+            let are_least = encoding::are_least(points);
+            for (ballot, are_least) in ballots.iter_mut().zip(are_least.chunks(self.width())) {
+                if are_least.contains(&false) {
+                    *ballot = None;
+                }
+            }
+        }
+        ballots
     }
 
     /// A plaintext of the right length that is no ballot: all zeros.

@@ -25,12 +25,29 @@ pub fn decode_with_roots(words: &[Word], roots: &mut [Word]) -> Option<Points> {
     for words in words.chunks(ABREAST * LANES) {
         let roots = roots.next().unwrap_or_default();
         if words.len() > LANES {
-            vectors.extend(decode_abreast::<ABREAST>(words, roots)?);
+            vectors.extend(all_valid(decode_abreast::<ABREAST>(words, roots))?);
         } else {
-            vectors.extend(decode_abreast::<1>(words, roots)?);
+            vectors.extend(all_valid(decode_abreast::<1>(words, roots))?);
         }
     }
     Some(Points { vectors, len: words.len() })
+}
+
+#[apply(vectorised)]
+pub fn are_points(words: &[Word]) -> Vec<bool> {
+    let mut verdicts = Vec::with_capacity(words.len() + ABREAST * LANES);
+    for words in words.chunks(ABREAST * LANES) {
+        let (_, masks) = decode_abreast::<ABREAST>(words, &mut []);
+        for mask in masks {
+            verdicts.extend((0..LANES).map(|lane| mask >> lane & 1 == 1));
+        }
+    }
+    verdicts.truncate(words.len());
+    verdicts
+}
+
+fn all_valid<const N: usize>((points, masks): ([Addend; N], [Mask; N])) -> Option<[Addend; N]> {
+    (masks == [Mask::MAX; N]).then_some(points)
 }
 
 /// As [`inverse_roots`]. It takes `known` if they are right, and otherwise overwrites them.
@@ -53,16 +70,21 @@ fn inverse_roots_or_known<const N: usize>(
     roots
 }
 
-/// Lanes that have no word decode zero, which is the identity.
+/// The points, and which lanes held one. Lanes that have no word decode zero, which is the identity.
 #[apply(vectorised)]
-fn decode_abreast<const N: usize>(words: &[Word], known_roots: &mut [Word]) -> Option<[Addend; N]> {
+fn decode_abreast<const N: usize>(
+    words: &[Word],
+    known_roots: &mut [Word],
+) -> ([Addend; N], [Mask; N]) {
     let words = words.chunks(LANES).chain(std::iter::repeat(&[][..]));
-    let mut valid = Mask::MAX;
+    let mut valid = [Mask::MAX; N];
     let mut parts = [[Fe::ZERO; 4]; N];
     let mut radicands = [Fe::ZERO; N];
-    for ((words, parts), radicand) in words.zip(&mut parts).zip(&mut radicands) {
+    for (((words, parts), radicand), valid) in
+        words.zip(&mut parts).zip(&mut radicands).zip(&mut valid)
+    {
         let (s, canonical) = Fe::read(words);
-        valid &= canonical & !s.is_negative();
+        *valid &= canonical & !s.is_negative();
         let ss = s.square();
         let (u1, u2) = (Fe::ONE.sub(&ss), Fe::ONE.add(&ss));
         let u2_sqr = u2.square();
@@ -71,18 +93,18 @@ fn decode_abreast<const N: usize>(words: &[Word], known_roots: &mut [Word]) -> O
     }
     let roots = inverse_roots_or_known(&radicands, known_roots);
     let mut points = [Addend::IDENTITY; N];
-    for (([s, u1, u2, v], (invsqrt, was_square)), point) in
-        parts.iter().zip(&roots).zip(&mut points)
+    for ((([s, u1, u2, v], (invsqrt, was_square)), point), valid) in
+        parts.iter().zip(&roots).zip(&mut points).zip(&mut valid)
     {
         let den_x = invsqrt.mul(u2);
         let den_y = invsqrt.mul(&den_x).mul(v);
         let x = s.add(s).mul(&den_x).abs();
         let y = u1.mul(&den_y);
         let t = x.mul(&y);
-        valid &= was_square & !t.is_negative() & !y.equals(&Fe::ZERO);
+        *valid &= was_square & !t.is_negative() & !y.equals(&Fe::ZERO);
         *point = Addend::new(&x, &y, &t);
     }
-    (valid == Mask::MAX).then_some(points)
+    (points, valid)
 }
 
 /// What encoding eight points has found: each one's representative `(x/z, y/z)` that decoding will give,

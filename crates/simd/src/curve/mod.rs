@@ -21,7 +21,7 @@ pub use self::{
     buckets::{push_terms, sum, terms},
     combine::{combine, combine_both_signs, combine_decoded},
     edwards::edwards_sum_vanishes,
-    encoding::{decode, decode_with_roots},
+    encoding::{are_points, decode, decode_with_roots},
     masks::{mask, table},
     multiples::multiples,
     secret_sums::secret_sums,

@@ -16,6 +16,9 @@ fn decoded(backend: Backend, points: &[RistrettoPoint]) -> Points {
 
 /// Both accept or both refuse, and what was accepted encodes as it did.
 pub fn decode(words: &[Word]) {
+    let are_points = words.iter().map(|&word| CompressedRistretto(word).decompress().is_some());
+    let are_points = Vec::from_iter(are_points);
+    Backend::detect().for_each(|backend| assert_eq!(backend.are_points(words), are_points));
     let valid = words.iter().all(|word| CompressedRistretto(*word).decompress().is_some());
     for backend in Backend::detect() {
         let points = backend.decode(words);
