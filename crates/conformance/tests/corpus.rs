@@ -15,7 +15,7 @@ fn disagreement(case: &Case) -> Option<String> {
                 && case.signer.as_ref() == flaw.signers().first()
                 && flaw.to_string().contains(case.says)
         }
-        Err(Error::Io { .. }) => false,
+        Err(Error::Io { .. } | Error::Store(_)) => false,
     };
     (!agrees).then(|| format!("{}: {:?}", case.name, verdict.map_err(|error| error.to_string())))
 }

@@ -59,7 +59,7 @@ fn the_outputs_are_the_ballots_behind_the_inputs() {
         found.sort();
         cast.sort();
         assert_eq!(found, cast);
-        let digests = record.inputs().into_iter().map(|input| input.submission);
+        let digests = record.inputs().unwrap().into_iter().map(|input| input.submission);
         assert!(digests.eq(play.inputs.iter().map(|input| input.digest())));
     }
 }
@@ -200,7 +200,7 @@ fn known_inputs_are_followed_by_their_comments() {
     let record = Record::open(dir.path()).unwrap();
     let outputs: Vec<_> = record.outputs().flat_map(Result::unwrap).collect();
     let (mut known, mut paths) = (Vec::new(), Vec::new());
-    for (input, submission) in record.inputs().into_iter().zip(&play.inputs).take(33) {
+    for (input, submission) in record.inputs().unwrap().into_iter().zip(&play.inputs).take(33) {
         let ballot = play.parties.plan.ballot(submission.member());
         let output = outputs.iter().find(|output| output.ballot == ballot).unwrap();
         paths.push((input.batch.unwrap(), output.batch));

@@ -66,7 +66,8 @@ fn outcomes(play: &Play) -> [usize; 5] {
     let state = play.state();
     let (mix, seal) = (state.progress().mix().unwrap(), state.progress().seal().unwrap());
     let input = |number: u32| &play.inputs[number as usize];
-    let leader = |number| state.inputs().find(input(number)).unwrap().1.height as usize % 3;
+    let leader =
+        |number| state.inputs().find(input(number)).unwrap().unwrap().1.height as usize % 3;
     let assignments = [
         mix.layout().assign(&mix.coin()),
         assign_by(|number| number as usize / SURROUNDED.len()),

@@ -144,7 +144,7 @@ fn changes() {
         "changes.json",
         json!({
             "manifest": String::from_utf8(p.round.manifest().to_bytes()).unwrap(), "round": p.round.id(),
-            "roll": hex(p.roll.as_bytes()), "key": hex(play.key().to_bytes()),
+            "roll": hex(p.roll.to_bytes().unwrap()), "key": hex(play.key().to_bytes()),
             "reissue": hex(reissue), "revocation": hex(revocation),
             "member": 11, "versions": [0, 1], "signing_seeds": seeds, "submission": hex(submission),
         }),

@@ -3,7 +3,9 @@
 use std::io;
 
 use parmix_crypto::{BatchId, ServerId, Step};
-use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task, Track};
+use parmix_protocol::{
+    Held, Mix, OfferId, Offered, Progress, Statement, Task, Track, store::StoreError,
+};
 
 use crate::scheduler::Duty;
 
@@ -90,6 +92,8 @@ pub enum JobError {
          and tell the organiser"
     )]
     SecondConfirmation,
+    #[error(transparent)]
+    Store(#[from] StoreError),
     #[error(transparent)]
     Crypto(#[from] parmix_crypto::Error),
     #[error(

@@ -11,7 +11,7 @@ use parmix_core::{
 };
 use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::chain::{NodeId, Verdict};
-use parmix_protocol::{Roll, Signed, Statement, Submission};
+use parmix_protocol::{Signed, Statement, Submission};
 
 fn catch_up(ledger: &Ledger, play: &Play) {
     for block in play.blocks.iter().skip(ledger.snapshot().height as usize) {
@@ -20,7 +20,7 @@ fn catch_up(ledger: &Ledger, play: &Play) {
 }
 
 fn ledger_after(play: &Play) -> Ledger {
-    let roll = Roll::new(play.round(), play.parties.roll.as_bytes().to_vec()).unwrap();
+    let roll = play.parties.roll.clone();
     let ledger = Ledger::new(play.round().clone(), Arc::new(roll), ServerId(0).into());
     catch_up(&ledger, play);
     ledger

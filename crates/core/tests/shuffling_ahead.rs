@@ -14,7 +14,7 @@ use parmix_core::{
     worker::Honest,
 };
 use parmix_crypto::{BatchId, Digest, ServerId, Step};
-use parmix_protocol::{Blob, Roll, Statement};
+use parmix_protocol::{Blob, Statement};
 
 /// A disk with blobs and no journal.
 #[derive(Default)]
@@ -59,7 +59,7 @@ fn a_server_that_worked_ahead_on_a_losing_offer_shuffles_the_winning_one() {
     for bytes in loser.blobs.iter().chain(&winner.blobs) {
         disk.write(Blob::of(bytes), bytes).unwrap();
     }
-    let roll = Roll::new(play.round(), play.parties.roll.as_bytes().to_vec()).unwrap();
+    let roll = play.parties.roll.clone();
     let ledger = Ledger::new(play.round().clone(), Arc::new(roll), me.into());
     let worker = Honest::new(me, Parties::secret(me), Arc::new(ledger), disk);
 

@@ -214,7 +214,7 @@ impl Rehearsal {
                 blocks.extend(page.into_iter().map(|(block, _)| block));
             }
             if state.progress().seal().is_some() {
-                return Some((Input::all(&state), blocks));
+                return Some((Input::all(&state).ok()?, blocks));
             }
         }
         None

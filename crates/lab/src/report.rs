@@ -77,7 +77,7 @@ impl Rehearsal {
             |span: std::time::Duration| record.as_ref().map(|_| rounded(span.as_secs_f64()));
 
         let (unfinished_inputs, unfinished_blocks) = played.unfinished.take().unzip();
-        let inputs = record.as_ref().map(Record::inputs).or(unfinished_inputs);
+        let inputs = record.as_ref().map(Record::inputs).transpose()?.or(unfinished_inputs);
         jsonl::write(&self.out.inputs(), inputs.iter().flatten())?;
         let outputs = self.write_outputs(record.as_ref(), &mut played.broken)?;
         let progress = record.as_ref().map(Record::progress);

@@ -82,7 +82,7 @@ impl Submission {
         let signed = self.versions().iter().zip(signatures);
         for ((issuer, half), (&version, &signature)) in halves.zip(signed) {
             let key =
-                if version == 0 { roll.key(issuer, self.member()) } else { half.key(version) };
+                if version == 0 { roll.key(issuer, self.member())? } else { half.key(version) };
             signings.push((key.ok_or(Reason::NotOnRoll)?, digest.0, Signature(signature)));
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use parmix_crypto::{ServerId, Step};
 
-use crate::{BadExtension, Forged, OfferId, Reason, Task};
+use crate::{BadExtension, Forged, OfferId, Reason, Task, store::StoreError};
 
 /// The rule that an entry breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,6 +50,9 @@ pub enum Invalid {
     FalseEndorsement,
     #[error("the last shuffle is accepted, so the round can no longer be aborted")]
     TooLateToAbort,
+    /// No verdict on the entry: this machine could not tell.
+    #[error(transparent)]
+    Store(#[from] StoreError),
 }
 
 /// Why a block cannot follow the one before.
@@ -61,6 +64,9 @@ pub enum BadBlock {
     #[error("entry {index} of block {height}{} is invalid: {why}", signed_by(*.signer))]
     /// `signer` is set only if the block's statements are authentic up to this one.
     Entry { height: u64, index: usize, signer: Option<ServerId>, why: Invalid },
+    /// No verdict on the block: this machine could not tell.
+    #[error(transparent)]
+    Store(#[from] StoreError),
 }
 
 fn signed_by(signer: Option<ServerId>) -> String {

@@ -22,6 +22,7 @@ pub mod federation;
 pub mod layout;
 pub mod manifest;
 pub mod result;
+pub mod store;
 pub mod tally;
 pub mod text;
 
@@ -31,6 +32,7 @@ mod encode;
 mod entry;
 mod extension;
 mod invalid;
+mod place;
 mod receipt;
 mod refusal;
 mod roll;
@@ -45,6 +47,7 @@ pub use change::{Action, Change, IssuerId, MAX_VERSION, SignedChange};
 pub use entry::{DEAL_PART_BYTES, Entry, GiveUp, MAX_REASON_BYTES, Statement};
 pub use extension::{BadExtension, Consent, Extension, ExtensionState, ServerSignature};
 pub use invalid::{BadBlock, Invalid};
+pub use place::Place;
 pub use receipt::{Receipt, ReceiptError};
 pub use refusal::{Reason, Refusal};
 pub use roll::{Roll, WrongRoll};
@@ -52,7 +55,7 @@ pub use round::Round;
 pub use signed::{Forged, Signable, Signed};
 pub use state::{
     AcceptedMix, Blamed, Changes, Credentials, Draft, Ending, Evidence, Half, Inputs, Keygen, Mix,
-    MixTrack, Offered, Place, Progress, Seal, Stage, State,
+    MixTrack, Offered, Progress, Seal, Stage, State,
 };
 pub use submission::Submission;
 pub use task::{Blob, Held, Offer, OfferId, Source, Task, TwoOffers, concat};

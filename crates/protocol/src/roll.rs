@@ -2,15 +2,22 @@
 
 use std::sync::Arc;
 
-use parmix_crypto::{Digest, MemberId, sign::VerifyingKey};
+use parmix_crypto::{MemberId, sign::VerifyingKey};
 
-use crate::{IssuerId, Round};
+use crate::{
+    IssuerId, Round,
+    store::{RollStore, StoreError},
+};
+
+const KEY_LEN: usize = 32;
+const PIECE_BYTES: u64 = 1 << 18;
 
 /// The roll that a manifest names. As a file it is the 32-byte keys, concatenated. Clones share them.
 #[derive(Clone)]
 pub struct Roll {
-    bytes: Arc<Vec<u8>>,
-    members: usize,
+    store: Arc<dyn RollStore>,
+    len: u64,
+    members: u32,
 }
 
 /// The bytes are not the roll that the manifest names.
@@ -21,32 +28,49 @@ pub struct WrongRoll;
 impl Roll {
     /// The length of a round's `roll.bin`.
     pub fn file_len(round: &Round) -> u64 {
-        32 * u64::from(round.manifest().members) * round.issuer_count() as u64
+        KEY_LEN as u64 * u64::from(round.manifest().members) * round.issuer_count() as u64
     }
 
-    /// Checks `roll.bin` against the manifest.
-    pub fn new(round: &Round, bytes: Vec<u8>) -> Result<Self, WrongRoll> {
-        let (manifest, fits) = (round.manifest(), bytes.len() as u64 == Self::file_len(round));
-        if fits && Digest::of(&bytes) == manifest.roll {
-            Ok(Self { bytes: bytes.into(), members: manifest.members as usize })
+    /// Checks `roll.bin` against the manifest. Plain bytes are a store that keeps it in memory.
+    pub fn new(round: &Round, store: impl RollStore + 'static) -> Result<Self, WrongRoll> {
+        let (manifest, len) = (round.manifest(), Self::file_len(round));
+        if store.name() == (manifest.roll, len) {
+            Ok(Self { store: Arc::new(store), len, members: manifest.members })
         } else {
             Err(WrongRoll)
         }
     }
 
-    /// The keys that one issuer put on the roll.
-    pub fn part(&self, issuer: IssuerId) -> &[[u8; 32]] {
-        let start = issuer.index() * self.members;
-        self.bytes.as_chunks().0.get(start..start + self.members).unwrap_or_default()
-    }
-
     /// The key that an issuer gave a member at first, if the roll has that member.
-    pub fn key(&self, issuer: IssuerId, member: MemberId) -> Option<VerifyingKey> {
-        self.part(issuer).get(member.index()).copied().map(VerifyingKey)
+    pub fn key(
+        &self,
+        issuer: IssuerId,
+        member: MemberId,
+    ) -> Result<Option<VerifyingKey>, StoreError> {
+        let position = u64::from(issuer.0) * u64::from(self.members) + u64::from(member.0);
+        let offset = position * KEY_LEN as u64;
+        if member.0 >= self.members || offset >= self.len {
+            return Ok(None);
+        }
+        let mut key = [0; KEY_LEN];
+        self.store.read(offset, &mut key)?;
+        Ok(Some(VerifyingKey(key)))
     }
 
-    /// The file's content.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.bytes
+    /// The file's content, a piece at a time.
+    pub fn pieces(&self) -> impl Iterator<Item = Result<Vec<u8>, StoreError>> + use<> {
+        let roll = self.clone();
+        (0..self.len).step_by(PIECE_BYTES as usize).map(move |offset| {
+            let mut piece = vec![0; PIECE_BYTES.min(roll.len - offset) as usize];
+            roll.store.read(offset, &mut piece)?;
+            Ok(piece)
+        })
+    }
+
+    /// The file's whole content, in memory.
+    pub fn to_bytes(&self) -> Result<Vec<u8>, StoreError> {
+        let mut bytes = vec![0; self.len as usize];
+        self.store.read(0, &mut bytes)?;
+        Ok(bytes)
     }
 }

@@ -3,9 +3,12 @@
 //! With two issuers, the version of the second half follows the proof, and each half signs. The two keys are never
 //! added up, so neither issuer can choose its key to cancel the other's.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use parmix_crypto::{
-    Digest, Error, MemberId, PublicKey, RoundId, sign::SigningKey, submission as encrypted,
+    Digest, Error, MemberId, PublicKey, RoundId, ciphertext_len, sign::SigningKey,
+    submission as encrypted,
 };
 
 use crate::{MAX_VERSION, Reason, Round, manifest::MAX_ISSUERS};
@@ -122,6 +125,14 @@ impl Submission {
     /// The part that is mixed.
     pub fn ciphertext(&self) -> &[u8] {
         self.body().get(..self.ciphertext_len).unwrap_or_default()
+    }
+
+    /// Appends its ciphertext in a track of these columns to `rows`: the first point, and then those columns.
+    pub fn push_row(&self, columns: &Range<usize>, rows: &mut Vec<u8>) {
+        let own = ciphertext_len(columns.start)..ciphertext_len(columns.end);
+        for part in [0..ciphertext_len(0), own] {
+            rows.extend_from_slice(self.ciphertext().get(part).unwrap_or_default());
+        }
     }
 
     /// The whole submission, as it is sent and stored.

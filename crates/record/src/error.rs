@@ -5,6 +5,7 @@ use std::{fmt, io, path::PathBuf};
 use parmix_crypto::{Digest, MemberId, RoundId, ServerId};
 use parmix_protocol::{
     Invalid, OfferId, Place, WrongRoll, chain::ChainError, manifest::ManifestError,
+    store::StoreError,
 };
 use serde::Serialize;
 
@@ -19,6 +20,9 @@ pub enum Error {
         /// What the system said.
         error: io::Error,
     },
+    /// The machine failed to keep the inputs or the roll, which says nothing about the record either.
+    #[error(transparent)]
+    Store(#[from] StoreError),
     /// The record is wrong.
     #[error(transparent)]
     Flaw(#[from] Flaw),

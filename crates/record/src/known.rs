@@ -79,7 +79,7 @@ impl Record {
             }
         }
         let inputs =
-            self.inputs().into_iter().filter(|input| submissions.contains(&input.submission));
+            self.inputs()?.into_iter().filter(|input| submissions.contains(&input.submission));
         let assigned: HashMap<_, _> = inputs
             .filter_map(|input| Some((input.submission, input.batch_in(layout.track())?)))
             .collect();

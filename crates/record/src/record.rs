@@ -51,10 +51,13 @@ impl Input {
     }
 
     /// The inputs of a board, in its order.
-    pub fn all(state: &State) -> Vec<Self> {
-        let unassigned = |submission| Input { submission, batch: None, comment_batch: None };
-        let mut inputs: Vec<_> = state.inputs().digests().map(unassigned).collect();
-        let Some(mix) = state.progress().mix() else { return inputs };
+    pub fn all(state: &State) -> Result<Vec<Self>, Error> {
+        let mut inputs = Vec::new();
+        for number in 0..state.progress().inputs() {
+            let submission = state.inputs().digest(number)?;
+            inputs.push(Input { submission, batch: None, comment_batch: None });
+        }
+        let Some(mix) = state.progress().mix() else { return Ok(inputs) };
         for layout in mix.tracks().map(MixTrack::layout) {
             for (batch, numbers) in layout.batch_ids().zip(layout.assign(&mix.coin())) {
                 for number in numbers {
@@ -68,7 +71,7 @@ impl Input {
                 }
             }
         }
-        inputs
+        Ok(inputs)
     }
 }
 
@@ -102,7 +105,7 @@ impl Record {
     }
 
     /// The inputs, in board order.
-    pub fn inputs(&self) -> Vec<Input> {
+    pub fn inputs(&self) -> Result<Vec<Input>, Error> {
         Input::all(&self.state)
     }
 

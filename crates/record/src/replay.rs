@@ -63,7 +63,7 @@ impl Replay for State {
 pub(crate) fn replay(
     state: &mut State,
     mut blocks: impl Iterator<Item = Result<impl Borrow<Block>, Error>> + Send,
-    mut inspect: impl FnMut(&Stretch) -> Result<(), Flaw> + Send,
+    mut inspect: impl FnMut(&Stretch) -> Result<(), Error> + Send,
 ) -> Result<(), Error> {
     let mut stretch = Stretch::default();
     let mut applied = apply_stretch(&mut blocks, state, &mut stretch);
@@ -103,17 +103,18 @@ fn apply_stretch(
 }
 
 /// Applies the next block of a record.
-fn apply(state: &mut State, block: &Block) -> Result<Vec<Entry>, Flaw> {
+fn apply(state: &mut State, block: &Block) -> Result<Vec<Entry>, Error> {
     if let Some(end) = state.progress().end_height() {
-        return Err(Flaw::Overlong(end));
+        return Err(Flaw::Overlong(end).into());
     }
     state.apply(block).map_err(|bad| match bad {
         BadBlock::OutOfOrder { height, .. } => {
-            Flaw::Uncertified { height, why: ChainError::BrokenChain(height) }
+            Flaw::Uncertified { height, why: ChainError::BrokenChain(height) }.into()
         }
         BadBlock::Entry { height, index, signer, why } => {
             let place = Place { height, index: index as u32 };
-            Flaw::Entry { place, signer: signer.map(Signer::Server), why }
+            Flaw::Entry { place, signer: signer.map(Signer::Server), why }.into()
         }
+        BadBlock::Store(error) => error.into(),
     })
 }

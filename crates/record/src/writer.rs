@@ -64,7 +64,7 @@ impl<R: Replay> Writer<R> {
         }
         fs::create_dir_all(folder.path(BLOBS)).map_err(at(dir))?;
         write(&folder, MANIFEST, &round.manifest().to_bytes())?;
-        write(&folder, ROLL, roll.as_bytes())?;
+        write_roll(&folder, roll)?;
         if let Some(writer) = Self::resume(&folder, round, new_replay()) {
             return Ok(writer);
         }
@@ -199,6 +199,19 @@ impl Blobs {
     pub fn read(&self, blob: Blob) -> Result<Bytes, Error> {
         self.0.unchecked_blob(blob)
     }
+}
+
+fn write_roll(folder: &Folder, roll: &Roll) -> Result<(), Error> {
+    let path = folder.path(ROLL);
+    // `roll` may be reading this very file, so it is never truncated to less.
+    let file = File::options().write(true).create(true).truncate(false).open(&path);
+    let (mut file, mut len) = (file.map_err(at(&path))?, 0);
+    for piece in roll.pieces() {
+        let piece = piece?;
+        file.write_all(&piece).map_err(at(&path))?;
+        len += piece.len() as u64;
+    }
+    file.set_len(len).map_err(at(path))
 }
 
 fn write(folder: &Folder, name: &str, bytes: &[u8]) -> Result<(), Error> {

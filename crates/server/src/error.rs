@@ -3,7 +3,7 @@
 use std::{io, net::SocketAddr, path::PathBuf};
 
 use parmix_core::job::JobError;
-use parmix_protocol::BadBlock;
+use parmix_protocol::{BadBlock, store::StoreError};
 
 /// Why a node, or one of its rounds, stopped.
 #[derive(Debug, thiserror::Error)]
@@ -17,6 +17,8 @@ pub enum Error {
     Board(#[from] parmix_board::Error),
     #[error(transparent)]
     Work(#[from] JobError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
     #[error("cannot use {0} for TLS: {1}; check [tls.files] in node.toml")]
     Tls(PathBuf, String),
     #[error("cannot listen on {0}: {1}; stop what holds the port, or change it in node.toml")]

@@ -23,6 +23,7 @@ mod error;
 mod exchange;
 mod host;
 mod http;
+pub mod memory;
 mod net;
 mod node;
 mod open_files;

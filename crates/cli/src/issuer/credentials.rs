@@ -81,11 +81,12 @@ fn letters_issuer(args: &Args, round: &Round, map: &Map) -> Result<Issuer> {
     let bytes = Zeroizing::new(files::read(&args.letters_secret)?);
     let (seed, used_for) =
         bytes.split_first_chunk().with_context(|| format!("{secret} is not from `parmix roll`"))?;
-    let on_roll =
-        Roll::new(round, files::read(&args.roll)?).with_context(|| format!("cannot use {roll}"))?;
+    let whole = bytes::Bytes::from(files::read(&args.roll)?);
+    Roll::new(round, whole.clone()).with_context(|| format!("cannot use {roll}"))?;
     let issuer = Issuer::at(map.id, seed);
+    let own_part = issuer.roll(round.manifest().members);
     ensure!(
-        issuer.roll(round.manifest().members) == on_roll.part(map.id).as_flattened(),
+        whole.chunks(own_part.len().max(1)).nth(map.id.index()).unwrap_or_default() == own_part,
         "your part of this round's roll was not made from {secret}. If that is the right file, someone has \
          changed your keys: send no letters, and tell the bodies"
     );

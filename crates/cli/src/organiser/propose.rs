@@ -3,6 +3,7 @@
 use std::{path::PathBuf, pin::pin, process::ExitCode};
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use futures::StreamExt;
 use parmix_api::RoundState;
 use parmix_client::FederationClient;
@@ -40,7 +41,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let Args { office, output, replaces, .. } = &args;
     let (federation, round) = (office.federation()?, files::read_round(&args.manifest)?);
-    let (id, roll) = (round.id(), Roll::new(&round, files::read(&args.roll)?)?);
+    let (id, roll) = (round.id(), Bytes::from(files::read(&args.roll)?));
+    Roll::new(&round, roll.clone())?;
     ensure!(
         *replaces != Some(id),
         "--replaces names this very manifest; make the corrected one first"
@@ -49,7 +51,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         replaces.is_none_or(|old| office.has_proposed(old)),
         "--replaces names no round that was proposed from here"
     );
-    let terms = Terms::of(&federation, office.keys_of(id)?, &round, roll.as_bytes());
+    let terms = Terms::of(&federation, office.keys_of(id)?, &round, &roll);
     let key = office.key()?;
     let proposal = RoundProposal::new(Terms { replaces: *replaces, ..terms }, &key);
     proposal.check(&federation)?;
@@ -57,7 +59,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     office.note_proposed(id)?;
 
     let (client, manifest) = (FederationClient::new(&federation)?, round.manifest().to_bytes());
-    let mut answers = pin!(client.propose(&proposal, &manifest, roll.as_bytes(), &key));
+    let mut answers = pin!(client.propose(&proposal, &manifest, &roll, &key));
     let mut holders = 0;
     while let Some((node, answer)) = answers.next().await {
         holders += usize::from(matches!(answer, Ok(RoundState::Proposed | RoundState::Approved)));

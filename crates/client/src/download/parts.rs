@@ -60,7 +60,7 @@ impl<'a> Parts<'a> {
     pub async fn roll(&self) -> Result<Roll, Error> {
         let len = Roll::file_len(self.round);
         let wanted = self.of_any_node("the roll", "/v1/roll".into(), len, len as usize);
-        let accept = |bytes: Bytes| Roll::new(self.round, bytes.into()).map_err(NodeError::lie);
+        let accept = |bytes: Bytes| Roll::new(self.round, bytes).map_err(NodeError::lie);
         self.sources.get(wanted, |bytes| ready(accept(bytes).map_err(Setback::Node))).await
     }
 

@@ -125,7 +125,8 @@ impl Play {
         for numbers in track.layout().assign(&mixing.coin) {
             let mut batch = Batch::default();
             for number in numbers {
-                track.push_row(self.inputs[number as usize].ciphertext(), &mut batch.rows);
+                let columns = self.parties.round.manifest().form.columns(track.name());
+                self.inputs[number as usize].push_row(&columns, &mut batch.rows);
             }
             mixing.batches.push(batch);
         }

@@ -69,7 +69,7 @@ impl Play {
             self.blobs.iter().map(|(&digest, blob)| (folder::blob_name(digest), blob.clone()));
         Files(blobs.collect())
             .with(folder::MANIFEST, self.round().manifest().to_bytes())
-            .with(folder::ROLL, self.parties.roll.as_bytes())
+            .with(folder::ROLL, self.parties.roll.to_bytes().unwrap())
             .with(folder::RESULT, self.result().to_bytes())
             .with_board(&self.blocks, &self.finality())
     }

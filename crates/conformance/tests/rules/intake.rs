@@ -91,8 +91,11 @@ fn a_members_first_submission_stands() {
     for again in [&first, &second] {
         assert_eq!(play.judge(again.clone()), Err(Reason::AlreadySubmitted.into()));
     }
-    assert_eq!(state.inputs().find(&parse(&play, first)).map(|(number, _)| number), Some(1));
-    assert_eq!(state.inputs().find(&parse(&play, second)), None);
+    assert_eq!(
+        state.inputs().find(&parse(&play, first)).unwrap().map(|(number, _)| number),
+        Some(1)
+    );
+    assert_eq!(state.inputs().find(&parse(&play, second)).unwrap(), None);
 }
 
 #[test]

@@ -95,6 +95,7 @@ impl Ledger {
             match submission.check(&self.roll, &progress) {
                 Ok(()) => {}
                 Err(Invalid::Refused(reason)) => return refuse(reason),
+                Err(Invalid::Store(_)) => return Admission::Retry(Retry::Busy),
                 Err(_) if progress.closed() => return refuse(Reason::Closed),
                 Err(Invalid::Early) => return Admission::Retry(Retry::Early),
                 Err(_) => return Admission::Retry(Retry::NoKey),

@@ -33,16 +33,17 @@ use intake::Intake;
 use parking_lot::{Mutex, RwLock};
 use parmix_crypto::{BatchId, MemberId};
 use parmix_protocol::{
-    BadBlock, Draft, Entry, Mix, Place, Progress, Reason, Roll, Round, Signed, State, Statement,
-    Submission,
+    BadBlock, Draft, Entry, Invalid, Mix, Place, Progress, Reason, Roll, Round, Signed, State,
+    Statement, Submission,
     chain::{Block, NodeId},
+    store::StoreError,
 };
 pub use saving::Save;
 use statements::StatementPool;
 pub use tick::Tick;
 use tokio::sync::watch;
 
-use crate::drain::extensions::Extensions;
+use crate::{drain::extensions::Extensions, job::JobError};
 
 /// A copy of the final state as of one block, which can be kept without holding the ledger's locks.
 #[derive(Clone)]
@@ -74,24 +75,26 @@ pub struct Ledger {
     /// The extensions as they were last written to the journal.
     saved_extensions: Mutex<Extensions>,
     intake: Mutex<Intake>,
-    /// Every input's ciphertext, in board order. A witness keeps none.
-    ciphertexts: Option<RwLock<Vec<u8>>>,
     /// The numbers of the inputs that the coin gave to each batch, of every track.
     assignment: OnceLock<Vec<Vec<u32>>>,
     snapshots: watch::Sender<Snapshot>,
 }
 
 impl Ledger {
-    /// The ledger of node `me`, before the first block.
+    /// The ledger of node `me`, before the first block. It keeps the inputs in memory.
     pub fn new(round: Arc<Round>, roll: Arc<Roll>, me: NodeId) -> Self {
-        let state = State::new(round.clone()).with_room_for(round.manifest().members as usize);
+        Self::with_state(State::new(round), roll, me)
+    }
+
+    /// The ledger of node `me`, on a state that has applied no block.
+    pub fn with_state(state: State, roll: Arc<Roll>, me: NodeId) -> Self {
+        let round = state.progress().round().clone();
         Self {
             snapshots: watch::Sender::new(snapshot_of(&state)),
             state: RwLock::new(state),
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
-            ciphertexts: round.as_server(me).map(|_| RwLock::default()),
             assignment: OnceLock::new(),
             round,
             roll,
@@ -142,7 +145,7 @@ impl Ledger {
     }
 
     /// Where the member's input is on the board, if they have one.
-    pub fn place_of(&self, member: MemberId) -> Option<Place> {
+    pub fn place_of(&self, member: MemberId) -> Result<Option<Place>, StoreError> {
         self.state.read().inputs().place_of(member)
     }
 
@@ -189,7 +192,7 @@ impl Ledger {
         let inputs = entries.iter().filter_map(Entry::submission);
         {
             let mut intake = self.intake.lock();
-            inputs.clone().for_each(|input| intake.pool.remove_member(input.member()));
+            inputs.for_each(|input| intake.pool.remove_member(input.member()));
             for change in entries.iter().filter_map(Entry::change) {
                 intake.pool.drop_refused(change.body.member, &state);
             }
@@ -198,10 +201,6 @@ impl Ledger {
             if state.progress().closed() {
                 intake.close(&state);
             }
-        }
-        if let Some(ciphertexts) = &self.ciphertexts {
-            let mut ciphertexts = ciphertexts.write();
-            inputs.for_each(|input| ciphertexts.extend_from_slice(input.ciphertext()));
         }
         self.snapshots.send_replace(snapshot_of(&state));
         Ok(entries)
@@ -217,29 +216,22 @@ impl Ledger {
         let (indices, unknown): (Vec<_>, Vec<_>) =
             entries.iter().enumerate().filter(|(_, entry)| !is_known(entry)).unzip();
         let forged = Entry::first_forged(&unknown, &self.roll, &after);
-        let Some((position, why)) = forged else { return Ok(()) };
+        let (position, why) = match forged {
+            None => return Ok(()),
+            Some((_, Invalid::Store(error))) => return Err(error.into()),
+            Some(forged) => forged,
+        };
         let (height, index) = (block.header().height, indices.get(position).copied().unwrap_or(0));
         Err(BadBlock::Entry { height, index, signer: None, why })
     }
 
-    /// Frees the inputs' memory, once every shuffle is held and none can have to be computed again.
-    pub fn drop_ciphertexts(&self) {
-        if let Some(ciphertexts) = &self.ciphertexts {
-            *ciphertexts.write() = Vec::new();
-        }
-    }
-
-    /// The ciphertexts that the coin assigned to a batch. A witness has none.
-    pub fn batch(&self, mix: &Mix, batch: BatchId) -> Option<Vec<u8>> {
+    /// The ciphertexts that the coin assigned to a batch.
+    pub fn batch(&self, mix: &Mix, batch: BatchId) -> Result<Vec<u8>, JobError> {
         let assign = || mix.tracks().flat_map(|it| it.layout().assign(&mix.coin())).collect();
-        let (assignment, track) = (self.assignment.get_or_init(assign), mix.track_of(batch));
-        let (numbers, len) = (assignment.get(batch.index())?, self.round.ciphertext_len());
-        let ciphertexts = self.ciphertexts.as_ref()?.read();
-        let mut rows = Vec::with_capacity(numbers.len() * track.ciphertext_len());
-        for &number in numbers {
-            track.push_row(ciphertexts.get(number as usize * len..)?.get(..len)?, &mut rows);
-        }
-        Some(rows)
+        let numbers = self.assignment.get_or_init(assign).get(batch.index());
+        // The state's lock is not held while the rows are read, or blocks would wait for that.
+        let inputs = self.state.read().inputs().clone();
+        Ok(inputs.rows(mix.track_of(batch).name(), numbers.ok_or(JobError::NotDue)?)?)
     }
 }
 
@@ -261,6 +253,10 @@ fn snapshot_of(state: &State) -> Snapshot {
 }
 
 fn decision(state: &State, submission: &Submission) -> Option<Decision> {
-    let input = state.inputs().find(submission).map(|(_, place)| Decision::Input(place));
-    input.or_else(|| state.refusal(submission).map(Decision::Refused))
+    match state.inputs().find(submission) {
+        Ok(Some((_, place))) => Some(Decision::Input(place)),
+        Ok(None) => state.refusal(submission).map(Decision::Refused),
+        // It may be an input, so it must not be refused.
+        Err(_) => None,
+    }
 }

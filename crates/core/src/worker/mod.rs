@@ -108,9 +108,7 @@ impl Honest {
     /// The ciphertexts that a source names.
     pub fn load(&self, mix: &Mix, source: Option<Source>) -> Result<Bytes, JobError> {
         match source.ok_or(JobError::NotDue)? {
-            Source::Board(batch) => {
-                Ok(self.ledger.batch(mix, batch).ok_or(JobError::NotDue)?.into())
-            }
+            Source::Board(batch) => Ok(self.ledger.batch(mix, batch)?.into()),
             Source::Blobs(parts) => Ok(concat(&self.read(&parts)?)),
         }
     }

@@ -8,7 +8,7 @@ use parmix_core::{
     ledger::Ledger,
 };
 use parmix_protocol::{
-    Entry, GiveUp, Roll, Signed,
+    Entry, GiveUp, Signed,
     chain::{Block, NodeId, Verdict},
 };
 
@@ -50,7 +50,7 @@ pub fn hear(data: &[u8]) -> usize {
 }
 
 fn ledger_after(play: &Play, blocks: &[Block]) -> Ledger {
-    let roll = Roll::new(play.round(), play.parties.roll.as_bytes().to_vec()).unwrap();
+    let roll = play.parties.roll.clone();
     let ledger = Ledger::new(play.round().clone(), Arc::new(roll), NodeId(0));
     blocks.iter().for_each(|block| drop(ledger.finalize(block).unwrap()));
     ledger

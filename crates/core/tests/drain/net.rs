@@ -13,7 +13,7 @@ use parmix_core::{
 };
 use parmix_crypto::{BatchId, Digest, Step};
 use parmix_protocol::{
-    Blob, Roll, Submission,
+    Blob, Submission,
     chain::{Block, NodeId, Verdict},
 };
 
@@ -48,7 +48,7 @@ impl Net {
 
     fn start(&self, node: u16) -> Ledger {
         let (round, disk) = (self.play.round(), &self.disks[usize::from(node)]);
-        let roll = Roll::new(round, self.play.parties.roll.as_bytes().to_vec()).unwrap();
+        let roll = self.play.parties.roll.clone();
         let ledger = Ledger::new(round.clone(), Arc::new(roll), NodeId(node));
         ledger.load_saved(&disk.submissions.lock());
         ledger.load_extensions(disk).unwrap();

@@ -1,49 +1,74 @@
-//! The index of the inputs: enough to refuse a second one, and to find the first.
+//! The inputs: enough to refuse a second one, to find the first, and to mix them all.
 
-use std::collections::{HashMap, HashSet};
+use std::{collections::HashSet, sync::Arc};
 
 use parmix_crypto::{Digest, MemberId};
 
-use crate::{Reason, Submission};
+use crate::{
+    Invalid, Place, Reason, Submission, Track,
+    store::{InputStore, StoreError},
+};
 
-/// Where an entry stands on the board.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
-    /// Its block.
-    pub height: u64,
-    /// Its position in the block.
-    pub index: u32,
-}
-
-/// The submissions admitted so far.
-#[derive(Default)]
-pub struct Inputs {
-    number_of: HashMap<MemberId, u32>,
-    randomness: HashSet<[u8; 32]>,
-    in_order: Vec<(Digest, Place)>,
-}
+/// The submissions admitted so far. A clone shares them, and so sees later ones too.
+#[derive(Clone)]
+pub struct Inputs(pub(super) Arc<dyn InputStore>);
 
 impl Inputs {
     /// The number of this very submission, in board order, and its place, if it is an input.
-    pub fn find(&self, submission: &Submission) -> Option<(u32, Place)> {
-        let number = *self.number_of.get(&submission.member())?;
-        let (digest, place) = self.in_order.get(number as usize)?;
-        (*digest == submission.digest()).then_some((number, *place))
+    pub fn find(&self, submission: &Submission) -> Result<Option<(u32, Place)>, StoreError> {
+        let Some(number) = self.0.number_of(submission.member())? else { return Ok(None) };
+        let (digest, place) = self.0.get(number)?;
+        Ok((digest == submission.digest()).then_some((number, place)))
     }
 
     /// The place of the member's input, if they have one.
-    pub fn place_of(&self, member: MemberId) -> Option<Place> {
-        Some(self.in_order.get(*self.number_of.get(&member)? as usize)?.1)
+    pub fn place_of(&self, member: MemberId) -> Result<Option<Place>, StoreError> {
+        let Some(number) = self.0.number_of(member)? else { return Ok(None) };
+        Ok(Some(self.0.get(number)?.1))
     }
 
-    /// The digest of each input, in board order.
-    pub fn digests(&self) -> impl ExactSizeIterator<Item = Digest> {
-        self.in_order.iter().map(|(digest, _)| *digest)
+    /// The digest of an input.
+    pub fn digest(&self, number: u32) -> Result<Digest, StoreError> {
+        Ok(self.0.get(number)?.0)
+    }
+
+    /// The ciphertexts that these inputs have in a track, in the order given. It may use the current rayon pool.
+    pub fn rows(&self, track: Track, numbers: &[u32]) -> Result<Vec<u8>, StoreError> {
+        self.0.rows(track, numbers)
+    }
+
+    pub(super) fn has_member(&self, member: MemberId) -> Result<bool, StoreError> {
+        Ok(self.0.number_of(member)?.is_some())
     }
 
     /// Fails if an earlier input has the same member or the same randomness as `submission`.
+    pub(super) fn admits(&self, submission: &Submission) -> Result<(), Invalid> {
+        if self.has_member(submission.member())? {
+            Err(Reason::AlreadySubmitted.into())
+        } else if self.0.has_randomness(&submission.randomness())? {
+            Err(Reason::Repeated.into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The inputs of a draft, which are in no store yet.
+#[derive(Default)]
+pub(super) struct Added {
+    members: HashSet<MemberId>,
+    randomness: HashSet<[u8; 32]>,
+    pub in_order: Vec<(Submission, Place)>,
+}
+
+impl Added {
+    pub fn has_member(&self, member: MemberId) -> bool {
+        self.members.contains(&member)
+    }
+
+    /// As [`Inputs::admits`].
     pub fn admits(&self, submission: &Submission) -> Result<(), Reason> {
-        if self.number_of.contains_key(&submission.member()) {
+        if self.has_member(submission.member()) {
             Err(Reason::AlreadySubmitted)
         } else if self.randomness.contains(&submission.randomness()) {
             Err(Reason::Repeated)
@@ -52,22 +77,9 @@ impl Inputs {
         }
     }
 
-    pub(super) fn reserve(&mut self, inputs: usize) {
-        self.number_of.reserve(inputs);
-        self.randomness.reserve(inputs);
-        self.in_order.reserve(inputs);
-    }
-
-    pub(super) fn push(&mut self, submission: &Submission, place: Place) {
-        self.number_of.insert(submission.member(), self.in_order.len() as u32);
+    pub fn push(&mut self, submission: &Submission, place: Place) {
+        self.members.insert(submission.member());
         self.randomness.insert(submission.randomness());
-        self.in_order.push((submission.digest(), place));
-    }
-
-    pub(super) fn append(&mut self, later: Self) {
-        let offset = self.in_order.len() as u32;
-        self.number_of.extend(later.number_of.into_iter().map(|(member, n)| (member, offset + n)));
-        self.randomness.extend(later.randomness);
-        self.in_order.extend(later.in_order);
+        self.in_order.push((submission.clone(), place));
     }
 }

@@ -16,14 +16,19 @@ use std::sync::Arc;
 
 pub use blame::{Blamed, Evidence};
 pub use credentials::{Changes, Credentials, Half};
-pub use inputs::{Inputs, Place};
+use inputs::Added;
+pub use inputs::Inputs;
 pub use keygen::Keygen;
 pub use mix::{AcceptedMix, Mix, MixTrack};
 pub use offered::Offered;
 use parmix_crypto::Digest;
 pub use progress::{Ending, Progress, Seal, Stage};
 
-use crate::{BadBlock, Change, Entry, Invalid, Reason, Round, Submission, chain::Block};
+use crate::{
+    BadBlock, Change, Entry, Invalid, Place, Reason, Round, Submission,
+    chain::Block,
+    store::{InputStore, MemoryInputs},
+};
 
 /// Everything that the blocks so far have decided.
 pub struct State {
@@ -35,24 +40,22 @@ pub struct State {
 }
 
 impl State {
-    /// The state before the first block.
+    /// The state before the first block, which keeps its inputs in memory.
     pub fn new(round: Arc<Round>) -> Self {
+        let store = MemoryInputs::new(&round);
+        Self::with_store(round, store)
+    }
+
+    /// The state before the first block, which keeps its inputs in an empty `store`.
+    pub fn with_store(round: Arc<Round>, store: impl InputStore + 'static) -> Self {
         let tip = round.committee().genesis();
         Self {
             height: 0,
             tip,
             progress: Progress::new(round),
-            inputs: Inputs::default(),
+            inputs: Inputs(Arc::new(store)),
             answers_only: false,
         }
-    }
-
-    /// Makes room for an input from every member. Otherwise all nodes pause at the same block, each time
-    /// that their tables must double.
-    #[must_use]
-    pub fn with_room_for(mut self, members: usize) -> Self {
-        self.inputs.reserve(members);
-        self
     }
 
     /// Makes this the state of a reader who wants only the answers. With comments apart, its round ends
@@ -90,19 +93,20 @@ impl State {
         &self.inputs
     }
 
-    /// Why an authentic submission that is not an input can never become one, if that is so.
+    /// Why an authentic submission that is not an input can never become one, if that is so. A store that has
+    /// failed refuses nothing.
     pub fn refusal(&self, submission: &Submission) -> Option<Reason> {
-        let closed = self.progress.closed().then_some(Reason::Closed);
-        match self.progress.credentials().admits(submission) {
-            Ok(()) => self.inputs.admits(submission).err().or(closed),
+        let credentials = self.progress.credentials();
+        match credentials.admits(submission).and_then(|()| self.inputs.admits(submission)) {
             Err(Invalid::Refused(reason)) => Some(reason),
-            Err(_) => closed,
+            Err(Invalid::Store(_)) => None,
+            _ => self.progress.closed().then_some(Reason::Closed),
         }
     }
 
     /// Whether an authentic change could come next. [`Invalid::Refused`] says that it never can.
     pub fn allows(&self, change: &Change) -> Result<(), Invalid> {
-        allows(&self.progress, change, self.inputs.place_of(change.member).is_some())
+        allows(&self.progress, change, self.inputs.has_member(change.member)?)
     }
 
     /// Applies the next block, all of it or none, and returns its entries.
@@ -112,8 +116,8 @@ impl State {
         let mut draft = self.draft();
         let entries = draft.apply_block(block)?;
         let Draft { next, tip, progress, added, .. } = draft;
+        self.inputs.0.append(&added.in_order)?;
         (self.height, self.tip, self.progress) = (next.height, tip, progress);
-        self.inputs.append(added);
         if self.answers_only {
             self.end_with_answers();
         }
@@ -127,7 +131,7 @@ impl State {
             tip: self.tip,
             progress: self.progress.clone(),
             settled: &self.inputs,
-            added: Inputs::default(),
+            added: Added::default(),
         }
     }
 }
@@ -138,7 +142,7 @@ pub struct Draft<'a> {
     tip: Digest,
     progress: Progress,
     settled: &'a Inputs,
-    added: Inputs,
+    added: Added,
 }
 
 impl Draft<'_> {
@@ -173,11 +177,12 @@ impl Draft<'_> {
                 })
             };
             let entry = Entry::parse(&round, bytes.clone()).map_err(|why| bad(None, why))?;
-            self.apply(&entry).map_err(|why| match &entry {
-                Entry::Statement(signed) => bad(Some(signed.server), why),
-                Entry::Submission(_) | Entry::Change(_) => bad(None, why),
+            self.apply(&entry).map_err(|why| match (why, &entry) {
+                (Invalid::Store(error), _) => BadBlock::Store(error),
+                (why, Entry::Statement(signed)) => bad(Some(signed.server), why),
+                (why, Entry::Submission(_) | Entry::Change(_)) => bad(None, why),
             })?;
-            Ok(entry)
+            Ok::<_, BadBlock>(entry)
         });
         let entries = entries.collect::<Result<_, _>>()?;
         self.tip = block.digest();
@@ -190,9 +195,10 @@ impl Draft<'_> {
         self.progress.pass_deadlines(time_ms, self.tip);
     }
 
-    /// Whether no input or change so far keeps `submission` out.
+    /// Whether no input or change so far is known to keep `submission` out.
     pub fn admits(&self, submission: &Submission) -> bool {
-        self.settled.admits(submission).and(self.added.admits(submission)).is_ok()
+        !matches!(self.settled.admits(submission), Err(Invalid::Refused(_)))
+            && self.added.admits(submission).is_ok()
             && self.progress.credentials().admits(submission).is_ok()
     }
 
@@ -208,12 +214,9 @@ impl Draft<'_> {
             }
             Entry::Statement(signed) => self.progress.apply(signed, self.next)?,
             Entry::Change(change) => {
-                let has_input = |inputs: &Inputs| inputs.place_of(change.body.member).is_some();
-                allows(
-                    &self.progress,
-                    &change.body,
-                    has_input(self.settled) || has_input(&self.added),
-                )?;
+                let member = change.body.member;
+                let is_used = self.settled.has_member(member)? || self.added.has_member(member);
+                allows(&self.progress, &change.body, is_used)?;
                 self.progress.change(change, self.next);
             }
         }

@@ -4,30 +4,25 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parmix_crypto::{BatchId, Digest};
-use parmix_protocol::{Blob, Held, Mix, MixTrack, OfferId, Offered, Round, Source, Task, concat};
+use parmix_protocol::{Blob, Held, Inputs, Mix, MixTrack, OfferId, Offered, Source, Task, concat};
 
 use crate::{Error, Flaw, folder::named};
 
 /// The inputs, as the coin assigned them.
 pub(super) struct Batches {
-    ciphertexts: Vec<u8>,
-    row_len: usize,
+    inputs: Inputs,
     assigned: Vec<Vec<u32>>,
 }
 
 impl Batches {
-    /// `ciphertexts` are in board order.
-    pub(super) fn assign(round: &Round, mix: &Mix, ciphertexts: Vec<u8>) -> Self {
+    pub(super) fn assign(mix: &Mix, inputs: Inputs) -> Self {
         let assigned = mix.tracks().flat_map(|track| track.layout().assign(&mix.coin())).collect();
-        Self { ciphertexts, row_len: round.ciphertext_len(), assigned }
+        Self { inputs, assigned }
     }
 
-    fn rows(&self, track: &MixTrack, batch: BatchId) -> Bytes {
-        let row = |&number| self.ciphertexts.chunks(self.row_len).nth(number as usize);
-        let numbers = self.assigned.get(batch.index()).into_iter().flatten();
-        let mut rows = Vec::with_capacity(track.layout().size(batch) * track.ciphertext_len());
-        numbers.filter_map(row).for_each(|ciphertext| track.push_row(ciphertext, &mut rows));
-        rows.into()
+    fn rows(&self, track: &MixTrack, batch: BatchId) -> Result<Bytes, Error> {
+        let numbers = self.assigned.get(batch.index()).map(Vec::as_slice).unwrap_or_default();
+        Ok(self.inputs.rows(track.name(), numbers)?.into())
     }
 }
 
@@ -71,7 +66,7 @@ impl Check {
         };
         let input = match self.source() {
             Source::Blobs(parts) => concat(&read_all(&parts)?),
-            Source::Board(batch) => self.batches.rows(self.mix.track_of(batch), batch),
+            Source::Board(batch) => self.batches.rows(self.mix.track_of(batch), batch)?,
         };
         let offered = self.offered();
         let proof_holds = self.mix.check_blobs(offered, &input, &read_all(&offered.held())?);

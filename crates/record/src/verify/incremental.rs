@@ -28,8 +28,6 @@ use crate::{
 pub struct Verifier {
     roll: Roll,
     state: State,
-    /// The inputs in board order, until the coin assigns them to `batches`.
-    ciphertexts: Vec<u8>,
     batches: Option<Arc<Batches>>,
     handed_out: BTreeSet<OfferId>,
     /// The first forged entry found. `state` is then ahead of what was checked, so this verifier must never
@@ -38,10 +36,16 @@ pub struct Verifier {
 }
 
 impl Verifier {
-    /// A verifier before the first block.
+    /// A verifier before the first block, which keeps the inputs in memory.
     pub fn new(round: Arc<Round>, roll: Roll) -> Self {
-        let (ciphertexts, batches, handed_out, forgery) = Default::default();
-        Self { roll, state: State::new(round), ciphertexts, batches, handed_out, forgery }
+        Self::with_state(State::new(round), roll)
+    }
+
+    /// A verifier on a state that has applied no block.
+    pub fn with_state(state: State, roll: Roll) -> Self {
+        assert_eq!(state.height(), 0, "blocks that were applied before would go unchecked");
+        let (batches, handed_out, forgery) = Default::default();
+        Self { roll, state, batches, handed_out, forgery }
     }
 
     /// See [`State::answers_only`].
@@ -64,10 +68,11 @@ impl Verifier {
     ) -> Result<(), Error> {
         replay(&mut self.state, blocks, |stretch| {
             if let Err(flaw) = authenticate(&self.roll, stretch) {
-                return Err(self.forgery.get_or_insert(flaw).clone());
-            }
-            for input in stretch.entries.iter().filter_map(|(_, entry)| entry.submission()) {
-                self.ciphertexts.extend_from_slice(input.ciphertext());
+                return Err(match self.forgery.get_or_insert(flaw).clone() {
+                    // The entry is unchecked, so this verifier must never succeed, but the record may be right.
+                    Flaw::Entry { why: Invalid::Store(error), .. } => error.into(),
+                    flaw => flaw.into(),
+                });
             }
             reached(stretch.height);
             Ok(())
@@ -78,8 +83,7 @@ impl Verifier {
     pub fn new_checks(&mut self) -> Vec<Check> {
         let progress = self.state.progress();
         let Some(mix) = progress.mix() else { return Vec::new() };
-        let ciphertexts = std::mem::take(&mut self.ciphertexts);
-        let assign = || Arc::new(Batches::assign(progress.round(), mix, ciphertexts));
+        let assign = || Arc::new(Batches::assign(mix, self.state.inputs().clone()));
         let batches = self.batches.get_or_insert_with(assign);
         let mix = Arc::new(mix.clone());
         let new = progress.recorded().into_iter().filter(|it| self.handed_out.insert(it.id()));

@@ -117,6 +117,8 @@ pub enum NotMixed {
          different boards; keep both and publish them, for together they prove it"
     )]
     Dropped,
+    #[error(transparent)]
+    Unknown(#[from] Error),
 }
 
 impl Verified {
@@ -138,9 +140,10 @@ impl Verified {
     /// Confirms that the submission in `receipt` was mixed and counted.
     pub fn confirm(&self, receipt: &Receipt) -> Result<Mixed, NotMixed> {
         let submission = receipt.submission(self.record.round())?;
-        let (input, _) = self.record.state.inputs().find(&submission).ok_or(NotMixed::Dropped)?;
+        let found = self.record.state.inputs().find(&submission).map_err(Error::from)?;
+        let (input, _) = found.ok_or(NotMixed::Dropped)?;
         let published = self.record.progress().stage() == Stage::Published;
-        let batch = self.record.inputs().get(input as usize).and_then(|input| input.batch);
+        let batch = self.record.inputs()?.get(input as usize).and_then(|input| input.batch);
         let batch = batch.filter(|_| published).ok_or(NotMixed::Aborted)?;
         Ok(Mixed { member: submission.member(), submission: submission.digest(), input, batch })
     }

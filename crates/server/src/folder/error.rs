@@ -76,6 +76,8 @@ pub enum FolderError {
     Manifest(#[from] ManifestError),
     #[error(transparent)]
     Roll(#[from] WrongRoll),
+    #[error(transparent)]
+    Store(#[from] parmix_protocol::store::StoreError),
 }
 
 /// Names the file in an I/O error.

@@ -75,10 +75,10 @@ impl Folder {
         if !(folder.is_approved() && round.id() == id) {
             self.check_proposed(&folder, &round)?;
         }
-        let roll = Roll::new(&round, roll)?;
+        Roll::new(&round, roll.clone())?;
         let _lock = self.lock_rounds()?;
         if folder.state() == RoundState::Fetching {
-            write(&folder.roll_file(), roll.as_bytes())?;
+            write(&folder.roll_file(), &roll)?;
             write(&folder.manifest_file(), manifest)?;
         }
         Ok(())

@@ -8,7 +8,10 @@ use std::{
 
 use parmix_api::RoundState;
 use parmix_crypto::{RoundId, RoundSecret, sign::SigningKey};
-use parmix_protocol::{Consent, Roll, Round, Signed, chain::NodeId, federation::RoundProposal};
+use parmix_protocol::{
+    Consent, Roll, Round, Signed, chain::NodeId, federation::RoundProposal, store::StoreError,
+};
+use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
 
 use super::{
@@ -17,7 +20,7 @@ use super::{
     files::{Lock, destroy_seed, list, read_if_there, read_seed, write, write_json},
     settings::Settings,
 };
-use crate::durable::create_dir_durably;
+use crate::durable::{create_dir_durably, move_durably};
 
 pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";
@@ -63,6 +66,8 @@ pub struct Opened {
     pub joined: Joined,
     /// The round's roll.
     pub roll: Arc<Roll>,
+    /// Goes off if the roll's file fails while the round runs.
+    pub alarm: Alarm,
     /// Keep this for as long as the round runs.
     pub lock: Lock,
 }
@@ -107,6 +112,11 @@ impl RoundFolder {
     /// `manifest.json`.
     pub fn manifest_file(&self) -> PathBuf {
         self.dir.join("manifest.json")
+    }
+
+    /// The indexes and the ciphertexts of the inputs, which each run builds anew from the board.
+    pub fn inputs_dir(&self) -> PathBuf {
+        self.data_dir().join("inputs")
     }
 
     /// `roll.bin`.
@@ -184,12 +194,16 @@ impl RoundFolder {
             return Err(FolderError::NotApproved(self.id));
         }
         let (joined, path) = (self.read()?, self.roll_file());
-        let roll = Roll::new(&joined.round, fs::read(&path).at(&path)?);
-        let roll = Arc::new(roll.map_err(|_| FolderError::Corrupt(path))?);
+        let alarm = Alarm::default();
+        let Ok(roll) = Roll::new(&joined.round, DiskRoll::open(&path, alarm.clone())?) else {
+            // Without a roll the round is `Fetching` again, and peers supply one.
+            move_durably(&path, &path.with_extension("damaged")).at(&path)?;
+            return Err(StoreError::Damaged { file: path.display().to_string() }.into());
+        };
         for dir in [self.journal_dir(), self.data_dir()] {
             create_dir_durably(&dir).at(&dir)?;
         }
-        Ok(Opened { joined, roll, lock })
+        Ok(Opened { joined, roll: Arc::new(roll), alarm, lock })
     }
 
     /// Keeps the operator's consent to an extension, so that a node which is down finds it when it starts.

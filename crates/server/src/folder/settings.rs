@@ -21,6 +21,8 @@ pub struct Settings {
     pub verify: bool,
     /// The threads for cryptography. By default, one a core.
     pub threads: Option<usize>,
+    /// The memory that the node may use, in MiB. By default, what its cgroup allows, or three quarters of the machine's.
+    pub memory_mib: Option<u64>,
     /// Where it listens.
     pub listen: Listen,
     /// The certificate of the public port. Without one, that port speaks plain HTTP.
@@ -82,6 +84,7 @@ impl Settings {
             mirror: true,
             verify: true,
             threads: None,
+            memory_mib: None,
             listen,
             tls: None,
             peers: BTreeMap::new(),

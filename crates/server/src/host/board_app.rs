@@ -8,7 +8,7 @@ use parmix_core::job::JobError;
 use parmix_core::{fork, ledger::Ledger, mixer};
 use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{
-    Entry,
+    BadBlock, Entry,
     chain::{Block, Fork, NodeId},
 };
 use tokio::sync::mpsc;
@@ -71,6 +71,7 @@ impl App for BoardApp {
                 }
                 self.events.changed(&before, &self.ledger.snapshot().progress);
             }
+            Err(BadBlock::Store(error)) => drop(self.fatal.send(error.into())),
             Err(error) => drop(self.fatal.send(Error::BadBlock(error))),
         }
     }

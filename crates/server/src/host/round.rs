@@ -13,7 +13,8 @@ use parmix_core::{
     worker::Honest,
 };
 use parmix_crypto::{ServerId, sign::SigningKey};
-use parmix_protocol::{Roll, Signed, federation::round_name};
+use parmix_protocol::{Roll, Signed, State, federation::round_name};
+use parmix_store::{Alarm, DiskInputs};
 use tokio::{
     sync::mpsc,
     task::{JoinSet, spawn_blocking},
@@ -26,6 +27,7 @@ use crate::{
     disk::Files,
     folder::{Joined, KEPT_AFTER_CUTOFF_MS, RoundFolder},
     http::{self, Served, Site},
+    memory::Budget,
     node::{
         Events, Gossiper, Inboxes, Meters, Mirror, Mixing, Monitor, Node, Results, keep_saving,
     },
@@ -42,6 +44,7 @@ pub(super) struct Resources {
     pub(super) threads: Arc<Threads>,
     /// How many threads a round gets for sockets and timers.
     pub(super) io_threads: usize,
+    pub(super) budget: Budget,
     pub(super) port: Port,
     pub(super) site: Arc<Site>,
     pub(super) wire: Box<Wire>,
@@ -61,6 +64,7 @@ impl RunningRound {
         folder: &RoundFolder,
         joined: Joined,
         roll: Arc<Roll>,
+        alarm: Alarm,
         resources: &Resources,
         wiring: &dyn Wiring,
     ) -> Result<Self, Error> {
@@ -69,7 +73,10 @@ impl RunningRound {
         let server = round.as_server(me);
         let files =
             Files::open(&folder.data_dir(), &folder.journal_dir()).map_err(JobError::Disk)?;
-        let (files, ledger) = (Arc::new(files), Arc::new(Ledger::new(round.clone(), roll, me)));
+        let cache_bytes = resources.budget.index_cache();
+        let inputs = DiskInputs::create(&folder.inputs_dir(), &round, cache_bytes, alarm.clone())?;
+        let ledger = Ledger::with_state(State::with_store(round.clone(), inputs), roll, me);
+        let (files, ledger) = (Arc::new(files), Arc::new(ledger));
         let worker = server.zip(round_secret).map(|(me, secret)| {
             let honest = Honest::new(me, secret, ledger.clone(), files.clone());
             (me, wiring.worker(honest, ledger.clone(), files.clone()))
@@ -128,6 +135,8 @@ impl RunningRound {
                 files.clone(),
                 fetcher.clone(),
                 threads.clone(),
+                folder.inputs_dir(),
+                resources.budget,
             ),
         });
         let node = Arc::new(Node {
@@ -152,6 +161,7 @@ impl RunningRound {
         let hear = move |from, gossip| hearer.clone().hear(from, gossip);
         node.gossip.start(gossip_key, unread, hear, &mut tasks);
         tasks.spawn(saving);
+        tasks.spawn(watch_stores(alarm));
         tasks.spawn(watch_consent(folder.clone(), node.clone()));
         tasks.spawn(retire_in_time(folder.clone(), node.clone()));
         tasks.spawn(node.clone().beat());
@@ -209,6 +219,15 @@ async fn retire_in_time(folder: RoundFolder, node: Arc<Node>) -> Result<(), Erro
         tracing::info!("retired: the round secret is destroyed; now destroy the key of its backup");
     }
     Ok(())
+}
+
+/// Ends the run once the inputs or the roll cannot be read. Until then the ledger leaves undecided whatever depends
+/// on them.
+async fn watch_stores(alarm: Alarm) -> Result<(), Error> {
+    loop {
+        alarm.check()?;
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
 }
 
 /// Picks up a consent that `parmix extend` left in the folder while it could not reach this node.

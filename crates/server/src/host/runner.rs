@@ -67,7 +67,7 @@ fn run(
     stopped: oneshot::Receiver<()>,
     failed: &dyn Fn(Error),
 ) -> Result<(), Error> {
-    let Opened { joined, roll, lock: _lock } = folder.open()?;
+    let Opened { joined, roll, alarm, lock: _lock } = folder.open()?;
     let wiring = (resources.wire)(&joined);
     wiring.admit(&joined.round)?;
     let (mut builder, span) = (runtime(resources.io_threads, BLOCKING_THREADS), Span::current());
@@ -75,7 +75,7 @@ fn run(
     // Dropping the runtime waits for the jobs that have begun.
     let runtime = builder.on_thread_stop(|| SPAN.set(None)).build().map_err(Error::Start)?;
     runtime.block_on(async {
-        let mut round = RunningRound::start(folder, joined, roll, resources, &*wiring)?;
+        let mut round = RunningRound::start(folder, joined, roll, alarm, resources, &*wiring)?;
         let _listed = resources.site.list(round.routes(&*wiring, &resources.site));
         tokio::select! {
             error = round.failed() => failed(error),

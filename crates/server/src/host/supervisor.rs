@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parmix_crypto::RoundId;
+use parmix_protocol::store::StoreError;
 use tokio::{
     sync::mpsc,
     task::block_in_place,
@@ -15,7 +16,7 @@ use tokio::{
 use super::{round::Resources, runner::Runner};
 use crate::{
     Error,
-    folder::{Folder, RoundFolder, RoundState},
+    folder::{Folder, FolderError, RoundFolder, RoundState},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -93,7 +94,13 @@ impl Supervisor {
     }
 
     fn note_failure(&mut self, id: RoundId, error: Error) -> Result<(), Error> {
-        if self.stop_on_failure {
+        // A round that starts again builds its files anew, so that mends this failure.
+        let is_mended = matches!(
+            error,
+            Error::Store(StoreError::Damaged { .. })
+                | Error::Folder(FolderError::Store(StoreError::Damaged { .. }))
+        );
+        if self.stop_on_failure && !is_mended {
             return Err(error);
         }
         if let Some(round) = self.rounds.get_mut(&id) {

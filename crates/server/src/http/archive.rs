@@ -15,7 +15,7 @@ use futures::{
     Stream, StreamExt,
     stream::{self, BoxStream},
 };
-use parmix_protocol::{Held, chain::Finality};
+use parmix_protocol::{Held, Roll, chain::Finality};
 use parmix_record::{
     folder::{BOARD, MANIFEST, RESULT, ROLL, blob_name},
     log::LogWriter,
@@ -25,7 +25,7 @@ use tokio_util::io::ReaderStream;
 
 use super::{
     BUSY, Binary, Origin, Quota, Shared, Unavailable,
-    record::{NO_RESULT, obtain, roll_bytes},
+    record::{NO_RESULT, obtain, roll_content},
 };
 use crate::Node;
 
@@ -66,7 +66,7 @@ pub(super) async fn record(
 
     let mut files = vec![
         Entry::whole(MANIFEST, node.round().manifest().to_bytes().into()),
-        Entry::whole(ROLL, roll_bytes(node)),
+        Entry::new(ROLL, Roll::file_len(node.round()), roll_content(node)),
         Entry::whole(RESULT, result),
         Entry::new(BOARD, board.len, board.content(node.clone())),
     ];

@@ -29,7 +29,7 @@ pub(super) async fn member(
     // Take the snapshot before looking for the ballot. An answer of "closed" then means that the ballot was still
     // missing after the seal.
     let progress = node.ledger.snapshot().progress;
-    if let Some(place) = node.ledger.place_of(MemberId(member)) {
+    if let Some(place) = node.ledger.place_of(MemberId(member)).map_err(|_| BUSY)? {
         let receipt = api.certifier.receipt(place, origin).await.ok_or(BUSY)?;
         return Ok(receipt.to_bytes().into_response());
     }

@@ -10,7 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt, stream};
 use parmix_api::Mirror;
 use parmix_core::{
     disk::{Disk, Note},
@@ -19,6 +19,7 @@ use parmix_core::{
 use parmix_crypto::Digest;
 use parmix_protocol::{Held, Roll, Task, manifest::Manifest, result::RoundResult};
 use serde::Deserialize;
+use tokio::task::spawn_blocking;
 
 use super::{
     BUSY, Origin, Permit, Shared, Unavailable,
@@ -57,18 +58,19 @@ pub(super) async fn manifest(State(api): Shared) -> Response {
 #[utoipa::path(get, path = "/v1/roll", tag = "record",
     responses((status = OK, content_type = "application/octet-stream", body = Binary)),
 )]
-pub(super) async fn roll(State(api): Shared) -> Bytes {
-    roll_bytes(&api.node)
+pub(super) async fn roll(State(api): Shared) -> Response {
+    let len = [(header::CONTENT_LENGTH, Roll::file_len(api.node.round()))];
+    let kind = [(header::CONTENT_TYPE, "application/octet-stream")];
+    (kind, len, Body::from_stream(roll_content(&api.node))).into_response()
 }
 
-pub(super) fn roll_bytes(node: &Node) -> Bytes {
-    struct Whole(Arc<Roll>);
-    impl AsRef<[u8]> for Whole {
-        fn as_ref(&self) -> &[u8] {
-            self.0.as_bytes()
-        }
-    }
-    Bytes::from_owner(Whole(node.ledger.roll().clone()))
+/// The roll, read and checked a piece at a time.
+pub(super) fn roll_content(node: &Node) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+    stream::try_unfold(node.ledger.roll().pieces(), |mut pieces| async move {
+        let (piece, pieces) = spawn_blocking(move || (pieces.next(), pieces)).await?;
+        let piece = piece.transpose().map_err(io::Error::other)?;
+        Ok(piece.map(|piece| (Bytes::from(piece), pieces)))
+    })
 }
 
 /// `result.json`.

@@ -1,13 +1,14 @@
 //! A node's own copy of the record, and its verdict on it. It runs the verifier that outsiders run.
 
-use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{io, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use parmix_api::Mirror as Status;
 use parmix_board::Board;
 use parmix_core::{disk::Disk, job::JobError, ledger::Ledger};
-use parmix_protocol::{Held, Progress};
+use parmix_protocol::{Held, Progress, State, store::StoreError};
 use parmix_record::{Check, Checked, Error as RecordError, Replay, Verifier, run_as_blobs_arrive};
+use parmix_store::DiskInputs;
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, mpsc},
@@ -15,13 +16,15 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Error, disk::Files, threads::Threads, transfer::Fetcher};
+use crate::{Error, disk::Files, memory::Budget, threads::Threads, transfer::Fetcher};
 
 /// Every node mirrors at the same time, and auditors are still downloading. They should get the larger
 /// share of each server's link, since the outside world waits for them.
 const FETCHES_AT_ONCE: usize = 2;
 /// The comments count as stalled once nothing is accepted for this long, or for as long as the answers took.
 const LEAST_STALL: Duration = Duration::from_secs(20);
+/// A disk that is full stays so for a while, and the round can go on without this node's verdict.
+const RETRY_AFTER_STORE_FAILED: Duration = Duration::from_secs(30);
 
 pub(crate) struct Mirror {
     ledger: Arc<Ledger>,
@@ -29,6 +32,9 @@ pub(crate) struct Mirror {
     files: Arc<Files>,
     fetcher: Arc<Fetcher>,
     threads: Arc<Threads>,
+    /// Where the verifier keeps its own copy of the inputs, so that it takes nothing on the ledger's word.
+    scratch: PathBuf,
+    budget: Budget,
     fetches: Semaphore,
     status: Mutex<Status>,
 }
@@ -39,6 +45,12 @@ enum Stop {
     Node(Error),
 }
 
+impl From<StoreError> for Stop {
+    fn from(error: StoreError) -> Self {
+        Self::Record(error.into())
+    }
+}
+
 impl Mirror {
     pub fn new(
         ledger: Arc<Ledger>,
@@ -46,9 +58,11 @@ impl Mirror {
         files: Arc<Files>,
         fetcher: Arc<Fetcher>,
         threads: Arc<Threads>,
+        scratch: PathBuf,
+        budget: Budget,
     ) -> Self {
         let (fetches, status) = (Semaphore::new(FETCHES_AT_ONCE), Mutex::new(Status::Partial));
-        Self { ledger, board, files, fetcher, threads, fetches, status }
+        Self { ledger, board, files, fetcher, threads, scratch, budget, fetches, status }
     }
 
     pub fn status(&self) -> Status {
@@ -79,7 +93,6 @@ impl Mirror {
     pub async fn copy(&self) -> Result<(), Error> {
         let record = self.ledger.snapshot().progress.record_blobs();
         futures::future::try_join_all(record.into_iter().map(|it| self.obtain(it))).await?;
-        self.ledger.drop_ciphertexts();
         let mut status = self.status.lock();
         if *status == Status::Partial {
             *status = Status::Complete;
@@ -113,6 +126,10 @@ impl Mirror {
                 Err(Stop::Record(RecordError::Io { .. })) => {
                     tokio::time::sleep(Duration::from_secs(1)).await;
                 }
+                Err(Stop::Record(RecordError::Store(error))) => {
+                    tracing::warn!(%error, "verifying the record again from its start");
+                    tokio::time::sleep(RETRY_AFTER_STORE_FAILED).await;
+                }
                 Err(Stop::Node(error)) => return Err(error),
             }
         }
@@ -120,8 +137,10 @@ impl Mirror {
 
     async fn verify(&self) -> Result<(), Stop> {
         let roll = Clone::clone(self.ledger.roll().as_ref());
-        let (mut verifier, mut checked) =
-            (Verifier::new(self.ledger.round().clone(), roll), vec![]);
+        let round = self.ledger.round();
+        let inputs = DiskInputs::scratch(&self.scratch, round, self.budget.index_cache())?;
+        let state = State::with_store(round.clone(), inputs);
+        let (mut verifier, mut checked) = (Verifier::with_state(state, roll), vec![]);
         if let Some(answers) = self.ledger.snapshot().progress.answers() {
             (verifier, checked) = self.check(verifier, answers).await?;
             if let Some(answers) = verifier.answers() {

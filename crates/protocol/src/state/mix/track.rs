@@ -58,14 +58,6 @@ impl MixTrack {
         ciphertext_len(self.width())
     }
 
-    /// Appends its part of an input's ciphertext to `rows`: the first point, and then its own columns.
-    pub fn push_row(&self, ciphertext: &[u8], rows: &mut Vec<u8>) {
-        let own = ciphertext_len(self.columns.start)..ciphertext_len(self.columns.end);
-        for part in [0..ciphertext_len(0), own] {
-            rows.extend_from_slice(ciphertext.get(part).unwrap_or_default());
-        }
-    }
-
     /// The bytes that an output with these plaintexts must give as its tally.
     pub fn count(&self, plaintexts: &[u8]) -> Vec<u8> {
         Tally::of(&self.form, plaintexts).to_bytes()

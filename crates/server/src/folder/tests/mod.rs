@@ -96,7 +96,8 @@ impl Bodies {
         times.deal_by_ms = times.open_ms;
         change(&mut manifest);
         let round = Round::new(manifest.clone()).unwrap();
-        let terms = Terms::of(&self.federation, keys, &round, self.template.roll.as_bytes());
+        let terms =
+            Terms::of(&self.federation, keys, &round, &self.template.roll.to_bytes().unwrap());
         Sent {
             proposal: RoundProposal::new(Terms { replaces, ..terms }, &self.organiser),
             manifest,
@@ -105,7 +106,7 @@ impl Bodies {
 
     fn deliver(&self, sent: &Sent, to: &Folder) -> Result<RoundFolder, FolderError> {
         let round = to.store_proposal(&sent.proposal, self.now_ms)?;
-        let roll = self.template.roll.as_bytes().to_vec();
+        let roll = self.template.roll.to_bytes().unwrap();
         to.store_files(sent.id(), &sent.manifest.to_bytes(), roll).map(|()| round)
     }
 

@@ -180,8 +180,8 @@ async fn a_peer_that_stalls_in_a_proposal_does_not_keep_an_honest_one_from_sendi
     let (folder, sent) = (&bodies.folders[0], bodies.propose());
     let exchange = Exchange::new(folder.clone(), folder.membership().unwrap(), Clock::new().into());
     let exchange = std::sync::Arc::new(exchange);
-    let (head, roll) = (sent.proposal.framed(), bodies.template.roll.as_bytes());
-    let whole = [&head, &sent.manifest.to_bytes(), roll].concat();
+    let (head, roll) = (sent.proposal.framed(), &bodies.template.roll.to_bytes().unwrap());
+    let whole = [&head[..], &sent.manifest.to_bytes(), roll].concat();
     let (mut liar, mut stalled) = tokio::io::duplex(1);
     let honest = async {
         // The last of these bytes fits only once the node has begun to read the manifest.

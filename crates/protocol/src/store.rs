@@ -1,0 +1,126 @@
+//! Where the parts of a round that grow with its size are kept: the inputs and the roll.
+//!
+//! This crate keeps them in memory. `parmix-store` keeps them in files. A store gives the right answer or an
+//! error. "Not found" is an answer too, since it lets a member vote.
+
+use std::collections::{HashMap, HashSet};
+
+use parking_lot::RwLock;
+use parmix_crypto::{Digest, MemberId};
+
+use crate::{Place, Round, Submission, Track, ballot::Form};
+
+/// This machine's copy of the inputs or the roll has failed. That says nothing about the board.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum StoreError {
+    #[error("{file} no longer holds what was written to it; check the disk")]
+    Damaged { file: String },
+    #[error("cannot use {file}: {why}; free some space on that disk, or replace it")]
+    Io { file: String, why: String },
+    #[error("there is no input {0}")]
+    NoSuchInput(u32),
+}
+
+/// The inputs, which are numbered from 0 in board order.
+pub trait InputStore: Send + Sync {
+    /// Adds the next inputs. They share no member and no randomness with each other or with earlier ones.
+    fn append(&self, inputs: &[(Submission, Place)]) -> Result<(), StoreError>;
+
+    /// The number of the member's input, if they have one.
+    fn number_of(&self, member: MemberId) -> Result<Option<u32>, StoreError>;
+
+    /// Whether an input has this [randomness](Submission::randomness).
+    fn has_randomness(&self, randomness: &[u8; 32]) -> Result<bool, StoreError>;
+
+    /// An input's digest and its place.
+    fn get(&self, number: u32) -> Result<(Digest, Place), StoreError>;
+
+    /// The [rows](Submission::push_row) that these inputs have in a track, in the order given.
+    fn rows(&self, track: Track, numbers: &[u32]) -> Result<Vec<u8>, StoreError>;
+}
+
+/// The bytes of a `roll.bin`.
+pub trait RollStore: Send + Sync {
+    /// The plain hash of all that [`RollStore::read`] gives, and its length.
+    fn name(&self) -> (Digest, u64);
+
+    /// Fills `bytes` from `offset` on. The caller stays within the length.
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> Result<(), StoreError>;
+}
+
+impl<T: AsRef<[u8]> + Send + Sync> RollStore for T {
+    fn name(&self) -> (Digest, u64) {
+        (Digest::of(self.as_ref()), self.as_ref().len() as u64)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> Result<(), StoreError> {
+        let part = self.as_ref().get(offset as usize..offset as usize + bytes.len());
+        bytes.copy_from_slice(part.expect("the caller stays within the length"));
+        Ok(())
+    }
+}
+
+/// An [`InputStore`] in memory, for small rounds and for tests.
+pub struct MemoryInputs {
+    form: Form,
+    kept: RwLock<Kept>,
+}
+
+#[derive(Default)]
+struct Kept {
+    number_of: HashMap<MemberId, u32>,
+    randomness: HashSet<[u8; 32]>,
+    in_order: Vec<(Digest, Place)>,
+    rows: HashMap<Track, Vec<u8>>,
+}
+
+impl MemoryInputs {
+    /// An empty store.
+    pub fn new(round: &Round) -> Self {
+        Self { form: round.manifest().form.clone(), kept: RwLock::default() }
+    }
+}
+
+impl InputStore for MemoryInputs {
+    fn append(&self, inputs: &[(Submission, Place)]) -> Result<(), StoreError> {
+        let kept = &mut *self.kept.write();
+        for (submission, place) in inputs {
+            kept.number_of.insert(submission.member(), kept.in_order.len() as u32);
+            kept.randomness.insert(submission.randomness());
+            kept.in_order.push((submission.digest(), *place));
+        }
+        for &track in self.form.tracks() {
+            let (columns, rows) = (self.form.columns(track), kept.rows.entry(track).or_default());
+            for (submission, _) in inputs {
+                submission.push_row(&columns, rows);
+            }
+        }
+        Ok(())
+    }
+
+    fn number_of(&self, member: MemberId) -> Result<Option<u32>, StoreError> {
+        Ok(self.kept.read().number_of.get(&member).copied())
+    }
+
+    fn has_randomness(&self, randomness: &[u8; 32]) -> Result<bool, StoreError> {
+        Ok(self.kept.read().randomness.contains(randomness))
+    }
+
+    fn get(&self, number: u32) -> Result<(Digest, Place), StoreError> {
+        let input = self.kept.read().in_order.get(number as usize).copied();
+        input.ok_or(StoreError::NoSuchInput(number))
+    }
+
+    fn rows(&self, track: Track, numbers: &[u32]) -> Result<Vec<u8>, StoreError> {
+        let kept = self.kept.read();
+        let all = kept.rows.get(&track).map(Vec::as_slice).unwrap_or_default();
+        let row_len = parmix_crypto::ciphertext_len(self.form.columns(track).len());
+        let mut rows = Vec::with_capacity(numbers.len() * row_len);
+        for &number in numbers {
+            let row = all.chunks(row_len).nth(number as usize);
+            rows.extend_from_slice(row.ok_or(StoreError::NoSuchInput(number))?);
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,80 @@
+//! What a store costs a node: `store_costs KIND INPUTS CACHE_MIB DIR`, where KIND is `files` or `memory`.
+//!
+//! It asks what a node asks: six times whether each new submission is admitted, and once for its place.
+
+#![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is a benchmark")]
+
+use std::{
+    fs,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use parmix_conformance::{Parties, Plan};
+use parmix_crypto::{Digest, permutation};
+use parmix_protocol::{
+    Place, Round, Submission, Track,
+    store::{InputStore, MemoryInputs},
+};
+use parmix_store::DiskInputs;
+
+const BLOCK: usize = 1000;
+
+fn main() {
+    let [_, kind, inputs, cache_mib, dir] = &Vec::from_iter(std::env::args())[..] else {
+        return eprintln!("usage: store_costs KIND INPUTS CACHE_MIB DIR");
+    };
+    let (inputs, cache_bytes) =
+        (inputs.parse().unwrap(), cache_mib.parse::<usize>().unwrap() << 20);
+    let mut manifest = Parties::new(Plan::APART).round.manifest().clone();
+    manifest.members = inputs;
+    let (round, dir) = (Round::new(manifest).unwrap(), Path::new(dir));
+    let store: Box<dyn InputStore> = match kind.as_str() {
+        "memory" => Box::new(MemoryInputs::new(&round)),
+        _ => Box::new(DiskInputs::scratch(dir, &round, cache_bytes).unwrap()),
+    };
+
+    let members = permutation::from_seed(&Digest::of(b"members"), inputs as usize);
+    let (mut asking, mut adding, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    for members in members.chunks(BLOCK) {
+        let block = Vec::from_iter(members.iter().map(|&member| input(&round, member)));
+        let start = Instant::now();
+        for (submission, _) in block.iter().cycle().take(6 * block.len()) {
+            assert_eq!(store.number_of(submission.member()), Ok(None));
+            assert_eq!(store.has_randomness(&submission.randomness()), Ok(false));
+        }
+        let asked = Instant::now();
+        store.append(&block).unwrap();
+        let added = Instant::now();
+        for (submission, place) in &block {
+            let number = store.number_of(submission.member()).unwrap().unwrap();
+            assert_eq!(store.get(number), Ok((submission.digest(), *place)));
+        }
+        asking += asked - start + added.elapsed();
+        adding += added - asked;
+        slowest = slowest.max(added - asked);
+    }
+    let each_us = |total: Duration| total.as_secs_f64() * 1e6 / f64::from(inputs);
+    print!("{kind} {inputs}: look-ups {:.2} us an input, ", each_us(asking));
+    print!("adding {:.2} us, slowest block {slowest:.1?}", each_us(adding));
+
+    let batch = &members[..members.len().div_ceil(9).min(270_000)];
+    for track in [Track::Answers, Track::Comments] {
+        let start = Instant::now();
+        let rows = store.rows(track, batch).unwrap();
+        print!(", a batch of {track} {:.0?}", start.elapsed());
+        let (mut first, columns) = (Vec::new(), round.manifest().form.columns(track));
+        input(&round, members[batch[0] as usize]).0.push_row(&columns, &mut first);
+        assert!(rows.starts_with(&first));
+    }
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    println!(", peak {}", peak.trim());
+}
+
+fn input(round: &Round, member: u32) -> (Submission, Place) {
+    let mut bytes = vec![0; Submission::len(round)];
+    blake3::Hasher::new().update(&member.to_le_bytes()).finalize_xof().fill(&mut bytes[5..]);
+    bytes[1..5].copy_from_slice(&member.to_le_bytes());
+    (Submission::parse(round, bytes.into()).unwrap(), Place { height: 1, index: member })
+}

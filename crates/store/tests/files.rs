@@ -1,0 +1,140 @@
+//! Whatever happens to its files, a store gives the answer that memory gives, or an error.
+
+#![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is test code")]
+
+use std::{fs, path::Path};
+
+use parmix_conformance::{Parties, Plan};
+use parmix_crypto::{Digest, MemberId};
+use parmix_protocol::{
+    IssuerId, Place, Roll, Round, Submission, Track,
+    store::{InputStore, MemoryInputs, StoreError},
+};
+use parmix_store::{Alarm, DiskInputs, DiskRoll};
+
+const MEMBERS: u32 = 3000;
+const FILES: [&str; 5] = ["members", "randomness", "places", "answers", "comments"];
+
+fn round() -> Round {
+    let mut manifest = Parties::new(Plan::APART).round.manifest().clone();
+    manifest.members = MEMBERS;
+    Round::new(manifest).unwrap()
+}
+
+/// One input of the right shape for each slot, the late ones included, in a scattered order.
+fn inputs(round: &Round) -> Vec<(Submission, Place)> {
+    let input = |number: u32| {
+        let mut bytes = vec![0; Submission::len(round)];
+        blake3::Hasher::new().update(&number.to_le_bytes()).finalize_xof().fill(&mut bytes[5..]);
+        bytes[1..5].copy_from_slice(&(number * 1009 % (MEMBERS + 2)).to_le_bytes());
+        let place = Place { height: u64::from(number) << 33, index: number % 7 };
+        (Submission::parse(round, bytes.into()).unwrap(), place)
+    };
+    (0..MEMBERS + 2).map(input).collect()
+}
+
+/// Asks both stores all that can be asked. Panics at a wrong answer, and returns the first error.
+fn compare(
+    disk: &DiskInputs,
+    memory: &MemoryInputs,
+    all: &[(Submission, Place)],
+) -> Result<(), StoreError> {
+    let mut numbers = Vec::new();
+    for (submission, _) in all {
+        let (member, randomness) = (submission.member(), submission.randomness());
+        assert_eq!(disk.number_of(member)?, memory.number_of(member).unwrap());
+        assert_eq!(disk.has_randomness(&randomness)?, memory.has_randomness(&randomness).unwrap());
+        if let Some(number) = memory.number_of(member).unwrap() {
+            assert_eq!(disk.get(number)?, memory.get(number).unwrap());
+            numbers.push(number);
+        }
+    }
+    numbers.sort_by_key(|number| number % 13);
+    for track in [Track::Answers, Track::Comments] {
+        assert_eq!(disk.rows(track, &numbers)?, memory.rows(track, &numbers).unwrap());
+    }
+    Ok(())
+}
+
+#[test]
+fn files_answer_as_memory_does_with_any_cache_until_every_slot_is_used() {
+    let (round, dir) = (round(), tempfile::tempdir().unwrap());
+    let all = inputs(&round);
+    for cache_bytes in [0, 20_000, 1 << 20] {
+        let disk = DiskInputs::scratch(dir.path(), &round, cache_bytes).unwrap();
+        let memory = MemoryInputs::new(&round);
+        for block in all.chunks(777) {
+            disk.append(block).unwrap();
+            memory.append(block).unwrap();
+            compare(&disk, &memory, &all).unwrap();
+        }
+        assert_eq!(disk.number_of(MemberId(u32::MAX)), Ok(None));
+        assert_eq!(disk.get(MEMBERS + 2), Err(StoreError::NoSuchInput(MEMBERS + 2)));
+        // So many that some share a tag with an input.
+        for stranger in 0..20_000u32 {
+            assert_eq!(disk.has_randomness(&Digest::of(&stranger.to_be_bytes()[1..]).0), Ok(false));
+        }
+    }
+}
+
+/// What is done to a file, given its content at an earlier time.
+type Harm = fn(&mut Vec<u8>, Vec<u8>);
+
+const HARMS: [(&str, Harm); 4] = [
+    ("flipped", |now, _| now.iter_mut().step_by(4000).for_each(|byte| *byte ^= 1)),
+    ("torn", |now, _| now.truncate(now.len() / 2)),
+    ("zeroed", |now, _| now.fill(0)),
+    ("rolled back", |now, earlier| *now = earlier),
+];
+
+#[test]
+fn a_damaged_file_of_inputs_is_never_believed_and_nothing_is_answered_after_it() {
+    let (round, dir) = (round(), tempfile::tempdir().unwrap());
+    let (all, memory) = (inputs(&round), MemoryInputs::new(&round));
+    memory.append(&all).unwrap();
+    for name in FILES {
+        for (what, harm) in HARMS {
+            let (path, alarm) = (dir.path().join(name), Alarm::default());
+            // Each store is made on top of the last one's files.
+            let disk = DiskInputs::create(dir.path(), &round, 0, alarm.clone()).unwrap();
+            disk.append(&all[..1500]).unwrap();
+            let earlier = fs::read(&path).unwrap();
+            disk.append(&all[1500..]).unwrap();
+            damage(&path, harm, earlier);
+            let damaged = Err(StoreError::Damaged { file: path.display().to_string() });
+            assert_eq!(compare(&disk, &memory, &all), damaged, "{name} {what}");
+            assert_eq!(alarm.check(), damaged);
+            assert!(disk.number_of(MemberId(0)).is_err() && disk.append(&[]).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_damaged_roll_is_never_believed() {
+    let parties = Parties::new(Plan { inputs: 300, ..Plan::TWO_ISSUERS });
+    let (dir, whole) = (tempfile::tempdir().unwrap(), parties.roll.to_bytes().unwrap());
+    let path = dir.path().join("roll.bin");
+    let open = || Roll::new(&parties.round, DiskRoll::open(&path, Alarm::default()).unwrap());
+    let compare = |roll: &Roll| {
+        for (issuer, member) in (0..3 * 305).map(|n| (IssuerId((n / 305) as u8), MemberId(n % 305)))
+        {
+            assert_eq!(roll.key(issuer, member)?, parties.roll.key(issuer, member).unwrap());
+        }
+        assert_eq!(roll.pieces().collect::<Result<Vec<_>, _>>()?.concat(), whole);
+        Ok::<_, StoreError>(())
+    };
+    for (what, harm) in HARMS {
+        fs::write(&path, &whole).unwrap();
+        let roll = open().unwrap();
+        compare(&roll).unwrap();
+        damage(&path, harm, vec![7; whole.len()]);
+        assert!(matches!(compare(&roll), Err(StoreError::Damaged { .. })), "{what}");
+        assert!(open().is_err(), "{what}");
+    }
+}
+
+fn damage(path: &Path, harm: Harm, earlier: Vec<u8>) {
+    let mut bytes = fs::read(path).unwrap();
+    harm(&mut bytes, earlier);
+    fs::write(path, bytes).unwrap();
+}
