@@ -13,6 +13,10 @@ RECEIPT_P99_MS, SLOWEST_RECEIPT_MS = 1000, 2000
 QUEUE = 5000
 # The exit code of `parmix extend` when no seal can come before the new cutoff.
 CERTAIN = 0
+MINUTE_MS = HOLD_MS = 60_000
+LADDER_MINUTES = (1, 2, 4, 8, 15, 30, 45, 60)
+# An outage of this length is noticed by every server.
+PLAIN_OUTAGE_MS = 3000
 
 
 def left_out(run, margin_ms):
@@ -41,17 +45,37 @@ def extend_commands(run):
     return [line for line in run.commands if line["do"] == "extend"]
 
 
+def ladder(run):
+    """The times to which servers may extend the cutoff by themselves."""
+    total_ms = round(1000 * run.round.get("auto_extend_s", 0))
+    return {run.window_ms + min(total_ms, MINUTE_MS * minutes) for minutes in LADDER_MINUTES if total_ms}
+
+
+def servers_with_cause(run, cutoff_ms):
+    """The servers that may have been down, had no quorum or shed ballots from a minute before this cutoff."""
+    start, servers = max(0, cutoff_ms - MINUTE_MS), set(range(run.round["servers"]))
+    flooded = any(fault["do"] == "flood" for fault in run.summary["faults"])
+    closing = (line for line in run.history if start <= line["sent_ms"] < cutoff_ms)
+    overloaded = any(min(line["done_ms"], cutoff_ms) - line["sent_ms"] >= RECEIPT_P99_MS for line in closing)
+    if flooded or overloaded or not run.outages.tolerable(start, run.cutoff_ms):
+        return servers
+    return servers & run.outages.faulty_nodes(start, run.cutoff_ms)
+
+
 @check("7")
 def only_a_majority_moves_the_cutoff_and_in_public(run):
     if not run.record:
         return
-    times, listed = run.record.manifest["times"], []
+    times, listed, before_ms = run.record.manifest["times"], [], run.window_ms
     for extension in run.record.extensions:
         signers, cutoff_ms = run.record.consenters(extension), extension.cutoff_ms - times["open_ms"]
         listed.append({"cutoff_ms": extension.cutoff_ms, "servers": sorted(signers)})
         willing = {line["server"] for line in extend_commands(run) if line["cutoff_ms"] == cutoff_ms}
+        if cutoff_ms in ladder(run):
+            willing |= servers_with_cause(run, before_ms)
+        before_ms = cutoff_ms
         if 2 * len(signers) <= run.round["servers"] or signers - willing - run.lies.keys():
-            yield f"servers {sorted(signers)} signed an extension that operators {sorted(willing)} asked for"
+            yield f"servers {sorted(signers)} signed an extension that only {sorted(willing)} had reason to"
         if not times["cutoff_ms"] < extension.cutoff_ms <= times["latest_cutoff_ms"]:
             yield f"the extension to {cutoff_ms} ms is outside the manifest's limits"
     if run.record.result.get("extensions", []) != listed:
@@ -77,12 +101,28 @@ def a_majority_that_signs_in_time_moves_the_cutoff(run):
             yield f"operators {sorted(signers)} extended the cutoff to {cutoff_ms} ms in time, and it did not move"
 
 
+@check("7", timed=True)
+def an_outage_at_the_cutoff_extends_it_if_the_manifest_says_so(run):
+    """The outage must be plain, and end soon enough for the servers to meet before the top of the ladder."""
+    top_ms = max(ladder(run), default=0)
+    for start, end in run.outages.stoppages() if run.record and run.cutoff_ms < top_ms else []:
+        in_last_minute_ms = min(end, run.cutoff_ms) - max(start, run.cutoff_ms - MINUTE_MS, 0)
+        if in_last_minute_ms >= PLAIN_OUTAGE_MS and end + SEAL_WITH_FAULTS_MS < top_ms:
+            yield f"the board was down from {start:.0f} to {end:.0f} ms, and the cutoff stayed {run.cutoff_ms:.0f} ms"
+
+
 @check("D", timed=True)
 def the_seal_follows_the_cutoff_soon(run):
     start, end = run.cutoff_ms - DOCUMENTED_TOLERANCE_MS, run.cutoff_ms + SEAL_WITH_FAULTS_MS
     seal_s = run.summary.get("close_to_seal_s")
     sealed_ms = inf if seal_s is None else run.window_ms + 1000 * seal_s
     limit_ms = SEAL_WITH_FAULTS_MS if run.outages.faulty_nodes(start, run.cutoff_ms + SEAL_MS) else SEAL_MS
+    # Signers wait for servers that might join them. That takes two honest signers and some servers that are silent.
+    signers = {line["server"] for line in extend_commands(run) if line["cutoff_ms"] > run.cutoff_ms}
+    if run.cutoff_ms < max(ladder(run), default=0):
+        signers |= servers_with_cause(run, run.cutoff_ms)
+    if 2 * len(signers | run.outages.faulty_nodes(start, end)) > run.round["servers"]:
+        limit_ms += HOLD_MS
     if sealed_ms > run.cutoff_ms + limit_ms and run.outages.tolerable(start, end):
         yield f"the seal came {sealed_ms - run.cutoff_ms:.0f} ms after the cutoff, and {limit_ms} are allowed"
 

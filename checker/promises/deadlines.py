@@ -204,6 +204,20 @@ def small_extended(_):
 
 
 @scenario
+def auto_extended(random):
+    """Every node dies before the cutoff, and they come back one by one."""
+    order = enumerate(random.sample(range(11), 11))
+    faults = [fault("kill", node, "close", -4, 6 + turn) for turn, node in order]
+    return Scenario(faults, {"window_s": 12, "auto_extend_s": 40}, 3000, crowd_the_cutoff(52_000))
+
+
+@scenario
+def small_auto_extended(_):
+    faults = [fault("kill", node, "close", -4, 4 + node / 2) for node in range(5)]
+    return Scenario(faults, SMALL | {"window_s": 8, "auto_extend_s": 18}, 300, crowd_the_cutoff(26_000))
+
+
+@scenario
 def small_latecomer(_):
     """Server 0 misses key generation. Server 1 then leaves, so the result needs the share of server 0."""
     faults = [fault("kill", 0, "setup", 0, 12), fault("kill", 1, "close", -1)]

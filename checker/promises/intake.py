@@ -51,6 +51,7 @@ def the_round_is_the_workloads(run):
             ("tolerate", manifest["tolerate"], run.tolerate),
             ("members", manifest["members"], run.round["members"]),
             ("window", times["cutoff_ms"] - times["open_ms"], round(run.window_ms)),
+            ("auto_extend", times.get("auto_extend_ms", 0), round(1000 * run.round.get("auto_extend_s", 0))),
             ("strict_secrecy", manifest["strict_secrecy"], run.round.get("strict_secrecy", False)),
             ("comments", manifest["form"]["comments"], run.round.get("comments", "together")),
             ("tolerance", times["tolerance_ms"], DOCUMENTED_TOLERANCE_MS),

@@ -32,7 +32,7 @@ class Outages:
         faulty = [spell._replace(end=spell.end + RECOVERY_MS) for spell in self.spells]
         faulty += [Spell(liar, -inf, inf, {}) for liar in liars]
         spare = min(tolerate, nodes - quorum(nodes))
-        self.faulty = faulty
+        self.faulty, self.most_absent = faulty, nodes - quorum(nodes)
         self.storms = crowded(faulty, spare)
 
         def lasting(*disks):
@@ -61,6 +61,13 @@ class Outages:
     def absences(self):
         """The spells in which a node reaches nobody."""
         return [s for s in self.spells if s.fault["do"] in ("kill", "pause", "cut") and not s.fault.get("peers")]
+
+    def stoppages(self):
+        """The stretches of time in which so many nodes were absent that the rest were no quorum."""
+        joined = []
+        for start, end in crowded(self.absences(), self.most_absent):
+            joined.append((joined.pop()[0] if joined and joined[-1][1] == start else start, end))
+        return joined
 
     def answer_owed(self, start, end):
         """Whether the round was well for long enough, between these times, to serve a client."""

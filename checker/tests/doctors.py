@@ -399,6 +399,21 @@ def a_seal_in_spite_of_an_extension(run):
     run.cutoff_ms = run.window_ms
 
 
+@caught_by(cutoff.only_a_majority_moves_the_cutoff_and_in_public, "small-auto-extended")
+def an_automatic_extension_past_the_total(run):
+    run.round["auto_extend_s"] -= 1
+
+
+@caught_by(cutoff.only_a_majority_moves_the_cutoff_and_in_public, "small-auto-extended")
+def an_automatic_extension_without_cause(run):
+    run.summary["faults"], run.history = [], []
+
+
+@caught_by(cutoff.an_outage_at_the_cutoff_extends_it_if_the_manifest_says_so, "small-auto-extended")
+def a_seal_in_spite_of_an_outage(run):
+    run.cutoff_ms = run.window_ms
+
+
 @caught_by(cutoff.the_seal_follows_the_cutoff_soon, "small-aftermath")
 def a_slow_seal_when_all_is_well(run):
     run.summary["close_to_seal_s"] = 1.001

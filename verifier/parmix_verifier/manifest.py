@@ -78,7 +78,8 @@ def _shape(languages):
         "members": u32,
         "roll": _hex,
         "issuing": {"issuers": [{"name": is_text, "key": _hex}], "late_members": u32, "reissues": u32},
-        "times": dict.fromkeys(["deal_by_ms", "open_ms", "cutoff_ms", "tolerance_ms", "latest_cutoff_ms"], u64),
+        "times": dict.fromkeys(["deal_by_ms", "open_ms", "cutoff_ms", "tolerance_ms", "latest_cutoff_ms"], u64)
+        | {"auto_extend_ms": _Optional(u64)},
         "assumed_known": u32,
         "min_inputs": u32,
         "batches": u16,
@@ -128,7 +129,7 @@ class Manifest:
         self.servers, self.tolerate = len(m["servers"]), m["tolerate"]
         self.members, self.roll = m["members"], bytes.fromhex(m["roll"])
         issuers, self.late_members, self.reissues = m["issuing"].values()
-        self.deal_by, self.open, self.cutoff, tolerance, self.latest_cutoff = m["times"].values()
+        self.deal_by, self.open, self.cutoff, tolerance, self.latest_cutoff, *auto_extend = m["times"].values()
         self.assumed_known, self.min_inputs = m["assumed_known"], m["min_inputs"]
         self.batches, self.min_cell, self.strict_secrecy = m["batches"], m["min_cell"], m["strict_secrecy"]
         keys = [bytes.fromhex(node["key"]) for node in m["servers"] + m["witnesses"]]
@@ -149,6 +150,8 @@ class Manifest:
         in_order = self.deal_by <= self.open < self.cutoff <= self.latest_cutoff < 2**52
         require(in_order, "its deadlines are out of order")
         require(tolerance <= 60_000, "its tolerance is above a minute")
+        longest = min(3_600_000, self.latest_cutoff - self.cutoff)
+        require(all(0 < ms <= longest for ms in auto_extend), "its `auto_extend_ms` is out of range")
         require(self.min_inputs > self.assumed_known, "`min_inputs` is not above `assumed_known`")
         require(1 <= self.batches <= 512 and self.min_cell >= 1, "`batches` or `min_cell` is out of range")
 

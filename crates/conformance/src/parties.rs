@@ -22,6 +22,7 @@ pub const TIMES: Times = Times {
     cutoff_ms: START_MS + 90_000,
     tolerance_ms: 1000,
     latest_cutoff_ms: START_MS + 190_000,
+    auto_extend_ms: 0,
 };
 
 /// The settings of a played round.
@@ -40,6 +41,7 @@ pub struct Plan {
     pub assumed_known: u32,
     pub min_inputs: u32,
     pub strict_secrecy: bool,
+    pub auto_extend_ms: u64,
     /// Whether the form has questions, or only a comment.
     pub questions: bool,
     /// Whether the manifest has two languages, descriptions and a help contact.
@@ -62,6 +64,7 @@ impl Plan {
         assumed_known: 2,
         min_inputs: 3,
         strict_secrecy: false,
+        auto_extend_ms: 0,
         questions: true,
         translated: false,
         comment_bytes: 140,
@@ -177,7 +180,7 @@ impl Parties {
                 late_members: 2,
                 reissues: 3,
             },
-            times: TIMES,
+            times: Times { auto_extend_ms: plan.auto_extend_ms, ..TIMES },
             assumed_known: plan.assumed_known,
             min_inputs: plan.min_inputs,
             batches: plan.batches,

@@ -240,5 +240,6 @@ pub fn times(settings: &workload::Round, keys_by_ms: u64, open_ms: u64) -> Times
         cutoff_ms: open_ms + settings.window_ms(),
         tolerance_ms: manifest::DEFAULT_TOLERANCE_MS,
         latest_cutoff_ms: open_ms + settings.window_ms() + 24 * 3_600_000,
+        auto_extend_ms: settings.auto_extend_ms(),
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use parmix_api::Mirror;
 use parmix_crypto::ServerId;
 use parmix_protocol::{
-    Reason, Submission,
+    Reason, Stage, Submission,
     chain::{Block, MAX_BLOCK_BYTES},
 };
 
@@ -59,7 +59,7 @@ impl Rehearsal {
     /// The requests that promise 7 covers: those sent in time, to a round that had few enough faults and
     /// was not overloaded.
     fn owed_inputs(&self, played: &Played) -> Vec<&Line> {
-        let (outages, cutoff_ms) = (self.outages(played), self.window_ms() as f64);
+        let (outages, cutoff_ms) = (self.outages(played), self.final_cutoff_ms(played));
         let drained_ms = cutoff_ms + self.round.manifest().times.tolerance_ms as f64;
         let requests = || self.lines.iter().zip(&played.answers);
         let load = Load::new(
@@ -113,7 +113,7 @@ impl Rehearsal {
     pub(crate) fn requests(&self, played: &Played, judge: &Judge) -> Requests {
         let requests = || self.lines.iter().zip(&played.answers);
         let count = |outcome| requests().filter(|(_, answer)| answer.outcome == outcome).count();
-        let (outages, cutoff_ms) = (self.outages(played), self.window_ms() as f64);
+        let (outages, cutoff_ms) = (self.outages(played), self.final_cutoff_ms(played));
         let patience_ms = parmix_client::Options::default().patience.as_millis() as f64;
         let is_left_out = |line: &Line| line.valid.is_some_and(|it| !judge.has_input(it.member));
         let is_unserved = |&(line, answer): &(&Line, &Answer)| {
@@ -134,7 +134,7 @@ impl Rehearsal {
             unknown: count(Outcome::Unknown),
             answers_owed: self.workload.troubled_nodes() <= self.nodes_to_spare(),
             unserved: requests().filter(is_unserved).count(),
-            missed_cutoff: closed().filter(|(line, _)| line.at_ms < self.window_ms()).count(),
+            missed_cutoff: closed().filter(|(line, _)| (line.at_ms as f64) < cutoff_ms).count(),
             left_out: left_out.len(),
             left_out_in_time: self
                 .lines
@@ -146,8 +146,15 @@ impl Rehearsal {
         }
     }
 
+    /// The cutoff at which honest nodes say that the board was sealed, from the opening.
+    fn final_cutoff_ms(&self, played: &Played) -> f64 {
+        let times = self.round.manifest().times;
+        let sealed = played.statuses.iter().flatten().find(|status| status.stage >= Stage::Sealed);
+        (sealed.map_or(times.cutoff_ms, |status| status.cutoff_ms) - times.open_ms) as f64
+    }
+
     fn outages(&self, played: &Played) -> Outages {
-        let give_up_ms = self.window_ms() as f64 + self.workload.round.give_up_s * 1000.0;
+        let give_up_ms = self.window_ms() as f64 + self.workload.round.give_up().as_millis() as f64;
         let outage = |Applied { fault, applied_ms }: &Applied| match fault {
             FaultLine::Dishonest(lie) => Some(Outage::throughout(lie.server)),
             // On other machines, someone else applies the faults, at times unknown here.

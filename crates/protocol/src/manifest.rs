@@ -26,6 +26,9 @@ pub const DEFAULT_MIN_CELL: u32 = 100;
 /// The default for [`Times::tolerance_ms`].
 pub const DEFAULT_TOLERANCE_MS: u64 = 1000;
 
+/// The most for [`Times::auto_extend_ms`]. Liars who flood two honest servers can use it all.
+pub const MAX_AUTO_EXTEND_MS: u64 = 3_600_000;
+
 /// A manifest as written, not yet checked. [`Round`](crate::Round) is the checked form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -138,6 +141,13 @@ pub struct Times {
     pub tolerance_ms: u64,
     /// No extension moves the cutoff past this.
     pub latest_cutoff_ms: u64,
+    /// After an outage, servers may extend the cutoff by themselves, by this much in all.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub auto_extend_ms: u64,
+}
+
+fn is_zero(ms: &u64) -> bool {
+    *ms == 0
 }
 
 impl Times {
@@ -190,6 +200,8 @@ pub enum ManifestError {
         "the times must run deal_by <= open < cutoff <= latest_cutoff, with at most a minute of tolerance"
     )]
     Times,
+    #[error("auto_extend may be an hour at most, and may not reach past latest_cutoff")]
+    AutoExtend,
     #[error("min_inputs must be greater than assumed_known")]
     MinInputs,
     #[error("batches must be from 1 to {MAX_BATCHES}, and min_cell at least 1")]
@@ -273,6 +285,9 @@ impl Manifest {
             && times.cutoff_ms <= times.latest_cutoff_ms;
         if !in_order || !exact_in_javascript || times.tolerance_ms > 60_000 {
             return Err(ManifestError::Times);
+        }
+        if times.auto_extend_ms > MAX_AUTO_EXTEND_MS.min(times.latest_cutoff_ms - times.cutoff_ms) {
+            return Err(ManifestError::AutoExtend);
         }
         if self.min_inputs <= self.assumed_known {
             return Err(ManifestError::MinInputs);

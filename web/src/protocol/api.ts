@@ -41,7 +41,7 @@ export interface Manifest extends Titled {
   form: Form;
   members: number;
   issuing: { issuers: { name: string; key: string }[]; late_members: number; reissues: number };
-  times: { open_ms: number; cutoff_ms: number; latest_cutoff_ms: number };
+  times: { open_ms: number; cutoff_ms: number; latest_cutoff_ms: number; auto_extend_ms?: number };
   min_inputs: number;
   strict_secrecy: boolean;
 }

@@ -234,6 +234,14 @@ impl fmt::Display for Explanation<'_> {
         if times.latest_cutoff_ms > times.cutoff_ms {
             writeln!(f, "  At the latest   {latest}, if {majority} servers agree to extend it")?;
         }
+        if times.auto_extend_ms > 0 {
+            let top = utc(times.cutoff_ms + times.auto_extend_ms);
+            writeln!(f, "  By themselves   servers extend it, as far as {top}, after an outage")?;
+            writeln!(
+                f,
+                "                  or overload in its last minute. A flood can bring that about."
+            )?;
+        }
         write!(f, "\nWhat members read\n{}", Wording(manifest))?;
         writeln!(f, "\nThe nodes")?;
         for (id, node) in self.of.nodes().zip(manifest.nodes()) {

@@ -24,7 +24,7 @@ use super::{explain, federation::Office};
 use crate::{
     files,
     output::{Output, node_names},
-    time::absolute,
+    time::{absolute, duration},
 };
 
 /// The issuers' names and keys, which `parmix roll` writes beside the roll.
@@ -66,6 +66,7 @@ struct Plan {
     open: toml::Value,
     cutoff: toml::Value,
     latest_cutoff: Option<toml::Value>,
+    auto_extend: Option<String>,
     deal_by: Option<toml::Value>,
     tolerance_ms: Option<u64>,
     assumed_known: u32,
@@ -181,7 +182,8 @@ impl Plan {
         let latest_cutoff_ms =
             given(&self.latest_cutoff)?.unwrap_or(cutoff_ms + LONGEST_EXTENSION_MS);
         let tolerance_ms = self.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
-        Ok(Times { deal_by_ms, open_ms, cutoff_ms, tolerance_ms, latest_cutoff_ms })
+        let auto_extend_ms = self.auto_extend.as_deref().map_or(Ok(0), duration)?;
+        Ok(Times { deal_by_ms, open_ms, cutoff_ms, tolerance_ms, latest_cutoff_ms, auto_extend_ms })
     }
 }
 

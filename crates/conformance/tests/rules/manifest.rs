@@ -109,6 +109,19 @@ fn deadlines_must_be_in_order_and_in_range() {
 }
 
 #[test]
+fn the_automatic_extension_is_an_hour_at_most_and_within_the_latest_cutoff() {
+    let past_latest = |m: &mut Manifest| {
+        m.times.auto_extend_ms = m.times.latest_cutoff_ms - m.times.cutoff_ms + 1;
+    };
+    assert_eq!(refusal(past_latest), Some(ManifestError::AutoExtend));
+    let over_an_hour = |m: &mut Manifest| {
+        m.times.latest_cutoff_ms += 7_200_000;
+        m.times.auto_extend_ms = 3_600_001;
+    };
+    assert_eq!(refusal(over_an_hour), Some(ManifestError::AutoExtend));
+}
+
+#[test]
 fn a_round_must_need_more_inputs_than_an_attacker_knows() {
     assert_eq!(refusal(|m| m.assumed_known = m.min_inputs), Some(ManifestError::MinInputs));
 }

@@ -4,6 +4,7 @@
 //! Once n − q + 1 honest nodes hold it without having voted for such a seal, no quorum is left for one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parmix_crypto::ServerId;
 use parmix_protocol::{Consent, Extension, Round, Signed};
 
 /// The most cutoffs for which one server's consent is kept. An operator may mistype a few.
@@ -44,6 +45,11 @@ impl Extensions {
     pub(crate) fn consents(&self) -> Vec<Signed<Consent>> {
         let complete = self.complete.iter().flat_map(Extension::consents);
         complete.chain(self.partial.iter().cloned()).collect()
+    }
+
+    /// The cutoffs that `server` has consented to, and that have no majority yet.
+    pub(crate) fn incomplete_of(&self, server: ServerId) -> impl Iterator<Item = u64> {
+        self.partial.iter().filter(move |it| it.server == server).map(|it| it.body.cutoff_ms)
     }
 
     /// Takes authentic consents.

@@ -16,10 +16,11 @@
 //!
 //! The first block dated C or later seals the inputs, so leaders date their blocks C − 1 until the drain
 //! is over. [`holdings`] tracks who holds what, and [`reports`] decides when the drain is over.
-//! [`extensions`] can move C.
+//! [`extensions`] can move C, and [`outage`] says when a server asks for that by itself.
 
 pub mod extensions;
 pub mod holdings;
+pub mod outage;
 pub mod reports;
 
 /// A cutoff, with the two thresholds that follow from it.

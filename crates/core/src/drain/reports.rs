@@ -18,6 +18,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parmix_crypto::ServerId;
 use parmix_protocol::{Round, chain::NodeId};
 
 use super::Cutoff;
@@ -47,6 +48,8 @@ pub struct Report {
     pub cutoff_ms: u64,
     /// How far the node has drained.
     pub drained: Drained,
+    /// Whether it is a server that consents to a later cutoff.
+    pub wants_extension: bool,
 }
 
 /// The reports on one cutoff, this node's own included.
@@ -56,7 +59,7 @@ pub(crate) struct Reports {
     me: NodeId,
     grace_blocks: u64,
     /// Each node's latest report, and when it came.
-    heard: BTreeMap<NodeId, (Drained, u64)>,
+    heard: BTreeMap<NodeId, (Report, u64)>,
     own: Option<OwnDrain>,
 }
 
@@ -84,7 +87,7 @@ impl Reports {
     /// Takes a peer's report.
     pub(crate) fn hear(&mut self, from: NodeId, report: Report, now_ms: u64) {
         if report.cutoff_ms == self.cutoff.at_ms {
-            self.heard.insert(from, (report.drained, now_ms));
+            self.heard.insert(from, (report, now_ms));
         }
     }
 
@@ -94,6 +97,7 @@ impl Reports {
         &mut self,
         drained: Drained,
         has_sure_submission: bool,
+        wants_extension: bool,
         height: u64,
         now_ms: u64,
     ) -> Report {
@@ -115,8 +119,9 @@ impl Reports {
             }
         }
         own.drained = if own.graces > 0 { Drained::All } else { own.drained.max(drained) };
-        self.heard.insert(self.me, (own.drained, now_ms));
-        Report { cutoff_ms: self.cutoff.at_ms, drained: own.drained }
+        let report = Report { cutoff_ms: self.cutoff.at_ms, drained: own.drained, wants_extension };
+        self.heard.insert(self.me, (report, now_ms));
+        report
     }
 
     /// Takes back this node's report, because its clock has been set back to before the cutoff.
@@ -146,6 +151,20 @@ impl Reports {
         others.count() >= self.round.threshold()
     }
 
+    /// Whether the servers that want an extension, with those that are not heard, are a majority.
+    pub(crate) fn extension_is_possible(&self, now_ms: u64) -> bool {
+        let may_sign = |&server: &ServerId| {
+            self.report_of(server.into(), now_ms).is_none_or(|report| report.wants_extension)
+        };
+        self.round.servers().filter(may_sign).count() >= self.round.majority()
+    }
+
+    /// Whether any node says that it wants an extension.
+    pub(crate) fn extension_is_wanted(&self, now_ms: u64) -> bool {
+        let mut reports = self.round.nodes().filter_map(|node| self.report_of(node, now_ms));
+        reports.any(|report| report.wants_extension)
+    }
+
     /// Whether a leader may propose the seal, by the table in this module's documentation.
     pub(crate) fn may_propose_seal(&self, now_ms: u64) -> bool {
         let Some(own) = self.own.as_ref().filter(|_| now_ms >= self.cutoff.at_ms) else {
@@ -168,9 +187,13 @@ impl Reports {
             || self.own.as_ref().is_some_and(|own| own.graces >= 1)
     }
 
+    fn report_of(&self, node: NodeId, now_ms: u64) -> Option<Report> {
+        let &(report, heard_ms) = self.heard.get(&node)?;
+        (now_ms.abs_diff(heard_ms) < REPORT_LIFETIME_MS).then_some(report)
+    }
+
     fn of(&self, node: NodeId, now_ms: u64) -> Option<Drained> {
-        let &(drained, heard_ms) = self.heard.get(&node)?;
-        (now_ms.abs_diff(heard_ms) < REPORT_LIFETIME_MS).then_some(drained)
+        self.report_of(node, now_ms).map(|report| report.drained)
     }
 
     fn count(&self, at_least: Drained, now_ms: u64) -> usize {

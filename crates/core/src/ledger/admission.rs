@@ -116,6 +116,9 @@ impl Ledger {
             || intake.pool.of_member(own, submission.member()).is_some();
         let retry = if arrived_ms + times.tolerance_ms < times.open_ms {
             Retry::NotOpen
+        } else if is_late && intake.reports.extension_is_wanted(arrived_ms) {
+            // A request that waited for the seal would miss the extension, since it is in no pool.
+            Retry::PastCutoff
         } else if is_late && intake.reports.others_have_passed_cutoff(arrived_ms) {
             // A refusal must rest on final state, so wait for the seal, which will come soon.
             return Admission::Wait;

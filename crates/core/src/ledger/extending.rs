@@ -4,10 +4,10 @@ use std::io;
 
 use parmix_protocol::{Consent, Extension, ExtensionState, Signed};
 
-use super::Ledger;
+use super::{Ledger, Tick, intake::Intake};
 use crate::{
     disk::{Disk, Note},
-    drain::extensions::Extensions,
+    drain::{extensions::Extensions, outage::Reading},
 };
 
 impl Ledger {
@@ -43,6 +43,29 @@ impl Ledger {
             self.intake.lock().update_extensions(|it| it.add(&self.round, consents));
         }
         are_valid
+    }
+
+    /// Takes a reading of how this node is doing. Call it with each heartbeat.
+    pub fn note_reading(&self, reading: Reading) {
+        let Intake { outage, cutoff, .. } = &mut *self.intake.lock();
+        outage.note(reading, cutoff.at_ms);
+    }
+
+    /// Signs the next rung of the ladder, if this server has cause.
+    pub(super) fn consent_if_cause(&self, intake: &mut Intake, tick: &Tick) {
+        let Some(me) = self.round.as_server(self.me) else { return };
+        let Some(cutoff_ms) = intake.rung_wanted(tick.now_ms) else { return };
+        if intake.extensions.incomplete_of(me).any(|ms| ms == cutoff_ms) {
+            return;
+        }
+        tracing::warn!(
+            cutoff_ms,
+            "this server was down, had no quorum or turned members away near the cutoff, and consents \
+             to a later one"
+        );
+        let consent = Signed::new(self.round.id(), me, tick.key, Consent { cutoff_ms });
+        intake.update_extensions(|it| it.add(&self.round, &[consent]));
+        intake.relay.send_consents_now();
     }
 
     /// How far an extension to `cutoff_ms` has come at this node. Call [`Ledger::save_extensions`] before

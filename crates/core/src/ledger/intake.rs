@@ -12,7 +12,9 @@ use super::{
     relay::{Relay, Timer},
     saving::Saver,
 };
-use crate::drain::{Cutoff, extensions::Extensions, holdings::Holdings, reports::Reports};
+use crate::drain::{
+    Cutoff, extensions::Extensions, holdings::Holdings, outage::Outage, reports::Reports,
+};
 
 pub(super) struct Intake {
     round: Arc<Round>,
@@ -20,6 +22,7 @@ pub(super) struct Intake {
     /// The cutoff in force at this node, which the board may not have reached yet.
     pub(super) cutoff: Cutoff,
     pub(super) extensions: Extensions,
+    pub(super) outage: Outage,
     pub(super) pool: Pool,
     pub(super) early: Early,
     pub(super) changes: ChangePool,
@@ -46,6 +49,7 @@ impl Intake {
             me,
             cutoff,
             extensions: Extensions::default(),
+            outage: Outage::default(),
             holdings: Holdings::new(round.clone(), cutoff, pool.capacity()),
             reports: Reports::new(round.clone(), cutoff, me, pool.blocks_to_drain()),
             pool,
@@ -70,11 +74,33 @@ impl Intake {
             self.holdings = Holdings::new(round.clone(), cutoff, self.pool.capacity());
             self.reports =
                 Reports::new(round.clone(), cutoff, self.me, self.pool.blocks_to_drain());
+            self.outage.restart_wait();
             self.proposed_late.clear();
             self.has_overflowed = false;
             self.relay.send_consents_now();
             self.cutoff = cutoff;
         }
+    }
+
+    /// The later cutoff that this node, if it is a server, has cause to sign by itself.
+    pub(super) fn rung_wanted(&self, now_ms: u64) -> Option<u64> {
+        self.round.as_server(self.me)?;
+        self.outage.rung_wanted(self.round.manifest().times, self.cutoff.at_ms, now_ms)
+    }
+
+    /// Whether this server has consented, or may be about to, to a later cutoff that is still ahead.
+    pub(super) fn wants_extension(&self, now_ms: u64) -> bool {
+        let Some(me) = self.round.as_server(self.me) else { return false };
+        self.rung_wanted(now_ms).is_some()
+            || self.outage.is_waking(now_ms)
+            || self.extensions.incomplete_of(me).any(|ms| ms > now_ms)
+    }
+
+    /// Whether this server neither proposes the seal nor votes for it, so that other signers can return.
+    pub(super) fn holds_back_seal(&self, now_ms: u64) -> bool {
+        self.wants_extension(now_ms)
+            && self.reports.extension_is_possible(now_ms)
+            && !self.outage.has_waited_enough()
     }
 
     /// Notes that a server relayed more than its queue takes. An honest server does that if this node lags

@@ -7,6 +7,7 @@
 //! | a request | [`Ledger::admit_change`], [`Ledger::change_decision`] | an issuer's change and its answer |
 //! | the network | [`Ledger::hear_submissions`] and the other `hear_` methods | peers' gossip |
 //! | a timer | [`Ledger::tick`], [`Ledger::next_save`], [`Ledger::save_extensions`] | what to send, and what to write to disk |
+//! | each heartbeat | [`Ledger::note_reading`] | whether there is cause to extend the cutoff |
 //! | the board | [`Ledger::propose`], [`Ledger::verify`], [`Ledger::finalize`] | blocks |
 //!
 //! [`drain`](crate::drain) explains what they do around the cutoff.

@@ -47,7 +47,9 @@ impl Ledger {
         let cutoff_ms = draft.progress().cutoff_ms();
         let mut time_ms = now_ms;
         if !draft.progress().closed() {
-            if cutoff_ms == intake.cutoff.at_ms && intake.reports.may_propose_seal(now_ms) {
+            let may_seal =
+                intake.reports.may_propose_seal(now_ms) && !intake.holds_back_seal(now_ms);
+            if cutoff_ms == intake.cutoff.at_ms && may_seal {
                 intake.extensions.note_seal_vote(cutoff_ms);
             } else {
                 time_ms = now_ms.min(cutoff_ms - 1);

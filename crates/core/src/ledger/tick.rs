@@ -55,6 +55,8 @@ impl Ledger {
         let mut intake = self.intake.lock();
         let mut outgoing = Vec::new();
         if tick.caught_up {
+            // A node that is behind the board might sign for a round that was sealed long ago.
+            self.consent_if_cause(&mut intake, tick);
             outgoing = self.tend_pool(&mut intake, &state, tick);
         }
         // Consents are sent even by a node that has not caught up, since none can while the board is down.
@@ -118,7 +120,8 @@ impl Ledger {
     fn drain(&self, intake: &mut Intake, state: &State, tick: &Tick) -> Vec<Outgoing> {
         let (cutoff, now_ms) = (intake.cutoff, tick.now_ms);
         let (drained, has_sure) = (drained(intake, tick), has_sure_submission(intake));
-        let report = intake.reports.update_own(drained, has_sure, state.height(), now_ms);
+        let wants = intake.wants_extension(now_ms);
+        let report = intake.reports.update_own(drained, has_sure, wants, state.height(), now_ms);
         let mut outgoing = Vec::from_iter(intake.relay.report(&self.round, report, now_ms));
 
         let (unlisted, is_repeat) = intake.relay.unlisted(&intake.pool, cutoff, now_ms);

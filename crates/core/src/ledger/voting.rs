@@ -109,6 +109,10 @@ impl Intake {
         if effect.seals && cutoff != self.cutoff {
             return Verdict::Reject;
         }
+        if effect.seals && self.holds_back_seal(now_ms) {
+            // The reports that show an extension to be impossible may be on their way.
+            return self.doubt(block, now_ms);
+        }
         if effect.seals && !self.reports.may_approve_seal(now_ms) {
             // Reject at once a seal that is plainly early. Waiting for it to become timely would hold up
             // members' receipts.

@@ -115,6 +115,13 @@ impl Presence {
         self.round.nodes().filter(|&node| self.heard(node, since_ms).is_none()).collect()
     }
 
+    /// Whether the nodes that are heard and have caught up, this one included, are a quorum.
+    pub fn has_quorum(&self, link: &Link, now_ms: u64) -> bool {
+        let since_ms = self.heard_since_ms(link, now_ms);
+        let heard = self.round.nodes().filter_map(|node| self.heard(node, since_ms));
+        heard.filter(|peer| !peer.catching_up).count() >= self.round.committee().quorum()
+    }
+
     /// What the scheduler needs to know, given whether this node has caught up.
     pub fn contact(&self, link: &Link, caught_up: bool, now_ms: u64) -> Contact {
         let since_ms = self.heard_since_ms(link, now_ms);

@@ -99,3 +99,23 @@ fn liars_cannot_bury_a_complete_extension_under_other_consents() {
     assert!(HONEST.into_iter().all(|node| net.node(node).cutoff_ms() == LATER));
     assert_eq!(net.node(1).consents().len(), 5 + 3 * 8);
 }
+
+/// Five operators sign during a blackout. The first eight nodes to return have only three of the consents.
+#[test]
+fn an_extension_signed_during_a_blackout_holds_when_the_nodes_come_back_one_by_one() {
+    let mut net = Net::new(1);
+    net.now_ms = C + 10_000;
+    (0..5).for_each(|server| assert!(consent(&net, server, [server], LATER)));
+    let order = [10, 9, 8, 7, 6, 0, 1, 2, 5, 3, 4];
+    for back in 1..=order.len() {
+        let (nodes, next_ms) = (&order[..back], net.now_ms + 1500);
+        for &leader in nodes.iter().cycle() {
+            net.view_of_quorum(leader, nodes);
+            assert!(!net.is_sealed(), "the first {back} nodes sealed");
+            if net.now_ms >= next_ms {
+                break;
+            }
+        }
+    }
+    assert_eq!(net.node(0).extension_state(LATER), ExtensionState::OnBoard);
+}

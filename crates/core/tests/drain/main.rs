@@ -5,5 +5,6 @@
 mod changes;
 mod extensions;
 mod net;
+mod outages;
 mod seal;
 mod submissions;

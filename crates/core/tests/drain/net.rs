@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use parmix_conformance::{Parties, Plan, Play, TIMES};
 use parmix_core::{
     disk::{Disk, Note},
-    drain::holdings::HeldList,
+    drain::{holdings::HeldList, outage::Reading},
     gossip::{Gossip, Incoming, Outgoing},
     ledger::{Decision, Ledger, Save, Tick},
 };
@@ -117,6 +117,8 @@ impl Net {
     fn tick(&self, node: u16, peers: &[u16]) {
         let (now_ms, key) = (self.now_ms, &Parties::node_key(NodeId(node)));
         let (ledger, disk) = (self.node(node), &self.disks[usize::from(node)]);
+        let has_quorum = peers.len() >= self.play.round().committee().quorum();
+        ledger.note_reading(Reading { now_ms, has_quorum, shed_ms: None });
         for Outgoing { to, gossip } in
             ledger.tick(&Tick { now_ms, read_until_ms: now_ms, caught_up: true, key })
         {
@@ -169,6 +171,15 @@ impl Net {
         }
         self.run_until(self.now_ms + 50, nodes);
         passes
+    }
+
+    /// One view among `nodes`, which needs the votes of any quorum.
+    pub fn view_of_quorum(&mut self, leader: u16, nodes: &[u16]) {
+        let block = self.proposal(leader);
+        if self.approvals(nodes, &block) >= self.play.round().committee().quorum() {
+            self.finalize(block);
+        }
+        self.run_until(self.now_ms + 50, nodes);
     }
 
     /// Has `nodes` lead in rotation until the seal. Returns how many of their blocks were refused.

@@ -11,7 +11,11 @@ use crate::net::{ALL, C, DELTA, HONEST, LIARS, Net};
 
 fn liars_report(net: &Net, to: &[u16], drained: Drained) {
     for (liar, &node) in LIARS.into_iter().flat_map(|liar| to.iter().map(move |it| (liar, it))) {
-        net.deliver(liar, node, Gossip::Report(Report { cutoff_ms: C, drained }));
+        net.deliver(
+            liar,
+            node,
+            Gossip::Report(Report { cutoff_ms: C, drained, wants_extension: false }),
+        );
     }
 }
 

@@ -143,7 +143,7 @@ fn a_full_server_says_busy_and_a_hoard_does_not_crowd_out_what_it_accepted() {
     net.finalize(net.proposal(0));
     let (now_ms, key) = (C + 2 * DELTA, &Parties::node_key(NodeId(0)));
     let sent = net.node(0).tick(&Tick { now_ms, read_until_ms: now_ms, caught_up: true, key });
-    let report = Report { cutoff_ms: C, drained: Drained::Own };
+    let report = Report { cutoff_ms: C, drained: Drained::Own, wants_extension: false };
     assert_eq!(net.node(0).pooled(), 0);
     assert!(sent.iter().any(|it| matches!(it.gossip, Gossip::Report(sent) if sent == report)));
 }

@@ -130,6 +130,7 @@ impl Shape {
             assumed_known: 0,
             min_inputs: 1,
             strict_secrecy: self.strict_secrecy,
+            auto_extend_s: 0.0,
             give_up_s: self.give_up_s,
             wording: self.wording.clone(),
         }

@@ -44,6 +44,9 @@ pub struct Round {
     /// Whether servers must confirm the mix before it is decrypted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub strict_secrecy: bool,
+    /// The most by which servers may extend the cutoff by themselves.
+    #[serde(default)]
+    pub auto_extend_s: f64,
     /// How long after the cutoff the rehearsal waits for an outcome.
     #[serde(default = "default_give_up_s")]
     pub give_up_s: f64,
@@ -119,9 +122,14 @@ impl Round {
         (self.window_s * 1000.0).round() as u64
     }
 
-    /// How long after the cutoff the rehearsal waits for an outcome.
+    /// The most by which servers may extend the cutoff by themselves, in milliseconds.
+    pub fn auto_extend_ms(&self) -> u64 {
+        (self.auto_extend_s * 1000.0).round() as u64
+    }
+
+    /// How long after the manifest's cutoff the rehearsal waits for an outcome.
     pub fn give_up(&self) -> Duration {
-        Duration::from_secs_f64(self.give_up_s)
+        Duration::from_secs_f64(self.auto_extend_s + self.give_up_s)
     }
 
     pub(super) fn check(&self) -> Result<()> {
@@ -129,6 +137,10 @@ impl Round {
         ensure!(self.servers > 0, "a round needs at least one server");
         ensure!((0.001..YEAR_S).contains(&self.window_s), "window_s must be above 0, under a year");
         ensure!((0.0..YEAR_S).contains(&self.give_up_s), "give_up_s must be from 0 to a year");
+        ensure!(
+            (0.0..=3600.0).contains(&self.auto_extend_s),
+            "auto_extend_s must be from 0 to 3600"
+        );
         if let Some(Wording { nodes, questions, .. }) = &self.wording {
             let worded = questions.iter().map(|it| (it.options.len(), it.kind.max()));
             let asked = self.questions.iter().map(|it| (it.options.into(), it.max.into()));

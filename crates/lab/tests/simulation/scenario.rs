@@ -42,6 +42,8 @@ pub struct Scenario {
     /// it lets T liars get whatever they offer accepted, unless the rules themselves refuse it.
     pub eager_checker: Option<usize>,
     pub partition: Option<Partition>,
+    /// The most by which servers may extend the cutoff by themselves.
+    pub auto_extend_ms: u64,
     pub min_inputs: u32,
     pub strict_secrecy: bool,
     /// With comments apart, the form also has a question.
@@ -220,6 +222,7 @@ impl Scenario {
             liars_delay_ms: 0,
             eager_checker: None,
             partition: None,
+            auto_extend_ms: 0,
             min_inputs: 1,
             strict_secrecy: false,
             comments: Comments::Together,

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use parmix_core::{fork, gossip::Gossip, job::JobError, tuning::presence::HEARTBEAT_MS};
+use parmix_core::{
+    drain::outage::Reading, fork, gossip::Gossip, job::JobError, tuning::presence::HEARTBEAT_MS,
+};
 use parmix_protocol::chain::NodeId;
 
 use super::{Error, Node};
@@ -11,6 +13,7 @@ impl Node {
     pub(crate) async fn beat(self: Arc<Self>) -> Result<(), Error> {
         loop {
             self.peers.with(|peers, now_ms| peers.link.sample(now_ms));
+            self.ledger.note_reading(self.reading());
             let can_work = self.has_worker && self.contact().in_step;
             let gave_up = self.server().and_then(|me| self.notices.of(me));
             let ahead = self.monitor.clocks.lock().peers_ahead();
@@ -30,6 +33,16 @@ impl Node {
                 self.gossip.broadcast(Gossip::Fork(fork.into()));
             }
             tokio::time::sleep(Duration::from_millis(HEARTBEAT_MS)).await;
+        }
+    }
+
+    fn reading(&self) -> Reading {
+        let hears_quorum =
+            self.peers.with(|peers, now_ms| peers.presence.has_quorum(&peers.link, now_ms));
+        Reading {
+            now_ms: self.clock.now_ms(),
+            has_quorum: hears_quorum && self.caught_up(),
+            shed_ms: None,
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use parmix_crypto::ServerId;
-use parmix_protocol::Stage;
-use serde_json::Value;
+use parmix_crypto::{ServerId, sign::SigningKey};
+use parmix_protocol::{Consent, Signed, Stage};
+use serde_json::{Value, json};
 
 use super::nodes::{HOUR_MS, Nodes, WITNESS, eventually};
 use crate::harness::parmix;
@@ -72,4 +72,55 @@ fn a_ballot_accepted_while_the_board_stood_still_counts_after_every_node_is_down
     (0..=WITNESS).for_each(|node| nodes.start(node));
     nodes.keep(nodes.runtime.block_on(nodes.client.submit(ballot, ServerId(3))));
     nodes.finish(0);
+}
+
+#[test]
+fn an_extension_signed_during_a_blackout_holds_when_the_last_signer_returns_after_a_quorum() {
+    let mut nodes = Nodes::new();
+    nodes.open();
+    nodes.vote(8);
+    (0..=WITNESS).for_each(|node| nodes.kill(node));
+    nodes.set_clocks(2 * HOUR_MS + 60_000);
+    let later_ms = nodes.stage.round.manifest().times.cutoff_ms + HOUR_MS;
+    for server in 0..3 {
+        let folder = nodes.round_folder(server);
+        let key = SigningKey::from_seed(&folder.read().unwrap().key_seed);
+        let (round, consent) = (nodes.stage.round.id(), Consent { cutoff_ms: later_ms });
+        folder.keep_consent(&Signed::new(round, ServerId(server as u16), &key, consent)).unwrap();
+    }
+
+    // These are a quorum, with two of the three consents. A drain with one node silent takes a second.
+    (1..=WITNESS).for_each(|node| nodes.start(node));
+    let back = nodes.until_status(WITNESS, |_| true);
+    let waited = nodes.until_status(WITNESS, |it| it.now_ms > back.now_ms + 4000);
+    assert_eq!(waited.stage, Stage::Intake);
+
+    nodes.start(0);
+    nodes.until_status(WITNESS, |status| status.cutoff_ms == later_ms);
+    nodes.vote(8);
+    nodes.set_clocks(3 * HOUR_MS);
+    nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
+    nodes.finish(0);
+}
+
+#[test]
+fn after_a_blackout_the_servers_extend_by_themselves_and_a_client_that_kept_trying_is_counted() {
+    let mut nodes = Nodes::with(json!({"auto_extend_s": 1800}));
+    nodes.open();
+    nodes.vote(8);
+    let (client, ballot) = (nodes.client.clone(), nodes.ballot());
+    (0..=WITNESS).for_each(|node| nodes.kill(node));
+    let member = nodes.runtime.spawn(async move { client.submit(ballot, ServerId(0)).await });
+    nodes.set_clocks(2 * HOUR_MS + 15 * 60_000);
+    for node in (0..=WITNESS).rev() {
+        nodes.start(node);
+        nodes.until_listening([node as u16]);
+    }
+    nodes.keep(nodes.runtime.block_on(member).unwrap());
+    let status = nodes.until_status(WITNESS, |status| status.extension.is_some());
+    assert_eq!(status.cutoff_ms, nodes.stage.round.manifest().times.cutoff_ms + HOUR_MS / 2);
+
+    nodes.set_clocks(3 * HOUR_MS);
+    nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
+    assert_eq!(nodes.finish(0).extensions.len(), 1);
 }

@@ -6,6 +6,7 @@ mod drain;
 mod lies;
 mod losses;
 mod opening;
+mod outages;
 mod presence;
 mod schedule;
 mod seeds;

@@ -103,6 +103,7 @@ impl World {
                 "rot"
             }
             Harm::Consent(cutoff_ms) => {
+                self.nodes[node].kept_consent_ms = Some(cutoff_ms);
                 self.in_process(node, 0, move |world| world.consent(node, cutoff_ms));
                 "consent to extend"
             }

@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use parmix_core::{
     disk::Disk,
+    drain::outage::Reading,
     job::Worker,
     ledger::Ledger,
     mixer::{Mixer, owed},
@@ -44,6 +45,8 @@ pub struct Node {
     pub process: Option<Process>,
     /// Counts the node's starts, so that an event of a dead process cannot run in its successor.
     pub life: u64,
+    /// The cutoff that its operator last consented to, which it finds when it starts.
+    pub kept_consent_ms: Option<u64>,
     drift_ms: i64,
 }
 
@@ -79,6 +82,7 @@ impl Node {
             restart: Restart::with(Kept::Kept),
             process: None,
             life: 0,
+            kept_consent_ms: None,
             drift_ms: dice.between(0, 2 * DRIFT_MS) as i64 - DRIFT_MS as i64,
         }
     }
@@ -144,6 +148,9 @@ impl World {
             silent_until_ms: self.now_ms
                 + if restart.disk == Kept::Restored { REJOIN_MS } else { 0 },
         });
+        if let Some(cutoff_ms) = self.nodes[node].kept_consent_ms {
+            self.consent(node, cutoff_ms);
+        }
         self.trace(format_args!("node {node} starts with {restart:?}"));
         let delay_ms = self.latency();
         self.in_process(node, delay_ms, move |world| world.tick(node));
@@ -198,8 +205,13 @@ impl World {
 
     fn tick(&mut self, node: usize) {
         self.in_process(node, HEARTBEAT_MS, move |world| world.tick(node));
+        let now_ms = self.clock_ms(node);
         let process = self.process(node);
         process.peers.link.sample(process.steady_ms);
+        let hears_quorum =
+            process.peers.presence.has_quorum(&process.peers.link, process.steady_ms);
+        let has_quorum = hears_quorum && process.votes;
+        process.ledger.note_reading(Reading { now_ms, has_quorum, shed_ms: None });
         let can_work = process.server.is_some() && process.contact().in_step;
         let announcement = process.peers.announcement(process.steady_ms);
         for peer in 0..self.nodes.len() {

@@ -76,6 +76,7 @@ impl Setup {
                 cutoff_ms: EPOCH_MS + CUTOFF_MS,
                 tolerance_ms: TOLERANCE_MS,
                 latest_cutoff_ms: EPOCH_MS + 10 * CUTOFF_MS,
+                auto_extend_ms: scenario.auto_extend_ms,
             },
             assumed_known: 0,
             min_inputs: scenario.min_inputs,
