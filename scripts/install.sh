@@ -16,6 +16,7 @@ has_pebble() { has pebble && has pebble-challtestsrv; }
 has_debhelper() { has dh && has dpkg-buildpackage && has git && has man; }
 has_debootstrap() { has debootstrap && has systemd-nspawn; }
 has_lintian() { has lintian; }
+has_z3() { has z3; }
 has_valgrind() { has valgrind; }
 has_rust() { has cargo && at_least "$RUST" "$(cargo --version | cut -d' ' -f2)"; }
 has_lints() { cargo fmt --version && cargo clippy --version; }
@@ -99,6 +100,7 @@ case $1 in
     debhelper) need debhelper "debhelper, git and man" packages build-essential debhelper git man-db ;;
     debootstrap) need debootstrap "debootstrap and systemd-nspawn" packages debootstrap systemd-container ;;
     lintian) need lintian "lintian" packages lintian ;;
+    z3) need z3 "the z3 prover" packages z3 ;;
     valgrind) need valgrind "valgrind" packages valgrind ;;
     python) need python "Python 3.10 or later, with venv" packages python3 python3-venv ;;
     deny) need deny "cargo-deny" deny ;;

@@ -4,18 +4,17 @@
 
 #![expect(clippy::indexing_slicing, reason = "limbs are counted by constant loops")]
 
-use std::arch::x86_64::{
-    __m256d, _CMP_EQ_OQ, _mm256_add_pd as add, _mm256_and_si256, _mm256_blendv_pd as blend,
-    _mm256_cmp_pd, _mm256_cmpeq_epi64, _mm256_floor_pd, _mm256_fmadd_pd as mul_add,
-    _mm256_movemask_pd, _mm256_mul_pd as mul, _mm256_set1_epi64x, _mm256_set1_pd,
-    _mm256_sub_pd as sub,
-};
-
 use std::hint::black_box;
 
 use bytemuck::{must_cast, must_cast_ref};
 use macro_rules_attribute::apply;
 
+use super::arch::{
+    __m256d, _CMP_EQ_OQ, _mm256_add_pd as add, _mm256_and_si256, _mm256_blendv_pd as blend,
+    _mm256_cmp_pd, _mm256_cmpeq_epi64, _mm256_floor_pd, _mm256_fmadd_pd as mul_add,
+    _mm256_movemask_pd, _mm256_mul_pd as mul, _mm256_set1_epi64x, _mm256_set1_pd,
+    _mm256_sub_pd as sub,
+};
 use super::vectorised;
 use crate::{LANES, Mask, Word};
 

@@ -2,16 +2,15 @@
 
 #![expect(clippy::indexing_slicing, reason = "limbs are counted by constant loops")]
 
-use std::arch::x86_64::{
+use bytemuck::{must_cast, must_cast_ref};
+use macro_rules_attribute::apply;
+
+use super::arch::{
     __m512i, _mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_cmpeq_epi64_mask as equal,
     _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low,
     _mm512_mask_blend_epi64 as blend, _mm512_mullo_epi64 as times, _mm512_set1_epi64,
     _mm512_srli_epi64 as shift_right, _mm512_sub_epi64 as sub, _mm512_test_epi64_mask as overlap,
 };
-
-use bytemuck::{must_cast, must_cast_ref};
-use macro_rules_attribute::apply;
-
 use super::vectorised;
 use crate::{LANES, Mask, Word};
 

@@ -6,6 +6,9 @@ mod field;
 mod lookup;
 mod single;
 
+// `tests/bounds` compiles the field with symbolic instructions in place of these.
+use std::arch::x86_64 as arch;
+
 macro_rules_attribute::attribute_alias! {
     #[apply(vectorised)] = #[target_feature(enable = "avx512ifma,avx512dq")];
 }

@@ -37,3 +37,8 @@ pub fn of_lane(wide: Wide, lane: usize) -> [i128; COUNT] {
         units as i128
     })
 }
+
+#[allow(dead_code, reason = "only `tests/bounds` reads them")]
+pub fn registers(wide: Wide) -> [Half; 2] {
+    wide.0
+}

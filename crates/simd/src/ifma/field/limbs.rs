@@ -21,3 +21,8 @@ pub fn fe(limbs: [[i128; COUNT]; LANES]) -> Fe {
 pub fn of_lane(wide: Wide, lane: usize) -> [i128; COUNT] {
     must_cast::<_, [[u64; LANES]; COUNT]>(wide.0).map(|limb| limb[lane].into())
 }
+
+#[allow(dead_code, reason = "only `tests/bounds` reads them")]
+pub fn registers(wide: Wide) -> [__m512i; COUNT] {
+    wide.0
+}
