@@ -43,6 +43,10 @@ pub trait App: Send + Sync + 'static {
     /// Polled once the node has caught up; it starts to vote when this is true.
     fn may_vote(&self) -> bool;
 
+    /// Whether a final block has closed the input, so that a fork could no longer drop a receipt. A node
+    /// that has lost its journal then rejoins with fewer peers.
+    fn is_sealed(&self) -> bool;
+
     /// Takes gossip from an authenticated peer.
     fn message(&self, from: NodeId, bytes: Bytes);
 }

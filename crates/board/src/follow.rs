@@ -59,6 +59,10 @@ impl BlockFollower {
         self.blocks.store.tip().height
     }
 
+    pub fn stored_view(&self) -> u64 {
+        self.blocks.store.tip().view
+    }
+
     pub async fn app_may_vote(&self) -> Result<bool, Error> {
         let app = self.app.clone();
         self.tasks.blocking(move || Ok(app.may_vote())).await

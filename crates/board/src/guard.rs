@@ -9,12 +9,20 @@
 //! Without its vote the others may be stuck below the bound, so there is one exception. When as
 //! many peers have voted to skip a view, the honest ones among them leave too few nodes to finalize
 //! it. Another vote to skip it then contradicts nothing that can ever count.
+//!
+//! `models/Rejoin.tla` checks these rules, and those of [`join`](crate::join).
+
+use std::{collections::BTreeSet, sync::OnceLock};
 
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
 use parmix_protocol::chain::{NodeId, quorum_for};
 
 use crate::{Error, store::File};
+
+/// No node votes for a block in the views up to this one. They are the views in which a node may have voted
+/// although no peer holds a certificate, so a node that begins the board has no vote to contradict.
+pub(crate) const EMPTY_VIEWS: u64 = 2;
 
 /// How many peers meet every quorum in an honest node while a third of the nodes lie, or more
 /// where the board can spare them: 8 of 11, 7 of 10 and 6 of 9.
@@ -23,8 +31,8 @@ pub(crate) fn peers_needed(nodes: usize) -> usize {
 }
 
 /// How few peers meet every quorum in an honest node while a third of the nodes lie, or `tolerate` if that
-/// is more: 7 of 11. A node makes do with these only if all the other nodes have lost their journals too, so
-/// that it would otherwise wait for ever.
+/// is more: 7 of 11. A node makes do with these after the seal, or if all the other nodes have lost their
+/// journals too.
 pub(crate) fn fewest_peers(nodes: usize, tolerate: usize) -> usize {
     (nodes + tolerate.max(nodes / 3) + 1 - quorum_for(nodes)).min(peers_needed(nodes))
 }
@@ -33,30 +41,57 @@ pub(crate) fn fewest_peers(nodes: usize, tolerate: usize) -> usize {
 #[derive(Debug)]
 pub(crate) struct Guard {
     bound: u64,
-    /// How many peers' votes to skip a view show that it cannot become final.
-    peers: usize,
+    fewest_peers: usize,
+    /// The peers that remembered, if all the others had lost their journals.
+    only_rememberers: Option<BTreeSet<NodeId>>,
+    /// The seal is final in this view or an earlier one.
+    sealed_by: OnceLock<u64>,
     /// The view that each node last voted to skip.
     skipped: Mutex<Vec<u64>>,
 }
 
 impl Guard {
-    pub fn new(bound: u64, nodes: usize) -> Self {
-        Self { bound, peers: peers_needed(nodes), skipped: Mutex::new(vec![0; nodes]) }
+    pub fn new(bound: u64, nodes: usize, fewest_peers: usize) -> Self {
+        let (sealed_by, skipped) = (OnceLock::new(), Mutex::new(vec![0; nodes]));
+        Self { bound, fewest_peers, only_rememberers: None, sealed_by, skipped }
     }
 
-    /// Makes do with the word of so many peers.
-    pub fn relying_on(self, peers: usize) -> Self {
-        Self { peers, ..self }
+    /// Also allows a vote to skip a view once all of `peers` have voted to skip it.
+    pub fn relying_on(self, peers: BTreeSet<NodeId>) -> Self {
+        Self { only_rememberers: Some(peers), ..self }
     }
 
+    /// Notes that the seal became final in `view` or before it.
+    pub fn note_seal(&self, view: u64) {
+        self.sealed_by.get_or_init(|| view);
+    }
+
+    /// Whether the node has forgotten no vote in `view`.
     pub fn may_vote(&self, view: u64) -> bool {
         view > self.bound
     }
 
+    /// Whether the node may vote to notarize or finalize a block in `view`.
+    pub fn may_support_block(&self, view: u64) -> bool {
+        self.may_vote(view) && view > EMPTY_VIEWS
+    }
+
     pub fn may_skip(&self, view: u64) -> bool {
+        self.may_vote(view) || view <= EMPTY_VIEWS || self.is_doomed(view)
+    }
+
+    /// Whether so many peers have voted to skip `view` that it cannot become final.
+    fn is_doomed(&self, view: u64) -> bool {
         let skipped = self.skipped.lock();
-        let agreed = skipped.iter().filter(|skipped| **skipped == view).count();
-        self.may_vote(view) || agreed >= self.peers
+        let count = skipped.iter().filter(|skipped| **skipped == view).count();
+        // One liar more than the round tolerates can make the lower count wrong. Above the seal, the
+        // fork that follows would drop no receipt.
+        let is_above_seal = self.sealed_by.get().is_some_and(|seal| view > *seal);
+        let needed = if is_above_seal { self.fewest_peers } else { peers_needed(skipped.len()) };
+        // Not any seven will do: liars could say that they have forgotten, and then be among them.
+        let has_skipped = |peer: &NodeId| skipped.get(peer.index()) == Some(&view);
+        let relied_on = self.only_rememberers.as_ref();
+        count >= needed || relied_on.is_some_and(|peers| peers.iter().all(has_skipped))
     }
 
     pub fn saw_skip(&self, peer: NodeId, view: u64) {
@@ -107,7 +142,7 @@ mod tests {
 
     #[test]
     fn below_its_bound_a_node_only_skips_a_view_that_cannot_become_final() {
-        let guard = Guard::new(7, 9);
+        let guard = Guard::new(7, 9, 6);
         for peer in [0, 1, 2, 3, 4, 4] {
             guard.saw_skip(NodeId(peer), 7);
         }
@@ -115,5 +150,38 @@ mod tests {
         guard.saw_skip(NodeId(5), 7);
         assert!(guard.may_skip(7) && !guard.may_vote(7) && !guard.may_skip(6));
         assert!(guard.may_skip(8) && guard.may_vote(8));
+    }
+
+    fn skip(guard: &Guard, peers: std::ops::Range<u16>, view: u64) {
+        peers.for_each(|peer| guard.saw_skip(NodeId(peer), view));
+    }
+
+    #[test]
+    fn a_restored_node_that_made_do_with_seven_peers_needs_the_skips_of_those_seven() {
+        let guard = Guard::new(7, 11, 7).relying_on((4..11).map(NodeId).collect());
+        skip(&guard, 1..8, 6);
+        assert!(!guard.may_skip(6));
+        skip(&guard, 4..11, 7);
+        assert!(guard.may_skip(7));
+    }
+
+    #[test]
+    fn seven_skips_are_enough_for_a_restored_node_only_above_the_seal() {
+        let guard = Guard::new(7, 11, 7);
+        skip(&guard, 1..8, 6);
+        assert!(!guard.may_skip(6));
+        guard.note_seal(6);
+        assert!(!guard.may_skip(6));
+        skip(&guard, 1..7, 7);
+        assert!(!guard.may_skip(7));
+        skip(&guard, 7..8, 7);
+        assert!(guard.may_skip(7));
+    }
+
+    #[test]
+    fn a_restored_node_can_have_forgotten_no_vote_for_a_block_in_the_first_views() {
+        let (fresh, restored) = (Guard::new(0, 11, 7), Guard::new(EMPTY_VIEWS, 11, 7));
+        assert_eq!([1, 2, 3].map(|view| fresh.may_support_block(view)), [false, false, true]);
+        assert!(restored.may_skip(1) && restored.may_skip(2) && restored.may_support_block(3));
     }
 }

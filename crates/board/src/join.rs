@@ -22,7 +22,7 @@ use crate::{
     engine::{Context, Environment, Journal},
     error::Error,
     follow::BlockFollower,
-    guard::{Guard, Mark, peers_needed},
+    guard::{EMPTY_VIEWS, Guard, Mark, peers_needed},
     health::Mode,
     links::{Channel, Links},
     message::{Control, Status},
@@ -99,37 +99,10 @@ impl Joiner {
             }
             survey.ask().await?;
         }
-        let mut peers = peers_needed(nodes);
-        while survey.bound.is_none() && survey.remembering.len() < peers_needed(nodes) {
-            if survey.board_has_not_started(nodes) {
-                tracing::info!("there is no vote journal, and the board has not started");
-                self.set_mark(Some(0)).await?;
-                survey.bound = Some(0);
-                break;
-            }
-            if survey.has_heard_all_who_remember(nodes) {
-                peers = self.fewest_peers;
-                break;
-            }
-            self.enter(Mode::Rejoining);
-            survey.ask().await?;
-        }
-        let bound = match survey.bound {
-            Some(bound) => bound,
-            None => {
-                let bound = self.certificates.view() + 2;
-                tracing::warn!(bound, "the vote journal may be lost; silent up to this view");
-                // A restart would forget that fewer peers must do. So that mark waits until the silence is
-                // over, and until then the node starts as one without a journal.
-                if peers == peers_needed(nodes) {
-                    self.set_mark(Some(bound)).await?;
-                } else {
-                    self.state.lock().unwritten_bound = Some(bound);
-                }
-                bound
-            }
+        let guard = match survey.bound {
+            Some(bound) => Guard::new(bound, nodes, self.fewest_peers),
+            None => self.learn_bound(&mut survey).await?,
         };
-        let guard = Guard::new(bound, nodes).relying_on(peers);
         let guard = self.guard.get_or_init(|| Arc::new(guard)).clone();
 
         // The tip moves on while the node catches up. So it repeats, until it reaches a freshly read tip
@@ -152,12 +125,44 @@ impl Joiner {
         }
     }
 
+    /// Asks peers until their answers bound the views in which this node may have forgotten a vote.
+    async fn learn_bound<E: Environment, S: Storage>(
+        &self,
+        survey: &mut Survey<'_, E, S>,
+    ) -> Result<Guard, Error> {
+        let nodes = self.keys.in_order().len();
+        let grounds = loop {
+            if let Some(grounds) = survey.grounds(nodes) {
+                break grounds;
+            }
+            self.enter(Mode::Rejoining);
+            survey.ask().await?;
+        };
+        // The seal may be among the stored blocks although no peer that answered knows of it.
+        let bound = self.certificates.view().max(self.follower.stored_view()) + 2;
+        tracing::warn!(bound, ?grounds, "the vote journal may be lost; silent up to this view");
+        survey.bound = Some(bound);
+        let guard = Guard::new(bound, nodes, self.fewest_peers);
+        if grounds == Grounds::AllOthersForgot {
+            // A restart would forget on whom the node relies. So the mark waits until the silence is over,
+            // and until then the node starts as one without a journal.
+            self.state.lock().unwritten_bound = Some(bound);
+            return Ok(guard.relying_on(survey.remembering.clone()));
+        }
+        self.set_mark(Some(bound)).await?;
+        Ok(guard)
+    }
+
     /// While the guard keeps the node silent, shows the others its latest certificates.
     ///
     /// The engine repeats a certificate only along with a vote. A silent node may be the only one to
     /// hold the last certificate, and those who missed it would never leave the view before.
-    pub async fn show_certificates(self: Arc<Self>) -> Result<(), Error> {
+    pub async fn show_certificates(self: Arc<Self>, guard: Arc<Guard>) -> Result<(), Error> {
         while !self.may_vote_after(self.certificates.view()) {
+            if self.follower.app.is_sealed() {
+                // This is read second, so it is at least the seal's view.
+                guard.note_seal(self.follower.stored_view());
+            }
             self.tasks.sleep(self.backoff.base()).await;
             for certificate in self.certificates.encoded().into_iter().flatten() {
                 self.links.send(self.links.others(), Channel::Certificates, certificate.into());
@@ -244,6 +249,19 @@ impl Joiner {
     }
 }
 
+/// Why a node without a journal may take the highest certified view that it knows, plus two, as its bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Grounds {
+    /// Enough peers remember their votes.
+    EnoughRemember,
+    /// One peer fewer remembers, and the node holds the seal's certificate.
+    Sealed,
+    /// One peer fewer remembers, and all the others say that they have lost their journals.
+    AllOthersForgot,
+    /// Every node has answered before the opening, and none shows a certificate.
+    NotStarted,
+}
+
 /// The hellos of one start, and what their answers have shown.
 struct Survey<'a, E, S> {
     joiner: &'a Joiner,
@@ -257,23 +275,35 @@ struct Survey<'a, E, S> {
     remembering: BTreeSet<NodeId>,
     /// The peers that said that they have lost their journals.
     forgetful: BTreeSet<NodeId>,
-    /// Whether a peer has shown a vote of this node's.
+    /// Whether a peer has shown a vote of this node's after the empty views.
     has_voted: bool,
 }
 
 impl<E: Environment, S: Storage> Survey<'_, E, S> {
-    /// Whether a node without a journal may vote from the first view. A quorum has answered.
+    fn grounds(&self, nodes: usize) -> Option<Grounds> {
+        let Joiner { follower, fewest_peers, .. } = self.joiner;
+        if self.remembering.len() >= peers_needed(nodes) {
+            Some(Grounds::EnoughRemember)
+        } else if self.remembering.len() >= *fewest_peers && follower.app.is_sealed() {
+            Some(Grounds::Sealed)
+        } else if self.has_heard_all_who_remember(nodes) {
+            Some(Grounds::AllOthersForgot)
+        } else if self.board_has_not_started(nodes) {
+            Some(Grounds::NotStarted)
+        } else {
+            None
+        }
+    }
+
+    /// Whether nodes may begin a board although too few of them remember that none has begun.
     ///
-    /// Whoever votes to finalize a block holds a certificate. So if there is none among peers that
-    /// remember, and every quorum has an honest one of them, no block was ever final. With more
-    /// journals missing that cannot be known. It is then assumed only if every node has answered, since one
-    /// that is away may hold the board, and only while no ballot is at stake.
+    /// Every node must have answered, since one that is away may hold the board. Even then all who held it
+    /// may have lost it, so this is assumed only while no ballot is at stake.
     fn board_has_not_started(&self, nodes: usize) -> bool {
         let Joiner { certificates, tasks, opens, .. } = self.joiner;
-        let is_proved = self.remembering.len() + quorum_for(nodes) > nodes + nodes / 3;
         let has_heard_all = self.answered.len() + 1 == nodes;
         let is_harmless = tasks.now() < *opens;
-        certificates.view() == 0 && !self.has_voted && (is_proved || (has_heard_all && is_harmless))
+        certificates.view() == 0 && !self.has_voted && has_heard_all && is_harmless
     }
 
     /// Whether every peer either remembers or has lost its journal, and enough remember.
@@ -315,7 +345,7 @@ impl<E: Environment, S: Storage> Survey<'_, E, S> {
         for certificate in shown.certificates {
             joiner.certificates.learn(certificate);
         }
-        self.has_voted |= !shown.my_votes.is_empty();
+        self.has_voted |= shown.my_votes.iter().any(|vote| vote.view > EMPTY_VIEWS);
         self.answered.insert(peer);
         if status.remembers {
             self.remembering.insert(peer);

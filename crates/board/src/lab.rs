@@ -60,7 +60,7 @@ pub(crate) fn tamper(
     me: NodeId,
     outlet: Arc<dyn Outlet>,
 ) -> Box<dyn Transport> {
-    let signer = keys.signer(Arc::new(Guard::new(0, keys.in_order().len())));
+    let signer = keys.signer(Arc::new(Guard::new(0, keys.in_order().len(), 0)));
     Box::new(Tampered { inner, keys: keys.clone(), me, signer, outlet, held: Mutex::default() })
 }
 

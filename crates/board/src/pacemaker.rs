@@ -27,6 +27,7 @@ use parmix_protocol::chain::NodeId;
 
 use crate::{
     config::Timeouts,
+    guard::EMPTY_VIEWS,
     reputation::{Reputation, Treatment},
     tasks::Tasks,
     votes::Keys,
@@ -182,8 +183,11 @@ impl Pacemaker {
         if self.treatment(state, state.view) == Treatment::Skip {
             return Some(Duration::ZERO);
         }
-        let short = self.short_timeout(state)?;
         let leader = state.peers.get(self.keys.leader(state.view).index())?;
+        let Some(short) = self.short_timeout(state) else {
+            let is_gone = self.is_urgent(state) && leader.voted_in < state.view - 1;
+            return is_gone.then(|| self.timeouts.shortest().mul_f64(state.growth) / MARGIN);
+        };
         if !self.is_urgent(state) {
             if leader.voted_in < state.last_block {
                 return Some(short);
@@ -208,6 +212,9 @@ impl Pacemaker {
     }
 
     fn treatment(&self, state: &State, view: u64) -> Treatment {
+        if view <= EMPTY_VIEWS {
+            return Treatment::Skip;
+        }
         state.reputation.treatment(self.keys.leader(view), view)
     }
 }

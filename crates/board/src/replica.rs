@@ -145,7 +145,7 @@ impl Replica {
             Context::new(context, journal, self.backoff.clone(), self.pacemaker.clone());
         let take_part = async {
             let guard = self.joiner.join(&mut context).await?;
-            self.tasks.spawn(self.joiner.clone().show_certificates());
+            self.tasks.spawn(self.joiner.clone().show_certificates(guard.clone()));
             Err::<Infallible, _>(engine::run(context, self.automaton.clone(), guard).await)
         };
         tokio::select! {

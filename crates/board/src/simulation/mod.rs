@@ -320,6 +320,115 @@ fn three_liars_cannot_lead_two_restored_nodes_to_a_second_board_before_the_openi
     });
 }
 
+/// Nodes 8 to 10 start late. Four liars then run copies from before the start, so seven remember nothing.
+#[test]
+fn three_servers_and_a_witness_cannot_lead_one_restored_node_to_a_second_board() {
+    simulate(0, 11, async |world| {
+        let unused = world.machines[0].journal.synced();
+        (0..8).for_each(|node| world.start(node));
+        world.finalize(1, A_WHILE).await;
+        restore(world, 4..5);
+        for liar in 0..4 {
+            world.crash(liar);
+            let machine = &mut world.machines[liar];
+            (machine.journal, machine.data) = (unused.synced(), Folder::empty());
+            machine.liar = Some(liar::Liar::truthful().into());
+        }
+        world.network.cut.extend((5..8).flat_map(|from| (0..11).map(move |to| (from, to))));
+        world.pass(Duration::from_secs(1)).await;
+        world.start_all();
+        world.pass(A_WHILE / 4).await;
+        let modes = Vec::from_iter(world.running().map(|process| process.node.health().mode));
+        assert_eq!(modes[4], Mode::Rejoining);
+        world.network.heal();
+        world.finalize(1, A_WHILE).await;
+    });
+}
+
+/// Every node votes in the first view, but only liars could have kept those votes. The referee fails
+/// the run if a node then signs anything that could contradict its forgotten vote.
+#[test]
+fn restored_nodes_that_begin_a_board_contradict_no_vote_that_nobody_shows() {
+    simulate(0, 11, async |world| {
+        open_much_later(world);
+        world.offer(1);
+        world.start_all();
+        world.pass(Duration::from_millis(50)).await;
+        world.network.cut.extend((0..11).flat_map(|from| (0..11).map(move |to| (from, to))));
+        world.pass(A_WHILE / 6).await;
+        assert!(world.referee.board.is_empty() && world.referee.last_view.contains(&1));
+        restore(world, 0..11);
+        world.network.heal();
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+    });
+}
+
+#[test]
+fn after_the_seal_a_restored_node_rejoins_although_three_nodes_are_silent() {
+    (0..8).into_par_iter().for_each(|moment| {
+        simulate(moment, 11, async |world| {
+            world.network.delay = Duration::from_millis(20);
+            world.seal_after = 1;
+            world.start_all();
+            world.finalize(1, A_WHILE).await;
+            world.offer(1);
+            world.pass(Duration::from_millis(10 * moment)).await;
+            (8..11).for_each(|node| world.crash(node));
+            restore(world, 0..1);
+            world.start(0);
+            // In some runs it is restarted while it is silent.
+            world.pass(Duration::from_millis(200 * moment)).await;
+            world.crash(0);
+            world.start(0);
+            world.finalize(1, A_WHILE).await;
+        });
+    });
+}
+
+/// As in the attack above, but the node has kept its blocks, and so is content with seven answers.
+#[test]
+fn a_restored_node_that_holds_the_seal_never_votes_below_it() {
+    simulate(0, 11, async |world| {
+        world.seal_after = 2;
+        let unused = world.machines[0].journal.synced();
+        (0..8).for_each(|node| world.start(node));
+        world.finalize(1, A_WHILE).await;
+        world.finalize(1, A_WHILE).await;
+        world.replace(4, None, Some(Folder::empty()));
+        for liar in 0..4 {
+            world.crash(liar);
+            let machine = &mut world.machines[liar];
+            (machine.journal, machine.data) = (unused.synced(), Folder::empty());
+            machine.liar = Some(liar::Liar::truthful().into());
+        }
+        world.network.cut.extend((5..8).flat_map(|from| (0..11).map(move |to| (from, to))));
+        world.pass(Duration::from_secs(1)).await;
+        world.start_all();
+        world.pass(A_WHILE / 4).await;
+        let restored = world.machines[4].process.as_ref().unwrap();
+        assert!(restored.node.joiner.guard.get().is_some());
+        assert_eq!(restored.node.health().mode, Mode::Rejoining);
+    });
+}
+
+#[test]
+fn before_the_seal_a_restored_node_waits_while_three_nodes_are_silent() {
+    simulate(0, 11, async |world| {
+        world.seal_after = 2;
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        (8..11).for_each(|node| world.crash(node));
+        restore(world, 0..1);
+        let last_view = world.referee.last_view[0];
+        world.start(0);
+        world.offer(1);
+        world.pass(A_WHILE / 4).await;
+        assert_eq!(world.referee.last_view[0], last_view);
+        assert!(world.running().next().unwrap().node.joiner.guard.get().is_none());
+    });
+}
+
 #[test]
 fn random_bytes_on_every_channel_do_not_stop_the_board() {
     simulate(0, 4, async |world| {

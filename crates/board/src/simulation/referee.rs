@@ -7,7 +7,7 @@ use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
 use parmix_protocol::chain::{Header, quorum_for};
 
-use crate::votes::Vote;
+use crate::{guard::EMPTY_VIEWS, votes::Vote};
 
 pub struct Referee {
     nodes: usize,
@@ -58,6 +58,11 @@ impl Referee {
         let vote = Vote::decode(bytes.clone()).unwrap();
         let view = vote.view().get();
         self.last_view[node] = self.last_view[node].max(view);
+        let is_for_block = !matches!(vote, Vote::Nullify(_));
+        assert!(
+            view > EMPTY_VIEWS || !is_for_block,
+            "node {node} voted for a block in view {view}"
+        );
         let forgotten = view <= self.forgotten_view[node];
         let harmless = matches!(vote, Vote::Nullify(_)) && forgotten && self.is_doomed(view, node);
         assert!(harmless || !forgotten, "node {node} voted in view {view}, which it has forgotten");
@@ -83,6 +88,7 @@ impl Referee {
     fn is_doomed(&self, view: u64, apart_from: usize) -> bool {
         let ballots = self.votes.range((view, 0)..(view + 1, 0));
         let nullified = ballots.filter(|((_, node), b)| *node != apart_from && b.nullified).count();
-        self.nodes - nullified.saturating_sub(self.nodes / 3) < quorum_for(self.nodes)
+        view <= EMPTY_VIEWS
+            || self.nodes - nullified.saturating_sub(self.nodes / 3) < quorum_for(self.nodes)
     }
 }

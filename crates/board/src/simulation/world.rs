@@ -43,6 +43,8 @@ pub struct World {
     pub referee: Referee,
     /// The share of liars' messages that are sent again, garbled.
     pub garbling: f64,
+    /// [`Counter::seal_after`], for nodes that start from now on.
+    pub seal_after: u64,
     offered: Arc<AtomicU64>,
     sent: Arc<Mutex<Vec<Packet>>>,
 }
@@ -88,6 +90,7 @@ pub fn simulate<T>(seed: u64, nodes: usize, scenario: impl AsyncFnOnce(&mut Worl
             network: Network::fast(),
             referee: Referee::new(nodes),
             garbling: 0.0,
+            seal_after: 0,
             offered: Arc::default(),
             sent: Arc::default(),
         };
@@ -120,6 +123,7 @@ impl World {
             return;
         }
         let app = Counter::new(index, &self.offered);
+        app.seal_after.store(self.seal_after, SeqCst);
         let context = self.context.child("machine");
         let keys = Arc::new(Keys::new(&machine.config).unwrap());
         let mut transport: Box<dyn Transport> =

@@ -34,7 +34,7 @@ impl certificate::Scheme for Scheme {
         let (guard, view) = (self.guard.as_ref()?, subject.view().get());
         let allowed = match subject {
             Subject::Nullify { .. } => guard.may_skip(view),
-            Subject::Notarize { .. } | Subject::Finalize { .. } => guard.may_vote(view),
+            Subject::Notarize { .. } | Subject::Finalize { .. } => guard.may_support_block(view),
         };
         if allowed { self.ed25519.sign(subject) } else { None }
     }

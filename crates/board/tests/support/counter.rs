@@ -29,6 +29,8 @@ pub struct Counter {
     /// If not 0, gossip is taken to have brought this app the next entries, but for one in so many.
     /// Which ones differs from app to app.
     pub gossip_misses_every: AtomicU64,
+    /// If not 0, the board counts as sealed once so many entries are final.
+    pub seal_after: AtomicU64,
     pub applied: Mutex<Applied>,
     me: u64,
     pub gossip: Mutex<Vec<(NodeId, Bytes)>>,
@@ -116,6 +118,10 @@ impl App for Counter {
 
     fn may_vote(&self) -> bool {
         !self.repairing.load(SeqCst)
+    }
+
+    fn is_sealed(&self) -> bool {
+        (1..=self.entries()).contains(&self.seal_after.load(SeqCst))
     }
 
     fn message(&self, from: NodeId, bytes: Bytes) {

@@ -143,11 +143,11 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> S
         "\nThe proposal\n  Your federation's organiser signed it. Its nodes are the federation's, \
                      each with a one-time key that it signed itself.\n"
             .to_owned();
-    let keyless = round.servers().zip(&terms.keys.of_nodes).filter(|(_, key)| key.is_none());
-    let keyless = node_names(round, keyless.map(|(server, _)| server));
+    let keyless = round.nodes().zip(&terms.keys.of_nodes).filter(|(_, key)| key.is_none());
+    let keyless = node_names(round, keyless.map(|(node, _)| node));
     if !keyless.is_empty() {
         notes += &format!(
-            "  It takes no key of {keyless}, who cannot mix or decrypt. Count them as down.\n"
+            "  It takes no key of {keyless}, who cannot mix, decrypt or help to start the board. Count them as down.\n"
         );
     }
     if lacks_secret {

@@ -106,8 +106,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     Terms::of(&federation, keys.clone(), &round, &[]).check(&federation)?;
     args.office.keep_draft(round.id(), &keys)?;
     files::create(&args.out, &round.manifest().to_bytes())?;
-    let keyless = round.servers().zip(&keys.of_nodes).filter(|(_, key)| key.is_none());
-    let mut next = match node_names(&round, keyless.map(|(server, _)| server)) {
+    let keyless = round.nodes().zip(&keys.of_nodes).filter(|(_, key)| key.is_none());
+    let mut next = match node_names(&round, keyless.map(|(node, _)| node)) {
         nobody if nobody.is_empty() => nobody,
         names => format!(
             "\nWARNING: no one-time key was to be had of {names}, who would count as down. If you can, \

@@ -193,6 +193,10 @@ impl App for Voter {
         true
     }
 
+    fn is_sealed(&self) -> bool {
+        self.honest.is_sealed()
+    }
+
     fn message(&self, from: NodeId, bytes: Bytes) {
         self.honest.message(from, bytes);
     }

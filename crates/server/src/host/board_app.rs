@@ -88,6 +88,10 @@ impl App for BoardApp {
         self.server.is_none_or(|me| mixer::owed(&progress, me, self.files.as_ref()).is_empty())
     }
 
+    fn is_sealed(&self) -> bool {
+        self.ledger.snapshot().progress.seal().is_some()
+    }
+
     fn message(&self, from: NodeId, bytes: Bytes) {
         self.inboxes.deliver(from, bytes);
     }

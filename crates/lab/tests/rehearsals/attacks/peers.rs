@@ -157,6 +157,10 @@ impl App for Eavesdropper {
         false
     }
 
+    fn is_sealed(&self) -> bool {
+        false
+    }
+
     fn message(&self, _: NodeId, bytes: Bytes) {
         self.heard.lock().unwrap().push(bytes);
     }
