@@ -8,7 +8,7 @@ that the disk is old.
 **Every start asks the peers**, with a fresh nonce, for their latest certificates and the last vote that they had from the
 asker. The node waits for as many answers as make a quorum with it, and says `waiting` until then. That costs nothing,
 since fewer could not finalize a block, and answering needs no quorum, so a power cut everywhere cannot deadlock. It then
-catches up, lets its app repair itself, and only then starts the engine.
+catches up, lets its app repair itself ([no longer](read-errors-and-lost-blobs.md)), and only then starts the engine.
 
 A journal counts as lost if it lacks the mark that joining writes, cannot be read, or lacks a vote that a peer can show.
 

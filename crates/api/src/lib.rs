@@ -135,7 +135,7 @@ pub struct Status {
     pub round: RoundId,
     /// The node that answers.
     pub node: NodeId,
-    /// Whether it is healthy: it has caught up, the board moves, and its clock is right.
+    /// Whether it is healthy: it has caught up, has lost nothing, the board moves, and its clock is right.
     pub ready: bool,
     /// Whether it has caught up. If not, the rest may be old.
     pub caught_up: bool,
@@ -161,6 +161,10 @@ pub struct Status {
     pub clock_error_ms: Option<i64>,
     /// The latest spells in which it was too busy for some members, oldest first.
     pub turned_away: Vec<TurnedAway>,
+    /// Set while it lacks blobs of the record that it signed for. It votes all the same.
+    pub lost_blobs: Option<LostBlobs>,
+    /// Whether it is a server without its round secret. It then votes, but cannot mix or decrypt.
+    pub lost_secret: bool,
     /// The nodes that it has not heard from lately.
     pub absent: Vec<NodeId>,
     /// Each batch, once the coin is open.
@@ -206,6 +210,21 @@ pub struct Stalled {
     /// A sentence that says so, and names them.
     pub message: String,
 }
+
+/// Blobs of the record that a server signed for, and does not hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct LostBlobs {
+    /// How many there are.
+    pub count: usize,
+    /// The first of them.
+    pub blob: Digest,
+    /// A sentence that names that blob, and the other servers that signed for it.
+    pub message: String,
+}
+
+/// What is wrong with a server that has [lost its secret](Status::lost_secret), and what to do.
+pub const LOST_SECRET: &str = "this server lacks the round's secret, so it cannot mix or decrypt; \
+    restore that round's backup with `parmix restore`, or `parmix retire` the round if it has ended";
 
 /// How far one batch has come.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]

@@ -42,13 +42,21 @@ impl Client {
     /// The status of the node that is (T+1)th furthest along, so that T liars cannot put it ahead of
     /// every honest node. When fewer answer, it is that of the last.
     pub async fn overview(&self) -> Result<Status, Error> {
+        self.overview_of(&self.statuses().await)
+    }
+
+    /// The [`overview`](Self::overview) that these [`statuses`](Self::statuses) give.
+    pub fn overview_of(&self, statuses: &[Result<Status, NodeError>]) -> Result<Status, Error> {
         let (mut views, mut failures) = (Vec::new(), Failures::default());
-        for (node, status) in self.0.nodes.iter().zip(self.statuses().await) {
-            status.map_or_else(|fault| failures.note(&node.url, fault), |view| views.push(view));
+        for (node, status) in self.0.nodes.iter().zip(statuses) {
+            match status {
+                Ok(view) => views.push(view),
+                Err(fault) => failures.note(&node.url, fault.clone()),
+            }
         }
         views.sort_by_key(|view| std::cmp::Reverse((view.stage, view.inputs, view.height)));
         views.truncate(self.round().threshold());
-        views.pop().ok_or_else(|| failures.of("its status"))
+        views.pop().cloned().ok_or_else(|| failures.of("its status"))
     }
 
     /// An [`overview`](Self::overview) now, and again after each `pause`, for ever.

@@ -33,7 +33,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Whether a blob is stored, without touching the disk.
     fn holds(&self, blob: Blob) -> bool;
 
-    /// Reads a blob and checks its hash. A damaged one is dropped, so that it is fetched again.
+    /// Reads a blob and checks its hash. After a failure it is not held, so that it is fetched again.
     fn read(&self, blob: Blob) -> Option<Bytes>;
 
     /// Stores `bytes`, whose name the caller has computed.

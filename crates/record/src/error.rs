@@ -13,7 +13,7 @@ use serde::Serialize;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The machine failed, which says nothing about the record.
-    #[error("cannot use {}: {error}", path.display())]
+    #[error("cannot use {}: {}", path.display(), explain(error))]
     Io {
         /// The file or folder.
         path: PathBuf,
@@ -116,6 +116,15 @@ impl fmt::Display for Signer {
             Self::Server(server) => write!(f, "server {server}"),
             Self::Member(member) => write!(f, "member {member}"),
         }
+    }
+}
+
+fn explain(error: &io::Error) -> String {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            "the disk is full; free some space, or name a folder on another disk".to_owned()
+        }
+        _ => error.to_string(),
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a node keeps on disk besides the board: blobs, the digests of the shuffles it released, and notes.
 
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
     fs, io,
     path::{Path, PathBuf},
 };
@@ -20,9 +20,14 @@ const CACHE_BYTES: u64 = 512 << 20;
 /// A [`Disk`] of one file for each blob, released shuffle and note.
 pub struct Files {
     blobs: PathBuf,
+    /// Where blobs with a wrong hash go. Nothing reads them there.
+    damaged: PathBuf,
     releases: PathBuf,
     journal: PathBuf,
-    held: RwLock<HashSet<Blob>>,
+    /// The length of each blob's file.
+    held: RwLock<HashMap<Digest, u64>>,
+    /// Blobs whose last read failed. Their files stay, but they do not count as held until a read succeeds.
+    unreadable: Mutex<HashSet<Blob>>,
     /// Copies of stored blobs, newest first.
     cache: Mutex<VecDeque<(Blob, Bytes)>>,
     notes: RwLock<BTreeMap<Note, Bytes>>,
@@ -42,11 +47,11 @@ impl Files {
             fs::create_dir_all(folder)?;
             fs::File::open(parent)?.sync_all()?;
         }
-        let mut held = HashSet::new();
+        let mut held = HashMap::new();
         for file in fs::read_dir(&blobs)? {
             let file = file?;
             match file.file_name().to_str().and_then(|name| name.parse().ok()) {
-                Some(digest) => drop(held.insert(Blob { digest, len: file.metadata()?.len() })),
+                Some(digest) => drop(held.insert(digest, file.metadata()?.len())),
                 None => fs::remove_file(file.path())?,
             }
         }
@@ -57,9 +62,11 @@ impl Files {
         let (journal, notes) = (journal_dir.to_owned(), RwLock::new(read_notes(journal_dir)?));
         Ok(Self {
             blobs,
+            damaged: data_dir.join("damaged"),
             releases,
             journal,
             held: RwLock::new(held),
+            unreadable: Mutex::default(),
             cache: Mutex::default(),
             notes,
         })
@@ -88,21 +95,38 @@ impl Files {
     /// Deletes every blob but those in `keep`, and empties the cache.
     pub fn retain(&self, keep: &HashSet<Blob>) {
         self.cache.lock().clear();
-        let unwanted: Vec<_> = self.held.read().difference(keep).copied().collect();
-        for blob in unwanted {
-            self.forget(blob);
+        let keep: HashSet<Digest> = keep.iter().map(|blob| blob.digest).collect();
+        let unwanted = Vec::from_iter(self.held.write().extract_if(|it, _| !keep.contains(it)));
+        for (digest, _) in unwanted {
+            // A file that stays is only wasted space.
+            let _ = fs::remove_file(self.path(digest));
         }
     }
 
-    /// Drops a blob if it is damaged, so that it is fetched again and not passed on.
+    /// Checks a blob. One that fails is no longer held, so that it is fetched again and not passed on.
     pub fn scrub(&self, digest: Digest) {
-        let held = self.held.read().iter().find(|blob| blob.digest == digest).copied();
-        let Some(blob) = held else { return };
-        self.checked(blob, |path| {
-            let mut hasher = blake3::Hasher::new();
-            hasher.update_reader(patiently(|| fs::File::open(path))?)?;
-            Ok((Digest(hasher.finalize().into()), ()))
-        });
+        let len = self.held.read().get(&digest).copied();
+        if let Some(len) = len {
+            self.checked(Blob { digest, len }, |path| Ok((hash_file(path)?, ())));
+        }
+    }
+
+    /// Tries again to read the blobs whose last read failed. Returns whether any is held again.
+    pub fn retry_unreadable(&self) -> bool {
+        let unreadable = Vec::from_iter(self.unreadable.lock().iter().copied());
+        let mut any_is_back = false;
+        for blob in unreadable {
+            let Ok(digest) = hash_file(&self.path(blob.digest)) else { continue };
+            self.unreadable.lock().remove(&blob);
+            if digest == blob.digest {
+                tracing::info!(blob = %digest, "the blob can be read again");
+                self.held.write().entry(digest).or_insert(blob.len);
+                any_is_back = true;
+            } else {
+                self.move_aside(blob.digest);
+            }
+        }
+        any_is_back
     }
 
     fn checked<T>(
@@ -113,20 +137,29 @@ impl Files {
         if !self.holds(blob) {
             return None;
         }
-        let problem = match read(&self.path(blob.digest)) {
+        match read(&self.path(blob.digest)) {
             Ok((digest, content)) if digest == blob.digest => return Some(content),
-            Ok(_) => "its hash is wrong".to_owned(),
-            Err(error) => error.to_string(),
-        };
-        tracing::warn!(blob = %blob.digest, problem, "a stored blob is damaged; fetching it again");
-        self.forget(blob);
+            Ok(_) => self.move_aside(blob.digest),
+            // An error says nothing about the bytes, and this may be the last honest copy. So the file stays.
+            Err(error) => {
+                tracing::warn!(blob = %blob.digest, %error, "cannot read a blob; trying again, and asking peers");
+                self.held.write().remove(&blob.digest);
+                self.unreadable.lock().insert(blob);
+            }
+        }
         None
     }
 
-    fn forget(&self, blob: Blob) {
-        self.held.write().remove(&blob);
-        // A file that stays is only wasted space: the next write replaces it.
-        let _ = fs::remove_file(self.path(blob.digest));
+    /// Even a wrong hash deletes nothing. The fault may have been in memory, or a person may mend the file.
+    fn move_aside(&self, digest: Digest) {
+        let to = self.damaged.join(digest.to_string());
+        // The lock keeps a new copy from being stored, and then moved, between these two steps.
+        let mut held = self.held.write();
+        held.remove(&digest);
+        // A file that cannot be moved is replaced by the next write.
+        let _ = fs::create_dir_all(&self.damaged).and_then(|()| fs::rename(self.path(digest), &to));
+        drop(held);
+        tracing::warn!(moved_to = %to.display(), "a stored blob has a wrong hash; fetching it again");
     }
 
     fn release_path(&self, batch: BatchId, step: Step) -> PathBuf {
@@ -136,7 +169,7 @@ impl Files {
 
 impl Disk for Files {
     fn holds(&self, blob: Blob) -> bool {
-        self.held.read().contains(&blob)
+        self.held.read().get(&blob.digest) == Some(&blob.len)
     }
 
     fn read(&self, blob: Blob) -> Option<Bytes> {
@@ -153,7 +186,7 @@ impl Disk for Files {
     fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()> {
         if !self.holds(blob) {
             write_durably(&self.path(blob.digest), bytes).map_err(within(&self.blobs))?;
-            self.held.write().insert(blob);
+            self.held.write().insert(blob.digest, blob.len);
         }
         Ok(())
     }
@@ -182,6 +215,12 @@ impl Disk for Files {
     }
 }
 
+fn hash_file(path: &Path) -> io::Result<Digest> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(patiently(|| fs::File::open(path))?)?;
+    Ok(Digest(hasher.finalize().into()))
+}
+
 fn note_path(journal_dir: &Path, note: Note) -> PathBuf {
     journal_dir.join(match note {
         Note::Confirmation(track) => format!("confirmation-of-{track}"),
@@ -201,4 +240,35 @@ fn read_notes(journal_dir: &Path) -> io::Result<BTreeMap<Note, Bytes>> {
 /// The journal and the data may be on different disks, so an error must say which.
 fn within(folder: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", folder.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn store_with(content: &[u8]) -> (tempfile::TempDir, Files, Blob) {
+        let (dir, blob) = (tempfile::tempdir().unwrap(), Blob::of(b"a whole blob"));
+        let open = || Files::open(dir.path(), dir.path()).unwrap();
+        fs::write(open().path(blob.digest), content).unwrap();
+        let files = open();
+        (dir, files, blob)
+    }
+
+    #[test]
+    fn a_blob_with_a_wrong_hash_is_moved_aside() {
+        let (dir, files, blob) = store_with(b"a wh0le blob");
+        assert_eq!(files.read(blob), None);
+        assert!(!files.holds(blob));
+        let aside = dir.path().join("damaged").join(blob.digest.to_string());
+        assert_eq!(fs::read(aside).unwrap(), b"a wh0le blob");
+    }
+
+    #[test]
+    fn a_blob_that_replaced_a_truncated_file_outlasts_the_tidying() {
+        let (_dir, files, blob) = store_with(b"a who");
+        assert!(!files.holds(blob));
+        files.write(blob, b"a whole blob").unwrap();
+        files.retain(&HashSet::from([blob]));
+        assert_eq!(files.read(blob).unwrap(), &b"a whole blob"[..]);
+    }
 }

@@ -128,6 +128,8 @@ export interface Status {
   now_ms: number;
   stalled: { nodes: number[] } | null;
   clock_error_ms: number | null;
+  lost_blobs: { blob: string } | null;
+  lost_secret: boolean;
   phase: Phase;
   inputs: number;
   waiting: { nodes: number[] } | null;

@@ -77,6 +77,9 @@ export function troubles(manifest: Manifest, status: Status): Child {
     !status.caught_up && note("warn", t("trouble.behind")),
     status.cutoff_ms > planned && note("calm", t("trouble.extended", { cutoff: moment(planned) })),
     status.clock_error_ms !== null && note("warn", t("trouble.clock")),
+    status.lost_secret && note("warn", t("trouble.lostSecret")),
+    status.lost_blobs &&
+      note("warn", t("trouble.lostBlobs"), " ", h("code", {}, status.lost_blobs.blob.slice(0, 12))),
     status.stalled && note("bad", t("trouble.stalled")),
     awaited.length > 0 && note("warn", t("trouble.waiting", { names: names(awaited) })),
     going && asked.length > 0 && note("warn", t("trouble.abort", { names: names(asked) })),

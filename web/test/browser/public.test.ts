@@ -21,6 +21,8 @@ const STATUS: Status = {
   extension: null,
   stalled: null,
   clock_error_ms: null,
+  lost_blobs: null,
+  lost_secret: false,
   phase: "mixing",
   inputs: 1_534_210,
   waiting: null,
@@ -86,6 +88,11 @@ test("the grid moves with the round, and says who is waited for", async (t) => {
   await page.getByText("<b>Our line is cut.</b>").waitFor();
   await page.getByRole("cell", { name: "Region 8, standing in for Region 4" }).first().waitFor();
   await inspect(page, "public-mixing");
+
+  says.status = { ...STATUS, lost_secret: true, lost_blobs: { blob: "5e".repeat(32) } };
+  await page.getByText("The first missing file is 5e5e5e5e5e5e").waitFor();
+  await page.getByText("Its operator should restore the backup.").waitFor();
+  await inspect(page, "public-losses");
 
   says.status = { ...STATUS, forked_at: 12 };
   await page.locator(".note.bad").getByText("two different ballot boxes").waitFor();

@@ -82,13 +82,14 @@ impl Journal {
     }
 }
 
-/// Replaying also writes and syncs. If that fails the votes may well be intact, and cannot be replaced.
+/// If a read fails, or a write or sync of the replay, the votes may well be intact, and cannot be replaced.
 fn is_io_error(error: &journal::Error) -> bool {
     use commonware_runtime::Error::*;
     matches!(
         error,
         journal::Error::Runtime(
             Io(_)
+                | ReadFailed
                 | WriteFailed
                 | PartitionCreationFailed(_)
                 | BlobOpenFailed(..)

@@ -1,10 +1,9 @@
 //! `parmix status`.
 
-use std::{fmt, pin::pin, process::ExitCode, time::Duration};
+use std::{fmt, process::ExitCode, time::Duration};
 
 use anyhow::Result;
-use futures::StreamExt;
-use parmix_api::{Mirror, NOT_RUNNING, Status, TaskStatus};
+use parmix_api::{LOST_SECRET, Mirror, NOT_RUNNING, Status, TaskStatus};
 use parmix_client::{Client, Error, NodeError, printable};
 use parmix_protocol::{
     Round, Stage,
@@ -70,9 +69,11 @@ async fn show(args: Args) -> Result<ExitCode> {
         return list_nodes(&client, args.output).await;
     }
     let until = args.until.or(args.watch.then_some(Stage::Published));
-    let (mut views, mut last) = (pin!(client.follow(PAUSE)), String::new());
-    while let Some(view) = views.next().await {
-        let status = match view {
+    let (mut pause, mut last) = (Duration::ZERO, String::new());
+    loop {
+        tokio::time::sleep(std::mem::replace(&mut pause, PAUSE)).await;
+        let statuses = client.statuses().await;
+        let status = match client.overview_of(&statuses) {
             Err(error) if until.is_some() => {
                 let words = not_approved(&error).unwrap_or_else(|| error.to_string());
                 if std::mem::replace(&mut last, words) != last {
@@ -88,7 +89,12 @@ async fn show(args: Args) -> Result<ExitCode> {
             report_fork(client.round(), node, &fork, args.output)?;
             return Ok(Exit::Wrong.into());
         }
-        let words = Words(client.round(), &status).to_string();
+        let mut words = Words(client.round(), &status).to_string();
+        for own in statuses.iter().flatten() {
+            for loss in losses(own) {
+                words += &format!("  {} says: {loss}\n", node_name(client.round(), own.node));
+            }
+        }
         if words != last {
             args.output.print(&status, &words)?;
             last = words;
@@ -97,10 +103,15 @@ async fn show(args: Args) -> Result<ExitCode> {
             return Ok(Exit::Aborted.into());
         }
         if until.is_none_or(|until| status.stage >= until) {
-            break;
+            return Ok(ExitCode::SUCCESS);
         }
     }
-    Ok(ExitCode::SUCCESS)
+}
+
+/// What a node says that it has lost. Only that node knows it, so the overview would not show it.
+fn losses(status: &Status) -> impl Iterator<Item = String> {
+    let secret = status.lost_secret.then(|| LOST_SECRET.to_owned());
+    secret.into_iter().chain(status.lost_blobs.as_ref().map(|lost| printable(&lost.message)))
 }
 
 fn report_fork(round: &Round, node: NodeId, fork: &Fork, output: Output) -> Result<()> {
@@ -131,6 +142,7 @@ async fn list_nodes(client: &Client, output: Output) -> Result<ExitCode> {
                     Status { stalled: Some(stalled), .. } => {
                         format!("NO BLOCK for {} s", stalled.for_ms / 1000)
                     }
+                    Status { caught_up: true, .. } => "NOT READY".to_owned(),
                     _ => "catching up".to_owned(),
                 };
                 let record = match &status.mirror {
@@ -144,9 +156,12 @@ async fn list_nodes(client: &Client, output: Output) -> Result<ExitCode> {
                     format!(", TURNED BALLOTS AWAY until {}", utc(spell.until_ms))
                 });
                 let stage = stage_name(*stage);
-                let words = format!(
+                let mut words = format!(
                     "{name}: {ready}, {stage}, block {height}, {inputs} {cast}{record}{overload}"
                 );
+                for loss in losses(status) {
+                    words += &format!("\n  {loss}");
+                }
                 output.print(status, words)?;
             }
             Err(fault) => {

@@ -98,7 +98,7 @@ impl Mixer {
         }
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.polled_ms, now_ms));
         let mut plan = Plan::default();
-        let mut jobs = self.repair(progress, contact, now_ms, &mut plan);
+        let (mut jobs, lost) = self.repair(progress, contact, now_ms, &mut plan);
         let can_work = contact.in_step && contact.present.len() >= progress.round().threshold();
         if can_work && progress.ending().is_none() {
             self.scheduler_ms += elapsed_ms;
@@ -123,6 +123,8 @@ impl Mixer {
         for job in jobs {
             self.pursue(job, progress, now_ms, &mut plan);
         }
+        // The round waits for the other downloads, so those of lost blobs come last.
+        plan.fetch.extend(lost);
         if can_work || progress.ending().is_some() {
             self.fetching.clone_from(&plan.fetch);
         } else {
@@ -182,19 +184,19 @@ impl Mixer {
         blobs.iter().all(|held| self.disk.holds(held.blob))
     }
 
-    /// Fetches again what this server signed for, and does its own work again if need be.
+    /// Returns the jobs that do this server's lost work again, and the blobs that it signed for and lacks.
     fn repair(
         &mut self,
         progress: &Progress,
         contact: &Contact,
         now_ms: u64,
         plan: &mut Plan,
-    ) -> Vec<Job> {
+    ) -> (Vec<Job>, Vec<Held>) {
         let repair = Repair::new(progress, self.me, self.disk.as_ref());
         if repair.as_ref().is_none_or(|repair| repair.fetch.is_empty()) {
             self.whole_ms = now_ms;
         }
-        let Some((mix, mut repair)) = progress.mix().zip(repair) else { return Vec::new() };
+        let Some((mix, mut repair)) = progress.mix().zip(repair) else { return Default::default() };
         // One timer serves all blobs, so that a chain of lost shuffles costs one wait.
         if now_ms >= self.whole_ms + repeat::LOST_BLOB_MS {
             repair.add_unserved();
@@ -203,8 +205,9 @@ impl Mixer {
         if contact.in_step && progress.ending().is_none() {
             repair.add_pending();
         }
-        plan.fetch.extend(repair.fetch);
-        repair.redo.into_iter().filter_map(|task| self.redo(progress, mix, task, plan)).collect()
+        let Repair { fetch, redo, .. } = repair;
+        let jobs = redo.into_iter().filter_map(|task| self.redo(progress, mix, task, plan));
+        (jobs.collect(), fetch)
     }
 
     /// The job that does a task again, unless that has failed before.

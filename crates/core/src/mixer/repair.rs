@@ -7,7 +7,7 @@ use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task};
 
 use crate::disk::Disk;
 
-/// The blobs of the record that `me` signed for and does not hold. It does not vote until there are none.
+/// The blobs of the record that `me` signed for and does not hold. It is not ready until there are none.
 pub fn owed(progress: &Progress, me: ServerId, disk: &dyn Disk) -> Vec<Held> {
     let signed_for = progress.recorded().into_iter().filter(|offered| offered.judged_by(me));
     signed_for.flat_map(Offered::held).filter(|held| !disk.holds(held.blob)).collect()

@@ -188,11 +188,6 @@ impl App for Voter {
 
     fn forked(&self, _: Fork) {}
 
-    /// An honest node votes only once it holds what it vouched for. A liar may never get those blobs.
-    fn may_vote(&self) -> bool {
-        true
-    }
-
     fn is_sealed(&self) -> bool {
         self.honest.is_sealed()
     }

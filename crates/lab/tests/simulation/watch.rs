@@ -252,13 +252,13 @@ impl Watch {
         );
     }
 
-    /// A node that has caught up votes only with every accepted shuffle that it signed for.
-    pub fn starts_voting(&self, node: usize, holds: impl Fn(Blob) -> bool) {
+    /// A node that has caught up calls itself ready only with every accepted shuffle that it signed for.
+    pub fn is_ready(&self, node: usize, holds: impl Fn(Blob) -> bool) {
         let shuffles = self.judge.shuffles();
         for &id in shuffles.accepted().values() {
             let owes = shuffles.has_signed(ServerId(node as u16), id)
                 && !self.offers[&id].blobs.iter().copied().all(&holds);
-            assert!(!owes || self.scenario.is_liar(node), "node {node} votes without {id}");
+            assert!(!owes || self.scenario.is_liar(node), "node {node} is ready without {id}");
         }
     }
 

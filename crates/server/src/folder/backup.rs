@@ -100,7 +100,7 @@ impl Folder {
         }
         // The backup shows that the round was approved. If this disk says otherwise it is an old one, and its
         // empty journal is false.
-        if !round.is_approved() {
+        if !round.path().join(APPROVED).try_exists().at(round.path())? {
             unless_missing(fs::remove_dir_all(round.journal_dir())).at(round.path())?;
         }
         create_private_dir(&round.secrets_dir())?;

@@ -37,7 +37,12 @@ impl Folder {
         let _lock = self.lock_rounds()?;
         let mut fresh = 0;
         for path in list(&self.keys_dir())? {
-            let held = read_seed(&path).ok().flatten().map(|seed| box_key(&seed));
+            let held = match read_seed(&path) {
+                Ok(seed) => seed.map(|seed| box_key(&seed)),
+                Err(FolderError::Damaged(_)) => None,
+                // A read error says nothing about the key, which the organiser may have chosen already.
+                Err(error) => return Err(error),
+            };
             match read_name(&path) {
                 Some((expires_ms, key)) if expires_ms >= now_ms && held == Some(key) => {
                     fresh += usize::from(expires_ms - now_ms > KEY_LIFE_MS / 2);

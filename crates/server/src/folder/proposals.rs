@@ -128,8 +128,14 @@ impl Folder {
     }
 
     fn proposals(&self) -> Result<Vec<(RoundFolder, Terms)>, FolderError> {
-        let with_terms = |round: RoundFolder| round.proposal().map(|it| (round, it.terms));
-        Ok(self.rounds()?.into_iter().filter_map(with_terms).collect())
+        let mut proposals = Vec::new();
+        for round in self.rounds()? {
+            // A read error must not hide a proposal, or a second one could take the same one-time keys.
+            if let Some(proposal) = round.read_proposal()? {
+                proposals.push((round, proposal.terms));
+            }
+        }
+        Ok(proposals)
     }
 
     fn check_proposed(&self, folder: &RoundFolder, round: &Round) -> Result<Terms, FolderError> {

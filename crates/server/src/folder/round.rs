@@ -162,7 +162,12 @@ impl RoundFolder {
 
     /// The organiser's proposal, unless it is missing or damaged. A running node then fetches it again.
     pub fn proposal(&self) -> Option<RoundProposal> {
-        serde_json::from_slice(&fs::read(self.dir.join(PROPOSAL)).ok()?).ok()
+        self.read_proposal().ok().flatten()
+    }
+
+    pub(super) fn read_proposal(&self) -> Result<Option<RoundProposal>, FolderError> {
+        let bytes = read_if_there(&self.dir.join(PROPOSAL))?;
+        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 
     /// The checked manifest.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parmix_board::{App, Proposal, Verdict};
 use parmix_core::job::JobError;
-use parmix_core::{fork, ledger::Ledger, mixer};
-use parmix_crypto::{Digest, ServerId};
+use parmix_core::{fork, ledger::Ledger};
+use parmix_crypto::Digest;
 use parmix_protocol::{
     BadBlock, Entry,
     chain::{Block, Fork, NodeId},
@@ -20,7 +20,6 @@ use crate::{
 };
 
 pub(super) struct BoardApp {
-    pub(super) server: Option<ServerId>,
     pub(super) ledger: Arc<Ledger>,
     pub(super) files: Arc<Files>,
     pub(super) events: Arc<Events>,
@@ -81,11 +80,6 @@ impl App for BoardApp {
         {
             drop(self.fatal.send(JobError::Disk(error).into()));
         }
-    }
-
-    fn may_vote(&self) -> bool {
-        let progress = self.ledger.snapshot().progress;
-        self.server.is_none_or(|me| mixer::owed(&progress, me, self.files.as_ref()).is_empty())
     }
 
     fn is_sealed(&self) -> bool {

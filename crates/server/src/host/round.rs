@@ -90,7 +90,6 @@ impl RunningRound {
         let gossip_received = inboxes.received.clone();
         let (fatal, failures) = mpsc::unbounded_channel();
         let board_app = BoardApp {
-            server,
             ledger: ledger.clone(),
             files: files.clone(),
             events: events.clone(),
@@ -143,6 +142,7 @@ impl RunningRound {
             me,
             key,
             has_worker: worker.is_some(),
+            folder: folder.clone(),
             clock: clock.clone(),
             ledger,
             board,
@@ -164,6 +164,7 @@ impl RunningRound {
         tasks.spawn(watch_stores(alarm));
         tasks.spawn(watch_consent(folder.clone(), node.clone()));
         tasks.spawn(retire_in_time(folder.clone(), node.clone()));
+        tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().beat());
         tasks.spawn(node.clone().watch_board());
         tasks.spawn(node.fetcher.clone().run());
@@ -227,6 +228,17 @@ async fn watch_stores(alarm: Alarm) -> Result<(), Error> {
     loop {
         alarm.check()?;
         tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// Takes back each blob that could not be read, as soon as it can be.
+async fn retry_unreadable(node: Arc<Node>) -> Result<(), Error> {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let files = node.files.clone();
+        if spawn_blocking(move || files.retry_unreadable()).await? {
+            node.fetcher.review();
+        }
     }
 }
 

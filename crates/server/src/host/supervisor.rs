@@ -65,6 +65,10 @@ impl Supervisor {
         folders.iter().for_each(|folder| self.look_at(folder));
         let is_due = |folder: &&RoundFolder| folder.is_approved() && !folder.is_retired();
         self.resources.site.expect(folders.iter().filter(is_due).map(RoundFolder::id).collect());
+        let lacks_secret =
+            |folder: &&RoundFolder| !folder.has_secret() && folder.state() == RoundState::Proposed;
+        let without_secret = folders.iter().filter(lacks_secret).map(RoundFolder::id);
+        self.resources.site.note_without_secret(without_secret.collect());
     }
 
     fn look_at(&mut self, folder: &RoundFolder) {

@@ -12,7 +12,7 @@ use axum::{
     routing::get,
 };
 use futures::TryStreamExt;
-use parmix_api::{ListedRound, NOT_RUNNING, Problem, RoundState, standing};
+use parmix_api::{LOST_SECRET, ListedRound, NOT_RUNNING, Problem, RoundState, standing};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
     federation::{OneTimeKey, round_name},
@@ -179,7 +179,7 @@ async fn alive() -> &'static str {
     "alive\n"
 }
 
-/// Whether every round that is approved and not retired is running, and ready.
+/// Whether every round that is approved and not retired is running and ready, and no proposed round lacks its secret.
 #[utoipa::path(get, path = "/readyz", tag = "operator",
     responses((status = OK, body = String), Unavailable),
 )]
@@ -194,6 +194,9 @@ async fn all_ready(State(site): Shared) -> Response {
             None => Some("it is starting, or has stopped; see the log".into()),
         };
         troubles.extend(trouble.map(|trouble| format!("round {id:.12}: {trouble}")));
+    }
+    for id in site.proposed_without_secret() {
+        troubles.push(format!("round {id:.12}: {LOST_SECRET}"));
     }
     if troubles.is_empty() {
         return "ready\n".into_response();

@@ -62,7 +62,7 @@ pub(super) async fn count(
     response
 }
 
-/// Whether the node has caught up, the board moves, and the node's clock is right.
+/// Whether the node has caught up and has lost nothing, the board moves, and the node's clock is right.
 #[utoipa::path(get, path = "/readyz", tag = "operator",
     responses((status = OK, body = String), Unavailable),
 )]
@@ -89,6 +89,7 @@ fn awaits_approvals(status: &Status, deal_by_ms: u64) -> bool {
     status.stage == Stage::KeyGeneration
         && status.now_ms < deal_by_ms.saturating_sub(APPROVALS_NOTICE_MS)
         && status.clock_error_ms.is_none()
+        && !status.lost_secret
         && status.stalled.as_ref().is_none_or(|stalled| status.height == 0 && !stalled.for_good)
 }
 

@@ -36,6 +36,8 @@ pub(crate) struct Site {
     running: RwLock<BTreeMap<String, Arc<Served>>>,
     /// The rounds that are approved and not retired. Each of them should be running.
     expected: RwLock<Vec<RoundId>>,
+    /// The rounds that wait for approval, and of which this node has no secret.
+    without_secret: RwLock<Vec<RoundId>>,
 }
 
 /// A running round's routes.
@@ -51,8 +53,9 @@ pub(crate) struct Listed<'a>(&'a Site, String);
 
 impl Site {
     pub(crate) fn new(exchange: Arc<Exchange>, certificate: Option<Arc<Certificate>>) -> Self {
-        let (limits, (running, expected)) = (Arc::new(PortLimits::new()), Default::default());
-        Self { exchange, certificate, limits, running, expected }
+        let (running, expected, without_secret) = Default::default();
+        let limits = Arc::new(PortLimits::new());
+        Self { exchange, certificate, limits, running, expected, without_secret }
     }
 
     pub(crate) fn list(&self, served: Served) -> Listed<'_> {
@@ -63,6 +66,18 @@ impl Site {
 
     pub(crate) fn expect(&self, rounds: Vec<RoundId>) {
         *self.expected.write() = rounds;
+    }
+
+    pub(crate) fn note_without_secret(&self, rounds: Vec<RoundId>) {
+        *self.without_secret.write() = rounds;
+    }
+
+    /// The proposed rounds in which this server could not work. A server that is restored without a round's
+    /// backup hears of that round as a proposal, although it may be open.
+    pub(super) fn proposed_without_secret(&self) -> Vec<RoundId> {
+        let membership = &self.exchange.membership;
+        let is_server = membership.me.index() < membership.federation.server_count();
+        if is_server { self.without_secret.read().clone() } else { Vec::new() }
     }
 
     /// The running rounds, the latest opening first.

@@ -32,7 +32,9 @@ pub(crate) use results::{Published, Results};
 pub(crate) use saving::keep_saving;
 use turned_away::Spells;
 
-use crate::{Error, clock::Clock, disk::Files, peers::SharedPeers, transfer::Fetcher};
+use crate::{
+    Error, clock::Clock, disk::Files, folder::RoundFolder, peers::SharedPeers, transfer::Fetcher,
+};
 
 /// The parts of a running round, for the request handlers and for the node's status. Gossip, mixing and the
 /// results each run on their own, and hold only the parts that they need.
@@ -40,6 +42,7 @@ pub struct Node {
     pub(crate) me: NodeId,
     pub(crate) key: SigningKey,
     pub(crate) has_worker: bool,
+    pub(crate) folder: RoundFolder,
     pub(crate) clock: Arc<Clock>,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) board: Board,
@@ -79,7 +82,7 @@ impl Node {
         Some(Signed::new(self.round().id(), self.server()?, &self.key, body))
     }
 
-    /// Whether it has the board and the blobs that it signed for.
+    /// Whether it has caught up with the board, and so votes.
     pub fn caught_up(&self) -> bool {
         self.board.health().mode == Mode::Voting
     }

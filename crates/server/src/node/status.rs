@@ -2,11 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use parmix_api::{BatchStatus, Stalled, Status, TaskStatus, Waiting};
-use parmix_board::Mode;
-use parmix_core::{
-    fork, mixer::owed, peers::Contact, scheduler::first_choice, tuning::repeat::LOST_BLOB_MS,
-};
+use parmix_api::{BatchStatus, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting};
+use parmix_core::{fork, mixer::owed, peers::Contact, scheduler::first_choice};
 use parmix_crypto::{BatchId, ServerId, Step};
 use parmix_protocol::{Mix, Progress, Round, Stage, Task, chain::NodeId, result::Blame};
 
@@ -36,10 +33,12 @@ impl Node {
             .mix()
             .map(|mix| mix.batch_ids().map(|batch| batch_status(progress, mix, batch)).collect());
         let (stalled, clock_error_ms) = (self.stalled(), self.clock_error_ms());
+        let (lost_blobs, lost_secret) = (self.lost_blobs(progress), self.lost_secret());
+        let is_whole = lost_blobs.is_none() && !lost_secret;
         Status {
             round: self.round().id(),
             node: self.me,
-            ready: self.may_answer() && stalled.is_none() && clock_error_ms.is_none(),
+            ready: self.may_answer() && is_whole && stalled.is_none() && clock_error_ms.is_none(),
             caught_up: self.may_answer(),
             now_ms: self.clock.now_ms(),
             height: snapshot.height,
@@ -47,10 +46,12 @@ impl Node {
             cutoff_ms: self.ledger.cutoff_ms(),
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
-            waiting: self.waiting_for_blobs(progress).or_else(|| waiting(progress, &missing)),
+            waiting: waiting(progress, &missing),
             stalled,
             clock_error_ms,
             turned_away: self.turned_away.all(),
+            lost_blobs,
+            lost_secret,
             absent: missing.absent,
             batches: batches.unwrap_or_default(),
             blamed: Blame::all(progress.blamed()),
@@ -71,22 +72,30 @@ impl Node {
             format!("this node's clock is {way} most other nodes'; check that NTP runs")
         });
         let stalled = self.stalled().map(|stalled| stalled.message);
-        clock.into_iter().chain(stalled).reduce(|clock, stalled| format!("{clock}; {stalled}"))
+        let secret = self.lost_secret().then(|| LOST_SECRET.to_owned());
+        let blobs = self.lost_blobs(&self.ledger.snapshot().progress).map(|lost| lost.message);
+        let troubles = Vec::from_iter([clock, stalled, secret, blobs].into_iter().flatten());
+        (!troubles.is_empty()).then(|| troubles.join("; "))
     }
 
-    /// What keeps this server from voting, if it has had time to fetch or compute again what it lost.
-    fn waiting_for_blobs(&self, progress: &Progress) -> Option<Waiting> {
-        let is_overdue = self.peers.now_ms() > 2 * LOST_BLOB_MS;
-        let me =
-            self.server().filter(|_| is_overdue && self.board.health().mode == Mode::Repairing)?;
-        let lost = owed(progress, me, self.files.as_ref()).into_iter().next()?;
-        let holders = lost.holders.into_iter().filter(|&it| it != me).map(NodeId::from).collect();
-        let why = format!(
-            "this node has lost the {}, and no node has served it yet. If those named do not, only an \
-             auditor's copy can restore it",
-            lost.task
+    /// A retired round has no secret by design.
+    fn lost_secret(&self) -> bool {
+        self.server().is_some() && !self.has_worker && !self.folder.is_retired()
+    }
+
+    fn lost_blobs(&self, progress: &Progress) -> Option<LostBlobs> {
+        let me = self.server()?;
+        let lost = owed(progress, me, self.files.as_ref());
+        let first = lost.first()?;
+        let others = first.holders.iter().filter(|&&it| it != me).map(|&it| NodeId::from(it));
+        let message = format!(
+            "this server lacks blobs that it signed for, such as blobs/{} of the {}, and is \
+             fetching them; {} signed for that one too",
+            first.blob.digest,
+            first.task,
+            names(self.round(), &Vec::from_iter(others)),
         );
-        Some(waiting_for(self.round(), holders, &why))
+        Some(LostBlobs { count: lost.len(), blob: first.blob.digest, message })
     }
 
     fn clock_error_ms(&self) -> Option<i64> {
@@ -192,8 +201,11 @@ fn waiting(progress: &Progress, missing: &Missing) -> Option<Waiting> {
 }
 
 fn waiting_for(round: &Round, nodes: Vec<NodeId>, why: &str) -> Waiting {
-    let name = |&node: &NodeId| Some(format!("{} (node {node})", round.node(node)?.name));
-    let names: Vec<_> = nodes.iter().filter_map(name).collect();
-    let message = format!("waiting for {}: {why}", names.join(", "));
+    let message = format!("waiting for {}: {why}", names(round, &nodes));
     Waiting { nodes, message }
+}
+
+fn names(round: &Round, nodes: &[NodeId]) -> String {
+    let name = |&node: &NodeId| Some(format!("{} (node {node})", round.node(node)?.name));
+    Vec::from_iter(nodes.iter().filter_map(name)).join(", ")
 }

@@ -107,7 +107,7 @@ impl Fetcher {
         self.wanted_changed.notify_one();
     }
 
-    /// Says that a peer has announced pieces, so that there may be more to ask for.
+    /// Says that there may be more to ask for, or less: a peer has announced pieces, or a blob has turned up.
     pub(crate) fn review(&self) {
         self.wanted_changed.notify_one();
     }

@@ -1,7 +1,7 @@
-//! A library for `LD_PRELOAD`, which makes one chosen write or sync fail. `disks.rs` compiles it.
+//! A library for `LD_PRELOAD`, which makes one chosen read, write or sync fail. `disks.rs` compiles it.
 //!
 //! The order is the file `order` in the working folder: a harm, a line end, part of a path, a line
-//! end, and bytes that the write must hold, or else `any sync`.
+//! end, and bytes that the write must hold, or else `any sync` or `any read`.
 //!
 //! The first process to rename it carries it out, once, so a
 //! node that tried again or carried on would meet a healthy disk and be found out.
@@ -130,4 +130,22 @@ extern "C" fn fsync(file: c_int) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(file: c_int) -> c_int {
     sync(file, c"fdatasync")
+}
+
+/// Reading the order comes through here too, so that file is passed over first.
+fn is_unreadable(file: c_int) -> bool {
+    let is_stored = |path: String| path.starts_with('/') && !path.contains("/order");
+    path_of(file).is_some_and(is_stored) && take_order(file, b"any read", true).is_some()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(file: c_int, to: *mut u8, len: usize) -> isize {
+    let real: extern "C" fn(c_int, *mut u8, usize) -> isize = unsafe { real(c"read") };
+    if is_unreadable(file) { fail(EIO) } else { real(file, to, len) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(file: c_int, to: *mut u8, len: usize, at: i64) -> isize {
+    let real: extern "C" fn(c_int, *mut u8, usize, i64) -> isize = unsafe { real(c"pread64") };
+    if is_unreadable(file) { fail(EIO) } else { real(file, to, len, at) }
 }

@@ -1,4 +1,4 @@
-//! Full disks, failed syncs, torn writes and flipped bytes.
+//! Full disks, failed reads and syncs, torn writes and flipped bytes.
 
 use std::{
     collections::BTreeMap,
@@ -13,13 +13,14 @@ use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::chain::NodeId;
 
 use super::nodes::{Nodes, SERVERS, WITNESS, eventually};
+use crate::harness::parmix;
 
 const BLOCKS: &str = "/data/board/blocks";
 const BLOBS: &str = "/data/blobs/";
 const VOTES: &str = "/journal/board/votes/";
 const SHUFFLES: &str = "/journal/shuffles/";
 
-/// What `bad_disk.rs` does to a write.
+/// What `bad_disk.rs` does to a read or a write.
 #[derive(Clone, Copy, Debug)]
 enum Harm {
     Full,
@@ -27,6 +28,8 @@ enum Harm {
     Torn,
     /// A failed sync that also destroys synced bytes, where the write was over them.
     Smeared,
+    /// A read that fails once.
+    FailedRead,
 }
 
 fn each_harm(places: &[&'static str]) -> impl Iterator<Item = (&'static str, Harm)> {
@@ -38,14 +41,18 @@ fn each_harm(places: &[&'static str]) -> impl Iterator<Item = (&'static str, Har
 /// An open round without its witness. The board then needs every server, so the round cannot get
 /// past a fault by leaving its victim behind.
 fn on_bad_disks() -> Nodes {
-    let mut nodes = Nodes::new();
+    let mut nodes = with_bad_disks(Nodes::new());
+    nodes.open();
+    nodes.kill(WITNESS);
+    nodes
+}
+
+fn with_bad_disks(mut nodes: Nodes) -> Nodes {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/rehearsals/attacks/bad_disk.rs");
     let mut rustc = Command::new("rustc");
     rustc.args(["--edition=2024", "--crate-type=cdylib", source, "-o"]);
     assert!(rustc.arg(nodes.path("bad_disk.so")).status().unwrap().success());
     nodes.prelude = "export LD_PRELOAD=./bad_disk.so".into();
-    nodes.open();
-    nodes.kill(WITNESS);
     nodes
 }
 
@@ -64,7 +71,7 @@ fn victim(nodes: &mut Nodes, harm: Harm, place: &str) -> usize {
     let last = log.lines().last().unwrap_or_default();
     match harm {
         Harm::Torn => assert_eq!(exit.signal(), Some(9), "{log}"),
-        Harm::Full | Harm::FailedSync | Harm::Smeared => {
+        Harm::Full | Harm::FailedSync | Harm::Smeared | Harm::FailedRead => {
             let folder = ["data", "journal"].into_iter().find(|it| place.contains(it)).unwrap();
             let is_clear =
                 [folder, "disk", "space", "start"].iter().all(|word| last.contains(word));
@@ -107,6 +114,76 @@ fn a_sync_that_fails_as_a_node_starts_does_not_cost_it_its_votes() {
     // A node that had lost its record of votes would wait for the witness.
     nodes.start(0);
     nodes.vote(4);
+}
+
+#[test]
+fn a_read_that_fails_as_a_node_starts_costs_it_neither_its_votes_nor_a_one_time_key() {
+    let mut nodes = on_bad_disks();
+    let place = &format!("0/rounds/{}{VOTES}", nodes.stage.round.id());
+    nodes.vote(4);
+    nodes.kill(0);
+    order(&nodes, Harm::FailedRead, place, b"any read");
+    nodes.start(0);
+    eventually("the journal was read", || (!nodes.path("order").exists()).then_some(()));
+    let is_discarded = |nodes: &Nodes| nodes.log(0).contains("starting a new one");
+    eventually("the node dealt with it", || {
+        (nodes.has_ended(0) || is_discarded(&nodes)).then_some(())
+    });
+    assert!(!is_discarded(&nodes), "{}", nodes.log(0));
+    assert_eq!(victim(&mut nodes, Harm::FailedRead, place), 0);
+
+    let keys = files_in(&nodes.path("0/secrets/box-keys"));
+    order(&nodes, Harm::FailedRead, "0/secrets/box-keys/", b"any read");
+    nodes.start_lasting(0);
+    eventually("a key was read", || (!nodes.path("order").exists()).then_some(()));
+    // A node that had lost its record of votes would wait for the witness.
+    nodes.vote(4);
+    assert!(!keys.is_empty() && keys.iter().all(|key| key.exists()), "a key was destroyed");
+}
+
+#[test]
+fn a_read_that_fails_for_a_stranger_does_not_cost_the_only_copy_of_a_blob() {
+    let mut nodes = with_bad_disks(Nodes::new());
+    nodes.open();
+    nodes.vote(8);
+    nodes.close();
+    nodes.until_status(WITNESS, |status| status.mirror == Mirror::Verified);
+    (0..SERVERS).for_each(|server| nodes.kill(server));
+
+    let blob = blobs(&nodes, WITNESS).remove(0);
+    let (bytes, name) = (fs::read(&blob).unwrap(), blob.file_name().unwrap().to_str().unwrap());
+    order(&nodes, Harm::FailedRead, name, b"any read");
+    let served = get_blob(&nodes, WITNESS, &blob);
+    assert!(!nodes.path("order").exists(), "no read failed");
+    assert!(is_whole(&blob), "the blob was deleted");
+    assert_eq!(served.unwrap(), bytes);
+}
+
+#[test]
+fn a_full_disk_under_a_mirror_or_under_parmix_fetch_is_named_as_such() {
+    let mut nodes = with_bad_disks(Nodes::new());
+    nodes.open();
+    nodes.vote(8);
+    nodes.close();
+    for node in 0..=WITNESS {
+        nodes.until_status(node, |status| status.mirror == Mirror::Verified);
+    }
+    nodes.kill(WITNESS);
+    fs::remove_dir_all(nodes.in_round(WITNESS, BLOBS)).unwrap();
+    order(&nodes, Harm::Full, BLOBS, &[]);
+    nodes.start(WITNESS);
+    assert_eq!(victim(&mut nodes, Harm::Full, BLOBS), WITNESS);
+
+    for file in ["roll.bin", "board.log", "blobs/", "result.json"] {
+        order(&nodes, Harm::Full, &format!("/record/{file}"), &[]);
+        let mut fetch = parmix();
+        fetch.current_dir(nodes.path("")).env("LD_PRELOAD", "./bad_disk.so");
+        let output = fetch.args(["fetch", "copy", "--url", &nodes.url(0)]).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        let is_clear = said.contains(file) && said.contains("the disk is full; free some space");
+        assert!(output.status.code() == Some(1) && is_clear, "{file}: {said}");
+        assert!(!nodes.path("copy").exists());
+    }
 }
 
 #[test]
@@ -175,8 +252,18 @@ fn a_flipped_byte_in_a_stored_block_is_never_served_and_a_restart_repairs_it() {
 }
 
 fn blobs(nodes: &Nodes, node: usize) -> Vec<PathBuf> {
-    let files = fs::read_dir(nodes.in_round(node, BLOBS)).unwrap();
-    files.map(|file| file.unwrap().path()).collect()
+    files_in(&nodes.in_round(node, BLOBS))
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect()
+}
+
+/// Asks a node, as anyone may, for the blob that has this file's name.
+fn get_blob(nodes: &Nodes, node: usize, blob: &Path) -> reqwest::Result<bytes::Bytes> {
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("{}/v1/blobs/{}", nodes.url(node), blob.file_name().unwrap().display());
+    nodes.runtime.block_on(async { http.get(url).send().await?.error_for_status()?.bytes().await })
 }
 
 fn is_whole(blob: &Path) -> bool {
@@ -202,12 +289,8 @@ fn a_flipped_byte_in_a_stored_blob_is_repaired_when_a_peer_or_the_public_asks_fo
     let repaired = || damaged.iter().any(|blob| is_whole(blob)).then_some(());
     eventually("a server that sent a damaged blob repaired it", repaired);
 
-    let asked = nodes.client.round().node(NodeId(1)).unwrap().url.clone();
-    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     for blob in blobs(&nodes, 0) {
-        let url = format!("{asked}/v1/blobs/{}", blob.file_name().unwrap().display());
-        let get = async { http.get(url).send().await?.error_for_status()?.bytes().await };
-        assert_eq!(nodes.runtime.block_on(get).unwrap(), fs::read(blob).unwrap());
+        assert_eq!(get_blob(&nodes, 1, &blob).unwrap(), fs::read(blob).unwrap());
     }
     nodes.finish(1);
 }

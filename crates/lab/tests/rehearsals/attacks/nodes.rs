@@ -152,6 +152,10 @@ impl Nodes {
         self.processes[node] = None;
     }
 
+    pub fn has_ended(&self, node: usize) -> bool {
+        self.processes[node].as_ref().is_some_and(Process::has_ended)
+    }
+
     /// A node that has ended by itself, how, and what it logged.
     pub fn ended(&mut self) -> Option<(usize, ExitStatus, String)> {
         let ended = |process: &Option<Process>| process.as_ref().is_some_and(Process::has_ended);

@@ -1,10 +1,16 @@
 //! What a node says that the round is waiting for.
 
-use std::fs;
+use std::{collections::BTreeSet, ffi::OsStr, fs};
 
+use parmix_api::{Event, Happened};
 use reqwest::StatusCode;
+use serde_json::json;
 
 use parmix_protocol::{Stage, chain::NodeId};
+use parmix_server::{
+    folder::{Backup, Folder, Settings},
+    unix_ms,
+};
 
 use super::nodes::{HOUR_MS, Nodes, WITNESS, eventually};
 use crate::harness::parmix;
@@ -67,10 +73,14 @@ fn a_board_goes_on_when_one_node_more_than_it_can_spare_loses_its_journal() {
 
 fn readyz(nodes: &Nodes, node: u16) -> (StatusCode, String) {
     let url = format!("{}/readyz", nodes.stage.round.node(NodeId(node)).unwrap().url);
+    get(nodes, &url).unwrap()
+}
+
+fn get(nodes: &Nodes, url: &str) -> reqwest::Result<(StatusCode, String)> {
     nodes.runtime.block_on(async {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let response = http.get(url).send().await.unwrap();
-        (response.status(), response.text().await.unwrap())
+        let response = http.get(url).send().await?;
+        Ok((response.status(), response.text().await?))
     })
 }
 
@@ -116,4 +126,95 @@ fn a_node_whose_clock_is_wrong_does_not_call_itself_healthy_and_the_others_do() 
         assert!(code == StatusCode::SERVICE_UNAVAILABLE && said.contains(word), "{code} {said}");
         nodes.until_status(0, |status| status.ready);
     }
+}
+
+/// What `parmix status` prints with these options.
+fn printed_status(nodes: &Nodes, options: &[&str]) -> String {
+    let output = parmix().args(["status", "--url", &nodes.url(0)]).args(options).output().unwrap();
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Requires that a node is not ready, and says `words` wherever its health is shown.
+#[track_caller]
+fn assert_says_everywhere(nodes: &Nodes, node: usize, words: &str) {
+    let status = nodes.runtime.block_on(nodes.client.status(NodeId(node as u16))).unwrap();
+    assert!(!status.ready, "{status:?}");
+    let (code, said) = readyz(nodes, node as u16);
+    assert!(code == StatusCode::SERVICE_UNAVAILABLE && said.contains(words), "{code} {said}");
+    eventually("the log said so", || nodes.log(node).contains(words).then_some(()));
+    for options in [&[][..], &["--nodes"]] {
+        let says = || printed_status(nodes, options).contains(words).then_some(());
+        eventually("parmix status said so", says);
+    }
+}
+
+/// One server dies and the next loses its data, once the answers are out. Nobody else has the shuffles that
+/// those two signed for, and the board needs every node that is left.
+#[test]
+fn a_server_that_has_lost_blobs_for_good_votes_all_the_same_and_names_one() {
+    const DEAD: usize = 2;
+    const WIPED: usize = 3;
+    let mut nodes =
+        Nodes::with(json!({"comments": "apart", "questions": [{"options": 2, "max": 1}]}));
+    for node in 0..=WITNESS {
+        nodes.configure(node, &Settings { mirror: false, ..nodes.settings(node) });
+    }
+    // Their silence holds the board at the answers, however late this test acts.
+    for server in [DEAD, WIPED] {
+        nodes.start_liar(server, "--as silent@comments");
+    }
+    nodes.open();
+    nodes.vote(16);
+    nodes.close();
+    eventually("a node saw the answers published", || {
+        let is_it =
+            |it: &Event| matches!(it.what, Happened::Stage { stage: Stage::AnswersPublished });
+        nodes.events.lock().unwrap().iter().any(is_it).then_some(())
+    });
+    let signed_for = [DEAD, WIPED].map(|server| {
+        nodes.kill(server);
+        let blobs = fs::read_dir(nodes.in_round(server, "data/blobs")).unwrap();
+        BTreeSet::from_iter(blobs.map(|blob| blob.unwrap().file_name()))
+    });
+    fs::remove_dir_all(nodes.in_round(WIPED, "data")).unwrap();
+    nodes.start(WIPED);
+
+    nodes.until_status(0, |status| status.stage == Stage::Published);
+    nodes.until_status(WIPED, |status| {
+        let Some(lost) = &status.lost_blobs else { return false };
+        signed_for.iter().all(|held| held.contains(OsStr::new(&lost.blob.to_string())))
+    });
+    assert_says_everywhere(&nodes, WIPED, "that it signed for, such as blobs/");
+
+    nodes.start(DEAD);
+    nodes.until_status(WIPED, |status| status.ready && status.lost_blobs.is_none());
+}
+
+#[test]
+fn a_server_without_its_round_secret_is_not_ready_and_says_what_to_do() {
+    const ADVICE: &str = "restore that round's backup";
+    let mut nodes = Nodes::new();
+    nodes.open();
+    let folder = Folder::new(nodes.path(1));
+    let [identity, whole] = [None, Some(nodes.stage.round.id())].map(|round| {
+        let written = folder.back_up(round).unwrap();
+        (Backup::parse(&fs::read(written.file).unwrap()).unwrap(), written.key)
+    });
+    nodes.kill(1);
+    fs::remove_dir_all(nodes.path(1)).unwrap();
+    folder.restore(&identity.0, &identity.1).unwrap();
+    nodes.start_lasting(1);
+
+    // It hears of the round from its peers, as a proposal.
+    let host = nodes.url(1).replace(&nodes.prefix(), "/readyz");
+    eventually("the host said that it is not ready", || {
+        let (code, said) = get(&nodes, &host).ok()?;
+        (code == StatusCode::SERVICE_UNAVAILABLE && said.contains(ADVICE)).then_some(())
+    });
+    folder.approve(nodes.stage.round.id(), unix_ms()).unwrap();
+    nodes.until_status(1, |status| status.lost_secret);
+    assert_says_everywhere(&nodes, 1, ADVICE);
+
+    folder.restore(&whole.0, &whole.1).unwrap();
+    nodes.until_status(1, |status| status.ready && !status.lost_secret);
 }

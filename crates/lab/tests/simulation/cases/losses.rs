@@ -12,7 +12,7 @@ use crate::{
 const LOSS_MS: u64 = 40_000;
 const WITNESS: usize = 10;
 
-/// The run fails unless the whole record comes back, and every honest server votes again.
+/// The run fails unless the whole record comes back, and every honest server is ready again.
 fn lose_every_honest_disk(scenario: Scenario) -> Report {
     let wipe = Harm::Kill(Restart::with(Disk::Empty));
     let wiped = |node| Strike::for_good(node, Cue::Start, CUTOFF_MS + LOSS_MS, wipe.clone());

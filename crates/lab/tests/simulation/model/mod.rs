@@ -170,7 +170,7 @@ impl World {
 
     fn is_over(&self) -> bool {
         let has_ended = |node: &Node| {
-            node.process.as_ref().is_some_and(|it| it.votes && it.progress().ending().is_some())
+            node.process.as_ref().is_some_and(|it| it.is_ready && it.progress().ending().is_some())
         };
         let mut spared = (0..self.nodes.len()).filter(|&node| self.scenario.spares(node));
         self.board.ended_ms.is_some()

@@ -56,6 +56,8 @@ pub struct Process {
     pub liar: Option<Arc<Liar>>,
     pub checked_eagerly: BTreeSet<OfferId>,
     pub votes: bool,
+    /// Whether it has voted, and has held all that it signed for, since it started.
+    pub is_ready: bool,
     pub wanted: Vec<Held>,
     pub requests: BTreeSet<Request>,
     /// The whole bytes of each blob that it has a piece of, and is still fetching.
@@ -135,6 +137,7 @@ impl World {
             liar,
             checked_eagerly: BTreeSet::new(),
             votes: false,
+            is_ready: false,
             wanted: Vec::new(),
             requests: BTreeSet::new(),
             arriving: BTreeMap::new(),
@@ -264,10 +267,15 @@ impl World {
         let process = self.process(node);
         let (progress, is_liar) = (process.progress(), process.liar.is_some());
         let joins = !process.votes && has_peer && upto == tip && now_ms >= process.silent_until_ms;
-        if joins && (is_liar || owed(&progress, me, disk.as_ref()).is_empty()) {
-            process.votes = true;
+        process.votes |= joins;
+        let is_whole = || is_liar || owed(&progress, me, disk.as_ref()).is_empty();
+        let becomes_ready = process.votes && !process.is_ready && upto == tip && is_whole();
+        process.is_ready |= becomes_ready;
+        if joins {
             self.trace(format_args!("node {node} votes"));
-            self.watch.starts_voting(node, |blob| disk.holds(blob));
+        }
+        if becomes_ready {
+            self.watch.is_ready(node, |blob| disk.holds(blob));
             if self.nodes[node].life > 1 {
                 self.cue(Cue::Recovered(node));
             }
