@@ -4,7 +4,7 @@ use std::{error::Error as _, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parmix_api::{Problem, shortage::Shortage};
-use reqwest::{RequestBuilder, Response, StatusCode, header::CONTENT_TYPE, redirect};
+use reqwest::{Certificate, RequestBuilder, Response, StatusCode, header::CONTENT_TYPE, redirect};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, timeout, timeout_at},
@@ -44,7 +44,10 @@ impl Endpoint {
             .no_proxy()
             .redirect(redirect::Policy::none())
             .pool_idle_timeout(Duration::from_secs(10));
-        if urls.iter().all(|url| url.starts_with("http://")) {
+        if let Some(pem) = &options.authority {
+            let root = Certificate::from_pem(pem.as_bytes());
+            builder = builder.tls_certs_only([root.map_err(|it| Error::Setup(root_cause(&it)))?]);
+        } else if urls.iter().all(|url| url.starts_with("http://")) {
             // A machine with no CA certificates can still use plain HTTP.
             builder = builder.tls_certs_only([]);
         }

@@ -27,6 +27,8 @@ pub struct Options {
     pub submissions: usize,
     /// With comments apart, get the result and the record of the answers alone, and no comment.
     pub answers_only: bool,
+    /// A root certificate, as PEM, to trust in place of the system's.
+    pub authority: Option<String>,
 }
 
 impl Default for Options {
@@ -41,6 +43,7 @@ impl Default for Options {
             connections: 1024,
             submissions: 1 << 15,
             answers_only: false,
+            authority: None,
         }
     }
 }

@@ -53,6 +53,9 @@ impl Auditor {
         command.args(["verify", "--follow", "--json"]).arg(out.record());
         command.arg("--manifest").arg(out.manifest());
         command.envs(threads.map(|threads| ("RAYON_NUM_THREADS", threads.to_string())));
+        if out.authority().exists() {
+            command.env("SSL_CERT_FILE", out.authority());
+        }
         command.stderr(File::create(out.logs().join("auditor.log"))?);
         let (printed, lines) = mpsc::channel();
         let on_line = move |line: &str| drop(printed.send((Instant::now(), line.to_owned())));

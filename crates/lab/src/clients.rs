@@ -8,13 +8,13 @@ use indicatif::WeakProgressBar;
 use parmix_client::{Client, Outcome as Verdict};
 use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{Reason, Receipt};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 use crate::{clock::Clock, jsonl, script::Line};
 
 /// How a request ended.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Outcome {
     Receipt,
@@ -24,13 +24,19 @@ pub enum Outcome {
 }
 
 /// What became of one request. Times are from open.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
     pub sent_ms: f64,
     pub done_ms: f64,
     pub outcome: Outcome,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
+    /// How many TLS connections its browser began.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub connections: Option<u32>,
+    /// How long after the request's `at_ms` this host got round to it.
+    #[serde(skip)]
+    pub lag_ms: f64,
 }
 
 /// A line of `history.jsonl`.
@@ -44,7 +50,38 @@ struct Written {
     receipt: Option<String>,
 }
 
-/// The clients of one rehearsal.
+/// Writes `history.jsonl` as requests end, and keeps their answers.
+pub struct History<'a> {
+    file: jsonl::Writer,
+    lines: &'a [Line],
+    answers: Vec<Answer>,
+    bar: WeakProgressBar,
+}
+
+impl<'a> History<'a> {
+    pub fn create(path: &Path, lines: &'a [Line], bar: WeakProgressBar) -> Result<Self> {
+        let answers = vec![Answer::default(); lines.len()];
+        Ok(Self { file: jsonl::Writer::create(path)?, lines, answers, bar })
+    }
+
+    /// Notes how the line with this `number` ended. The `receipt` is in base64.
+    pub fn note(&mut self, number: usize, answer: Answer, receipt: Option<String>) -> Result<()> {
+        if let (Some(line), Some(kept)) = (self.lines.get(number), self.answers.get_mut(number)) {
+            *kept = answer;
+            self.file.push(&Written { id: line.id, answer, submission: line.digest, receipt })?;
+        }
+        self.bar.upgrade().inspect(|bar| bar.inc(1));
+        Ok(())
+    }
+
+    /// The answers, in the order of the lines.
+    pub fn finish(self) -> Result<Vec<Answer>> {
+        self.file.finish()?;
+        Ok(self.answers)
+    }
+}
+
+/// The clients of a rehearsal that has no browsers: all are one client of the library.
 pub struct Clients<'a> {
     pub client: &'a Client,
     pub runtime: &'a Handle,
@@ -58,11 +95,10 @@ impl Clients<'_> {
     /// Blocks until every request has ended, and returns their answers in the order of the lines.
     ///
     /// Each is timed from when it was due, so a slow cluster cannot hide the queue that it causes.
-    pub fn play(&self, history: &Path, bar: &WeakProgressBar) -> Result<Vec<Answer>> {
-        let history = jsonl::Writer::create(history)?;
+    pub fn play(&self, history: History<'_>) -> Result<Vec<Answer>> {
         let (done, ended) = mpsc::channel();
         thread::scope(|scope| {
-            let scribe = scope.spawn(|| self.write_down(ended, history, bar));
+            let scribe = scope.spawn(|| self.write_down(ended, history));
             for (number, line) in self.lines.iter().enumerate() {
                 thread::sleep(self.clock.at(line.at_ms) - std::time::Instant::now());
                 let (client, clock, done) = (self.client.clone(), self.clock, done.clone());
@@ -81,10 +117,8 @@ impl Clients<'_> {
     fn write_down(
         &self,
         ended: mpsc::Receiver<(usize, f64, f64, Verdict)>,
-        mut history: jsonl::Writer,
-        bar: &WeakProgressBar,
+        mut history: History<'_>,
     ) -> Result<Vec<Answer>> {
-        let mut answers = vec![Answer::default(); self.lines.len()];
         let text =
             |receipt: Receipt| self.keep_receipts.then(|| STANDARD.encode(receipt.to_bytes()));
         for (number, sent_ms, done_ms, verdict) in ended {
@@ -93,18 +127,10 @@ impl Clients<'_> {
                 Verdict::Refused(reason) => (Outcome::Refused, Some(reason), None),
                 Verdict::Unknown(_) => (Outcome::Unknown, None, None),
             };
-            if let (Some(line), Some(answer)) = (self.lines.get(number), answers.get_mut(number)) {
-                *answer = Answer { sent_ms, done_ms, outcome, reason };
-                history.push(&Written {
-                    id: line.id,
-                    answer: *answer,
-                    submission: line.digest,
-                    receipt,
-                })?;
-            }
-            bar.upgrade().inspect(|bar| bar.inc(1));
+            let lag_ms = self.lines.get(number).map_or(0.0, |line| sent_ms - line.at_ms as f64);
+            let answer = Answer { sent_ms, done_ms, outcome, reason, connections: None, lag_ms };
+            history.note(number, answer, receipt)?;
         }
-        history.finish()?;
-        Ok(answers)
+        history.finish()
     }
 }

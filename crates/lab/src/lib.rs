@@ -12,11 +12,15 @@ pub mod summary;
 pub mod workload;
 
 mod auditor;
+mod authority;
+mod browsers;
 mod clients;
 mod clock;
 mod cluster;
 mod cues;
+mod dial;
 mod events;
+mod flood;
 mod jsonl;
 mod meter;
 mod out;
@@ -33,7 +37,9 @@ mod watch;
 
 use std::{path::PathBuf, sync::Arc};
 
+pub use browsers::worker::run as run_browsers;
 pub use cluster::{Ports, Process, Usage};
+pub use flood::run as run_flood;
 use parmix_client::{Client, Credential};
 use parmix_crypto::MemberId;
 use parmix_protocol::Round;
@@ -82,6 +88,9 @@ pub struct Options {
     /// Play this workload too, as a second round on the same nodes at the same time, into DIR/beside
     #[arg(long, value_name = "WORKLOAD")]
     pub beside: Option<PathBuf>,
+    /// Hold the public ports of all nodes to this one core, and keep everything else off it
+    #[arg(long, value_name = "CORE")]
+    pub port_core: Option<usize>,
     /// Members beyond the workload's, whose credentials are for people.
     #[arg(skip)]
     pub guests: u32,

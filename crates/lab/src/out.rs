@@ -35,6 +35,7 @@ files! {
     nodes "nodes",
     manifest "manifest.json",
     seed "seed.json",
+    authority "authority.pem",
     beside "beside",
 }
 

@@ -2,11 +2,13 @@
 
 use std::{
     collections::BTreeMap,
+    net::{SocketAddr, ToSocketAddrs},
+    sync::mpsc::{self, RecvTimeoutError},
     thread::{self, ScopedJoinHandle},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use parmix_api::{Mirror, Status, Usage};
 use parmix_client::Fetched;
@@ -19,22 +21,29 @@ use parmix_record::Input;
 use crate::{
     Rehearsal,
     auditor::{Audit, Auditor},
-    clients::{Answer, Clients},
+    browsers::Browsers,
+    clients::{Answer, Clients, History},
     cluster,
     cues::RunState,
     meter::Readings,
     progress,
-    summary::{Applied, Breach, Costs, RoundOutcome},
+    summary::{Applied, Breach, Costs, Generator, RoundOutcome},
     watch::{Ending, View, Watch},
     workload::{FaultLine, Harm, Moment},
 };
 
 /// A node that is down for longer than this is not expected back.
 const GONE_MS: u64 = 60_000;
+/// How often new threads of the ports, as of a node that has restarted, are moved to their core.
+const PINNING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What was seen while the nodes ran.
 pub struct Played {
     pub(crate) answers: Vec<Answer>,
+    /// With browsers, how well this host kept up with playing them.
+    pub(crate) generator: Option<Generator>,
+    /// The connections and requests that floods sent.
+    pub(crate) flooded: u64,
     pub(crate) ending: Option<Ending>,
     pub(crate) audit: Option<Audit>,
     pub(crate) sealed: Option<Instant>,
@@ -61,13 +70,26 @@ impl Played {
 impl Rehearsal {
     /// Plays the round, and gets its record. The nodes go on running.
     pub fn play(&self) -> Result<Played> {
+        let pinning = self.cluster.as_ref().zip(self.options.port_core);
+        if let Some((cluster, core)) = pinning {
+            ensure!(cluster.pin_ports(core) > 0, "cannot hold the nodes' ports to core {core}");
+        }
         let (played, beside) = thread::scope(|scope| {
+            let (_playing, ended) = mpsc::channel::<()>();
+            if let Some((cluster, core)) = pinning {
+                scope.spawn(move || {
+                    while ended.recv_timeout(PINNING_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                        cluster.pin_ports(core);
+                    }
+                });
+            }
             let beside = self.beside.as_ref().map(|it| scope.spawn(|| it.follow()));
             (self.follow(), beside.map(join).transpose())
         });
         let began =
             self.cluster.as_ref().map(|it| it.end_faults()).transpose()?.unwrap_or_default();
-        let mut played = Played { faults: self.applied(&began), ..played? };
+        let flooded = self.cluster.as_ref().map_or(0, |cluster| cluster.flooded());
+        let mut played = Played { faults: self.applied(&began), flooded, ..played? };
         if let Some((rehearsal, beside)) = self.beside.as_ref().zip(beside?) {
             played.beside = Some(Played { faults: rehearsal.applied(&began), ..beside }.into());
         }
@@ -81,7 +103,7 @@ impl Rehearsal {
                 FaultLine::Dishonest(lie) => {
                     self.events.cues.time_of(lie.from.unwrap_or(Moment::Open), lie.server)
                 }
-                FaultLine::Timed(_) => began.get(&number).copied(),
+                FaultLine::Timed(_) | FaultLine::Flood(_) => began.get(&number).copied(),
             };
             let applied_ms = began.map(|at| self.clock.ms(at).round() as i64);
             Applied { fault: line.clone(), applied_ms }
@@ -98,22 +120,20 @@ impl Rehearsal {
         self.events.cues.give(Moment::Close, 0, self.clock.at(self.window_ms()));
         let runtime = self.runtime.handle();
         let _within = runtime.enter();
-        let watch =
-            Watch::start(&self.observer, self.workload.round.nodes(), &self.workload.liars());
+        let (open, cutoff) = (self.clock.at(0), self.clock.at(self.window_ms()));
+        let (settings, liars) = (&self.workload.round, self.workload.liars());
+        let calm_until = settings.has_browsers().then_some(cutoff);
+        let watch = Watch::start(&self.observer, settings.nodes(), &liars, calm_until);
         let start_auditor = || Auditor::start(&self.round, &self.out, self.options.nodes.threads);
         let auditor = (!self.options.no_auditor).then(start_auditor).transpose()?;
-        let (clock, keep_receipts) = (self.clock, !self.options.no_receipts);
-        let clients =
-            Clients { client: &self.client, runtime, clock, lines: &self.lines, keep_receipts };
-        let (open, cutoff) = (clock.at(0), clock.at(self.window_ms()));
         let give_up = cutoff + self.workload.round.give_up();
         let in_window = self.lines.partition_point(|line| line.at_ms < self.window_ms());
         let voting = progress::stage("Voting", in_window);
         // A weak handle, since late requests go on after this progress bar has been replaced by the next.
-        let answered = voting.downgrade();
+        let history = History::create(&self.out.history(), &self.lines, voting.downgrade())?;
 
         thread::scope(|scope| {
-            let clients = scope.spawn(|| clients.play(&self.out.history(), &answered));
+            let clients = scope.spawn(|| self.play_clients(history));
             let [at_open, at_cutoff] = [open, cutoff].map(|moment| {
                 thread::sleep(moment - Instant::now());
                 self.usage(&watch)
@@ -136,7 +156,7 @@ impl Rehearsal {
                     None => unfinished = runtime.block_on(self.sealed_board(&watch)),
                 }
             }
-            let answers = join(clients)?;
+            let (answers, generator) = join(clients)?;
             if self.options.wait_for_mirrors && ending.is_some() {
                 runtime.block_on(self.await_mirrors(&watch));
             }
@@ -144,6 +164,8 @@ impl Rehearsal {
             let view = watch.view.borrow();
             Ok(Played {
                 answers,
+                generator,
+                flooded: 0,
                 ending,
                 audit,
                 sealed: view.sealed,
@@ -158,6 +180,26 @@ impl Rehearsal {
                 beside: None,
             })
         })
+    }
+
+    /// Blocks until every request has ended.
+    fn play_clients(&self, history: History<'_>) -> Result<(Vec<Answer>, Option<Generator>)> {
+        let (lines, keep_receipts) = (&self.lines[..], !self.options.no_receipts);
+        if !self.workload.round.has_browsers() {
+            let (client, runtime, clock) = (&self.client, self.runtime.handle(), self.clock);
+            let clients = Clients { client, runtime, clock, lines, keep_receipts };
+            return Ok((clients.play(history)?, None));
+        }
+        let (round, cluster) = (&*self.round, self.cluster.as_deref());
+        let servers = match cluster {
+            Some(cluster) => cluster.public_ports(),
+            None => {
+                round.manifest().servers.iter().map(|it| resolve(&it.url)).collect::<Result<_>>()?
+            }
+        };
+        let settings = &self.workload.round;
+        let browsers = Browsers { round, settings, lines, servers, cluster, keep_receipts };
+        browsers.play(history).map(|(answers, generator)| (answers, Some(generator)))
     }
 
     /// The kernel's figures where there are any, since a node's own are lost when it is killed.
@@ -243,6 +285,17 @@ impl Rehearsal {
         };
         watch.until(Instant::now() + self.workload.round.give_up(), all_done).await;
     }
+}
+
+/// The address in a URL that the lab has made.
+fn resolve(url: &str) -> Result<SocketAddr> {
+    let addresses =
+        url.parse::<hyper::Uri>()?.authority().map_or("", |it| it.as_str()).to_socket_addrs();
+    // A node of the lab listens on IPv4.
+    addresses
+        .ok()
+        .and_then(|mut all| all.find(SocketAddr::is_ipv4))
+        .context(format!("cannot find {url}"))
 }
 
 fn show(status: &Status, bar: &ProgressBar) {

@@ -14,6 +14,11 @@ pub fn liar() -> Result<PathBuf> {
     find("parmix-liar")
 }
 
+/// `parmix-lab`, which also plays browsers and floods.
+pub fn lab() -> Result<PathBuf> {
+    find("parmix-lab")
+}
+
 fn find(name: &str) -> Result<PathBuf> {
     let own = std::env::current_exe().context("cannot find this program's own file")?;
     let program = own.with_file_name(name);

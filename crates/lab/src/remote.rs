@@ -48,7 +48,8 @@ pub fn prepare(
         hosts.open_at.context("say when the round opens, with --open-at")?.saturating_mul(1000);
     ensure!(!hosts.hosts.is_empty(), "name the machines, with --hosts");
     let sites = (0..workload.round.nodes()).zip(hosts.hosts.iter().cycle());
-    let sites = sites.map(|(node, host)| hosts.site(node, host)).collect::<Result<Vec<_>>>()?;
+    let sites =
+        sites.map(|(node, host)| hosts.site(node, host, workload)).collect::<Result<Vec<_>>>()?;
     let seed =
         hosts.seed.as_ref().map_or_else(Seed::random, |text| Seed(Digest::of(text.as_bytes())));
 
@@ -79,13 +80,17 @@ pub(crate) fn prepared(out: &Out) -> Result<(Round, Seed)> {
 }
 
 impl Hosts {
-    fn site(&self, node: usize, host: &str) -> Result<Site> {
+    fn site(&self, node: usize, host: &str, workload: &Workload) -> Result<Site> {
         let is_local = host == "localhost" || host == "127.0.0.1";
         let ip = if is_local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         let port = |offset| {
             let port = u16::try_from(usize::from(self.first_port) + 3 * node + offset);
             port.map(|port| (ip, port).into()).context("--first-port is too high for so many nodes")
         };
-        Ok(Site::new(host, Listen { board: port(0)?, blobs: port(1)?, http: port(2)? }))
+        Ok(Site::new(
+            host,
+            Listen { board: port(0)?, blobs: port(1)?, http: port(2)? },
+            &workload.round,
+        ))
     }
 }

@@ -17,7 +17,6 @@ use serde::Serialize;
 
 use crate::{
     Played, Rehearsal,
-    clients::Outcome,
     cluster::Gauge,
     jsonl,
     judge::fingerprint,
@@ -103,10 +102,11 @@ impl Rehearsal {
         judge.ended(outcome, &Vec::from_iter(outputs.iter().map(|&(output, _)| output)));
         played.broken.extend_from_slice(judge.breaches());
         played.broken.extend(self.process_breaches(&played, &judge, &blamed));
+        played.broken.extend(self.load_breaches(&played, &judge));
 
         let mirrors = || played.statuses.iter().flatten().map(|status| &status.mirror);
-        let timed = || self.lines.iter().map(|line| line.at_ms as f64).zip(&played.answers);
-        let receipted = timed().filter(|(_, answer)| answer.outcome == Outcome::Receipt);
+        let connections: Option<f64> =
+            played.answers.iter().map(|answer| answer.connections.map(f64::from)).sum();
         let is_duplicate =
             |shuffle: &&Shuffle| !shuffle.accepted && !liars.contains(&shuffle.server.index());
         let after_cutoff_s = |at| rounded((self.clock.ms(at) - self.window_ms() as f64) / 1000.0);
@@ -124,12 +124,13 @@ impl Rehearsal {
             record_mib: size(&self.out.record()).ok().map(summary::mib),
             decompress_us: summary::decompress_us(),
             requests: self.requests(&played, &judge),
-            receipt_ms: Spread::of(
-                receipted.map(|(at_ms, answer)| answer.done_ms - at_ms).collect(),
-            ),
-            send_lag_ms: Spread::of(
-                timed().map(|(at_ms, answer)| answer.sent_ms - at_ms).collect(),
-            ),
+            receipt_ms: self.receipt_ms(&played, &judge),
+            send_lag_ms: Spread::of(played.answers.iter().map(|answer| answer.lag_ms).collect()),
+            connections_per_member: (connections.filter(|&all| all > 0.0))
+                .map(|all| rounded(all / played.answers.len() as f64)),
+            generator: played.generator,
+            flooded: played.flooded,
+            cutoff_ms: judge.cutoff_ms() as i64,
             inputs: inputs.map_or(0, |inputs| inputs.len()),
             duplicated_shuffles: shuffles.iter().filter(is_duplicate).count(),
             mirrors_verified: mirrors().filter(|mirror| **mirror == Mirror::Verified).count(),

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use crate::{
     judge::Valid,
     setup::Seed,
-    workload::{Action, Copying, Mangling, Request, Workload},
+    workload::{self, Action, Copying, Mangling, Request, Workload},
 };
 
 /// One request, ready to send.
@@ -40,6 +40,8 @@ pub struct Survey {
     pub requests: usize,
     /// How long [`Author::write`] should take on this machine, as loaded as it is now.
     pub effort: Duration,
+    /// The `at_ms` of the earliest.
+    pub first_ms: i64,
     /// The requests that others resend or copy.
     quoted: HashSet<i64>,
 }
@@ -49,7 +51,9 @@ impl Survey {
     pub fn of(workload: &Workload, form: &Form) -> Result<Self> {
         let began = Instant::now();
         let (mut ids, mut quoted) = (Vec::new(), HashSet::new());
+        let mut first_ms = i64::MAX;
         workload.requests(|chunk| {
+            first_ms = chunk.iter().map(|request| request.at_ms).fold(first_ms, i64::min);
             ids.extend(chunk.iter().map(|request| request.id));
             quoted.extend(chunk.iter().filter_map(|request| request.action.quotes()));
             chunk
@@ -71,8 +75,17 @@ impl Survey {
         Ok(Self {
             requests: ids.len(),
             effort: reading + encryption_time(form, ids.len())?,
+            first_ms,
             quoted,
         })
+    }
+
+    /// How long before the opening all must be ready, since browsers open their links early.
+    pub fn lead(&self, round: &workload::Round) -> Duration {
+        /// For the browsers' processes to start.
+        const START_MS: i64 = 1000;
+        let lead_ms = (round.think_ms() + START_MS).saturating_sub(self.first_ms);
+        Duration::from_millis(if round.has_browsers() { lead_ms.max(0) as u64 } else { 0 })
     }
 
     fn quotable<'a>(&'a self, lines: &'a [Line]) -> impl Iterator<Item = (i64, Line)> + 'a {

@@ -22,7 +22,7 @@ use parmix_server::{
 };
 use rayon::prelude::*;
 
-use crate::{NodeOptions, workload};
+use crate::{NodeOptions, authority::Authority, workload};
 
 /// All of a rehearsal's keys and randomness come from this, so it is good for rehearsals only.
 #[derive(Clone, Copy)]
@@ -41,6 +41,11 @@ impl Seed {
         .0
     }
 
+    /// The authority behind the nodes' TLS certificates.
+    pub fn authority(&self) -> Result<Authority> {
+        Authority::new([0, 1].map(|number| self.derive("certificate authority", number)))
+    }
+
     pub fn issuer(&self) -> Issuer {
         Issuer::new(&self.derive("credentials", 0))
     }
@@ -51,16 +56,22 @@ pub struct Site {
     /// The name by which others know its machine.
     pub host: String,
     pub listen: Listen,
-    /// Where the public reaches it.
-    pub url: String,
+    /// Where the public reaches it, which may be a proxy's port.
+    pub public_port: u16,
+    has_tls: bool,
     /// The nodes that it reaches by another way than the manifest gives.
     pub peers: BTreeMap<NodeId, Peer>,
 }
 
 impl Site {
-    pub fn new(host: &str, listen: Listen) -> Self {
-        let url = format!("http://{host}:{}", listen.http.port());
-        Self { host: host.to_owned(), listen, url, peers: BTreeMap::new() }
+    pub fn new(host: &str, listen: Listen, round: &workload::Round) -> Self {
+        let (public_port, has_tls) = (listen.http.port(), round.has_browsers());
+        Self { host: host.to_owned(), listen, public_port, has_tls, peers: BTreeMap::new() }
+    }
+
+    fn url(&self) -> String {
+        let scheme = if self.has_tls { "https" } else { "http" };
+        format!("{scheme}://{}:{}", self.host, self.public_port)
     }
 }
 
@@ -102,23 +113,32 @@ impl Bodies {
         seed: Seed,
         options: &NodeOptions,
     ) -> Result<Self> {
-        let init = |(node, Site { host, listen, url, peers }): (usize, &Site)| {
+        let authority = seed.authority()?;
+        let init = |(node, site): (usize, &Site)| {
+            let Site { host, listen, peers, .. } = site;
             let witness = node >= board.servers.into();
             let new = NewNode {
                 name: board.node_name(node),
                 witness,
                 board: format!("{host}:{}", listen.board.port()),
                 blobs: format!("{host}:{}", listen.blobs.port()),
-                url: url.clone(),
+                url: site.url(),
             };
-            let settings = Settings {
+            let mut settings = Settings {
                 mirror: !options.no_mirror,
                 verify: !options.no_mirror,
                 threads: options.threads,
                 peers: peers.clone(),
                 ..Settings::new(*listen)
             };
-            folder(dir, node).init_from_seed(new, &settings, &seed.derive("node", node as i64))
+            let folder = folder(dir, node);
+            let identity =
+                folder.init_from_seed(new, &settings, &seed.derive("node", node as i64))?;
+            if site.has_tls {
+                settings.tls = Some(authority.certify(host, folder.path())?);
+                folder.set_settings(&settings)?;
+            }
+            anyhow::Ok(identity)
         };
         let organiser = SigningKey::from_seed(&seed.derive("organiser", 0));
         let federation = Federation {

@@ -17,7 +17,7 @@ use tokio::runtime::{self, Runtime};
 use crate::{
     Options, Rehearsal,
     clock::Clock,
-    cluster::Cluster,
+    cluster::{Cluster, pinning},
     events::Events,
     out::Out,
     progress, remote,
@@ -40,6 +40,14 @@ const MOST_CONNECTIONS: usize = 6000;
 
 type Surveyed<'a> = (&'a Workload, Survey);
 
+/// What a round's clients need beyond its manifest.
+struct Secrets {
+    /// The source of the members' credentials.
+    seed: Seed,
+    /// The root of the nodes' certificates, if they serve TLS.
+    authority: Option<String>,
+}
+
 /// The window opened before the rehearsal was ready.
 #[derive(Debug, thiserror::Error)]
 #[error("the window opened before {0}")]
@@ -51,6 +59,7 @@ impl Rehearsal {
         let beside = options.beside.as_deref().map(|dir| workload.open_beside(dir)).transpose()?;
         let survey = |it| Survey::of(it, &setup::form(&it.round)).map(|survey| (it, survey));
         let (first, beside) = (survey(workload)?, beside.as_ref().map(survey).transpose()?);
+        options.port_core.map(pinning::vacate).transpose()?;
         let attempt = |patience| Self::start_once(&first, beside.as_ref(), out, options, patience);
         let mut patience = 1;
         for _ in 1..ATTEMPTS {
@@ -82,8 +91,9 @@ impl Rehearsal {
             "this round was prepared for another workload"
         );
         let survey = Survey::of(workload, &manifest.form)?;
+        let secrets = Secrets { seed, authority: authority(workload, seed)? };
         let mut rehearsal =
-            Self::new(workload, options, out, Arc::new(round), seed, runtime()?, true)?;
+            Self::new(workload, options, out, Arc::new(round), secrets, runtime()?, true)?;
         rehearsal.get_ready(&survey).context("prepare the round again, with a later --open-at")?;
         Ok(rehearsal)
     }
@@ -107,19 +117,23 @@ impl Rehearsal {
             organisers.map(|it| key_generation_time(nodes, it.roll_len()) * patience).sum();
         let effort = survey.effort + beside.map_or(Duration::ZERO, |(_, survey)| survey.effort);
         let encryption = effort.mul_f64(SLACK) * patience;
+        let leads = beside.map(|(it, survey)| survey.lead(&it.round));
+        let lead = survey.lead(&workload.round).max(leads.unwrap_or_default());
         let after = |span: Duration| unix_ms() + span.as_millis() as u64;
         // If a server stays away, the others make the key only after the deadline for dealing.
         let after_deadline =
             if workload.troubled_at_setup().is_empty() { Duration::ZERO } else { keys };
         let (keys_by_ms, open_ms) =
-            (after(keys.mul_f64(0.8)), after(keys + after_deadline + encryption));
+            (after(keys.mul_f64(0.8)), after(keys + after_deadline + encryption + lead));
+        let authority = authority(workload, seed)?;
         let propose = |workload: &Workload, organiser: &Organiser, out: Out, runtime| {
             let times = setup::times(&workload.round, keys_by_ms, open_ms);
             let proposed = organiser.assemble(&bodies, times)?;
             let approve = |node| organiser.approve(&bodies, node, &proposed, &options.nodes);
             (0..nodes).into_par_iter().try_for_each(approve)?;
             fs::write(out.manifest(), proposed.round.manifest().to_bytes())?;
-            Self::new(workload, options, out, proposed.round, organiser.seed, runtime, false)
+            let secrets = Secrets { seed: organiser.seed, authority: authority.clone() };
+            Self::new(workload, options, out, proposed.round, secrets, runtime, false)
         };
         let mut rehearsal = propose(workload, &organiser, out, runtime)?;
         if let Some((workload, organiser)) = &other {
@@ -128,7 +142,13 @@ impl Rehearsal {
         }
 
         let also = rehearsal.beside.as_ref().map(|it| &it.events);
-        cluster.start(workload, &rehearsal.out.logs(), &rehearsal.events, also)?;
+        cluster.start(
+            workload,
+            &rehearsal.round,
+            &rehearsal.out.logs(),
+            &rehearsal.events,
+            also,
+        )?;
         rehearsal.cluster = Some(cluster.into());
         rehearsal.get_ready(survey)?;
         if let Some((other, (_, survey))) = rehearsal.beside.as_mut().zip(beside) {
@@ -143,7 +163,7 @@ impl Rehearsal {
         options: &Options,
         out: Out,
         round: Arc<Round>,
-        seed: Seed,
+        Secrets { seed, authority }: Secrets,
         runtime: Runtime,
         is_attached: bool,
     ) -> Result<Self> {
@@ -153,9 +173,12 @@ impl Rehearsal {
         let connections =
             (parmix_server::make_room_for_files() * 3 / 4 / per_connection / round.server_count())
                 .clamp(1, MOST_CONNECTIONS);
-        let members = parmix_client::Options { connections, ..Default::default() };
-        let observer =
-            parmix_client::Options { timeout: Duration::from_secs(3), ..Default::default() };
+        let trusting = parmix_client::Options { authority, ..Default::default() };
+        let members = parmix_client::Options { connections, ..trusting.clone() };
+        let observer = parmix_client::Options { timeout: Duration::from_secs(3), ..trusting };
+        if let Some(root) = &observer.authority {
+            fs::write(out.authority(), root)?;
+        }
         Ok(Self {
             workload: workload.clone(),
             options: options.clone(),
@@ -179,8 +202,10 @@ impl Rehearsal {
         let manifest = self.round.manifest();
         let (round, members) = (self.round.id(), manifest.members);
         let author = Author { round, key: &key, form: &manifest.form, seed: self.seed, members };
-        let in_time =
-            || if self.clock.now_ms() < 0.0 { Ok(()) } else { Err(Late("all was encrypted")) };
+        let ready_by_ms = -(survey.lead(&self.workload.round).as_millis() as f64);
+        let in_time = || {
+            if self.clock.now_ms() < ready_by_ms { Ok(()) } else { Err(Late("all was encrypted")) }
+        };
         let bar = progress::stage("Encrypting", survey.requests);
         self.lines = author.write(&self.workload, survey, |count| {
             bar.inc(count as u64);
@@ -198,7 +223,7 @@ impl Rehearsal {
         let excused = if troubled.len() == nodes { liars } else { troubled };
         let (honest, open) = (nodes - excused.len(), self.clock.at(0));
         let bar = progress::stage("Making keys", honest);
-        let watch = Watch::start(&self.observer, nodes, &Vec::from_iter(excused));
+        let watch = Watch::start(&self.observer, nodes, &Vec::from_iter(excused), None);
         let all_have_it = watch.until(open, |view| {
             let statuses = view.statuses.iter().flatten();
             let ready =
@@ -213,6 +238,10 @@ impl Rehearsal {
         ensure!(all_have_it, Late("every node had the key"));
         Ok(self.client.key().await?.clone())
     }
+}
+
+fn authority(workload: &Workload, seed: Seed) -> Result<Option<String>> {
+    Ok(workload.round.has_browsers().then_some(seed.authority()?.root()))
 }
 
 /// A generous guess at the time for nodes to join, start, find each other and make the key.

@@ -7,7 +7,7 @@ use parmix_crypto::{BatchId, Digest, RoundId, ServerId, Step};
 use serde::{Deserialize, Serialize};
 
 pub use crate::judge::{Breach, RoundOutcome};
-use crate::{judge::IN_TIME_MS, workload::FaultLine};
+use crate::workload::FaultLine;
 
 /// What a rehearsal measured and found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +45,14 @@ pub struct Summary {
     pub receipt_ms: Option<Spread>,
     /// From a request's `at_ms` until the rehearsal sent it. If large, the rehearsal was too slow.
     pub send_lag_ms: Option<Spread>,
+    /// With browsers, the mean number of TLS connections that one began.
+    pub connections_per_member: Option<f64>,
+    /// With browsers, how well this host kept up with playing them.
+    pub generator: Option<Generator>,
+    /// The connections and requests that floods sent.
+    pub flooded: u64,
+    /// The final cutoff, from open.
+    pub cutoff_ms: i64,
     /// The inputs of the sealed board.
     pub inputs: usize,
     /// Shuffles that honest servers offered and that were not accepted: work done twice.
@@ -61,6 +69,19 @@ pub struct Summary {
     pub crashes: Vec<String>,
     /// Promises that the history breaks. The rehearsal fails if there are any.
     pub broken: Vec<Breach>,
+}
+
+/// What it took to play the browsers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Generator {
+    /// How many processes played them.
+    pub processes: usize,
+    /// Their CPU time together.
+    pub cpu_s: f64,
+    /// Their peaks of memory together.
+    pub rss_mib: f64,
+    /// Why the run's figures say nothing about the nodes, if that is so.
+    pub void: Option<String>,
 }
 
 /// What the nodes used. Without a result, "to result" runs until the rehearsal gave up.
@@ -130,6 +151,8 @@ pub struct Requests {
     /// Valid ballots of members who have no input, that were due early enough for promise 7. If no promise is
     /// broken, they were excused by overload or by too many faults.
     pub left_out_in_time: usize,
+    /// How long before the cutoff is early enough, for these clients and with any flood.
+    pub in_time_ms: f64,
 }
 
 /// A distribution.
@@ -180,7 +203,14 @@ impl fmt::Display for Summary {
             inputs,
             requests:
                 Requests {
-                    receipt, refused, unknown, unserved, missed_cutoff, left_out_in_time, ..
+                    receipt,
+                    refused,
+                    unknown,
+                    unserved,
+                    missed_cutoff,
+                    left_out_in_time,
+                    in_time_ms,
+                    ..
                 },
             costs,
             ..
@@ -205,7 +235,14 @@ impl fmt::Display for Summary {
         }
         write!(f, "Requests: {receipt} receipts, {refused} refused, {unknown} unknown")?;
         if let Some(Spread { p50, p99, max }) = self.receipt_ms {
-            write!(f, "; receipts took {p50:.0} ms (p50), {p99:.0} ms (p99), {max:.0} ms (most)")?;
+            let in_words = |ms| {
+                if ms == Spread::FOR_EVER { "for ever".to_owned() } else { format!("{ms:.0} ms") }
+            };
+            let [p50, p99, max] = [p50, p99, max].map(in_words);
+            write!(f, "; receipts took {p50} (p50), {p99} (p99), {max} (most)")?;
+        }
+        if let Some(connections) = self.connections_per_member {
+            write!(f, "; {connections:.2} connections a member")?;
         }
         let Costs { window_cpu_s, server_cpu_s, peak_rss_mib, .. } = costs;
         writeln!(
@@ -225,7 +262,7 @@ impl fmt::Display for Summary {
         if *left_out_in_time > 0 && self.broken.iter().all(|breach| breach.promise != 7) {
             writeln!(
                 f,
-                "PROMISE 7 WAS NOT KEPT: {left_out_in_time} ballots that were due {IN_TIME_MS} ms or more \
+                "PROMISE 7 WAS NOT KEPT: {left_out_in_time} ballots that were due {in_time_ms} ms or more \
                  before the cutoff were not counted. This host was overloaded or too many nodes failed, \
                  so the exit code excuses that."
             )?;
@@ -234,8 +271,16 @@ impl fmt::Display for Summary {
             writeln!(f, "Blamed: servers {:?}.", self.blamed)?;
         }
         self.broken.iter().try_for_each(|breach| writeln!(f, "FAILED: {breach}."))?;
+        if let Some(why) = self.void() {
+            writeln!(
+                f,
+                "VOID: {why}. The times and rates of this run say nothing about the nodes."
+            )?;
+        }
         if !self.broken.is_empty() {
             f.write_str("A promise was broken.")
+        } else if self.void().is_some() {
+            f.write_str("No answer was wrong, but the run is void.")
         } else if self.requests.went_unanswered() {
             write!(
                 f,
@@ -256,6 +301,13 @@ impl fmt::Display for Summary {
     }
 }
 
+impl Summary {
+    /// Why this host could not play the browsers as the workload asks, if it could not.
+    pub fn void(&self) -> Option<&str> {
+        self.generator.as_ref()?.void.as_deref()
+    }
+}
+
 impl Requests {
     /// Whether clients were left without answers that they were owed.
     pub fn went_unanswered(&self) -> bool {
@@ -264,12 +316,17 @@ impl Requests {
 }
 
 impl Spread {
+    /// A wait that never ended. JSON has no infinity, and a null could pass for a short wait.
+    pub const FOR_EVER: f64 = 1e300;
+
     /// The spread of `values`, if there are any.
     pub fn of(mut values: Vec<f64>) -> Option<Self> {
         values.sort_unstable_by(f64::total_cmp);
         let at =
             |percent: usize| values.get((values.len() * percent).div_ceil(100).checked_sub(1)?);
-        Some(Self { p50: rounded(*at(50)?), p99: rounded(*at(99)?), max: rounded(*at(100)?) })
+        let at =
+            |percent| at(percent).map(|&it| if it == Self::FOR_EVER { it } else { rounded(it) });
+        Some(Self { p50: at(50)?, p99: at(99)?, max: at(100)? })
     }
 }
 

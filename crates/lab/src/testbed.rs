@@ -33,7 +33,7 @@ impl Testbed {
         options: &NodeOptions,
     ) -> Result<Self> {
         let (seed, mut ports) = (Seed::random(), Ports::default());
-        let site = |_| Ok(Site::new("127.0.0.1", ports.reserve_node()?));
+        let site = |_| Ok(Site::new("127.0.0.1", ports.reserve_node()?, settings));
         let sites = (0..settings.nodes()).map(site).collect::<Result<Vec<_>>>()?;
         let bodies = Bodies::federate(dir, &sites, settings, seed, options)?;
         let (round, issuer) = approve(&bodies, settings, open_ms, options)?;

@@ -1,6 +1,6 @@
 //! Tells the [`Judge`] all that a rehearsal saw, and checks that the round made the progress it owed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use parmix_api::Mirror;
 use parmix_crypto::ServerId;
@@ -13,14 +13,19 @@ use crate::{
     Played, Rehearsal,
     clients::{Answer, Outcome},
     events::Sighting,
-    judge::{Breach, IN_TIME_MS, Judge, Load, Outage, Outages, RoundOutcome, Terms},
+    judge::{
+        Breach, IN_TIME_MS, IN_TIME_UNDER_FLOOD_MS, Judge, Load, Outage, Outages, Pace,
+        RoundOutcome, Terms, Valid,
+    },
     script::Line,
-    summary::{Applied, Requests},
+    summary::{Applied, Requests, Spread},
     workload::{Disk, FaultLine, Harm},
 };
 
 /// With less than this waiting in all, no server's queue is full, so none may say "busy".
 const QUEUE_BYTES: usize = 2 * MAX_BLOCK_BYTES;
+/// A browser may need a new connection to reach an honest server, and one more if that is refused.
+const ROUND_TRIPS_TO_A_SERVER: f64 = 5.0;
 
 impl Rehearsal {
     /// A judge who has heard the requests, the board's `blocks`, the answers and the nodes' events.
@@ -62,13 +67,86 @@ impl Rehearsal {
         let (outages, cutoff_ms) = (self.outages(played), self.final_cutoff_ms(played));
         let drained_ms = cutoff_ms + self.round.manifest().times.tolerance_ms as f64;
         let requests = || self.lines.iter().zip(&played.answers);
-        let load = Load::new(
-            requests().map(|(line, it)| [line.at_ms as f64, it.sent_ms, it.done_ms]),
-            cutoff_ms,
-            QUEUE_BYTES / Submission::len(&self.round),
-        );
+        // Servers turn browsers away by delay, and not by the length of a queue.
+        let queue_len = if self.workload.round.has_browsers() {
+            self.pace(played).excusing_backlog(cutoff_ms)
+        } else {
+            QUEUE_BYTES / Submission::len(&self.round)
+        };
+        let times = requests().map(|(_, it)| [it.sent_ms - it.lag_ms, it.sent_ms, it.done_ms]);
+        let load = Load::new(times, cutoff_ms, queue_len).allowing(self.in_time_ms(played));
         let is_owed = |sent_ms| load.owes_input(sent_ms) && outages.owes_drain(sent_ms, drained_ms);
         requests().filter(|(_, answer)| is_owed(answer.sent_ms)).map(|(line, _)| line).collect()
+    }
+
+    /// How long before the cutoff a ballot must be begun, to be sure to count.
+    fn in_time_ms(&self, played: &Played) -> f64 {
+        let (round, cutoff_ms) = (&self.workload.round, self.final_cutoff_ms(played));
+        if is_flooded(played, cutoff_ms - IN_TIME_UNDER_FLOOD_MS, cutoff_ms) {
+            IN_TIME_UNDER_FLOOD_MS
+        } else if round.has_browsers() {
+            IN_TIME_MS + ROUND_TRIPS_TO_A_SERVER * round.round_trip_ms
+        } else {
+            IN_TIME_MS
+        }
+    }
+
+    /// The pace of the members' ballots. Resends, and ballots that were refused as second ones, are no work done.
+    fn pace(&self, played: &Played) -> Pace {
+        let (mut waits, mut seen) = (Vec::new(), HashSet::new());
+        for (line, answer) in self.lines.iter().zip(&played.answers) {
+            let is_second = answer.reason == Some(Reason::AlreadySubmitted);
+            if line.valid.is_some() && !is_second && seen.insert(line.digest) {
+                waits.push((answer.sent_ms, answer.done_ms, answer.outcome == Outcome::Receipt));
+            }
+        }
+        Pace::new(waits)
+    }
+
+    /// The breaches of promise 9.
+    pub(crate) fn load_breaches(&self, played: &Played, judge: &Judge) -> Vec<Breach> {
+        let (outages, cutoff_ms) = (self.outages(played), self.final_cutoff_ms(played));
+        let drained_ms = cutoff_ms + self.round.manifest().times.tolerance_ms as f64;
+        let mut kept_out = Vec::new();
+        for (line, &Answer { sent_ms, .. }) in self.lines.iter().zip(&played.answers) {
+            if line.valid.is_some_and(|it| judge.is_sealed() && !judge.has_input(it.member))
+                && sent_ms + IN_TIME_UNDER_FLOOD_MS <= cutoff_ms
+                && is_flooded(played, sent_ms, cutoff_ms)
+                && outages.owes_drain(sent_ms, drained_ms)
+            {
+                kept_out.push(format!("request {}, sent at {sent_ms:.0} ms", line.id));
+            }
+        }
+        // Faults and floods take capacity away, so only a run without them shows what the round owes.
+        let mut slumps = Vec::new();
+        if self.workload.round.has_browsers() && self.workload.faults.is_empty() {
+            for [from_ms, until_ms, counted] in self.pace(played).slumps(cutoff_ms) {
+                slumps.push(format!("{counted:.0} a second from {from_ms} to {until_ms} ms"));
+            }
+        }
+        let cases = [
+            ("a flood kept out a ballot that was begun five seconds before the cutoff", kept_out),
+            ("an overloaded round counted less than 80% of what it had served well", slumps),
+        ];
+        cases.into_iter().filter_map(|(what, cases)| breach(9, what, cases)).collect()
+    }
+
+    /// From each request's `at_ms` to its receipt. With browsers, a valid ballot that got no answer waited for
+    /// ever, and so did one that was cast in time and then refused as too late.
+    pub(crate) fn receipt_ms(&self, played: &Played, judge: &Judge) -> Option<Spread> {
+        let last_ms = judge.cutoff_ms() - self.in_time_ms(played);
+        let mut waits = Vec::new();
+        for (line, answer) in self.lines.iter().zip(&played.answers) {
+            let is_lost =
+                |valid: Valid| !judge.has_input(valid.member) && line.at_ms as f64 <= last_ms;
+            let is_endless = |valid| answer.outcome == Outcome::Unknown || is_lost(valid);
+            if answer.outcome == Outcome::Receipt {
+                waits.push(answer.done_ms - line.at_ms as f64);
+            } else if self.workload.round.has_browsers() && line.valid.is_some_and(is_endless) {
+                waits.push(Spread::FOR_EVER);
+            }
+        }
+        Spread::of(waits)
     }
 
     /// The promises that only real processes can break.
@@ -79,11 +157,7 @@ impl Rehearsal {
         blamed: &[ServerId],
     ) -> Vec<Breach> {
         let mut broken = Vec::new();
-        let mut add = |promise, what, cases: Vec<String>| {
-            let count = cases.len() as u64;
-            let first = cases.into_iter().next();
-            broken.extend(first.map(|case| Breach { count, ..Breach::new(promise, what, case) }));
-        };
+        let mut add = |promise, what, cases| broken.extend(breach(promise, what, cases));
         let refuted = played.statuses.iter().flatten().filter_map(|status| match &status.mirror {
             Mirror::Refuted(why) => Some(why.clone()),
             _ => None,
@@ -122,7 +196,8 @@ impl Rehearsal {
             (answer.outcome == Outcome::Unknown && owed_by(gives_up_ms))
                 || (is_left_out(line) && owed_by(gives_up_ms.min(cutoff_ms)))
         };
-        let is_due_in_time = |line: &&Line| line.at_ms as f64 + IN_TIME_MS <= cutoff_ms;
+        let in_time_ms = self.in_time_ms(played);
+        let is_due_in_time = |line: &&Line| line.at_ms as f64 + in_time_ms <= cutoff_ms;
         let closed = || requests().filter(|(_, answer)| answer.reason == Some(Reason::Closed));
         let left_out: Vec<_> = (requests().filter(|(line, _)| is_left_out(line)))
             .map(|(_, answer)| cutoff_ms - answer.sent_ms)
@@ -142,6 +217,7 @@ impl Rehearsal {
                 .filter(is_due_in_time)
                 .filter(|it| is_left_out(it))
                 .count(),
+            in_time_ms,
             earliest_left_out_ms: left_out.into_iter().reduce(f64::max).map(f64::round),
         }
     }
@@ -157,6 +233,7 @@ impl Rehearsal {
         let give_up_ms = self.window_ms() as f64 + self.workload.round.give_up().as_millis() as f64;
         let outage = |Applied { fault, applied_ms }: &Applied| match fault {
             FaultLine::Dishonest(lie) => Some(Outage::throughout(lie.server)),
+            FaultLine::Flood(_) => None,
             // On other machines, someone else applies the faults, at times unknown here.
             FaultLine::Timed(fault) if self.is_attached => Some(Outage::throughout(fault.server)),
             FaultLine::Timed(fault) => applied_ms.map(|from_ms| {
@@ -191,4 +268,21 @@ impl Rehearsal {
         wrong.extend(self.workload.liars());
         if wrong.len() > self.workload.round.tolerate.into() { skews.iter().sum() } else { 0.0 }
     }
+}
+
+/// Whether a flood was under way at some moment between these two.
+fn is_flooded(played: &Played, from_ms: f64, until_ms: f64) -> bool {
+    played.faults.iter().any(|applied| {
+        let (FaultLine::Flood(flood), Some(began_ms)) = (&applied.fault, applied.applied_ms) else {
+            return false;
+        };
+        let for_ms = flood.for_ms.map_or(f64::INFINITY, |ms| ms as f64);
+        (began_ms as f64) < until_ms && began_ms as f64 + for_ms > from_ms
+    })
+}
+
+/// One breach that stands for all these cases, if there are any.
+fn breach(promise: u8, what: &'static str, cases: Vec<String>) -> Option<Breach> {
+    let count = cases.len() as u64;
+    cases.into_iter().next().map(|case| Breach { count, ..Breach::new(promise, what, case) })
 }

@@ -12,6 +12,8 @@ use crate::{judge::RoundOutcome, meter::UsageTotal};
 /// The time between asking one node and asking the next.
 const STAGGER: Duration = Duration::from_millis(10);
 const LEAST_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval while nothing is being timed.
+const CALM_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the nodes have reported so far.
 #[derive(Default)]
@@ -45,7 +47,14 @@ pub struct Watch {
 
 impl Watch {
     /// Starts to poll `nodes` nodes. Of what the `liars` report, only their resource usage is kept.
-    pub fn start(client: &Client, nodes: usize, liars: &[usize]) -> Self {
+    ///
+    /// Until `calm_until` it asks seldom, so that its own handshakes are not counted as the members' cost.
+    pub fn start(
+        client: &Client,
+        nodes: usize,
+        liars: &[usize],
+        calm_until: Option<Instant>,
+    ) -> Self {
         let (sender, view) = watch::channel(View {
             statuses: vec![None; nodes],
             totals: vec![UsageTotal::default(); nodes],
@@ -61,6 +70,9 @@ impl Watch {
                 loop {
                     ticks.tick().await;
                     ask(&client, NodeId(node as u16), honest, &sender).await;
+                    if calm_until.is_some_and(|until| Instant::now() + 2 * CALM_INTERVAL < until) {
+                        time::sleep(CALM_INTERVAL).await;
+                    }
                 }
             }
         });

@@ -104,6 +104,11 @@ impl Machine {
             .context("cannot set a node's clock")
     }
 
+    /// The id of its process, unless it is dead.
+    pub fn process_id(&self) -> Option<u32> {
+        self.state.lock().process.as_ref().map(Process::id)
+    }
+
     /// What all its runs have used so far.
     pub fn usage(&self) -> Usage {
         let mut state = self.state.lock();

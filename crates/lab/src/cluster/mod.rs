@@ -2,8 +2,10 @@
 
 mod disk;
 mod faults;
+mod flooding;
 mod machine;
 mod network;
+pub mod pinning;
 mod ports;
 mod process;
 
@@ -11,8 +13,13 @@ use std::{
     collections::BTreeMap,
     ffi::OsString,
     fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
     thread::{self, JoinHandle},
     time::Instant,
 };
@@ -20,19 +27,21 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 pub use disk::remove;
 use parking_lot::Mutex;
-use parmix_protocol::chain::NodeId;
+use parmix_protocol::{Round, chain::NodeId};
 use parmix_server::folder::Peer;
 pub use ports::Ports;
 pub use process::{Gauge, Process, Usage};
 
 use self::{
     faults::FaultRun,
+    flooding::FloodRun,
     machine::{Launch, Machine},
     network::{End, Network},
 };
 use crate::{
     cues::RunState,
     events::Events,
+    flood::Orders,
     programs,
     setup::{self, Site},
     workload::{FaultLine, Harm, Moment, Workload},
@@ -49,6 +58,8 @@ pub struct Cluster {
     events: Option<Arc<Events>>,
     /// The thread of each fault, by its line in the workload.
     strikes: Mutex<BTreeMap<usize, FaultThread>>,
+    /// The connections and requests that floods have sent.
+    flooded: Arc<AtomicU64>,
     dir: PathBuf,
     /// Where each node listens, and how it reaches the others.
     pub sites: Vec<Site>,
@@ -74,7 +85,7 @@ impl Cluster {
             |from, to, target| network.dial((from, End::Node(to)), target, || ports.reserve());
         let mut sites = Vec::new();
         for (node, &listen) in listens.iter().enumerate() {
-            let mut site = Site::new(&listen.http.ip().to_string(), listen);
+            let mut site = Site::new(&listen.http.ip().to_string(), listen, &workload.round);
             for (other, theirs) in listens.iter().enumerate() {
                 let board = dial(End::Node(node), other, theirs.board)?;
                 let blobs = dial(End::Node(node), other, theirs.blobs)?;
@@ -83,7 +94,7 @@ impl Cluster {
                     site.peers.insert(NodeId(other as u16), peer);
                 }
             }
-            site.url = format!("http://{}", dial(End::Clients, node, listen.http)?);
+            site.public_port = dial(End::Clients, node, listen.http)?.port();
             sites.push(site);
         }
         Ok(Self {
@@ -91,6 +102,7 @@ impl Cluster {
             network: network.into(),
             events: None,
             strikes: Mutex::default(),
+            flooded: Arc::default(),
             dir: dir.to_owned(),
             sites,
             _ports: ports,
@@ -102,6 +114,7 @@ impl Cluster {
     pub fn start(
         &mut self,
         workload: &Workload,
+        round: &Round,
         logs: &Path,
         events: &Arc<Events>,
         also: Option<&Arc<Events>>,
@@ -118,6 +131,7 @@ impl Cluster {
         }
         self.events = Some(events.clone());
         self.start_faults(workload, events)?;
+        self.start_floods(workload, round, events);
         self.machines.iter().try_for_each(|machine| machine.switch_on())
     }
 
@@ -141,6 +155,45 @@ impl Cluster {
         drop(holds_start);
         let Err(mpsc::RecvError) = released.recv();
         Ok(())
+    }
+
+    fn start_floods(&self, workload: &Workload, round: &Round, events: &Arc<Events>) {
+        for (number, line) in workload.faults.iter().enumerate() {
+            let &FaultLine::Flood(flood) = line else { continue };
+            let targets = flood.server.map_or(0..round.server_count(), |server| server..server + 1);
+            let orders = Orders {
+                kind: flood.kind,
+                addresses: flood.addresses,
+                servers: self.public_ports().get(targets).unwrap_or_default().to_vec(),
+                has_tls: workload.round.has_browsers(),
+                manifest: round.manifest().to_bytes(),
+            };
+            let run =
+                FloodRun { flood, orders, events: events.clone(), sent: self.flooded.clone() };
+            self.strikes.lock().insert(number, thread::spawn(move || run.play()));
+        }
+    }
+
+    /// How many connections and requests the floods have sent.
+    pub fn flooded(&self) -> u64 {
+        self.flooded.load(Relaxed)
+    }
+
+    /// Where each node's public port listens, behind any proxy.
+    pub fn public_ports(&self) -> Vec<SocketAddr> {
+        self.sites.iter().map(|site| site.listen.http).collect()
+    }
+
+    /// For each node, whether a cut now holds back what clients send to it, and what it sends to them.
+    pub fn client_cuts(&self) -> Vec<[bool; 2]> {
+        let routes = |node| [(End::Clients, End::Node(node)), (End::Node(node), End::Clients)];
+        (0..self.sites.len()).map(|node| routes(node).map(|it| self.network.is_cut(it))).collect()
+    }
+
+    /// Moves the threads of every running node's public port to `core`, and returns how many there are.
+    pub fn pin_ports(&self, core: usize) -> usize {
+        let running = self.machines.iter().filter_map(|machine| machine.process_id());
+        running.map(|node| pinning::pin_port(node, core)).sum()
     }
 
     /// Ends every fault. Returns when each began that did, by its line in the workload.

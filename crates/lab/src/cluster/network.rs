@@ -82,6 +82,11 @@ impl Network {
         Ok(address)
     }
 
+    /// Whether a cut is in force on `route`.
+    pub fn is_cut(&self, route: Route) -> bool {
+        self.routes.get(&route).is_some_and(|cuts| *cuts.borrow() > 0)
+    }
+
     /// Starts or ends one cut of `routes`. A route carries traffic when no cut is left on it.
     pub fn set_cut(&self, routes: &[Route], cut: bool) {
         for cuts in routes.iter().filter_map(|route| self.routes.get(route)) {

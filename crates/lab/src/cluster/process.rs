@@ -4,7 +4,7 @@ use std::{
     fs::File,
     io::{self, BufRead, BufReader},
     os::unix::fs::FileExt,
-    process::{Child, Command, ExitStatus, Stdio},
+    process::{Child, ChildStdin, Command, ExitStatus, Stdio},
     sync::mpsc,
     thread,
     time::Duration,
@@ -75,11 +75,26 @@ pub struct Process {
 
 impl Process {
     /// Starts `command`, and hands each line of its standard output to `on_line`.
-    pub fn start(
+    pub fn start(command: Command, on_line: impl FnMut(&str) + Send + 'static) -> io::Result<Self> {
+        Self::spawn(command, Stdio::null(), on_line)
+    }
+
+    /// The same, and also returns the child's standard input.
+    pub fn start_with_input(
+        command: Command,
+        on_line: impl FnMut(&str) + Send + 'static,
+    ) -> io::Result<(Self, ChildStdin)> {
+        let mut process = Self::spawn(command, Stdio::piped(), on_line)?;
+        let input = process.child.stdin.take().ok_or(io::ErrorKind::BrokenPipe)?;
+        Ok((process, input))
+    }
+
+    fn spawn(
         mut command: Command,
+        input: Stdio,
         mut on_line: impl FnMut(&str) + Send + 'static,
     ) -> io::Result<Self> {
-        command.stdin(Stdio::null()).stdout(Stdio::piped());
+        command.stdin(input).stdout(Stdio::piped());
         #[cfg(target_os = "linux")]
         die_with_starting_thread(&mut command);
         let (started, child) = mpsc::channel();
@@ -101,6 +116,11 @@ impl Process {
         let limit = Rlimit { current: Some(files), ..getrlimit(Resource::Nofile) };
         let before = prlimit(Some(Pid::from_child(&self.child)), Resource::Nofile, limit)?;
         Ok(before.current.unwrap_or(u64::MAX))
+    }
+
+    /// Its process id.
+    pub fn id(&self) -> u32 {
+        self.child.id()
     }
 
     /// Stops or continues the process.

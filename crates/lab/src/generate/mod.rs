@@ -12,7 +12,7 @@ use parmix_protocol::ballot::Comments;
 pub use scenario::Scenario;
 use traffic::Traffic;
 
-use crate::workload::{FaultLine, Question, Round, Wording, Workload};
+use crate::workload::{self, Clients, FaultLine, Question, Round, Wording, Workload};
 
 /// What a generated workload looks like. The same shape always gives the same files.
 #[derive(Clone, Debug, Parser)]
@@ -68,6 +68,18 @@ pub struct Shape {
     /// Send no retries, second ballots, garbage, late or bad requests
     #[arg(long)]
     pub tidy: bool,
+    /// Make each request a member's browser, with TLS connections and an address of its own
+    #[arg(long)]
+    pub browsers: bool,
+    /// The round trip between a browser and each server
+    #[arg(long, default_value_t = workload::default_round_trip_ms())]
+    pub round_trip_ms: f64,
+    /// A fifth of the browsers share this many addresses; 0 for none
+    #[arg(long, default_value_t = workload::default_shared_addresses())]
+    pub shared_addresses: u32,
+    /// How long before it casts its ballot a browser opens the link
+    #[arg(long, default_value_t = workload::default_think_s())]
+    pub think_s: f64,
     /// Faults to play; may be repeated
     #[arg(long = "faults", value_name = "SCENARIO")]
     pub scenarios: Vec<Scenario>,
@@ -132,6 +144,10 @@ impl Shape {
             strict_secrecy: self.strict_secrecy,
             auto_extend_s: 0.0,
             give_up_s: self.give_up_s,
+            clients: if self.browsers { Clients::Browsers } else { Clients::Library },
+            round_trip_ms: self.round_trip_ms,
+            shared_addresses: self.shared_addresses,
+            think_s: self.think_s,
             wording: self.wording.clone(),
         }
     }

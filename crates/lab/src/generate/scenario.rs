@@ -2,7 +2,9 @@
 
 use clap::ValueEnum;
 
-use crate::workload::{Disk, Fault, FaultLine, Harm, Misbehaviour, Moment, Round};
+use crate::workload::{
+    Disk, Fault, FaultLine, Flood, FloodKind, Harm, Misbehaviour, Moment, Round,
+};
 
 /// A set of faults. Its victims are the servers that take most traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -27,6 +29,16 @@ pub enum Scenario {
     Crashes,
     /// T servers tell every lie that leaves them in the round long enough to tell the others
     Liars,
+    /// TLS handshakes flood every server, from a minute before the cutoff to half a minute after
+    FloodHandshakes,
+    /// The same, with connections that fall silent
+    FloodIdle,
+    /// The same, with forged ballots
+    FloodForgeries,
+    /// The same, with requests for all that is public
+    FloodReads,
+    /// All four floods at once
+    FloodAll,
 }
 
 /// The lies of the `liars` scenario, with one row for each server.
@@ -74,8 +86,26 @@ impl Scenario {
                 .flat_map(|(server, lies)| lies.iter().map(move |&lie| (server, lie.to_owned())))
                 .map(|(server, lie)| FaultLine::Dishonest(Misbehaviour { server, lie, from: None }))
                 .collect(),
+            Self::FloodHandshakes => flood(FloodKind::Handshakes, window_ms),
+            Self::FloodIdle => flood(FloodKind::Idle, window_ms),
+            Self::FloodForgeries => flood(FloodKind::Forgeries, window_ms),
+            Self::FloodReads => flood(FloodKind::Reads, window_ms),
+            Self::FloodAll => flood(FloodKind::All, window_ms),
         }
     }
+}
+
+/// A flood through the last minute, or the whole of a shorter window, and for half as long again.
+fn flood(kind: FloodKind, window_ms: i64) -> Vec<FaultLine> {
+    let ahead_ms = window_ms.min(60_000);
+    vec![FaultLine::Flood(Flood {
+        after: Moment::Close,
+        at_ms: -ahead_ms,
+        for_ms: Some(ahead_ms.unsigned_abs() * 3 / 2),
+        kind,
+        addresses: Flood::default_addresses(),
+        server: None,
+    })]
 }
 
 /// Gives each of the `victims` the next of `harms`, all at the same moment.

@@ -37,6 +37,11 @@ impl Load {
         Self { sent_ms, done_ms, cutoff_ms, margin_ms, queue_len }
     }
 
+    /// Gives each ballot at least `margin_ms` to reach an honest server.
+    pub fn allowing(self, margin_ms: f64) -> Self {
+        Self { margin_ms: self.margin_ms.max(margin_ms), ..self }
+    }
+
     /// Whether a ballot that was sent at this time had to be accepted. Full queues excuse it only if
     /// they were full both when it was due at a server and at the cutoff.
     pub fn owes_input(&self, sent_ms: f64) -> bool {

@@ -9,6 +9,7 @@ mod ballots;
 mod findings;
 mod load;
 mod outages;
+mod pace;
 mod shuffles;
 mod terms;
 #[cfg(test)]
@@ -26,6 +27,7 @@ pub use self::{
     findings::Breach,
     load::{IN_TIME_MS, Load},
     outages::{Outage, Outages},
+    pace::{IN_TIME_UNDER_FLOOD_MS, Pace},
     shuffles::{Shuffles, Slot, slot},
     terms::Terms,
 };

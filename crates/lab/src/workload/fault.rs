@@ -16,6 +16,8 @@ pub enum FaultLine {
     Timed(Fault),
     /// A server lies.
     Dishonest(Misbehaviour),
+    /// An outsider floods the servers. It is not one of the T faults.
+    Flood(Flood),
 }
 
 /// Something that is done to a node at some moment of the round.
@@ -99,6 +101,54 @@ pub struct Misbehaviour {
     pub from: Option<Moment>,
 }
 
+/// An attack on the servers' public ports, by someone who has no credential.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "do", rename = "flood")]
+pub struct Flood {
+    /// The moment that `at_ms` counts from.
+    pub after: Moment,
+    /// May be negative after `open` and `close`.
+    #[serde(default, deserialize_with = "super::whole_ms")]
+    pub at_ms: i64,
+    /// How long it lasts; for good, if absent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub for_ms: Option<u64>,
+    /// What it sends.
+    #[serde(rename = "as")]
+    pub kind: FloodKind,
+    /// How many addresses it comes from.
+    #[serde(default = "Flood::default_addresses")]
+    pub addresses: u32,
+    /// Its only target. If absent, it floods every server.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub server: Option<usize>,
+}
+
+/// What a flood sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FloodKind {
+    /// The first message of a TLS handshake, over and over.
+    Handshakes,
+    /// Connections that fall silent.
+    Idle,
+    /// Ballots with false signatures.
+    Forgeries,
+    /// Requests for all that is public.
+    Reads,
+    /// One thread of each of the others.
+    All,
+}
+
+impl Flood {
+    /// More would leave the loopback range.
+    const MAX_ADDRESSES: u32 = 1 << 21;
+
+    pub(crate) fn default_addresses() -> u32 {
+        1000
+    }
+}
+
 /// A point in a round that faults are timed from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -138,6 +188,14 @@ impl FaultLine {
         let (mut nodes, moments) = match self {
             Self::Timed(fault) => (vec![fault.server], [Some(fault.after), fault.snapshot()]),
             Self::Dishonest(lie) => (vec![lie.server], [lie.from, None]),
+            Self::Flood(flood) => {
+                let most = Flood::MAX_ADDRESSES;
+                ensure!(
+                    (1..=most).contains(&flood.addresses),
+                    "addresses must be from 1 to {most}"
+                );
+                (Vec::from_iter(flood.server), [Some(flood.after), None])
+            }
         };
         if let Self::Timed(Fault { harm: Harm::Cut { peers: Some(peers), .. }, .. }) = self {
             nodes.extend(peers);
@@ -159,10 +217,10 @@ impl TryFrom<Value> for FaultLine {
     type Error = serde_json::Error;
 
     fn try_from(line: Value) -> Result<Self, Self::Error> {
-        if line.get("do").is_some_and(|what| what == "misbehave") {
-            serde_json::from_value(line).map(Self::Dishonest)
-        } else {
-            serde_json::from_value(line).map(Self::Timed)
+        match line.get("do").and_then(Value::as_str) {
+            Some("misbehave") => serde_json::from_value(line).map(Self::Dishonest),
+            Some("flood") => serde_json::from_value(line).map(Self::Flood),
+            _ => serde_json::from_value(line).map(Self::Timed),
         }
     }
 }
@@ -228,6 +286,7 @@ mod tests {
             r#"{"after":"open","at_ms":0,"server":1,"do":"skew","by_ms":-60000}"#,
             r#"{"after":"open","at_ms":0,"server":1,"do":"cut","peers":[0,2],"one_way":true}"#,
             r#"{"do":"misbehave","server":2,"as":"drop","from":"step:1"}"#,
+            r#"{"do":"flood","after":"close","at_ms":-60000,"for_ms":90000,"as":"idle","addresses":9}"#,
         ] {
             let fault: FaultLine = serde_json::from_str(line).unwrap();
             assert_eq!(serde_json::to_string(&fault).unwrap(), line);

@@ -11,9 +11,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-pub use fault::{Disk, Fault, FaultLine, Harm, Misbehaviour, Moment};
+pub use fault::{Disk, Fault, FaultLine, Flood, FloodKind, Harm, Misbehaviour, Moment};
 pub use request::{Action, Copying, Mangling, Request};
-pub use round::{Question, Round, Wording};
+pub use round::{Clients, Question, Round, Wording};
+pub(crate) use round::{default_round_trip_ms, default_shared_addresses, default_think_s};
 use serde::{Deserialize, Deserializer};
 
 use crate::jsonl;
@@ -48,10 +49,10 @@ impl Workload {
     /// Reads the workload of a second round on this one's nodes. It suffers this one's faults and lies.
     pub fn open_beside(&self, dir: &Path) -> Result<Self> {
         let other = Self::open(dir)?;
-        let board = |round: &Round| (round.servers, round.nodes(), round.tolerate);
+        let board = |round: &Round| (round.servers, round.nodes(), round.tolerate, round.clients);
         anyhow::ensure!(
             board(&other.round) == board(&self.round) && other.faults.is_empty(),
-            "{} must have the first workload's servers, witnesses and tolerance, and no faults of its own",
+            "{} must have the first workload's servers, witnesses, tolerance and kind of clients, and no faults of its own",
             dir.display()
         );
         Ok(Self { faults: self.faults.clone(), ..other })
@@ -87,7 +88,7 @@ impl Workload {
     pub fn timed_faults(&self) -> impl Iterator<Item = &Fault> {
         self.faults.iter().filter_map(|line| match line {
             FaultLine::Timed(fault) => Some(fault),
-            FaultLine::Dishonest(_) => None,
+            FaultLine::Dishonest(_) | FaultLine::Flood(_) => None,
         })
     }
 
@@ -107,7 +108,7 @@ impl Workload {
     /// The lies of dishonest servers.
     pub fn lies(&self) -> impl Iterator<Item = &Misbehaviour> {
         self.faults.iter().filter_map(|line| match line {
-            FaultLine::Timed(_) => None,
+            FaultLine::Timed(_) | FaultLine::Flood(_) => None,
             FaultLine::Dishonest(lie) => Some(lie),
         })
     }

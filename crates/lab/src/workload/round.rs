@@ -50,9 +50,32 @@ pub struct Round {
     /// How long after the cutoff the rehearsal waits for an outcome.
     #[serde(default = "default_give_up_s")]
     pub give_up_s: f64,
+    /// Who sends the requests.
+    #[serde(default)]
+    pub clients: Clients,
+    /// Between a browser and each server.
+    #[serde(default = "default_round_trip_ms")]
+    pub round_trip_ms: f64,
+    /// A fifth of the browsers share this many addresses. With 0, each has its own.
+    #[serde(default = "default_shared_addresses")]
+    pub shared_addresses: u32,
+    /// How long before its `at_ms` a browser opens the link.
+    #[serde(default = "default_think_s")]
+    pub think_s: f64,
     /// What people read. Without it, questions and nodes are only numbered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wording: Option<Wording>,
+}
+
+/// Who sends a workload's requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Clients {
+    /// One client of the library, over plain HTTP.
+    #[default]
+    Library,
+    /// A browser for each request, over TLS.
+    Browsers,
 }
 
 /// The texts of a round that people will look at.
@@ -84,6 +107,18 @@ fn default_min_inputs() -> u32 {
 
 fn default_give_up_s() -> f64 {
     7200.0
+}
+
+pub(crate) fn default_round_trip_ms() -> f64 {
+    50.0
+}
+
+pub(crate) fn default_shared_addresses() -> u32 {
+    20
+}
+
+pub(crate) fn default_think_s() -> f64 {
+    30.0
 }
 
 impl Round {
@@ -127,6 +162,16 @@ impl Round {
         (self.auto_extend_s * 1000.0).round() as u64
     }
 
+    /// Whether browsers send the requests, and so whether the nodes serve TLS.
+    pub fn has_browsers(&self) -> bool {
+        self.clients == Clients::Browsers
+    }
+
+    /// How long before its `at_ms` a client needs the nodes.
+    pub fn think_ms(&self) -> i64 {
+        if self.has_browsers() { (self.think_s * 1000.0).round() as i64 } else { 0 }
+    }
+
     /// How long after the manifest's cutoff the rehearsal waits for an outcome.
     pub fn give_up(&self) -> Duration {
         Duration::from_secs_f64(self.auto_extend_s + self.give_up_s)
@@ -141,6 +186,8 @@ impl Round {
             (0.0..=3600.0).contains(&self.auto_extend_s),
             "auto_extend_s must be from 0 to 3600"
         );
+        ensure!((0.0..YEAR_S).contains(&self.think_s), "think_s must be from 0 to a year");
+        ensure!((0.0..60e3).contains(&self.round_trip_ms), "round_trip_ms must be under a minute");
         if let Some(Wording { nodes, questions, .. }) = &self.wording {
             let worded = questions.iter().map(|it| (it.options.len(), it.kind.max()));
             let asked = self.questions.iter().map(|it| (it.options.into(), it.max.into()));

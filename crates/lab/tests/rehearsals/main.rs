@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod attacks;
+mod browsers;
 mod cutoff;
 mod driver;
 mod faults;

@@ -10,15 +10,19 @@ Exit codes:
   1  something failed here; the message says what
   2  the command line is wrong
   3  a promise was broken
-  4  clients got no answer from the nodes, and no fault explains it";
+  4  clients got no answer from the nodes, and no fault explains it
+  5  the run is void: this host could not play its browsers";
 
 const BROKEN: u8 = 3;
 const UNANSWERED: u8 = 4;
+const VOID: u8 = 5;
 
 /// The exit code for a rehearsal whose rounds ran to their end.
 pub fn code<'a>(mut rounds: impl Iterator<Item = &'a Summary> + Clone) -> ExitCode {
     if rounds.clone().any(|summary| !summary.broken.is_empty()) {
         BROKEN.into()
+    } else if rounds.clone().any(|summary| summary.void().is_some()) {
+        VOID.into()
     } else if rounds.any(|summary| summary.requests.went_unanswered()) {
         UNANSWERED.into()
     } else {

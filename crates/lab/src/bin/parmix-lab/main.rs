@@ -22,6 +22,12 @@ enum Command {
     /// Play a workload against real nodes, and check that every promise holds
     Rehearse(rehearse::Args),
     Bench(bench::Args),
+    /// A process that a rehearsal starts, to play some of its browsers
+    #[command(hide = true)]
+    Browsers,
+    /// A process that a rehearsal starts, to play one thread of a flood
+    #[command(hide = true)]
+    Flood,
 }
 
 fn main() -> ExitCode {
@@ -30,6 +36,8 @@ fn main() -> ExitCode {
         Command::Workload(args) => workload::run(args),
         Command::Rehearse(args) => rehearse::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Browsers => parmix_lab::run_browsers().map(|()| ExitCode::SUCCESS),
+        Command::Flood => parmix_lab::run_flood().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| exit::report(&error))
 }

@@ -1,0 +1,225 @@
+//! Members as browsers: each request is a visit to the ballot page, with an address and TLS connections of
+//! its own.
+//!
+//! This file deals the visits out to processes, since one process cannot hold their connections. In each,
+//! `worker` plays the members, `page`, `look_up` and `ballot` do what the page does, `network` does what the
+//! browser does for it, and `link` adds the round trip.
+
+mod ballot;
+mod link;
+mod look_up;
+mod network;
+mod page;
+pub mod worker;
+
+use std::{
+    io::Write,
+    net::{Ipv4Addr, SocketAddr},
+    process::{ChildStdin, Command},
+    sync::mpsc::{self, Receiver, RecvTimeoutError},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use parmix_protocol::Round;
+use rayon::prelude::*;
+
+use self::worker::{Cut, Job, LINGER, Report, Visit};
+use crate::{
+    clients::{Answer, History},
+    cluster::{Cluster, Process},
+    programs,
+    script::Line,
+    summary::{Generator, Spread, mib, rounded},
+    workload,
+};
+
+/// Browsers' addresses follow this one, and end before the flood's.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 1);
+const ADDRESSES: u32 = 1 << 23;
+/// One in so many browsers is on a mobile network.
+const SHARING_ONE_IN: usize = 5;
+/// The visits that one process begins in a second. It then uses under a tenth of a core in a healthy round,
+/// which leaves room for the retries of an overloaded one.
+const VISITS_PER_S: usize = 250;
+/// How long the files of the processes must last if servers fall silent.
+const SILENCE_MS: i64 = 15_000;
+/// How often the workers are told of cuts.
+const CUT_POLL: Duration = Duration::from_millis(10);
+/// A run is void if more than one Cast in a hundred is later than this, or any is later than the second.
+const MAX_LAG_P99_MS: f64 = 50.0;
+const MAX_LAG_MS: f64 = 1000.0;
+
+/// The browsers of one rehearsal.
+pub struct Browsers<'a> {
+    pub round: &'a Round,
+    pub settings: &'a workload::Round,
+    pub lines: &'a [Line],
+    /// Where the servers' public ports are, without the proxies that cuts need: a worker plays those itself.
+    pub servers: Vec<SocketAddr>,
+    pub cluster: Option<&'a Cluster>,
+    /// Whether the history holds the receipts themselves.
+    pub keep_receipts: bool,
+}
+
+struct Worker {
+    process: Process,
+    input: ChildStdin,
+}
+
+impl Browsers<'_> {
+    /// Blocks until every visit has ended. Returns the answers in the order of the lines, and how well this host
+    /// kept up.
+    pub fn play(&self, mut history: History<'_>) -> Result<(Vec<Answer>, Generator)> {
+        let (reported, reports) = mpsc::channel();
+        let count = self.workers_needed();
+        let start = |index| self.start_worker(index, count, reported.clone());
+        let mut workers = (0..count).into_par_iter().map(start).collect::<Result<Vec<_>>>()?;
+
+        let (mut lags_ms, mut shortage) = (Vec::new(), None);
+        let (mut cuts, mut next_poll) = (Vec::new(), Instant::now());
+        for _ in self.lines {
+            let report = self.next_report(&reports, &mut workers, &mut cuts, &mut next_poll)?;
+            let number = usize::try_from(report.number)?;
+            // After the cutoff the mix takes every core, which says nothing about intake.
+            if self.lines.get(number).is_some_and(|it| it.at_ms < self.settings.window_ms() as i64)
+            {
+                lags_ms.push(report.lag_ms);
+            }
+            shortage = shortage.or(report.shortage);
+            history.note(
+                number,
+                Answer { lag_ms: report.lag_ms, ..report.answer },
+                report.receipt,
+            )?;
+        }
+
+        let usage: Vec<_> = workers.iter().map(|worker| worker.process.usage()).collect();
+        let shortage = shortage.map(|why| format!("a browser could not open a connection: {why}"));
+        let generator = Generator {
+            processes: count,
+            cpu_s: rounded(usage.iter().map(|usage| usage.cpu.as_secs_f64()).sum()),
+            rss_mib: mib(usage.iter().map(|usage| usage.peak_rss_bytes).sum()),
+            void: shortage.or_else(|| too_late(Spread::of(lags_ms)?)),
+        };
+        Ok((history.finish()?, generator))
+    }
+
+    /// Waits for a report, and meanwhile tells the workers of cuts.
+    fn next_report(
+        &self,
+        reports: &Receiver<serde_json::Result<Report>>,
+        workers: &mut [Worker],
+        told: &mut Vec<Cut>,
+        next_poll: &mut Instant,
+    ) -> Result<Report> {
+        loop {
+            if Instant::now() >= *next_poll {
+                *next_poll = Instant::now() + CUT_POLL;
+                let cuts = self.cluster.map(Cluster::client_cuts).unwrap_or_default();
+                for worker in workers.iter_mut() {
+                    ensure!(!worker.process.has_ended(), "a process of the browsers has died");
+                    if cuts != *told {
+                        worker.input.write_all(&borsh::to_vec(&cuts)?)?;
+                    }
+                }
+                *told = cuts;
+            }
+            match reports.recv_timeout(CUT_POLL) {
+                Err(RecvTimeoutError::Timeout) => {}
+                report => return Ok(report??),
+            }
+        }
+    }
+
+    /// Enough for the busiest second, and for every member to hold T+1 connections while servers are silent.
+    fn workers_needed(&self) -> usize {
+        let most_within = |span_ms: i64| {
+            let within = |(place, line): (usize, &Line)| {
+                self.lines.partition_point(|later| later.at_ms < line.at_ms + span_ms) - place
+            };
+            self.lines.iter().enumerate().map(within).max().unwrap_or(0)
+        };
+        let visit_ms = self.settings.think_ms() + SILENCE_MS + LINGER.as_millis() as i64;
+        let connections = most_within(visit_ms) * self.round.threshold();
+        let for_files = connections.div_ceil(parmix_server::make_room_for_files());
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        most_within(1000).div_ceil(VISITS_PER_S).clamp(1, cores).max(for_files)
+    }
+
+    /// Starts the process that plays every `count`th line, from `index`.
+    fn start_worker(
+        &self,
+        index: usize,
+        count: usize,
+        reported: mpsc::Sender<serde_json::Result<Report>>,
+    ) -> Result<Worker> {
+        let lines = self.lines.iter().enumerate().skip(index).step_by(count);
+        let job = Job {
+            manifest: self.round.manifest().to_bytes(),
+            servers: self.servers.iter().map(SocketAddr::to_string).collect(),
+            round_trip_us: (self.settings.round_trip_ms * 1000.0) as u64,
+            think_ms: self.settings.think_ms(),
+            last_cutoff_ms: (self.settings.window_ms() + self.settings.auto_extend_ms()) as i64,
+            keep_receipts: self.keep_receipts,
+            visits: lines.map(|(number, line)| self.visit(number, line)).collect(),
+        };
+        let mut command = Command::new(programs::lab()?);
+        command.arg("browsers");
+        let on_line = move |line: &str| drop(reported.send(serde_json::from_str(line)));
+        let (process, mut input) =
+            Process::start_with_input(command, on_line).context("cannot start the browsers")?;
+        input.write_all(&borsh::to_vec(&job)?).context("cannot start the browsers")?;
+        Ok(Worker { process, input })
+    }
+
+    fn visit(&self, number: usize, line: &Line) -> Visit {
+        // The member that the bytes claim to be from, whatever else is wrong with them.
+        let claimed = line.bytes.get(1..).and_then(<[u8]>::first_chunk).copied();
+        let has_own_address = self.servers.iter().all(|it| it.is_ipv4() && it.ip().is_loopback());
+        Visit {
+            number: number as u64,
+            at_ms: line.at_ms,
+            via: line.via,
+            member: claimed.map_or(0, u32::from_le_bytes) % self.round.manifest().members.max(1),
+            source: has_own_address
+                .then(|| address(number, self.settings.shared_addresses).to_bits()),
+            bytes: line.bytes.to_vec(),
+        }
+    }
+}
+
+/// The address of the `number`th browser. The first `shared` addresses are those of mobile networks.
+fn address(number: usize, shared: u32) -> Ipv4Addr {
+    let offset = match shared as usize {
+        shared @ 1.. if number.is_multiple_of(SHARING_ONE_IN) => number / SHARING_ONE_IN % shared,
+        shared => shared + number,
+    };
+    Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + (offset % ADDRESSES as usize) as u32)
+}
+
+fn too_late(Spread { p99, max, .. }: Spread) -> Option<String> {
+    (p99 > MAX_LAG_P99_MS || max > MAX_LAG_MS).then(|| {
+        format!("the browsers pressed Cast {p99:.0} ms late (p99), and {max:.0} ms at most")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    #[test]
+    fn a_fifth_of_the_browsers_share_a_few_addresses_and_the_rest_have_their_own() {
+        let users = |shared| {
+            let mut users = HashMap::<_, usize>::new();
+            for number in 0..1000 {
+                *users.entry(address(number, shared)).or_default() += 1;
+            }
+            let count = |wanted| users.values().filter(|&&users| users == wanted).count();
+            (count(1), count(10))
+        };
+        assert_eq!((users(20), users(0)), ((800, 20), (1000, 0)));
+    }
+}

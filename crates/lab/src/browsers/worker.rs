@@ -1,0 +1,222 @@
+//! `parmix-lab browsers`: one process, with one thread, that plays its share of the browsers.
+//!
+//! Its standard input brings a [`Job`], and then the state of every route each time that a cut begins or
+//! ends. It prints one [`Report`] for each visit.
+
+use std::{
+    io::{self, BufReader, BufWriter, Write},
+    net::{Ipv4Addr, SocketAddr},
+    rc::Rc,
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use base64::{Engine, engine::general_purpose::STANDARD};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parmix_protocol::Round;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    task::{LocalSet, spawn_local},
+    time::{Instant, sleep, sleep_until},
+};
+
+use super::{
+    ballot::{self, Verdict},
+    link::Route,
+    look_up::{Occasion, look_up},
+    network::{Internet, Network},
+    page::{Page, Site},
+};
+use crate::{
+    clients::{Answer, Outcome},
+    clock::Clock,
+    dial,
+};
+
+/// How long a member looks at the review before pressing Cast.
+const REVIEW_MS: i64 = 5000;
+/// How long a member leaves the page open once it has an outcome, and with it any connections.
+pub const LINGER: Duration = Duration::from_secs(10);
+/// The page tries for ever. A rehearsal stops it this long after Cast or the cutoff, whichever is later.
+const PATIENCE_MS: i64 = 60_000;
+
+/// All that a worker needs.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Job {
+    pub manifest: Vec<u8>,
+    pub servers: Vec<String>,
+    pub round_trip_us: u64,
+    pub think_ms: i64,
+    /// The latest that the round may close by itself, from open.
+    pub last_cutoff_ms: i64,
+    pub keep_receipts: bool,
+    /// In order of time.
+    pub visits: Vec<Visit>,
+}
+
+/// One member's visit.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Visit {
+    /// Its place among all the rehearsal's requests.
+    pub number: u64,
+    pub at_ms: i64,
+    pub via: u16,
+    pub member: u32,
+    /// The browser's address, or none for the machine's own.
+    pub source: Option<u32>,
+    pub bytes: Vec<u8>,
+}
+
+/// Whether a fault holds back what browsers send to one server, and what it sends to them.
+pub type Cut = [bool; 2];
+
+/// What became of a visit.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub number: u64,
+    pub answer: Answer,
+    /// How late this process pressed Cast.
+    pub lag_ms: f64,
+    pub receipt: Option<String>,
+    /// Why this process could not open a connection, if that has ever happened.
+    pub shortage: Option<String>,
+}
+
+struct Worker {
+    site: Site,
+    internet: Arc<Internet>,
+    /// The job, without its visits.
+    job: Job,
+    reports: mpsc::Sender<Report>,
+}
+
+/// Plays the job on standard input, and then waits to be killed.
+pub fn run() -> Result<()> {
+    parmix_server::make_room_for_files();
+    let mut input = BufReader::new(io::stdin());
+    let mut job = Job::deserialize_reader(&mut input)?;
+    let visits = std::mem::take(&mut job.visits);
+    let mut routes = Vec::new();
+    for server in &job.servers {
+        let address: SocketAddr = server.parse()?;
+        let round_trip = Duration::from_micros(job.round_trip_us);
+        let (is_cut_outward, is_cut_inward) = Default::default();
+        routes.push(Arc::new(Route { address, round_trip, is_cut_outward, is_cut_inward }));
+    }
+    let round = Round::parse(&job.manifest)?;
+    let (round_path, tls) = (dial::round_path(&round)?, dial::chromium_tls()?);
+    let internet = Arc::new(Internet { routes, round_path, tls, shortage: None.into() });
+    let clock = Clock::opening_at(round.manifest().times.open_ms);
+
+    // Pipes can block, so they have threads of their own.
+    let (reports, finished) = mpsc::channel();
+    let routes = internet.routes.clone();
+    thread::spawn(move || follow_cuts(input, &routes));
+    thread::spawn(move || print(&finished));
+
+    let site = Site { round, clock, certified: Default::default() };
+    let worker = Rc::new(Worker { site, internet, job, reports });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, async {
+        for visit in visits {
+            sleep_until(worker.site.after_open(visit.at_ms - worker.job.think_ms)).await;
+            spawn_local(worker.clone().play(visit));
+        }
+        std::future::pending().await
+    })
+}
+
+fn follow_cuts(mut input: impl io::Read, routes: &[Arc<Route>]) {
+    while let Ok(cuts) = Vec::<Cut>::deserialize_reader(&mut input) {
+        for (route, [outward, inward]) in routes.iter().zip(cuts) {
+            route.is_cut_outward.store(outward, Relaxed);
+            route.is_cut_inward.store(inward, Relaxed);
+        }
+    }
+}
+
+/// Prints in bursts, so that a report does not cost two threads a wake-up each.
+fn print(reports: &mpsc::Receiver<Report>) -> Result<()> {
+    let mut output = BufWriter::with_capacity(1 << 16, io::stdout());
+    while let Ok(first) = reports.recv() {
+        thread::sleep(Duration::from_millis(100));
+        for report in [first].into_iter().chain(reports.try_iter()) {
+            serde_json::to_writer(&mut output, &report)?;
+            output.write_all(b"\n")?;
+        }
+        output.flush()?;
+    }
+    Ok(())
+}
+
+impl Worker {
+    async fn play(self: Rc<Self>, Visit { number, at_ms, via, member, source, bytes }: Visit) {
+        let (site, clock, bytes) = (&self.site, self.site.clock, Bytes::from(bytes));
+        let network = Network::new(self.internet.clone(), source.map(Ipv4Addr::from_bits));
+        let page = Page::open(site, network, member, via.into());
+        let mut answer = Answer { sent_ms: at_ms as f64, ..Answer::default() };
+        let mut lag_ms = 0.0;
+
+        let note_lag = async {
+            sleep_until(site.after_open(at_ms)).await;
+            lag_ms = clock.now_ms() - at_ms as f64;
+        };
+        let gives_up = site.after_open(at_ms.max(self.job.last_cutoff_ms) + PATIENCE_MS);
+        let visit = async {
+            tokio::select! {
+                verdict = self.vote(&page, at_ms, &bytes, &mut answer.sent_ms) => Some(verdict),
+                () = sleep_until(gives_up) => None,
+                _ = page.watch_for_extension(async || look_up(&page, Occasion::Certainty).await) => None,
+            }
+        };
+        let ((), verdict) = tokio::join!(note_lag, visit);
+
+        answer.done_ms = clock.now_ms();
+        answer.connections = Some(page.network.connections());
+        let mut receipt = None;
+        match verdict {
+            Some(Verdict::Receipt(bytes)) => {
+                answer.outcome = Outcome::Receipt;
+                receipt = self.job.keep_receipts.then(|| STANDARD.encode(bytes));
+            }
+            Some(Verdict::Refused(reason)) => {
+                (answer.outcome, answer.reason) = (Outcome::Refused, Some(reason));
+            }
+            None => {}
+        }
+        let shortage = self.internet.shortage.lock().clone();
+        let _ = self.reports.send(Report { number, answer, lag_ms, receipt, shortage });
+        sleep(LINGER).await;
+    }
+
+    /// From opening the link to the verdict. A page that finds a receipt, or hears that voting has closed,
+    /// would stop there. This goes on, since the workload says that the bytes are sent.
+    async fn vote(&self, page: &Page<'_>, at_ms: i64, bytes: &Bytes, sent_ms: &mut f64) -> Verdict {
+        let site = &self.site;
+        look_up(page, Occasion::Arrival).await;
+        sleep_until(site.after_open(at_ms - REVIEW_MS.min(self.job.think_ms / 2))).await;
+        // The Cast button does not wait for the review's look-up.
+        let review = async {
+            look_up(page, Occasion::Review).await;
+            std::future::pending().await
+        };
+        let cast = async {
+            sleep_until(site.after_open(at_ms)).await;
+            // The page signs nothing before the opening. Its member presses Cast again then.
+            if Instant::now() < site.after_open(0) {
+                look_up(page, Occasion::Certainty).await;
+                sleep_until(site.after_open(0)).await;
+            }
+            *sent_ms = site.clock.now_ms();
+            ballot::send(page, bytes).await
+        };
+        tokio::select! {
+            biased;
+            never = review => never,
+            verdict = cast => verdict,
+        }
+    }
+}
