@@ -42,7 +42,7 @@ impl Node {
         Reading {
             now_ms: self.clock.now_ms(),
             has_quorum: hears_quorum && self.caught_up(),
-            shed_ms: None,
+            shed_ms: self.last_shed_ms(),
         }
     }
 
