@@ -306,3 +306,17 @@ fn every_command_that_the_guide_s_tables_name_exists() {
     let helped = commands.map(|command| desk.run(&format!("{command} --help")).unwrap());
     assert!(helped.count() > 10);
 }
+
+#[test]
+fn auto_extend_is_explained_and_may_be_an_hour_at_most() {
+    let desk = Desk::with_manifest();
+    let plan = desk.read("round.toml");
+    let manifest = |setting: &str| {
+        desk.write("other.toml", &format!("auto_extend = {setting:?}\n{plan}"));
+        desk.run("manifest other.toml --out other.json")
+    };
+    assert!(manifest("61 minutes").unwrap_err().contains("an hour at most"));
+    assert!(manifest("30").unwrap_err().contains("not a length of time"));
+    assert!(manifest("30m").unwrap().contains("By themselves"));
+    assert!(desk.read("other.json").contains(r#""auto_extend_ms": 1800000"#));
+}
