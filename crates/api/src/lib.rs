@@ -152,6 +152,8 @@ pub struct Status {
     pub extension: Option<Extension>,
     /// The turnout so far.
     pub inputs: u32,
+    /// The members who are entitled to take part: the roll, with those added and without those revoked.
+    pub electorate: u32,
     /// Set while the round cannot go on.
     pub waiting: Option<Waiting>,
     /// Set while it has seen no new block for more than 5 s, until the round ends.

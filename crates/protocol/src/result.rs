@@ -39,6 +39,12 @@ pub struct Extended {
     pub servers: Vec<ServerId>,
 }
 
+/// How many members are entitled to take part: the roll's, with those added and without those revoked.
+pub fn electorate(on_roll: u32, changes: Option<&Changes>) -> u32 {
+    let (added, revoked) = changes.map_or((0, 0), |changes| (changes.added, changes.revoked));
+    on_roll.saturating_add(added).saturating_sub(revoked)
+}
+
 impl From<&Extension> for Extended {
     fn from(extension: &Extension) -> Self {
         let servers = extension.signatures.iter().map(|it| it.server).collect();

@@ -15,7 +15,8 @@ import { ballotCode, readSubmission, versionsOf } from "../protocol/submission.t
 import { button, h, note } from "../ui/dom.ts";
 import { showChanged } from "./changed.ts";
 import { type Source, showReceipt } from "./receipt.ts";
-import { forgetLinks, memberStorage } from "./storage.ts";
+import { forgetDraft, memberStorage } from "./storage.ts";
+import { startAfresh } from "./whose.ts";
 
 export class Casting {
   readonly #stored;
@@ -78,10 +79,12 @@ export class Casting {
 
   /** Keeps trying until the servers give a receipt or a final refusal. */
   async send(submission: Uint8Array): Promise<void> {
+    forgetDraft();
     const stored = this.#stored.submission.write(submission);
     const trouble = new TroubleNotice(this.servers);
     show(() => ({
       standing: "unconfirmed",
+      isSending: true,
       title: t("send.title"),
       body: [
         working(t("send.text")),
@@ -123,10 +126,10 @@ export class Casting {
   }
 
   #showReceipt(receipt: Receipt, from: Source): void {
+    forgetDraft();
     showReceipt(this.servers, receipt, from, () => {
       Object.values(this.#stored).forEach((value) => value.clear());
-      forgetLinks();
-      location.replace(location.pathname + location.search);
+      startAfresh();
     });
   }
 }

@@ -1,6 +1,6 @@
 // Telling a member that an issuer has replaced or revoked their credential.
 
-import { actions, show } from "../member/screen.ts";
+import { actions, reloadQuietly, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import type { Changed } from "../protocol/credential.ts";
 import type { Round } from "../protocol/round.ts";
@@ -16,7 +16,7 @@ export function showChanged({ manifest }: Round, changed: Changed, isUsed = fals
   const what = changed === "revoked" ? "revoked" : "replaced";
   const enterAnother = () => {
     keepOnlyLinkOf(by === undefined ? undefined : 1 - by);
-    location.replace(location.pathname + location.search);
+    reloadQuietly();
   };
   show(() => ({
     standing: "void",

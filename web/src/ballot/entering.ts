@@ -3,7 +3,6 @@
 import { attempt, equalBytes } from "../crypto/bytes.ts";
 import { entryForm } from "../member/entry.ts";
 import { show } from "../member/screen.ts";
-import { roundId } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import {
   CODE_LEN,
@@ -16,7 +15,8 @@ import {
 import type { Round } from "../protocol/round.ts";
 import { h, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
-import { keepLinks, takeLinks, waitingLink, withoutPunctuation } from "./storage.ts";
+import { keepLinks, keptLinks, takeLink, waitingLink, withoutPunctuation } from "./storage.ts";
+import { confirmOwner, showOwner } from "./whose.ts";
 
 /** Anything longer is taken for what follows the # of a link, which has 72 characters. */
 const LONGEST_CODE = 48;
@@ -28,9 +28,12 @@ type Entered = Half & { link: string };
 type Problem = () => string;
 
 export async function obtainCredential(round: Round): Promise<Credential> {
-  const [given, again] = takeLinks().map((link) => readLink(round, link));
+  const opened = takeLink();
+  const [given, again] = (opened ? [opened] : keptLinks()).map((link) => readLink(round, link));
+  if (!opened && typeof given === "object") await confirmOwner(given.member);
   const one = typeof given === "object" ? given : await ask(round, undefined, given);
   keepLinks([one.link]);
+  showOwner(one.member);
   if (round.manifest.issuing.issuers.length === 1) return one;
 
   // The other half may have been opened in another tab, as happens with each QR code and each email.
@@ -112,7 +115,6 @@ function ask(round: Round, one?: Half, first?: Problem): Promise<Entered> {
             problem && h("div", { role: "alert" }, note("bad", problem()), spelledOut(value)),
             h("p", { class: "lead" }, lead),
             h("div", { class: "card" }, entryForm(entry, entered)),
-            roundId(round),
           ],
         };
       });

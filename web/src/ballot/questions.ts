@@ -16,7 +16,12 @@ import { actions } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { commentField, fits } from "./comment.ts";
 
-export function ballotForm(form: Form, draft: Ballot, done: () => void): HTMLElement {
+export function ballotForm(
+  form: Form,
+  draft: Ballot,
+  changed: () => void,
+  done: () => void,
+): HTMLElement {
   const submit = (event: Event) => {
     event.preventDefault();
     if (fits(form, draft.comment)) done();
@@ -24,7 +29,7 @@ export function ballotForm(form: Form, draft: Ballot, done: () => void): HTMLEle
   };
   return h(
     "form",
-    { submit, autocomplete: "off" },
+    { submit, input: changed, change: changed, autocomplete: "off" },
     form.questions.map((question, n) => fieldset(question, `q${n}`, draft.choices[n]!)),
     form.comment_bytes > 0 && commentField(form, draft),
     actions(h("button", { class: "primary" }, t("choose.review"))),

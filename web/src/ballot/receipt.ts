@@ -3,7 +3,7 @@
 import { toHex } from "../crypto/bytes.ts";
 import { newsCard } from "../member/news.ts";
 import { actions, show } from "../member/screen.ts";
-import { codeCard, receiptFacts, roundId } from "../member/summary.ts";
+import { codeCard, receiptFacts } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import type { Servers } from "../net/servers.ts";
 import type { Receipt } from "../protocol/receipt.ts";
@@ -34,7 +34,6 @@ export function showReceipt(servers: Servers, receipt: Receipt, from: Source, fo
       // A member who has just cast asks nothing more, since the servers may be at their busiest.
       newsCard(servers, from !== "now"),
       actions(button("plain", t("receipt.forget"), forget)),
-      roundId(round),
     ],
   }));
 }

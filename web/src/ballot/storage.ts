@@ -1,7 +1,9 @@
-// What the browser keeps between visits. Choices are never among it.
+// What the browser keeps between visits. A link and its answers stay in one tab, and end with it.
 
-import { attempt, fromBase64Url, toBase64Url, toHex } from "../crypto/bytes.ts";
+import { attempt, concat, fromBase64Url, toBase64Url, toHex } from "../crypto/bytes.ts";
+import { hash } from "../crypto/hash.ts";
 import { type Half, readCredential } from "../protocol/credential.ts";
+import type { Ballot } from "../protocol/form.ts";
 
 /** One stored value. A browser may refuse to store anything, and the page must work all the same. */
 class Stored {
@@ -37,22 +39,35 @@ export function waitingLink({ round, member }: Half) {
   };
 }
 
-const LINKS = "parmix/link";
+const [LINKS, DRAFT] = ["parmix/link", "parmix/draft"];
 
-const keptLinks = () => attempt(() => sessionStorage.getItem(LINKS)?.match(/\S+/g)) ?? [];
+export const keptLinks = () => attempt(() => sessionStorage.getItem(LINKS)?.match(/\S+/g)) ?? [];
 
 /**
- * What followed the # in the link, or else what this tab has kept. It moves from the address bar into
- * the tab's own storage, so that sharing or bookmarking the page does not give the vote away.
+ * Erases what the tab's last visit left, as far as this visit may be someone else's. Only a reload
+ * keeps answers, since they were on the screen a moment before.
  */
-export function takeLinks(): string[] {
+export function forgetLastVisit(): void {
+  const [arrival] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  // A phone that is short of memory discards a hidden tab, and loads it again when it is shown.
+  const wasDiscarded = "wasDiscarded" in document && document.wasDiscarded;
+  if (arrival?.type === "reload" || wasDiscarded) return;
+  if (arrival?.type === "navigate") forgetMember();
+  else forgetDraft();
+}
+
+/**
+ * What followed the # in the link. It moves from the address bar into the tab's own storage, so that
+ * sharing or bookmarking the page does not give the vote away.
+ */
+export function takeLink(): string {
   const given = withoutPunctuation(location.hash.slice(1));
-  if (!given) return keptLinks();
+  if (!given) return "";
   attempt(() => {
     sessionStorage.setItem(LINKS, given);
     history.replaceState(null, "", location.pathname + location.search);
   });
-  return [given];
+  return given;
 }
 
 /** A mail program may take the full stop or the bracket after a link for a part of it. */
@@ -68,6 +83,24 @@ export function keepOnlyLinkOf(issuer: number | undefined): void {
   keepLinks(keptLinks().filter((link) => readCredential(link).issuer === issuer));
 }
 
-export function forgetLinks(): void {
+export function forgetMember(): void {
   attempt(() => sessionStorage.removeItem(LINKS));
+  forgetDraft();
+}
+
+const ownerOf = ({ round, signingSeed }: Half) => toHex(hash(concat(round, signingSeed)));
+
+export function keepDraft(credential: Half, draft: Ballot): void {
+  attempt(() => sessionStorage.setItem(DRAFT, JSON.stringify([ownerOf(credential), draft])));
+}
+
+/** The answers that this tab has kept for this very code. Anyone else's are erased. */
+export function keptDraft(credential: Half): Ballot | undefined {
+  const [owner, draft] = attempt(() => JSON.parse(sessionStorage.getItem(DRAFT)!)) ?? [];
+  if (owner === ownerOf(credential)) return draft;
+  forgetDraft();
+}
+
+export function forgetDraft(): void {
+  attempt(() => sessionStorage.removeItem(DRAFT));
 }

@@ -18,6 +18,7 @@ import { showChanged } from "./changed.ts";
 import { Deadline } from "./deadline.ts";
 import { offerTest } from "./opening.ts";
 import { ballotForm } from "./questions.ts";
+import { forgetDraft, keepDraft, keptDraft } from "./storage.ts";
 
 export const vote = (round: Round, credential: Credential) => new Visit(round, credential).begin();
 
@@ -36,7 +37,7 @@ class Visit {
     this.#servers = new Servers(round, credential.member);
     this.#casting = new Casting(this.#servers, credential);
     this.#deadline = new Deadline(this.#servers);
-    this.#draft = blankBallot(round.manifest.form);
+    this.#draft = keptDraft(credential) ?? blankBallot(round.manifest.form);
   }
 
   async begin(): Promise<void> {
@@ -71,6 +72,7 @@ class Visit {
 
   #choose(key: PublicKey): void {
     const { title, description, form } = this.round.manifest;
+    const keep = () => keepDraft(this.credential, this.#draft);
     show(() => ({
       standing: "uncast",
       aside: this.#timeLeft(),
@@ -81,7 +83,8 @@ class Visit {
         this.#deadline.warning(),
         this.#isEarly() && this.#earlyNote(),
         this.#voting === "unknown" && note("warn", t("choose.unchecked")),
-        ballotForm(form, this.#draft, () => this.#review(key)),
+        form.questions.length === 0 && senderNote(this.round),
+        ballotForm(form, this.#draft, keep, () => this.#review(key)),
         limits(this.round),
       ],
     }));
@@ -94,6 +97,7 @@ class Visit {
     const change = () => this.#choose(key);
     const restart = () => {
       this.#draft = blankBallot(form);
+      forgetDraft();
       change();
     };
     const test = () => offerTest(sealed, { change, restart });
@@ -150,6 +154,12 @@ class Visit {
   #earlyNote() {
     return note("warn", t("early.note", { open: moment(this.round.manifest.times.open_ms) }));
   }
+}
+
+/** Everyone is expected to vote. But sending a message is rare, and may itself get someone into trouble. */
+function senderNote({ manifest }: Round): HTMLElement {
+  const issuer = manifest.issuing.issuers.map(({ name }) => name).join(" / ");
+  return note("warn", t("choose.senders", { issuer }));
 }
 
 function limits({ manifest }: Round): HTMLElement {

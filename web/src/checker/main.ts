@@ -5,7 +5,6 @@
 import { entryForm } from "../member/entry.ts";
 import { builtInRound } from "../member/round.ts";
 import { actions, show } from "../member/screen.ts";
-import { roundId } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import { Servers } from "../net/servers.ts";
 import { button, h } from "../ui/dom.ts";
@@ -27,7 +26,6 @@ function showStart(): void {
       h("p", { class: "lead" }, t("checker.lead", { title: words(round.manifest.title) })),
       testCard(),
       receiptCard(),
-      roundId(round),
     ],
   }));
 }

@@ -26,6 +26,8 @@ export interface Screen {
   body: Child;
   /** Shown in the banner, beside the standing. */
   aside?: Child;
+  /** Set while a ballot is on its way. */
+  isSending?: boolean;
   /** What the browser's Back button does. Without it, Back leads out of the page. */
   back?: () => void;
 }
@@ -41,6 +43,7 @@ const main = h("main", { class: "column" });
 fill(document.body, h("header", {}, top, banner), main);
 
 let help: Text | undefined;
+let owner: ((isSending: boolean) => Child) | undefined;
 let goBack: Screen["back"];
 
 addEventListener("popstate", ({ state }) => state !== FURTHER && goBack?.());
@@ -61,17 +64,32 @@ export function offerHelp(contact: Text | undefined): void {
   help = contact;
 }
 
+/** Begins every later screen with whose it is. */
+export function nameOwner(draw: typeof owner): void {
+  owner = draw;
+}
+
+/** Takes everything off the screen at once, and loads the page again with no warning. */
+export function reloadQuietly(): void {
+  banner.className = "";
+  fill(document.body);
+  // A browser that stores nothing still has the link in its address.
+  attempt(() => history.replaceState(null, "", location.pathname + location.search));
+  location.reload();
+}
+
 /** `draw` is called again when the language changes. */
 export function show(draw: () => Screen): void {
   const render = () => {
-    const { standing, title, body, aside, back } = draw();
+    const { standing, title, body, aside, isSending = false, back } = draw();
     const said = standing ? t(`standing.${standing}`) : "";
     document.title = said ? `${said} – ${title}` : title;
     fill(top, masthead(t("brand"), t("language"), render));
     banner.className = standing ? `standing ${TONES[standing]}` : "";
     if (status.textContent !== said) fill(status, said);
     fill(beside, aside);
-    fill(main, h("h1", { tabindex: -1, dir: "auto" }, title), body, helpCard());
+    const heading = h("h1", { tabindex: -1, dir: "auto" }, title);
+    fill(main, owner?.(isSending), heading, body, helpCard());
     goBack = back;
     if (back && history.state !== FURTHER) attempt(() => history.pushState(FURTHER, ""));
   };

@@ -1,6 +1,5 @@
 // A ballot, its code and its receipt, as several screens show them.
 
-import { toHex } from "../crypto/bytes.ts";
 import { type Form, type Question, isRanked } from "../protocol/api.ts";
 import type { Ballot } from "../protocol/form.ts";
 import type { Receipt } from "../protocol/receipt.ts";
@@ -57,6 +56,3 @@ export function receiptFacts({ manifest, keys }: Round, { timeMs, signers }: Rec
   const facts = { title: words(manifest.title), time: moment(timeMs), signers, nodes: keys.length };
   return t("receipt.lead", facts);
 }
-
-export const roundId = (round: Round) =>
-  h("p", { class: "hint round" }, t("receipt.round"), " ", h("code", {}, toHex(round.id)));

@@ -132,6 +132,7 @@ export interface Status {
   lost_secret: boolean;
   phase: Phase;
   inputs: number;
+  electorate: number;
   waiting: { nodes: number[] } | null;
   absent: number[];
   batches: BatchStatus[];

@@ -42,13 +42,13 @@ function headline({ phase, mirror, stalled }: Status) {
   return phase === "published" && mirror.state !== "verified" ? "provisional" : phase;
 }
 
-export function turnout({ members, servers, tolerate }: Manifest, inputs: number): Child {
+export function turnout({ servers, tolerate }: Manifest, { inputs, electorate }: Status): Child {
   const small = (text: string) => h("span", { class: "hint" }, text);
-  const fraction = share(inputs, members);
+  const fraction = share(inputs, electorate);
   return h(
     "dl",
     { class: "figures card" },
-    figure(t("turnout.ballots"), number(inputs), small(t("turnout.of", { members }))),
+    figure(t("turnout.ballots"), number(inputs), small(t("turnout.of", { members: electorate }))),
     figure(t("turnout.title"), percent(fraction), bar(fraction)),
     figure(
       t("turnout.servers"),

@@ -24,7 +24,7 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
   const announced = () => h("div", { role: "status" });
   const phase = new Live((status: Status) => stages(manifest, status), announced());
   const trouble = new Live((data: Status) => troubles(manifest, data), announced());
-  const inputs = new Live((count: number) => turnout(manifest, count));
+  const inputs = new Live((status: Status) => turnout(manifest, status));
   const mix = new Live((data: Mix) => grid(manifest, data), scroller(t("grid.title")));
   const nodes = new Live((data: Presence) => nodeList(manifest, data));
   const checked = new Live(verdict, announced());
@@ -65,7 +65,7 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
       const { batches, blamed, absent, mirror } = status;
       phase.update(status);
       trouble.update(status);
-      inputs.update(status.inputs);
+      inputs.update(status);
       mixing.hidden = batches.length === 0;
       mix.update({ batches, blamed });
       nodes.update({ node, absent, blamed });

@@ -53,7 +53,10 @@ export function verdict(state: Status["mirror"]["state"]): Child {
   return note(TONES[state], t(`mirror.${state}`));
 }
 
-/** Options keep the ballot's order, and all charts share one scale: no winner is implied. */
+/**
+ * Options keep the ballot's order: no winner is implied. A blank is no vote against, so the shares
+ * leave blanks out, as most rules for a majority do.
+ */
 function chart(
   question: Question,
   { counts, blank }: Tally["questions"][number],
@@ -62,27 +65,29 @@ function chart(
 ) {
   const ranked = seatsOf(question) ? "first" : "ranked";
   const kind = question.kind === "one" ? "one" : isRanked(question) ? ranked : "upTo";
-  const row = (label: Child, count: number, look?: string) =>
+  const chose = ballots - blank;
+  const row = (label: Child, count: number) =>
     h(
       "li",
-      { class: look },
+      {},
       h("span", { class: "label" }, label),
       h("strong", {}, number(count)),
-      h("span", { class: "percent" }, percent(share(count, ballots))),
-      bar(share(count, ballots)),
+      h("span", { class: "percent" }, percent(share(count, chose))),
+      bar(share(count, chose)),
     );
+  const hint = [t(`result.${kind}`, { max: mostChoices(question) }), t("result.of", { chose })];
   return h(
     "div",
     { class: "card" },
     h("h3", spoken(), words(question.title)),
     count && winners(question, count),
-    h("p", { class: "hint" }, t(`result.${kind}`, { max: mostChoices(question) })),
+    h("p", { class: "hint" }, hint.join(" ")),
     h(
       "ul",
       { class: "chart" },
       question.options.map((label, option) => row(optionTitle(label), counts[option] ?? 0)),
-      row(t("result.blank"), blank, "blank"),
     ),
+    h("p", { class: "hint" }, t("result.blank", { blank, share: percent(share(blank, ballots)) })),
   );
 }
 

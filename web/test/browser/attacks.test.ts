@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { concat, toBase64Url, toHex, utf8 } from "../../src/crypto/bytes.ts";
+import { concat, toBase64Url, utf8 } from "../../src/crypto/bytes.ts";
 import { tagged } from "../../src/crypto/hash.ts";
 import { Servers } from "../../src/net/servers.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
@@ -145,7 +145,7 @@ test("the checker does not take a voting link, nor the ballot page another round
   const check = tagged("parmix v3 credential check", body).subarray(0, 5);
   await page.goto(`${cluster.ballotUrl}#${toBase64Url(concat(body, check))}`);
   await page.getByText("That link is for another vote").waitFor();
-  await page.getByText(toHex(cluster.round.id)).waitFor();
+  await page.getByText("Annual ballot of the Federation").waitFor();
 });
 
 /** Casts a ballot that reaches no server, closes the page, and returns a new tab of that browser. */

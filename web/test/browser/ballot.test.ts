@@ -18,6 +18,7 @@ import {
   lookUp,
   openTest,
   paste,
+  resume,
   review,
   standing,
   submissions,
@@ -136,6 +137,7 @@ test("a reload between a ballot's arrival and its receipt finds the receipt", as
   reloaded = true;
   await page.reload();
   await page.clock.resume();
+  await resume(page);
   await heading(page, "Your ballot is cast");
   assert.equal(submissions(sent).length, 1);
   assert.equal(await code(page), shown);
@@ -364,6 +366,7 @@ test("after the cutoff a ballot is refused, and the page says so", async (t) => 
   await heading(page, "Voting has closed");
   assert.equal(await standing(page), "This ballot was not cast");
   await page.reload();
+  await resume(page);
   await page.getByText("No ballot was cast with this link").waitFor();
   await inspect(page, "closed");
 });

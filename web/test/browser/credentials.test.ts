@@ -13,7 +13,7 @@ import { tagged } from "../../src/crypto/hash.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { DESKTOP, PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
-import { cast, review, standing } from "../support/member.ts";
+import { cast, resume, review, standing } from "../support/member.ts";
 
 const BALLOT = { choices: [[0]], comment: "" };
 const SECOND = "--secret second.secret";
@@ -83,6 +83,7 @@ test("a member types both codes, and each slip is named and left to be mended", 
   await review(page, BALLOT);
   await cast(page);
   await page.reload();
+  await resume(page);
   await heading(page, "Your ballot is cast");
 });
 
@@ -121,11 +122,13 @@ test("a member learns which half was replaced, even in mid-vote, and goes on wit
   await press(page, "Cast my ballot");
   await heading(page, "Your code has been replaced");
   await page.reload();
+  await resume(page);
   await page.getByText("a new code for you, from Scrutineers.").waitFor();
   assert.equal(await standing(page), "This code no longer works");
   await inspect(page, "replaced");
 
   await press(page, "Enter another code");
+  await resume(page);
   await heading(page, "Enter your second code");
   await type(page, code);
   await review(page, BALLOT);
@@ -178,6 +181,7 @@ test("revoking and adding take both issuers", async (t) => {
   await heading(page, "Annual ballot");
   await issuer(`revoke 4 ${SECOND}`);
   await page.reload();
+  await resume(page);
   await heading(page, "Your code has been revoked");
   await inspect(page, "revoked");
 
@@ -191,10 +195,15 @@ test("revoking and adding take both issuers", async (t) => {
 });
 
 test("the public page counts the changes", async (t) => {
+  await issuer("revoke 6");
+  await issuer(`revoke 6 ${SECOND}`);
   cluster.close();
   await cluster.reach(0, ({ mirror }) => mirror.state === "verified");
   const page = await visit(t, `${cluster.urls[0]}/`);
   const text = (await page.locator("#changes").innerText()).replace(/\s+/g, " ");
-  assert.match(text, /used: 2.*Secretariat 0.*Scrutineers 1.*added 1.*revoked 1/);
+  assert.match(text, /used: 2.*Secretariat 0.*Scrutineers 1.*added 1.*revoked 2/);
+  // Eight on the roll, one added and two revoked.
+  await page.getByText("Members entitled: 7").waitFor();
+  assert.match(cluster.parmix("result"), /Turnout 5 of 7 entitled members \(71\.4%\)/);
   await inspect(page, "public-changes");
 });

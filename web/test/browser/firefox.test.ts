@@ -89,6 +89,7 @@ test("in Firefox, a ballot survives Back, is cast, is found by the checker, and 
   await click(page, "Cast my ballot");
   await shows(page, /Cast and confirmed/);
   await page.reload();
+  await click(page, "Yes, carry on");
   await shows(page, /sent from this device earlier/);
   await fitsThePhone(page, "cast");
 

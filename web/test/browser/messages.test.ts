@@ -46,6 +46,8 @@ test("the pages and the terminal speak of messages, and never of ballots or vote
   const page = await visit(t, cluster.link(credential));
   await page.getByLabel("Your message").fill(MESSAGE);
   await read(page, "Speak up");
+  const warning = page.getByText("can see who has sent a message");
+  assert.ok(await warning.isVisible(), "the warning is missing, or folded away");
   await inspect(page, "message");
   await press(page, "Review my message");
   await read(page, "Review your message");

@@ -25,6 +25,7 @@ const STATUS: Status = {
   lost_secret: false,
   phase: "mixing",
   inputs: 1_534_210,
+  electorate: manifest.members,
   waiting: null,
   absent: [],
   batches: [],
@@ -198,4 +199,18 @@ test("a weak mix and a refuted record are shown as what they are", async (t) => 
     );
   assert.deepEqual(lengths, [80, 20, 10, 1]);
   await inspect(page, "public-refuted");
+});
+
+test("a share is of those who chose, and the turnout is of those who could vote", async (t) => {
+  const summary = weakResult();
+  summary.tally.ballots = 153;
+  summary.tally.questions[0] = { counts: [97, 45, 0], blank: 11 };
+  const status: Status = { ...STATUS, phase: "published", inputs: 153, electorate: 170 };
+  const page = await visit(t, { status, summary });
+  const motion = page.locator("#result .card").first();
+  await motion.waitFor();
+  assert.deepEqual(await motion.locator(".percent").allInnerTexts(), ["68.3%", "31.7%", "0.0%"]);
+  await motion.getByText("of the ballots that chose: 142").waitFor();
+  await motion.getByText("Left blank: 11, or 7.2% of all valid ballots").waitFor();
+  await page.locator(".figures").getByText("90.0%").waitFor();
 });

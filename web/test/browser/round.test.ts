@@ -147,7 +147,7 @@ test("the public page's record verifies, and holds exactly the ballots that were
     assert.deepEqual(tally.questions[n]!.counts, counts);
     const drawn = await page.locator("#result .chart").nth(n).locator("strong").allInnerTexts();
     assert.deepEqual(
-      drawn.slice(0, -1),
+      drawn,
       counts.map((count) => count.toLocaleString("en")),
     );
   }

@@ -11,7 +11,7 @@ import { attempt } from "../../src/crypto/bytes.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { DESKTOP, PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
-import { cast, code, lookUp, openTest, paste, standing } from "../support/member.ts";
+import { cast, code, lookUp, openTest, paste, resume, standing } from "../support/member.ts";
 import { WORDING } from "../support/wording.ts";
 
 const MINUTE_MS = 60_000;
@@ -71,6 +71,7 @@ test("a link that ends a sentence opens, Back keeps the answers, and the ballot 
   await page.evaluate("new Promise((done) => (onpopstate = () => done(), history.back()))");
   assert.equal(await standing(page), "Cast and confirmed");
   await page.reload();
+  await resume(page);
   await heading(page, "Your ballot is cast");
 
   const checker = await visit(t, cluster.checkerUrl);

@@ -28,6 +28,9 @@ export async function cast(page: Page): Promise<void> {
   await heading(page, "Your ballot is cast");
 }
 
+/** Answers the question that follows a reload. */
+export const resume = (page: Page) => press(page, "Yes, carry on");
+
 export const standing = (page: Page) => page.locator("#standing").innerText();
 
 export const code = (page: Page) => page.locator(".code").innerText();

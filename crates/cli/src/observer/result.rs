@@ -13,7 +13,8 @@ use parmix_protocol::{
     Changes, Round, Stage, Track,
     anonymity::Scenario,
     ballot::Question,
-    result::{Extended, Outcome, RoundResult, TrackResult},
+    result::{Extended, Outcome, RoundResult, TrackResult, electorate},
+    tally::QuestionTally,
 };
 use parmix_record::{Record, export};
 use parmix_stv::Count;
@@ -146,14 +147,13 @@ impl fmt::Display for Words<'_> {
                     }
                     None => writeln!(f, ", comments {comments}")?,
                 }
+                let entitled = electorate(round.manifest().members, result.changes.as_ref());
+                let inputs = result.inputs;
+                let turnout = percent(inputs.into(), entitled.into());
+                writeln!(f, "Turnout {inputs} of {entitled} entitled members ({turnout})")?;
                 let questions = round.manifest().form.questions.iter().zip(&tally.questions);
                 for (number, (question, tally)) in questions.enumerate() {
-                    let note = if tally.rankings.is_some() { " (first preferences)" } else { "" };
-                    writeln!(f, "\n{}{note}", printable(&question.title))?;
-                    for (option, count) in question.options.iter().zip(&tally.counts) {
-                        writeln!(f, "{count:>10}  {}", printable(&option.title))?;
-                    }
-                    writeln!(f, "{:>10}  (blank)", tally.blank)?;
+                    write_counts(f, question, tally, ballots)?;
                     if let Some(count) = winners.iter().find(|count| count.question == number) {
                         write_winners(f, question, count)?;
                     }
@@ -178,6 +178,27 @@ impl fmt::Display for Words<'_> {
             writeln!(f, "Blamed: {} {}", node_name(round, blame.server), blame.evidence)
         })
     }
+}
+
+/// A blank is no vote against, so the shares leave blanks out, as most rules for a majority do.
+fn write_counts(
+    f: &mut fmt::Formatter<'_>,
+    question: &Question,
+    tally: &QuestionTally,
+    ballots: u64,
+) -> fmt::Result {
+    let note = if tally.rankings.is_some() { " (first preferences)" } else { "" };
+    writeln!(f, "\n{}{note}", printable(&question.title))?;
+    let chose = ballots.saturating_sub(tally.blank);
+    for (option, &count) in question.options.iter().zip(&tally.counts) {
+        writeln!(f, "{count:>10}  {:>6}  {}", percent(count, chose), printable(&option.title))?;
+    }
+    let (blank, of_all) = (tally.blank, percent(tally.blank, ballots));
+    writeln!(f, "Shares are of the {chose} who chose. Blank: {blank}, or {of_all} of all ballots.")
+}
+
+fn percent(part: u64, whole: u64) -> String {
+    format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
 }
 
 fn write_changes(f: &mut fmt::Formatter<'_>, round: &Round, changes: &Changes) -> fmt::Result {
@@ -228,4 +249,19 @@ fn write_anonymity(f: &mut fmt::Formatter<'_>, report: &[Scenario]) -> fmt::Resu
         writeln!(f, "{known:>10}  {worst:>12.0}  {best:>10.0}  {}", batches.join(" "))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blanks_do_not_make_a_two_thirds_majority_look_lost() {
+        let motion = r#"{"title": "Merge?", "options": ["For", "Against"], "kind": "one"}"#;
+        let question = serde_json::from_str(motion).unwrap();
+        let tally = QuestionTally { blank: 11, counts: vec![97, 45], rankings: None };
+        let words = fmt::from_fn(|f| write_counts(f, &question, &tally, 153)).to_string();
+        assert!(words.contains("97   68.3%  For"), "{words}");
+        assert!(words.contains("of the 142 who chose. Blank: 11, or 7.2% of all"), "{words}");
+    }
 }

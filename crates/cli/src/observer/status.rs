@@ -190,7 +190,7 @@ impl fmt::Display for Words<'_> {
         match status.stage {
             Stage::KeyGeneration | Stage::Ready => writeln!(f, "; opens {}", utc(times.open_ms))?,
             Stage::Intake => writeln!(f, "; {} {cast}; cutoff {}", status.inputs, utc(cutoff_ms))?,
-            _ => writeln!(f, "; {} of {} members took part", status.inputs, manifest.members)?,
+            _ => writeln!(f, "; {} of {} members took part", status.inputs, status.electorate)?,
         }
         if let Some(extension) = extension {
             let signers = node_names(round, extension.signatures.iter().map(|it| it.server));

@@ -46,6 +46,10 @@ impl Node {
             cutoff_ms: self.ledger.cutoff_ms(),
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
+            electorate: parmix_protocol::result::electorate(
+                self.round().manifest().members,
+                progress.credentials().changes().as_ref(),
+            ),
             waiting: waiting(progress, &missing),
             stalled,
             clock_error_ms,
