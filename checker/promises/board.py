@@ -49,7 +49,7 @@ class Reader:
 
     def task(self):
         kind = ("shuffle", "share", "output")[self.number(1)]
-        return Task(kind, self.number(2), self.number(2) if kind == "shuffle" else None)
+        return Task(kind, self.number(4), self.number(2) if kind == "shuffle" else None)
 
     def offer(self):
         """The task, the blobs' digests and the bytes of an offer."""

@@ -1,6 +1,6 @@
 """Decryption shares (1.12), claims and endorsements (1.13)."""
 
-from .encoding import pieces, u16
+from .encoding import pieces, u16, u32
 from .errors import require
 from .group import columns, combine, sub
 from .hashing import Stream, Transcript, digest
@@ -15,7 +15,7 @@ def check_share(keys, batch, ciphertexts, server, share):
     require(len(share) == 32 * w * n + 96 * w, "the share has the wrong length")
     values, proof = share[: 32 * w * n], share[32 * w * n :]
     transcript = Transcript(
-        "parmix v3 decryption share", keys.context + u16(batch) + digest(ciphertexts) + u16(server) + digest(values)
+        "parmix v3 decryption share", keys.context + u32(batch) + digest(ciphertexts) + u16(server) + digest(values)
     )
     e = transcript.draw(b"e").weights(n)
     B = [combine(e, column) for column in columns(values, w)]
@@ -28,14 +28,14 @@ def claim_of(keys, batch, ciphertexts, plaintexts):
     n = len(C[0])
     require(len(plaintexts) == 32 * w * n, "the plaintexts have the wrong length")
     m = columns(plaintexts, w)
-    statement = keys.context + u16(batch) + digest(ciphertexts) + digest(plaintexts)
+    statement = keys.context + u32(batch) + digest(ciphertexts) + digest(plaintexts)
     e = Stream("parmix v3 claim", statement + b"e").weights(n)
     return combine(e, C[0]) + b"".join(combine(e, map(sub, C[j + 1], m[j])) for j in range(w))
 
 
 def endorsed(keys, batch, claim, server, endorsement):
     """The values of a valid endorsement."""
-    transcript = Transcript("parmix v3 endorsement", keys.context + digest(claim) + u16(batch) + u16(server))
+    transcript = Transcript("parmix v3 endorsement", keys.context + digest(claim) + u32(batch) + u16(server))
     return exponentiation(transcript, claim[:32], keys.decryption_keys(server), endorsement)
 
 

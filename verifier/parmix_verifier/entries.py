@@ -134,7 +134,7 @@ class Offer:
 
 def _task(reader):
     kind = reader.choice(["shuffle", "share", "output"])
-    return Task(kind, reader.u16(), reader.u16() if kind == "shuffle" else None)
+    return Task(kind, reader.u32(), reader.u16() if kind == "shuffle" else None)
 
 
 def _offer(reader):

@@ -3,6 +3,7 @@
 from array import array
 from math import isqrt
 
+from .encoding import u32
 from .hashing import Stream, tagged
 
 
@@ -33,7 +34,7 @@ class Layout:
         first = self.start(i) + (j - self.start(i)) % self.batches
         return len(range(first, self.start(i + 1), self.batches))
 
-    def assignment(self, coin, track_number):
+    def assignment(self, coin, track_number, attempt=0):
         """For each batch, the numbers of its inputs."""
-        order = permutation(tagged("parmix v3 assignment", coin + bytes([track_number])), self.inputs)
+        order = permutation(tagged("parmix v3 assignment", coin + bytes([track_number]) + u32(attempt)), self.inputs)
         return [order[self.start(i) : self.start(i + 1)] for i in range(self.batches)]

@@ -56,9 +56,9 @@ class Mix:
 
     def _is_due(self, task):
         """For a task that has an input."""
-        if self._is_done(task) or (self.earlier and not self.earlier.is_published()):
+        if self._is_done(task):
             return False
-        return task.kind == "shuffle" or self._is_confirmed()
+        return task.kind == "shuffle" or (self._is_confirmed() and (not self.earlier or self.earlier.is_published()))
 
     def input_blobs(self, task):
         """The blobs that a task's input consists of. Refuses a task that has no input yet."""

@@ -2,6 +2,7 @@
 
 from math import fsum, log2
 
+from .encoding import u32
 from .errors import require
 from .hashing import Stream
 from .tally import tally
@@ -10,7 +11,7 @@ from .tally import tally
 def anonymity(layout, coin, track_number, first_batch):
     known = [(percent, layout.inputs * percent // 100) for percent in (0, 10, 40, 90)]
     known.append((None, min(layout.inputs, layout.assumed_known)))
-    stream = Stream("parmix v3 known inputs", coin + bytes([track_number]))
+    stream = Stream("parmix v3 known inputs", coin + bytes([track_number]) + u32(0))
     return [_scenario(layout, first_batch, percent, K, _unknown_rows(layout, stream, K)) for percent, K in known]
 
 

@@ -31,7 +31,7 @@ def proof_length(width, rows):
 
 
 def start_transcript(keys, batch, step, server, before, after):
-    statement = u16(batch) + u16(step) + u16(server) + digest(before) + digest(after)
+    statement = u32(batch) + u16(step) + u16(server) + digest(before) + digest(after)
     return Transcript("parmix v3 shuffle", keys.context + statement)
 
 

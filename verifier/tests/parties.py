@@ -24,15 +24,15 @@ def deal_part(server, data=b"", number=0):
 
 
 def shuffle_task(batch, step):
-    return b"\x00" + u16(batch) + u16(step)
+    return b"\x00" + u32(batch) + u16(step)
 
 
 def share_task(batch):
-    return b"\x01" + u16(batch)
+    return b"\x01" + u32(batch)
 
 
 def output_task(batch):
-    return b"\x02" + u16(batch)
+    return b"\x02" + u32(batch)
 
 
 class Offer:

@@ -84,7 +84,7 @@ class Mixed:
         return b"".join(sub(row[32:], mul(SECRET, row[:32])) for row in pieces(self.rows[batch], 64))
 
     def _endorsement(self, server, batch, claim):
-        statement = self.keys.context + digest(claim) + u16(self.first + batch) + u16(server)
+        statement = self.keys.context + digest(claim) + u32(self.first + batch) + u16(server)
         return exponentiate(Transcript("parmix v3 endorsement", statement), claim[:32], [key_share(server)])
 
     def output(self, server, *tallies, batch=0, lengths=None):

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::traffic::Received;
 use parmix_protocol::{
-    Consent, Extension, ExtensionState, GiveUp, OfferId, Signed, Stage, Task, Track, chain::NodeId,
-    result::Blame,
+    Consent, Extension, ExtensionState, GiveUp, OfferId, Progress, Signed, Stage, Task, Track,
+    chain::NodeId, result::Blame,
 };
 
 /// An answer that is not final: try again, or try another node.
@@ -188,6 +188,28 @@ pub struct Status {
     pub usage: Usage,
     /// What it used from seeing the seal until it could serve the result.
     pub seal_to_result: Option<Usage>,
+}
+
+/// Where the round's latest records end. A remix leads to a later one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Records {
+    /// How many remixes the board has had.
+    pub remixes: u32,
+    /// The last block of the latest record of the round, if it has ever ended.
+    pub end_height: Option<u64>,
+    /// The same for the answers' own record, if they have one.
+    pub answers_height: Option<u64>,
+}
+
+impl Records {
+    /// Those of a board.
+    pub fn of(progress: &Progress) -> Self {
+        Self {
+            remixes: progress.mix().map_or(0, |mix| mix.remixes().len() as u32),
+            end_height: progress.ended().and_then(Progress::end_height),
+            answers_height: progress.answers().and_then(|answers| answers.end_height()),
+        }
+    }
 }
 
 /// Why a round stands still.

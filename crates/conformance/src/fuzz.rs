@@ -179,7 +179,7 @@ fn check_mix(progress: &Progress) {
         accepted.map(|offered| offered.id().author).collect()
     };
     let all_passed = |steps: std::ops::Range<u16>| {
-        mix.layout().batch_ids().all(|batch| authors(batch, steps.clone()).len() == 3)
+        mix.batch_ids().all(|batch| authors(batch, steps.clone()).len() == 3)
     };
     for offered in mix.offers() {
         assert!(offered.vouchers().is_disjoint(offered.accusers()));

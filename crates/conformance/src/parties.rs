@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parmix_crypto::{Digest, MemberId, RoundSecret, ServerId, sign::SigningKey};
 use parmix_protocol::{
-    Action, Change, Consent, Extension, IssuerId, Roll, Round, ServerSignature, Signed, Statement,
+    Action, Change, Consent, Extension, IssuerId, Loss, Remix, RemixConsent, Roll, Round,
+    ServerSignature, Signed, Statement,
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::{Certificate, Finality, Header, NodeId},
     manifest::{IssuerInfo, Issuing, Manifest, NodeInfo, Times, VERSION},
@@ -270,6 +271,15 @@ impl Parties {
         let signatures =
             consents.map(|it| ServerSignature { server: it.server, signature: it.signature });
         Extension { cutoff_ms, signatures: signatures.collect() }
+    }
+
+    /// A remix signed by these servers, valid or not.
+    pub fn remix(&self, servers: impl IntoIterator<Item = u16>, loss: Loss, at_ms: u64) -> Remix {
+        let consent = |server| {
+            let key = Self::node_key(NodeId(server));
+            Signed::new(self.round.id(), ServerId(server), &key, RemixConsent { loss, at_ms })
+        };
+        Remix(servers.into_iter().map(consent).collect())
     }
 
     /// The votes of the last nodes, just enough for a quorum.

@@ -54,7 +54,7 @@ fn publish_with(
         }
         for step in 0..8 {
             for batch in (track * BATCHES..).take(BATCHES) {
-                let (batch, author) = (batch as u16, step % 4);
+                let (batch, author) = (batch as u32, step % 4);
                 let key = play.track_of(BatchId(batch)).key().clone();
                 let shuffle = if let Some(order) = fixed_order(step, author) {
                     play.shuffle_with(batch, step, author, |slot, secret, input| {

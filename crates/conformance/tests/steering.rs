@@ -69,11 +69,11 @@ fn outcomes(play: &Play) -> [usize; 5] {
     let leader =
         |number| state.inputs().find(input(number)).unwrap().unwrap().1.height as usize % 3;
     let assignments = [
-        mix.layout().assign(&mix.coin()),
+        mix.tracks().next().unwrap().layout().assign(&mix.coin()),
         assign_by(|number| number as usize / SURROUNDED.len()),
         assign_by(leader),
         assign_by(|number| hash_batch(input(number).bytes())),
-        mix.layout().assign(&seal.root),
+        mix.tracks().next().unwrap().layout().assign(&seal.root),
     ];
     assignments.each_ref().map(companions)
 }

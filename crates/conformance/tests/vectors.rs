@@ -126,7 +126,7 @@ fn batches() {
             "inputs": inputs, "assumed_known": assumed_known, "batches": most, "min_cell": min_cell,
             "coin": coin, "dealt": Vec::from_iter(layout.batch_ids().map(row)),
             "first_assigned": Vec::from_iter(assigned.iter().map(|rows| &rows[..rows.len().min(5)])),
-            "anonymity": anonymity::report(layout, &coin, assumed_known),
+            "anonymity": anonymity::report(layout, &[], &coin, assumed_known),
         })
     });
     pin("batches.json", json!(rounds));

@@ -4,13 +4,13 @@ use std::io;
 
 use bytes::Bytes;
 use parmix_crypto::{BatchId, Digest, Step};
-use parmix_protocol::{Blob, Track};
+use parmix_protocol::Blob;
 
 /// Something that a node writes in its journal, and must never forget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Note {
-    /// The digest of the mix that it confirmed for a track.
-    Confirmation(Track),
+    /// The mixes that it has confirmed.
+    Confirmations,
     /// Its evidence that the board has forked.
     Fork,
     /// The extension of the cutoff that it holds, and whether it has voted to seal.
@@ -19,13 +19,7 @@ pub enum Note {
 
 impl Note {
     /// Every note.
-    pub const ALL: [Self; 5] = [
-        Self::Confirmation(Track::Ballots),
-        Self::Confirmation(Track::Answers),
-        Self::Confirmation(Track::Comments),
-        Self::Fork,
-        Self::Extensions,
-    ];
+    pub const ALL: [Self; 3] = [Self::Confirmations, Self::Fork, Self::Extensions];
 }
 
 /// Durable storage. A write that returns `Ok` survives a power cut.

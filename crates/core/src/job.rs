@@ -2,10 +2,8 @@
 
 use std::io;
 
-use parmix_crypto::{BatchId, ServerId, Step};
-use parmix_protocol::{
-    Held, Mix, OfferId, Offered, Progress, Statement, Task, Track, store::StoreError,
-};
+use parmix_crypto::{BatchId, Digest, ServerId, Step};
+use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task, store::StoreError};
 
 use crate::scheduler::Duty;
 
@@ -26,8 +24,8 @@ pub enum Job {
     /// Shuffle the output of an offer that is still being checked, and keep the result in memory. If the
     /// offer is accepted and the next step falls to this server, that step is then ready at once.
     ShuffleAhead(OfferId),
-    /// Confirm this track's mix, for strict secrecy.
-    Confirm(Track),
+    /// Confirm the mix with this digest, for strict secrecy.
+    Confirm(Digest),
     /// Give a decryption share.
     Share { batch: BatchId },
     /// Combine these servers' shares, or accuse one of them.

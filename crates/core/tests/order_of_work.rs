@@ -63,10 +63,10 @@ fn next_check(mixer: &mut Mixer, play: &Play, now_ms: u64) -> OfferId {
 fn an_offer_that_the_round_waits_for_is_checked_before_older_ones_that_are_beaten() {
     let mut play = Play::new(Plan::nine(81)).start_mixing().clone();
     for batch in [4, 5] {
-        let (decoy, winner) = (play.shuffle(batch, 0, 1), play.shuffle(batch, 0, batch));
+        let (decoy, winner) = (play.shuffle(batch, 0, 1), play.shuffle(batch, 0, batch as u16));
         play.offer(&decoy, 0).say(2, decoy.accusation()).offer(&winner, 0);
         for server in batch + 1..=batch + 3 {
-            play.say(server, winner.vouch(server));
+            play.say(server as u16, winner.vouch(server as u16));
         }
     }
     let mut mixer = Mixer::new(ServerId(3), Arc::new(HoldsAll));

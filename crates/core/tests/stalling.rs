@@ -31,11 +31,12 @@ impl Stall {
     /// Every shuffle and every check takes a tick.
     fn new() -> Self {
         let play = Play::new(Plan::nine(81)).start_mixing().clone();
-        let in_turn = Vec::from_iter((0..9).map(|batch| play.shuffle(batch, 0, batch)));
+        let in_turn = Vec::from_iter((0..9).map(|batch| play.shuffle(batch, 0, batch as u16)));
         let (held_up, others) = in_turn.split_first().unwrap();
         let unasked =
             |author| (1..9).filter(move |&batch| batch != author).map(move |b| (b, author));
-        let decoys = unasked(1).chain(unasked(2)).map(|(batch, liar)| play.shuffle(batch, 0, liar));
+        let decoys =
+            unasked(1).chain(unasked(2)).map(|(batch, liar)| play.shuffle(batch.into(), 0, liar));
         let (decoys, state) = (Vec::from_iter(decoys), play.state());
         let mut stall = Self {
             peers: Peers::new(play.round().clone(), NodeId(STALLER)),

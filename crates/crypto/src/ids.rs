@@ -78,8 +78,8 @@ number! {
     ServerId(u16)
 }
 number! {
-    /// One of the batches that are mixed side by side.
-    BatchId(u16)
+    /// One of the batches that are mixed side by side. A remix uses new numbers.
+    BatchId(u32)
 }
 number! {
     /// One of the 2(T+1) shuffles that a batch goes through.

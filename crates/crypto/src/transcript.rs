@@ -41,7 +41,7 @@ impl Transcript {
     }
 
     pub fn batch(&mut self, batch: BatchId) -> &mut Self {
-        self.number(batch.0)
+        self.put(&batch.0.to_le_bytes())
     }
 
     pub fn step(&mut self, step: Step) -> &mut Self {

@@ -213,7 +213,12 @@ impl Rehearsal {
         let paths =
             outputs.iter().filter_map(|(output, to)| Some((came_from.remove(output)?, *to)));
         let mix = progress.and_then(Progress::mix).filter(|_| !outputs.is_empty());
-        match mix.map(|mix| anonymity::exact(mix.layout(), paths)) {
+        let exact = |mix: &parmix_protocol::Mix| {
+            let track = mix.tracks().last()?;
+            let figures = anonymity::exact(track.layout(), paths);
+            Some(figures.map(|it| it.less_leaks_of(&mix.decrypted_before(track), &mix.coin())))
+        };
+        match mix.and_then(exact) {
             Some(Ok(figures)) => return jsonl::write_one(&self.out.anonymity(), &figures),
             Some(Err(error)) => {
                 broken.push(Breach::new(5, "the batches were not dealt evenly", error.to_string()))
@@ -227,7 +232,7 @@ impl Rehearsal {
     }
 
     /// Every shuffle that a node saw offered, or that is on the record's board. Each track has so many `batches`.
-    fn shuffles(&self, progress: Option<&Progress>, batches: u16) -> Vec<Shuffle> {
+    fn shuffles(&self, progress: Option<&Progress>, batches: u32) -> Vec<Shuffle> {
         // Whether each was accepted, and whether it was seen only after the ending.
         let mut offers = BTreeMap::new();
         let mut note = |id, digest, is_accepted, is_after_ending| {
@@ -243,7 +248,8 @@ impl Rehearsal {
             mix.accepted_offers().for_each(|it| note(it.id(), it.digest(), true, false));
         }
         let track_of = |batch: BatchId| {
-            let track = if batch.0 < batches { Track::Answers } else { Track::Comments };
+            let is_first = batch.0.checked_div(batches).is_some_and(|track| track % 2 == 0);
+            let track = if is_first { Track::Answers } else { Track::Comments };
             (self.workload.round.comments == Comments::Apart).then_some(track)
         };
         (offers.into_iter())

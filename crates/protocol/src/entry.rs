@@ -5,7 +5,7 @@ use bytes::Bytes;
 use parmix_crypto::Digest;
 
 use crate::{
-    Extension, Invalid, Offer, OfferId, Round, Signable, Signed, SignedChange, Submission,
+    Extension, Invalid, Offer, OfferId, Remix, Round, Signable, Signed, SignedChange, Submission,
     TwoOffers, change, encode::encode,
 };
 
@@ -60,13 +60,16 @@ pub enum Statement {
     },
     /// It asks to end the round undecrypted, for this reason.
     Abort(String),
-    /// With `strict_secrecy`: this is the only mix of its track that it will ever confirm. See
+    /// With `strict_secrecy`: this is the only mix of these attempts that it will ever confirm. See
     /// [`Mix::to_confirm`](crate::Mix::to_confirm).
     Confirm(Digest),
     /// A majority of the servers has moved the cutoff. Any server may bring that to the board.
     Extend(Extension),
     /// Another server has signed two offers for one task.
     Expose(Box<TwoOffers>),
+    /// A majority of the servers lacks a blob of the record, so its track is mixed again. Any server may bring
+    /// that to the board, even after the result.
+    Remix(Remix),
 }
 
 impl Statement {

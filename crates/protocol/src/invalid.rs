@@ -50,6 +50,12 @@ pub enum Invalid {
     FalseEndorsement,
     #[error("the last shuffle is accepted, so the round can no longer be aborted")]
     TooLateToAbort,
+    #[error("it lacks the consents of a majority of the servers to one loss, in ascending order")]
+    NoMajority,
+    #[error("its oldest consent had lapsed before its newest was given")]
+    Lapsed,
+    #[error("the blob that it calls lost is not in the record of that batch's latest attempt")]
+    NotRecorded,
     /// No verdict on the entry: this machine could not tell.
     #[error(transparent)]
     Store(#[from] StoreError),

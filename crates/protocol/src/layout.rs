@@ -4,8 +4,9 @@
 //! as have a number that is `j` modulo the number of batches. That deals each batch evenly, and
 //! gives each batch the same size in both phases.
 //!
-//! A layout is that of one track. Tracks have the same sizes, and number their batches one after the other,
-//! so that a batch's number also names its track.
+//! A layout is that of one attempt at one track. Tracks number their batches one after the other, and each
+//! further attempt takes the same place in a further run of numbers. So a batch's number also names its track
+//! and its attempt, whatever the order of the remixes.
 
 use std::ops::Range;
 
@@ -19,6 +20,8 @@ pub struct Layout {
     inputs: u32,
     batches: u16,
     track: Track,
+    attempt: u32,
+    first: BatchId,
 }
 
 impl Layout {
@@ -31,13 +34,42 @@ impl Layout {
 
     /// The layout of `inputs` in `batches`, which is at least one.
     pub fn new(inputs: u32, batches: u16) -> Self {
-        Self { inputs, batches: batches.max(1), track: Track::Ballots }
+        Self {
+            inputs,
+            batches: batches.max(1),
+            track: Track::Ballots,
+            attempt: 0,
+            first: BatchId(0),
+        }
     }
 
-    /// The same sizes, for another track.
+    /// The same sizes, for the first attempt at another track.
     #[must_use]
     pub fn of(self, track: Track) -> Self {
-        Self { track, ..self }
+        let first = BatchId(if track == Track::Comments { self.batches.into() } else { 0 });
+        Self { track, attempt: 0, first, ..self }
+    }
+
+    /// The layout of a remix, in a round whose tracks have `all_batches` together. The numbers last for
+    /// years of one remix after another.
+    pub fn next_attempt(self, all_batches: u32) -> Option<Self> {
+        self.numbers().end.checked_add(all_batches)?;
+        Some(Self { attempt: self.attempt + 1, first: BatchId(self.first.0 + all_batches), ..self })
+    }
+
+    /// How many remixes of its track came before it.
+    pub fn attempt(self) -> u32 {
+        self.attempt
+    }
+
+    /// Its lowest batch number.
+    pub fn first_batch(self) -> BatchId {
+        self.first
+    }
+
+    /// What sets this attempt at this track apart in each use of the coin.
+    pub fn tag(self) -> Vec<u8> {
+        [&[self.track.tag()][..], &self.attempt.to_le_bytes()].concat()
     }
 
     /// Its track.
@@ -62,7 +94,7 @@ impl Layout {
 
     /// A batch's place among those of its own track.
     pub fn position(self, batch: BatchId) -> usize {
-        batch.index() % self.count()
+        batch.index().saturating_sub(self.first.index()) % self.count()
     }
 
     /// Every batch of this track, in order.
@@ -86,14 +118,13 @@ impl Layout {
     /// The inputs of each batch, by its [position](Self::position), as the coin orders them.
     /// Inputs are numbered in board order.
     pub fn assign(self, coin: &Digest) -> Vec<Vec<u32>> {
-        let seed = Digest::tagged("parmix v3 assignment", &[&coin.0, &[self.track.tag()]]);
+        let seed = Digest::tagged("parmix v3 assignment", &[&coin.0, &self.tag()]);
         let mut order = permutation::from_seed(&seed, self.inputs as usize).into_iter();
         self.batch_ids().map(|batch| order.by_ref().take(self.size(batch)).collect()).collect()
     }
 
-    fn numbers(self) -> Range<u16> {
-        let first = if self.track == Track::Comments { self.batches } else { 0 };
-        first..first.saturating_add(self.batches)
+    fn numbers(self) -> Range<u32> {
+        self.first.0..self.first.0 + u32::from(self.batches)
     }
 
     fn count(self) -> usize {
@@ -137,6 +168,16 @@ mod tests {
             [Track::Answers, Track::Comments].map(|it| Layout::new(82, 9).of(it));
         assert!(answers.batch_ids().chain(comments.batch_ids()).eq((0..18).map(BatchId)));
         assert_ne!(answers.assign(&Digest::of(b"heads")), comments.assign(&Digest::of(b"heads")));
+    }
+
+    #[test]
+    fn each_attempt_has_batches_and_an_assignment_of_its_own() {
+        let first = [Track::Answers, Track::Comments].map(|it| Layout::new(82, 9).of(it));
+        let second = first.map(|it| it.next_attempt(18).unwrap());
+        let numbers = first.into_iter().chain(second).flat_map(Layout::batch_ids);
+        assert!(numbers.eq((0..36).map(BatchId)));
+        let coin = Digest::of(b"heads");
+        assert_ne!(first[0].assign(&coin), second[0].assign(&coin));
     }
 
     proptest! {

@@ -35,6 +35,7 @@ mod invalid;
 mod place;
 mod receipt;
 mod refusal;
+mod remix;
 mod roll;
 mod round;
 mod signed;
@@ -50,12 +51,13 @@ pub use invalid::{BadBlock, Invalid};
 pub use place::Place;
 pub use receipt::{Receipt, ReceiptError};
 pub use refusal::{Reason, Refusal};
+pub use remix::{CONSENT_LIFE_MS, Loss, Remix, RemixConsent};
 pub use roll::{Roll, WrongRoll};
 pub use round::Round;
 pub use signed::{Forged, Signable, Signed};
 pub use state::{
-    AcceptedMix, Blamed, Changes, Credentials, Draft, Ending, Evidence, Half, Inputs, Keygen, Mix,
-    MixTrack, Offered, Progress, Seal, Stage, State,
+    AcceptedMix, Attempt, Blamed, Changes, Credentials, Draft, Ending, Evidence, Half, Inputs,
+    Keygen, Mix, MixTrack, Offered, Progress, Remixed, Seal, Stage, State, ToConfirm,
 };
 pub use submission::Submission;
 pub use task::{Blob, Held, Offer, OfferId, Source, Task, TwoOffers, concat};

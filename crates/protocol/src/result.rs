@@ -1,11 +1,12 @@
 //! `result.json`: what a round came to. Nothing in it is signed, because all of it follows from the
 //! board and the outputs.
 
-use parmix_crypto::{RoundId, ServerId};
+use parmix_crypto::{Digest, RoundId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blamed, Blob, Changes, Ending, Evidence, Extension, Mix, MixTrack, Progress, Track,
+    Blamed, Blob, Changes, Ending, Evidence, Extension, Mix, MixTrack, Progress, Remixed, Task,
+    Track,
     anonymity::{self, Scenario},
     tally::Tally,
 };
@@ -28,6 +29,44 @@ pub struct RoundResult {
     /// What the issuers changed on the roll, if anything.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changes: Option<Changes>,
+    /// Each time that a track was mixed again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub remixes: Vec<RemixReport>,
+}
+
+/// A remix, without its signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct RemixReport {
+    /// The track that was mixed again.
+    pub track: Track,
+    /// The number of the attempt that it began. A track's first is 0.
+    pub attempt: u32,
+    /// The task whose blob was lost.
+    pub task: Task,
+    /// That blob's hash.
+    pub blob: Digest,
+    /// Who consented.
+    pub servers: Vec<ServerId>,
+    /// Whether the attempt that it replaced may have been decrypted.
+    pub decrypted: bool,
+}
+
+impl RemixReport {
+    /// Every remix so far, in order.
+    pub fn all(progress: &Progress) -> Vec<Self> {
+        progress.mix().into_iter().flat_map(Mix::remixes).map(|it| Self::of(it)).collect()
+    }
+
+    fn of(Remixed { lost, servers, replaced, .. }: &Remixed) -> Self {
+        Self {
+            track: replaced.track().name(),
+            attempt: replaced.track().layout().attempt() + 1,
+            task: lost.task,
+            blob: lost.blob.digest,
+            servers: servers.clone(),
+            decrypted: replaced.may_decrypt(),
+        }
+    }
 }
 
 /// An extension of the cutoff, without its signatures.
@@ -74,7 +113,7 @@ impl Blame {
 pub enum Outcome {
     /// Every input was mixed and decrypted.
     Published {
-        /// The tracks that this result covers. The answers have a result before the comments are mixed.
+        /// The tracks that this result covers. The answers have a result before the comments are decrypted.
         tracks: Vec<Track>,
         /// The counts of the first track: whole ballots, or the answers.
         tally: Tally,
@@ -175,6 +214,7 @@ impl RoundResult {
             blamed: Blame::all(progress.blamed()),
             extensions: progress.extensions().iter().map(Extended::from).collect(),
             changes: progress.credentials().changes(),
+            remixes: RemixReport::all(progress),
         }))
     }
 
@@ -202,6 +242,10 @@ impl TrackResult {
                 None => Tally::of(form, read(plaintexts)?.as_ref()),
             });
         }
-        Ok(Self { tally, anonymity: anonymity::report(layout, &mix.coin(), assumed_known) })
+        let earlier = mix.decrypted_before(track);
+        Ok(Self {
+            tally,
+            anonymity: anonymity::report(layout, &earlier, &mix.coin(), assumed_known),
+        })
     }
 }

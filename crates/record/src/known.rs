@@ -58,10 +58,11 @@ impl Record {
         let progress = self.progress();
         let mix = progress.mix().filter(|_| progress.stage() == Stage::Published);
         let mix = mix.ok_or(KnownError::Aborted)?;
-        let layout = match known.first().map(|known| &known.output) {
-            Some(&Recognized::OutputBatch(batch)) => mix.track_of(batch).layout(),
-            _ => mix.layout(),
+        let track = match known.first().map(|known| &known.output) {
+            Some(&Recognized::OutputBatch(batch)) => mix.track_of(batch),
+            _ => mix.tracks().last().ok_or(KnownError::Aborted)?,
         };
+        let layout = track.layout();
 
         let mut submissions = HashSet::new();
         let mut batches_with = HashMap::new();
@@ -96,6 +97,9 @@ impl Record {
                 }
             }
         };
-        Ok(anonymity::exact(layout, known.iter().map(path).collect::<Result<Vec<_>, _>>()?)?)
+        let paths = known.iter().map(path).collect::<Result<Vec<_>, _>>()?;
+        // The record lacks the outputs of replaced attempts, so their leaks are estimated as in the report.
+        Ok(anonymity::exact(layout, paths)?
+            .less_leaks_of(&mix.decrypted_before(track), &mix.coin()))
     }
 }

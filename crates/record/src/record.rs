@@ -82,7 +82,7 @@ impl Record {
     pub fn open(dir: &Path) -> Result<Self, Error> {
         let folder = Folder::new(dir)?;
         let round = Arc::new(folder.round()?);
-        let mut state = State::new(round.clone());
+        let mut state = State::new(round.clone()).record_from(u64::MAX);
         state.replay(folder.board(&round)?)?;
         state.end_with_answers();
         require_ending(&state)?;

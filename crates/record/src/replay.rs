@@ -28,7 +28,7 @@ pub(crate) struct Stretch {
 /// What takes a board's blocks in order: a [`State`], which takes the entries to be authentic, or a
 /// [`Verifier`](crate::Verifier), which checks that too.
 pub trait Replay {
-    /// Applies the next blocks. A block after the end of the round is [`Flaw::Overlong`], and changes nothing.
+    /// Applies the next blocks. A block after the end of the record is [`Flaw::Overlong`], and changes nothing.
     fn replay(
         &mut self,
         blocks: impl Iterator<Item = Result<impl Borrow<Block>, Error>> + Send,
@@ -78,9 +78,13 @@ pub(crate) fn replay(
     applied.map(drop)
 }
 
-/// Fails unless the round has ended.
+/// Fails unless the round has ended, in the last block.
 pub(crate) fn require_ending(state: &State) -> Result<(), Flaw> {
-    state.progress().ending().map(drop).ok_or(Flaw::Unfinished(state.height()))
+    match state.progress().end_height() {
+        None => Err(Flaw::Unfinished(state.height())),
+        Some(end) if end < state.height() => Err(Flaw::Overlong(end)),
+        Some(_) => Ok(()),
+    }
 }
 
 fn apply_stretch(
@@ -104,7 +108,7 @@ fn apply_stretch(
 
 /// Applies the next block of a record.
 fn apply(state: &mut State, block: &Block) -> Result<Vec<Entry>, Error> {
-    if let Some(end) = state.progress().end_height() {
+    if let Some(end) = state.record_end() {
         return Err(Flaw::Overlong(end).into());
     }
     state.apply(block).map_err(|bad| match bad {

@@ -1,9 +1,11 @@
 //! Writing a record from what nodes serve, without trusting them.
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write},
     path::Path,
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -41,6 +43,8 @@ pub struct Writer<R = State> {
     folder: Folder,
     board: R,
     log: LogWriter<BufWriter<File>>,
+    /// Held until the log is closed. A writer whose download was cancelled may still be finishing a page.
+    _lock: Arc<File>,
 }
 
 impl<R: Replay> Writer<R> {
@@ -62,19 +66,21 @@ impl<R: Replay> Writer<R> {
         } else if folder.round().is_ok_and(|found| found.id() != round.id()) {
             return Err(at(dir)(io::Error::other("it holds part of another round's record")));
         }
+        let lock = Arc::new(File::open(folder.path(UNFINISHED)).map_err(at(dir))?);
+        lock.lock().map_err(at(dir))?;
         fs::create_dir_all(folder.path(BLOBS)).map_err(at(dir))?;
         write(&folder, MANIFEST, &round.manifest().to_bytes())?;
         write_roll(&folder, roll)?;
-        if let Some(writer) = Self::resume(&folder, round, new_replay()) {
+        if let Some(writer) = Self::resume(&folder, round, new_replay(), lock.clone()) {
             return Ok(writer);
         }
         let file = File::create(folder.path(BOARD)).map(BufWriter::new);
         let log = file.and_then(LogWriter::new).map_err(at(folder.path(BOARD)))?;
-        Ok(Self { folder, board: new_replay(), log })
+        Ok(Self { folder, board: new_replay(), log, _lock: lock })
     }
 
     /// Reads back an unfinished record. Returns `None` if the board must be fetched from its start.
-    fn resume(folder: &Folder, round: &Round, mut board: R) -> Option<Self> {
+    fn resume(folder: &Folder, round: &Round, mut board: R, lock: Arc<File>) -> Option<Self> {
         let saved = fs::read(folder.path(UNFINISHED)).ok()?;
         let (len, finality): (u64, Finality) = borsh::from_slice(&saved).ok()?;
         let cut_to_blocks = || {
@@ -85,7 +91,7 @@ impl<R: Replay> Writer<R> {
         };
         cut_to_blocks()?.end(&finality).ok()?;
         board.replay(folder.board(round).ok()?).ok()?;
-        let mut writer = Self { folder: folder.clone(), board, log: cut_to_blocks()? };
+        let mut writer = Self { folder: folder.clone(), board, log: cut_to_blocks()?, _lock: lock };
         if writer.ended() {
             writer.log.end(&finality).ok()?;
         }
@@ -104,7 +110,7 @@ impl<R: Replay> Writer<R> {
 
     /// Whether the block that ends the round is written.
     pub fn ended(&self) -> bool {
-        self.progress().ending().is_some()
+        self.board.state().record_end().is_some()
     }
 
     /// Adds the blocks that follow [`tip`](Self::tip), but for any after the end of the round.
@@ -116,7 +122,7 @@ impl<R: Replay> Writer<R> {
             Err(Error::Flaw(Flaw::Overlong(_))) => Ok(()),
             outcome => outcome,
         };
-        let end = self.progress().end_height().unwrap_or(u64::MAX);
+        let end = self.board.state().record_end().unwrap_or(u64::MAX);
         let (kept, later): (Vec<&Block>, Vec<&Block>) =
             page.blocks.iter().partition(|block| block.header().height <= end);
         let mut finality = page.finality.clone();
@@ -170,6 +176,14 @@ impl Writer<Verifier> {
 
 fn complete(record: &Record) -> Result<RoundResult, Error> {
     let (folder, result) = (&record.folder, record.result()?);
+    // Blobs of an attempt that a remix has replaced may have been fetched on the way.
+    let recorded =
+        HashSet::<_>::from_iter(record.progress().record_blobs().iter().map(|it| it.blob.digest));
+    for held in
+        record.progress().replaced_blobs().iter().filter(|it| !recorded.contains(&it.blob.digest))
+    {
+        let _ = fs::remove_file(folder.path(&blob_name(held.blob.digest)));
+    }
     write(folder, RESULT, &result.to_bytes())?;
     fs::remove_file(folder.path(UNFINISHED)).map_err(at(folder.path(UNFINISHED)))?;
     folder.check_names(record.progress()).map(|()| result)

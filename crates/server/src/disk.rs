@@ -223,7 +223,7 @@ fn hash_file(path: &Path) -> io::Result<Digest> {
 
 fn note_path(journal_dir: &Path, note: Note) -> PathBuf {
     journal_dir.join(match note {
-        Note::Confirmation(track) => format!("confirmation-of-{track}"),
+        Note::Confirmations => "confirmations".to_owned(),
         Note::Extensions => "extensions".to_owned(),
         Note::Fork => "fork".to_owned(),
     })

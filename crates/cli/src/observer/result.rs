@@ -71,8 +71,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if !args.comments || record.progress().stage() == Stage::Aborted {
         return show(&args, record.round(), &record.result()?);
     }
-    let has_comments =
-        record.progress().mix().is_some_and(|it| it.layout().track() != Track::Answers);
+    let has_comments = record
+        .progress()
+        .mix()
+        .is_some_and(|it| it.tracks().any(|track| track.name() != Track::Answers));
     ensure!(has_comments, "this record holds only the answers; fetch it without --answers");
     let mut out = BufWriter::new(io::stdout());
     out.write_all(export::COMMENTS_HEADING.as_bytes())?;

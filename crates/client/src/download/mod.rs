@@ -2,6 +2,7 @@
 //! a node that fails or lies costs only time.
 
 mod parts;
+mod remixes;
 mod sources;
 
 use std::{
@@ -16,10 +17,11 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use parmix_crypto::BatchId;
 use parmix_protocol::{
     Blob, Progress, Stage, State,
     chain::{Block, Finality, NodeId},
-    result::RoundResult,
+    result::{Outcome, RoundResult},
 };
 use parmix_record::{
     Answers, Blobs, Check, Checked, Flaw, Record, Replay, Verified, Verifier, Writer, check_result,
@@ -73,12 +75,23 @@ impl Client {
         dir: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Record, Error> {
+        let first = first.into();
+        self.through_remixes(|height| self.fetch_record_from(height, first, dir, &tell)).await
+    }
+
+    async fn fetch_record_from(
+        &self,
+        height: u64,
+        first: Option<NodeId>,
+        dir: &Path,
+        tell: impl Fn(Fetched<'_>) + Sync,
+    ) -> Result<Record, Error> {
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
-        let parts = self.parts(first.into(), &[], &dropped);
+        let parts = self.parts(first, &[], &dropped);
         let (round, count) = (self.round().clone(), Count::new(&tell));
         let answers_only = self.0.options.answers_only;
         let state = move |_: &_| {
-            let state = State::new(round.clone());
+            let state = State::new(round.clone()).record_from(height);
             if answers_only { state.answers_only() } else { state }
         };
         let writer = self.open(&parts, dir, state).await?;
@@ -101,13 +114,27 @@ impl Client {
         dir: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
+        let follow = |height| self.follow_record_from(height, cache, dir, &tell);
+        let verified = self.through_remixes(follow).await?;
+        let served = timeout(RESULT_WAIT, self.check_served(verified.result())).await;
+        served.unwrap_or(Ok(())).map_err(parmix_record::Error::Flaw)?;
+        Ok(verified)
+    }
+
+    async fn follow_record_from(
+        &self,
+        height: u64,
+        cache: Option<&str>,
+        dir: &Path,
+        tell: impl Fn(Fetched<'_>) + Sync,
+    ) -> Result<Verified, Error> {
         let cache = Endpoint::all(&Vec::from_iter(cache.map(String::from)), &self.0.options)?;
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(None, &cache, &dropped);
         let (round, count) = (self.round().clone(), Count::new(&tell));
         let answers_only = self.0.options.answers_only;
         let verifier = move |roll: &_| {
-            let verifier = Verifier::new(round.clone(), Clone::clone(roll));
+            let verifier = Verifier::new(round.clone(), Clone::clone(roll)).record_from(height);
             if answers_only { verifier.answers_only() } else { verifier }
         };
         let writer = self.open(&parts, dir, verifier).await?;
@@ -134,10 +161,7 @@ impl Client {
             }
         };
         let (writer, checked) = tokio::try_join!(board, run_as_blobs_arrive(checks, obtain, run))?;
-        let verified = off_thread(move || writer.finish(&checked)).await?;
-        let served = timeout(RESULT_WAIT, self.check_served(verified.result())).await;
-        served.unwrap_or(Ok(())).map_err(parmix_record::Error::Flaw)?;
-        Ok(verified)
+        Ok(off_thread(move || writer.finish(&checked)).await?)
     }
 
     /// Fails if more than T nodes serve a result other than the `right` one.
@@ -152,7 +176,8 @@ impl Client {
         while false_ones + answers.len() >= self.round().threshold()
             && let Some(answer) = answers.next().await
         {
-            if let Some(flaw) = answer.ok().and_then(|bytes| check_result(&bytes, right).err()) {
+            let other = answer.ok().filter(|bytes| !is_same_tally_of_another_attempt(bytes, right));
+            if let Some(flaw) = other.and_then(|bytes| check_result(&bytes, right).err()) {
                 false_ones += 1;
                 if false_ones >= self.round().threshold() {
                     return Err(flaw);
@@ -183,6 +208,25 @@ impl Client {
         let (dir, round, roll) = (dir.to_owned(), self.round().clone(), parts.roll().await?);
         Ok(off_thread(move || Writer::open(&dir, &round, &roll, || new_replay(&roll))).await?)
     }
+}
+
+/// Whether a node serves the result of an earlier or a later record of the round, and that has the right counts.
+fn is_same_tally_of_another_attempt(served: &[u8], right: &RoundResult) -> bool {
+    let Ok(served) = serde_json::from_slice::<RoundResult>(served) else { return false };
+    let (Outcome::Published { tally, .. }, Outcome::Published { tally: right_tally, .. }) =
+        (&served.outcome, &right.outcome)
+    else {
+        return false;
+    };
+    let (batches, right_batches) = (first_batches(&served), first_batches(right));
+    batches.len() == right_batches.len() && batches != right_batches && tally == right_tally
+}
+
+/// The first batch of each track of a result, which names the attempt.
+fn first_batches(result: &RoundResult) -> Vec<BatchId> {
+    let Outcome::Published { anonymity, comments, .. } = &result.outcome else { return Vec::new() };
+    let reports = [anonymity].into_iter().chain(comments.iter().map(|track| &track.anonymity));
+    reports.filter_map(|report| Some(report.first()?.figures.batches.first()?.batch)).collect()
 }
 
 /// Gives the verdict on the answers as soon as there is one, while the comments are still being mixed.

@@ -11,6 +11,7 @@ use std::{
 };
 
 use axum::{http::StatusCode, response::Response};
+use borsh::BorshDeserialize;
 use futures::{StreamExt, stream};
 use parmix_client::{Client, Error, Fetched, Options};
 use parmix_conformance::{
@@ -30,12 +31,14 @@ use crate::nodes::{Nodes, PLAY, Request, endless, honest, say, unfinished, untim
 
 /// Damage that only a folder can have: a live board goes on after the ending, for one. A follower never
 /// sees it as damage, and writes the undamaged record.
-const NOT_SERVED: [&str; 5] = [
+const NOT_SERVED: [&str; 7] = [
     "files-added",
     "files-blob-added",
     "files-result-missing",
     "board-magic-changed",
     "ending-block-added",
+    "files-blobs-of-a-replaced-attempt",
+    "ending-remix-in-a-block-after-an-abort",
 ];
 
 /// The frames of a `board.log` as one page, each with the log's finality, however damaged they are.
@@ -61,6 +64,15 @@ fn page(log: &[u8], from: usize) -> Option<Vec<u8>> {
     )
 }
 
+/// Says that the record ends with its last block.
+fn records(files: &Files) -> Option<Vec<u8>> {
+    let page = page(files.0.get(BOARD)?, 1)?;
+    let blocks = Vec::<(Block, Finality)>::try_from_slice(&page).ok()?;
+    let entries = blocks.iter().flat_map(|(block, _)| block.entries());
+    let remixes = entries.filter(|entry| matches!(entry[..], [1, _, _, 10, ..])).count();
+    serde_json::to_vec(&serde_json::json!({"remixes": remixes, "end_height": blocks.len()})).ok()
+}
+
 fn serve(files: &Files, request: &Request) -> Option<Response> {
     let name = match request.path.strip_prefix("/v1/").unwrap() {
         "manifest" => MANIFEST,
@@ -70,6 +82,7 @@ fn serve(files: &Files, request: &Request) -> Option<Response> {
     };
     let bytes = match name.strip_prefix("blocks?from=") {
         Some(from) => files.0.get(BOARD).and_then(|log| page(log, from.parse().unwrap())),
+        None if name == "records" => records(files),
         None => files.0.get(name).cloned(),
     };
     say(bytes.ok_or(StatusCode::NOT_FOUND))
@@ -86,7 +99,7 @@ async fn client_of(files: Files, answers_only: bool) -> Result<Client, Error> {
 }
 
 async fn follow_case(case: &Case, dir: &Path) -> Result<Verified, Error> {
-    let client = client_of(case.files.clone(), case.name == "valid-answers-alone").await?;
+    let client = client_of(case.files.clone(), case.name.contains("alone")).await?;
     client.follow_record(None, dir, |_| ()).await
 }
 

@@ -8,7 +8,7 @@ use parmix_crypto::{
 };
 use parmix_protocol::{Evidence, Extension, Signed, Statement, Submission, chain::NodeId};
 
-use super::Case;
+use super::{Case, Script, after};
 use crate::{Attempt, Parties, Plan, Play, TIMES};
 
 /// Every forged record.
@@ -29,17 +29,8 @@ pub fn cases() -> Vec<Case> {
         .flat_map(|stage| stage(Play::new(Plan::SMALL)))
         .chain(tracks())
         .chain(super::changed::forged())
+        .chain(super::remixed::forged())
         .collect()
-}
-
-type Script<'a> = &'a dyn Fn(&mut Play) -> &mut Play;
-
-/// Makes cases that go on from `start` by a script, and then honestly to the end.
-fn after(check: &'static str, start: &Play) -> impl Fn(&str, &'static str, Script) -> Case + use<> {
-    let start = start.clone();
-    move |name, says, script| {
-        Case::refused(check, name, says, script(&mut start.clone()).finish().files())
-    }
 }
 
 fn key_generation(play: Play) -> Vec<Case> {
@@ -171,7 +162,7 @@ fn mix_rules(mut play: Play) -> Vec<Case> {
     let take = |p: &mut Play, batch, step, author| {
         p.accept(&p.shuffle(batch, step, author));
     };
-    let shuffles = |name, says, from, slots: &[(u16, u16, u16)]| {
+    let shuffles = |name, says, from, slots: &[(u32, u16, u16)]| {
         let case = case(name, says, &|p| {
             p.mix_until(from);
             slots.iter().for_each(|&(batch, step, author)| take(p, batch, step, author));

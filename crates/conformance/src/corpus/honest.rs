@@ -1,7 +1,7 @@
 //! Valid records: at most T servers lie in each, and the board names them rightly.
 
 use parmix_crypto::{ServerId, hazmat};
-use parmix_protocol::Evidence;
+use parmix_protocol::{Evidence, Track};
 use parmix_record::folder;
 
 use super::Case;
@@ -27,6 +27,11 @@ pub fn cases() -> Vec<Case> {
         Case::valid(
             "blame-in-both-tracks",
             lies_in_both_tracks(&mut Play::new(Plan::APART)).files(),
+        ),
+        Case::valid("tracks-side-by-side", side_by_side().begin_comments().finish().files()),
+        Case::valid(
+            "answers-alone-with-comments-under-way",
+            side_by_side().without_comments().files(),
         ),
         whole("one-server", alone),
         whole("two-languages", Plan { translated: true, ..Plan::SMALL }),
@@ -64,6 +69,7 @@ pub fn cases() -> Vec<Case> {
     ];
     cases.extend(other_valid_forms());
     cases.extend(super::changed::honest());
+    cases.extend(super::remixed::honest());
     cases
 }
 
@@ -100,6 +106,14 @@ fn lies_in_both_tracks(play: &mut Play) -> &mut Play {
     play.mix();
     play.convict(&play.share(1, 2, false)).finish_track().begin_comments().mix_until(2);
     play.convict(&play.shuffle(4, 2, 0).marked()).finish()
+}
+
+/// The comments have had their last shuffle, and a lie, before the answers are published.
+fn side_by_side() -> Play {
+    let mut play = Play::new(Plan::APART);
+    play.mix_until(2).begin_comments().mix_until(1);
+    play.convict(&play.shuffle(4, 1, 0).marked()).mix().work_on(Track::Answers).finish_track();
+    play
 }
 
 fn identity_shuffle(play: &mut Play) -> &mut Play {

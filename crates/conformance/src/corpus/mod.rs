@@ -3,6 +3,7 @@
 mod changed;
 mod forged;
 mod honest;
+mod remixed;
 mod tampered;
 
 use std::{fs, io, path::Path};
@@ -11,7 +12,7 @@ use parmix_crypto::{MemberId, ServerId};
 use parmix_record::Signer;
 use serde::Serialize;
 
-use crate::Files;
+use crate::{Files, Play};
 
 /// One record, and the verdict on it.
 #[derive(Serialize)]
@@ -45,6 +46,16 @@ impl Case {
 
     fn by_member(self, member: u32) -> Self {
         Self { signer: Some(Signer::Member(MemberId(member))), ..self }
+    }
+}
+
+type Script<'a> = &'a dyn Fn(&mut Play) -> &mut Play;
+
+/// Makes cases that go on from `start` by a script, and then honestly to the end.
+fn after(check: &'static str, start: &Play) -> impl Fn(&str, &'static str, Script) -> Case + use<> {
+    let start = start.clone();
+    move |name, says, script| {
+        Case::refused(check, name, says, script(&mut start.clone()).finish().files())
     }
 }
 

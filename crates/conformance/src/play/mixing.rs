@@ -11,8 +11,8 @@ use parmix_crypto::{
     shuffle::{self, Shuffled, Slot},
 };
 use parmix_protocol::{
-    Blob, Evidence, MixTrack, Offer, OfferId, Signed, Source, Statement, Task, Track, TwoOffers,
-    layout::Layout,
+    Blob, Evidence, Loss, MixTrack, Offer, OfferId, Remix, Signed, Source, Statement, Task, Track,
+    TwoOffers, layout::Layout, result::RemixReport,
 };
 
 use super::Play;
@@ -21,18 +21,33 @@ use crate::Parties;
 #[derive(Clone)]
 pub(super) struct Mixing {
     pub coin: Digest,
-    /// The tracks that have begun. The last is the current one.
-    pub tracks: Vec<Arc<MixTrack>>,
-    pub batches: Vec<Batch>,
+    /// The latest attempt at each track that has begun.
+    pub tracks: BTreeMap<Track, Run>,
+    current: Track,
+    pub batches: BTreeMap<BatchId, Batch>,
+}
+
+/// One attempt at one track.
+#[derive(Clone)]
+pub(super) struct Run {
+    pub track: Arc<MixTrack>,
+    /// The earlier attempts that may have been decrypted.
+    pub decrypted_before: Vec<Layout>,
     distributed: bool,
     /// The author and the digest of each shuffle that the play went on from.
     shuffles: BTreeMap<Task, (ServerId, Digest)>,
     confirmed: BTreeSet<u16>,
+    /// The blobs of the record, each with its task.
+    kept: Vec<(Task, Blob)>,
 }
 
 impl Mixing {
+    fn run(&self) -> &Run {
+        &self.tracks[&self.current]
+    }
+
     fn layout(&self) -> Layout {
-        self.tracks.last().unwrap().layout()
+        self.run().track.layout()
     }
 }
 
@@ -105,43 +120,109 @@ impl Attempt {
 impl Play {
     /// Assigns the inputs to batches as the coin says, whether or not it is on the board.
     pub fn assign(&mut self) -> &mut Self {
-        let (tracks, batches, distributed, shuffles, confirmed) = Default::default();
-        let coin = self.coin();
-        self.mixing = Some(Mixing { coin, tracks, batches, distributed, shuffles, confirmed });
-        self.begin(self.round().manifest().form.tracks()[0])
+        let (coin, current) = (self.coin(), self.round().manifest().form.tracks()[0]);
+        let (tracks, batches) = Default::default();
+        self.mixing = Some(Mixing { coin, tracks, current, batches });
+        self.work_on(current)
     }
 
     /// Goes on to the comments, whether or not the answers are published.
     pub fn begin_comments(&mut self) -> &mut Self {
-        self.begin(Track::Comments)
+        self.work_on(Track::Comments)
     }
 
-    fn begin(&mut self, track: Track) -> &mut Self {
+    /// Makes `track` the one that is played from here on, and begins it if need be.
+    pub fn work_on(&mut self, track: Track) -> &mut Self {
+        self.mixing.as_mut().unwrap().current = track;
+        if self.mixing().tracks.contains_key(&track) {
+            return self;
+        }
         let (plan, inputs) = (self.parties.plan, self.inputs.len() as u32);
         let batches = Layout::batches_for(inputs, plan.assumed_known, plan.batches, plan.min_cell);
-        let track =
-            MixTrack::new(self.round(), self.keys(), Layout::new(inputs, batches).of(track));
+        self.begin(Layout::new(inputs, batches).of(track), Vec::new())
+    }
+
+    fn begin(&mut self, layout: Layout, decrypted_before: Vec<Layout>) -> &mut Self {
+        let track = Arc::new(MixTrack::new(self.round(), self.keys(), self.mixing().coin, layout));
         let mixing = self.mixing.as_mut().unwrap();
-        for numbers in track.layout().assign(&mixing.coin) {
+        for (id, numbers) in layout.batch_ids().zip(layout.assign(&mixing.coin)) {
             let mut batch = Batch::default();
             for number in numbers {
                 let columns = self.parties.round.manifest().form.columns(track.name());
                 self.inputs[number as usize].push_row(&columns, &mut batch.rows);
             }
-            mixing.batches.push(batch);
+            mixing.batches.insert(id, batch);
         }
-        mixing.tracks.push(Arc::new(track));
-        (mixing.distributed, mixing.shuffles, mixing.confirmed) = Default::default();
+        let (distributed, shuffles, confirmed, kept) = Default::default();
+        let run = Run { track, decrypted_before, distributed, shuffles, confirmed, kept };
+        mixing.tracks.insert(layout.track(), run);
+        mixing.current = layout.track();
         self
     }
 
+    /// The latest blob of the record that belongs to `batch`, as a loss.
+    pub fn loss(&self, batch: u32) -> Loss {
+        let mut kept = self.run_of(BatchId(batch)).kept.iter();
+        let (task, blob) = *kept.rfind(|(task, _)| task.batch().0 == batch).unwrap();
+        Loss { batch: task.batch(), blob }
+    }
+
+    /// Has a majority call a blob of `batch` lost, and begins the next attempt at its track.
+    pub fn remix(&mut self, batch: u32) -> &mut Self {
+        let majority = 0..self.round().majority() as u16;
+        self.remix_with(self.parties.remix(majority, self.loss(batch), self.now_ms))
+    }
+
+    /// Posts a remix, valid or not, and begins the next attempt at the track that it names.
+    pub fn remix_with(&mut self, remix: Remix) -> &mut Self {
+        let (Loss { batch, blob }, round) = (remix.0[0].body.loss, self.round().clone());
+        let old = self.run_of(batch).clone();
+        let layout = old.track.layout();
+        let steps = 2 * round.threshold();
+        let is_mixed = old.shuffles.len() == steps * usize::from(layout.batches());
+        let decrypted = is_mixed && old.confirmed.len() >= round.confirmations_needed();
+        let lost = old.kept.iter().find(|(task, kept)| task.batch() == batch && *kept == blob);
+        self.remixes.push(RemixReport {
+            track: layout.track(),
+            attempt: layout.attempt() + 1,
+            task: lost.map_or(Task::Share { batch }, |&(task, _)| task),
+            blob: blob.digest,
+            servers: remix.0.iter().map(|consent| consent.server).collect(),
+            decrypted,
+        });
+        let all_batches = round.manifest().form.tracks().len() as u32 * u32::from(layout.batches());
+        let earlier = old.decrypted_before.iter().copied().chain(decrypted.then_some(layout));
+        self.begin(layout.next_attempt(all_batches).unwrap(), earlier.collect());
+        self.drop_unrecorded_blobs().say(1, Statement::Remix(remix))
+    }
+
+    /// Leaves the comments out of the record and the result, as the answers' record does.
+    pub fn without_comments(&mut self) -> &mut Self {
+        self.work_on(Track::Answers).mixing.as_mut().unwrap().tracks.remove(&Track::Comments);
+        self.drop_unrecorded_blobs()
+    }
+
+    fn drop_unrecorded_blobs(&mut self) -> &mut Self {
+        let kept = self.mixing().tracks.values().flat_map(|run| &run.kept);
+        let kept = BTreeSet::from_iter(kept.map(|(_, blob)| blob.digest));
+        self.blobs.retain(|digest, _| kept.contains(digest));
+        self
+    }
+
+    /// Makes the anonymity report leave out the attempts that were replaced.
+    pub fn forget_decrypted_attempts(&mut self) {
+        for run in self.mixing.as_mut().unwrap().tracks.values_mut() {
+            run.decrypted_before.clear();
+        }
+    }
+
     /// A batch's ciphertexts as they now stand.
-    pub fn rows(&mut self, batch: u16) -> &mut Vec<u8> {
+    pub fn rows(&mut self, batch: u32) -> &mut Vec<u8> {
         &mut self.batch_mut(BatchId(batch)).rows
     }
 
     /// An honest shuffle of a batch as it now stands, labelled with this step and author.
-    pub fn shuffle(&self, batch: u16, step: u16, author: u16) -> Attempt {
+    pub fn shuffle(&self, batch: u32, step: u16, author: u16) -> Attempt {
         self.shuffle_with(batch, step, author, |slot, secret, input| {
             shuffle::shuffle(slot, self.track_of(slot.batch).key(), secret, input).unwrap()
         })
@@ -150,7 +231,7 @@ impl Play {
     /// A shuffle made in some other way.
     pub fn shuffle_with(
         &self,
-        batch: u16,
+        batch: u32,
         step: u16,
         author: u16,
         make: impl FnOnce(&Slot, &RoundSecret, &[u8]) -> Shuffled,
@@ -169,7 +250,7 @@ impl Play {
     }
 
     /// A server's decryption share of a batch as it now stands, true or false.
-    pub fn share(&self, batch: u16, author: u16, honest: bool) -> Attempt {
+    pub fn share(&self, batch: u32, author: u16, honest: bool) -> Attempt {
         let (batch, make) =
             (BatchId(batch), if honest { decrypt::share } else { hazmat::bad_share });
         let share = make(
@@ -182,8 +263,8 @@ impl Play {
     }
 
     /// The true plaintexts of a batch as it now stands.
-    pub fn plaintexts(&self, batch: u16) -> Vec<u8> {
-        let servers = self.able_from(batch).take(self.round().threshold());
+    pub fn plaintexts(&self, batch: u32) -> Vec<u8> {
+        let servers = self.able_from(batch as u16).take(self.round().threshold());
         let shares: Vec<_> = servers.map(|server| self.share(batch, server, true)).collect();
         let shares: Vec<_> = shares.iter().map(|s| (s.id.author, &s.blobs[0][..])).collect();
         let batch = BatchId(batch);
@@ -192,7 +273,7 @@ impl Play {
     }
 
     /// An offer of these plaintexts and their tally, with a claim about them that T+1 servers endorse.
-    pub fn output_of(&self, batch: u16, author: u16, plaintexts: Vec<u8>) -> Attempt {
+    pub fn output_of(&self, batch: u32, author: u16, plaintexts: Vec<u8>) -> Attempt {
         let batch = BatchId(batch);
         let tally = self.track_of(batch).count(&plaintexts);
         let mut attempt = self.attempt(Task::Output { batch }, author, vec![plaintexts, tally]);
@@ -214,7 +295,7 @@ impl Play {
     }
 
     /// The true output of a batch.
-    pub fn output(&self, batch: u16, author: u16) -> Attempt {
+    pub fn output(&self, batch: u32, author: u16) -> Attempt {
         self.output_of(batch, author, self.plaintexts(batch))
     }
 
@@ -244,7 +325,7 @@ impl Play {
             batch.next_step = step.0 + 1;
             batch.shuffled_in_phase.push(attempt.id.author.0);
             let OfferId { task, author } = attempt.id;
-            self.mixing.as_mut().unwrap().shuffles.insert(task, (author, attempt.offer().digest()));
+            self.run_mut(task.batch()).shuffles.insert(task, (author, attempt.offer().digest()));
         } else {
             batch.plaintexts = Some(attempt.blobs[0].clone());
         }
@@ -286,12 +367,13 @@ impl Play {
             for batch in layout.batch_ids() {
                 let Batch { next_step, shuffled_in_phase, .. } = self.batch(batch);
                 if *next_step == step {
-                    let author =
-                        self.able_from(batch.0 + step).find(|s| !shuffled_in_phase.contains(s));
+                    let author = self
+                        .able_from(batch.0 as u16 + step)
+                        .find(|s| !shuffled_in_phase.contains(s));
                     self.accept(&self.shuffle(batch.0, step, author.unwrap()));
                 }
             }
-            if step == self.parties.plan.tolerate && !self.mixing().distributed {
+            if step == self.parties.plan.tolerate && !self.mixing().run().distributed {
                 self.distribute();
             }
         }
@@ -305,7 +387,7 @@ impl Play {
 
     /// The confirmation of the mix as it now stands.
     pub fn confirmation(&self) -> Statement {
-        let Mixing { coin, shuffles, .. } = self.mixing();
+        let (coin, shuffles) = (self.mixing().coin, &self.mixing().run().shuffles);
         let shuffles = borsh::to_vec(&Vec::from_iter(shuffles.values())).unwrap();
         Statement::Confirm(Digest::tagged("parmix v3 mix", &[&coin.0, &shuffles]))
     }
@@ -313,7 +395,8 @@ impl Play {
     /// Posts a confirmation from each of these servers.
     pub fn confirm(&mut self, servers: impl IntoIterator<Item = u16>) -> &mut Self {
         for server in servers {
-            self.say(server, self.confirmation()).mixing.as_mut().unwrap().confirmed.insert(server);
+            let batch = self.mixing().layout().first_batch();
+            self.say(server, self.confirmation()).run_mut(batch).confirmed.insert(server);
         }
         self
     }
@@ -331,12 +414,12 @@ impl Play {
     /// Plays honestly until the current track is published. Servers confirm its mix if they must, unless
     /// any has done so already.
     pub fn finish_track(&mut self) -> &mut Self {
-        if self.mix().mixing().confirmed.is_empty() {
+        if self.mix().mixing().run().confirmed.is_empty() {
             self.confirm(0..self.round().confirmations_needed() as u16);
         }
         for batch in self.mixing().layout().batch_ids() {
             if self.batch(batch).plaintexts.is_none() {
-                let author = self.able_from(batch.0).next().unwrap();
+                let author = self.able_from(batch.0 as u16).next().unwrap();
                 self.accept(&self.output(batch.0, author));
             }
         }
@@ -355,13 +438,22 @@ impl Play {
             batch.source = parts.iter().map(|from| Blob::of(&from[layout.position(to)])).collect();
             batch.shuffled_in_phase.clear();
         }
-        self.mixing.as_mut().unwrap().distributed = true;
+        self.run_mut(layout.first_batch()).distributed = true;
         self
     }
 
     /// The track of a batch that has begun.
     pub fn track_of(&self, batch: BatchId) -> &MixTrack {
-        self.mixing().tracks.iter().find(|track| track.layout().contains(batch)).unwrap()
+        &self.run_of(batch).track
+    }
+
+    fn run_of(&self, batch: BatchId) -> &Run {
+        self.mixing().tracks.values().find(|run| run.track.layout().contains(batch)).unwrap()
+    }
+
+    fn run_mut(&mut self, batch: BatchId) -> &mut Run {
+        let mut runs = self.mixing.as_mut().unwrap().tracks.values_mut();
+        runs.find(|run| run.track.layout().contains(batch)).unwrap()
     }
 
     fn attempt(&self, task: Task, author: u16, blobs: Vec<Vec<u8>>) -> Attempt {
@@ -379,6 +471,8 @@ impl Play {
 
     pub(crate) fn keep(&mut self, attempt: &Attempt) -> &mut Self {
         self.blobs.extend(attempt.blobs.iter().map(|bytes| (Digest::of(bytes), bytes.clone())));
+        let (task, blobs) = (attempt.id.task, attempt.offer().blobs);
+        self.run_mut(task.batch()).kept.extend(blobs.into_iter().map(|blob| (task, blob)));
         self
     }
 
@@ -391,10 +485,10 @@ impl Play {
     }
 
     fn batch(&self, batch: BatchId) -> &Batch {
-        &self.mixing().batches[batch.index()]
+        &self.mixing().batches[&batch]
     }
 
     fn batch_mut(&mut self, batch: BatchId) -> &mut Batch {
-        &mut self.mixing.as_mut().unwrap().batches[batch.index()]
+        self.mixing.as_mut().unwrap().batches.get_mut(&batch).unwrap()
     }
 }

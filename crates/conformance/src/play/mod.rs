@@ -15,6 +15,7 @@ use parmix_crypto::{
 };
 use parmix_protocol::{
     Blamed, Changes, Extension, Round, Statement, Submission, Track, chain::Block,
+    result::RemixReport,
 };
 use rayon::prelude::*;
 
@@ -37,6 +38,8 @@ pub struct Play {
     pub blamed: Blamed,
     /// The changes to the roll that the result will state.
     pub changes: Option<Changes>,
+    /// The remixes that the result will state.
+    pub remixes: Vec<RemixReport>,
     /// The deals that the key will be made of.
     pub deals: BTreeMap<ServerId, Vec<u8>>,
     keys: Option<Arc<RoundKeys>>,
@@ -58,6 +61,7 @@ impl Play {
             blobs: BTreeMap::new(),
             blamed: Blamed::new(),
             changes: None,
+            remixes: Vec::new(),
             deals: BTreeMap::new(),
             keys: None,
             key_shares: BTreeMap::new(),
@@ -78,6 +82,12 @@ impl Play {
         let (height, entries) = (self.blocks.len() as u64 + 1, entries.into_iter().collect());
         self.blocks.push(Block::new(height, self.tip(), self.now_ms, entries).in_view(7 * height));
         self
+    }
+
+    /// Adds an entry to the last block.
+    pub fn add_to_last_block(&mut self, entry: Bytes) -> &mut Self {
+        let last = self.blocks.pop().unwrap();
+        self.post(last.entries().iter().cloned().chain([entry]))
     }
 
     /// Sets the time of the blocks to come.

@@ -18,12 +18,18 @@ impl Play {
     pub fn result(&self) -> RoundResult {
         let (plan, inputs) = (self.parties.plan, self.inputs.len() as u32);
         let published = self.mixing.iter().flat_map(|mixing| {
-            mixing.tracks.iter().filter_map(move |track| {
-                let batches = track.layout().batch_ids().map(|it| &mixing.batches[it.index()]);
+            mixing.tracks.values().filter_map(move |run| {
+                let track = &run.track;
+                let batches = track.layout().batch_ids().map(|it| &mixing.batches[&it]);
                 let outputs: Vec<_> = batches.filter_map(|it| it.plaintexts.as_deref()).collect();
                 let result = TrackResult {
                     tally: Tally::of(track.form(), &outputs.concat()),
-                    anonymity: anonymity::report(track.layout(), &mixing.coin, plan.assumed_known),
+                    anonymity: anonymity::report(
+                        track.layout(),
+                        &run.decrypted_before,
+                        &mixing.coin,
+                        plan.assumed_known,
+                    ),
                 };
                 (!outputs.is_empty()).then_some((track.name(), result))
             })
@@ -55,6 +61,7 @@ impl Play {
             blamed: Blame::all(&self.blamed),
             extensions: self.extensions.iter().map(Into::into).collect(),
             changes: self.changes.clone(),
+            remixes: self.remixes.clone(),
         }
     }
 

@@ -8,6 +8,7 @@ mod intake;
 mod keygen;
 mod manifest;
 mod mixing;
+mod remix;
 mod tracks;
 
 use parmix_conformance::{Plan, Play};

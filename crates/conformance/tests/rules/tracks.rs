@@ -14,16 +14,23 @@ fn answers_published() -> Play {
 }
 
 #[test]
-fn no_comment_is_shuffled_until_every_output_of_the_answers_is_accepted() {
+fn no_comment_is_decrypted_until_every_output_of_the_answers_is_accepted() {
     let mut play = Play::new(Plan::APART);
-    play.mix();
-    let first_shuffle = play.clone().begin_comments().shuffle(3, 0, 0);
+    let share = play.mix().begin_comments().mix().share(3, 0, true);
     for batch in 0..3 {
-        let verdict = judge(&play, 0, Statement::Offer(first_shuffle.offer()));
-        assert_eq!(verdict, Err(Invalid::NotDue(first_shuffle.id.task)));
+        let verdict = judge(&play, 0, Statement::Offer(share.offer()));
+        assert_eq!(verdict, Err(Invalid::NotDue(share.id.task)));
         play.accept(&play.output(batch, 0));
     }
-    assert_eq!(judge(&play, 0, Statement::Offer(first_shuffle.offer())), Ok(()));
+    assert_eq!(judge(&play, 0, Statement::Offer(share.offer())), Ok(()));
+}
+
+#[test]
+fn the_last_shuffle_of_the_comments_does_not_end_aborts() {
+    let mut play = Play::new(Plan::APART);
+    play.mix_until(5).begin_comments().mix();
+    assert_eq!(judge(&play, 3, Statement::Abort("too slow".into())), Ok(()));
+    assert_eq!(stage(&play), Stage::Mixing);
 }
 
 #[test]

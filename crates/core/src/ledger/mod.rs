@@ -27,7 +27,7 @@ mod statements;
 mod tick;
 mod voting;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 pub use admission::{Admission, Authentic, Retry};
 use intake::Intake;
@@ -76,8 +76,6 @@ pub struct Ledger {
     /// The extensions as they were last written to the journal.
     saved_extensions: Mutex<Extensions>,
     intake: Mutex<Intake>,
-    /// The numbers of the inputs that the coin gave to each batch, of every track.
-    assignment: OnceLock<Vec<Vec<u32>>>,
     snapshots: watch::Sender<Snapshot>,
 }
 
@@ -96,7 +94,6 @@ impl Ledger {
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
-            assignment: OnceLock::new(),
             round,
             roll,
             me,
@@ -228,11 +225,10 @@ impl Ledger {
 
     /// The ciphertexts that the coin assigned to a batch.
     pub fn batch(&self, mix: &Mix, batch: BatchId) -> Result<Vec<u8>, JobError> {
-        let assign = || mix.tracks().flat_map(|it| it.layout().assign(&mix.coin())).collect();
-        let numbers = self.assignment.get_or_init(assign).get(batch.index());
+        let track = mix.attempt_of(batch).ok_or(JobError::NotDue)?.track();
         // The state's lock is not held while the rows are read, or blocks would wait for that.
         let inputs = self.state.read().inputs().clone();
-        Ok(inputs.rows(mix.track_of(batch).name(), numbers.ok_or(JobError::NotDue)?)?)
+        Ok(inputs.rows(track.name(), track.inputs_of(batch))?)
     }
 }
 

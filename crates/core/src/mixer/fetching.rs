@@ -8,7 +8,7 @@ use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task};
 
 use super::Mixer;
-use crate::scheduler::Duty;
+use crate::scheduler::{Duty, current};
 
 /// Blobs, with the task that they are wanted for and this server's place in the line for it. The place of
 /// an author is 0, and its checkers follow.
@@ -48,7 +48,8 @@ impl Mixer {
     /// A batch of the second phase has a part from every batch of the first. Its committee fetches each
     /// part once that is accepted, while the slowest batches are still being shuffled.
     fn for_second_phase(&self, progress: &Progress, mix: &Mix) -> Vec<Want> {
-        let (step, batches) = (Step(mix.phase_steps()), mix.layout().batch_ids());
+        let layout = current(mix).track().layout();
+        let (step, batches) = (Step(mix.phase_steps()), layout.batch_ids());
         let last = |batch| Task::Shuffle { batch, step: Step(step.0 - 1) };
         let accepted =
             Vec::from_iter(batches.clone().filter_map(|it| mix.accepted_offer(last(it))));
@@ -62,7 +63,7 @@ impl Mixer {
             Some((
                 task,
                 place,
-                accepted.iter().filter_map(|it| it.held_at(mix.layout().position(batch))).collect(),
+                accepted.iter().filter_map(|it| it.held_at(layout.position(batch))).collect(),
             ))
         };
         batches.filter_map(want).collect()

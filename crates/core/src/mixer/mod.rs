@@ -231,16 +231,15 @@ impl Mixer {
     fn ceremony(&self, progress: &Progress) -> Vec<Job> {
         let (keygen, me) = (progress.keygen(), &self.me);
         let to_mix = progress.seal().is_some() && !progress.too_few_inputs();
-        let to_confirm =
-            |mix: &&Mix| mix.to_confirm().is_some() && !mix.confirmed_by().contains(me);
         let jobs = [
             (keygen.keys().is_some() && progress.key().is_none(), Job::AnnounceKey),
             (to_mix && progress.mix().is_none() && !progress.has_coin_share(*me), Job::Coin),
             (progress.too_few_inputs(), Job::Abort),
         ];
         let deal = keygen.next_part(*me).map(|part| Job::Deal { part });
-        let confirm =
-            progress.mix().filter(to_confirm).map(|mix| Job::Confirm(mix.layout().track()));
+        let to_confirm = progress.mix().into_iter().flat_map(Mix::to_confirm);
+        let unsigned = to_confirm.filter(|group| !group.confirmed_by.contains(me));
+        let confirm = unsigned.map(|group| Job::Confirm(group.digest));
         jobs.into_iter()
             .filter_map(|(due, job)| due.then_some(job))
             .chain(deal)

@@ -148,5 +148,5 @@ pub fn may_fetch_for_public(progress: &Progress, task: Task) -> bool {
 
 fn still_mixing(progress: &Progress, task: Task) -> Option<&Mix> {
     let running = progress.mix().filter(|_| progress.ending().is_none());
-    running.filter(|mix| mix.layout().contains(task.batch()))
+    running.filter(|mix| mix.attempt_of(task.batch()).is_some_and(|it| !it.is_published()))
 }

@@ -29,12 +29,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use call::{Call, CallState, Calls};
 use demotions::Demotions;
-pub use duty::{Duty, Queue};
+pub use duty::{Duty, Queue, current};
 use duty::{beaten_shuffles, committee, needed, open_duties};
 use order::Order;
 pub use order::{first_choice, follows_on};
 use parmix_crypto::{BatchId, ServerId};
-use parmix_protocol::{Mix, OfferId, Progress, Task, Track};
+use parmix_protocol::{Mix, OfferId, Progress, Task, layout::Layout};
 use timeouts::Timeouts;
 
 use crate::{
@@ -51,7 +51,7 @@ pub struct Scheduler {
     spot_checks: Vec<OfferId>,
     timeouts: Timeouts,
     demotions: Demotions,
-    track: Option<Track>,
+    track: Option<Layout>,
     contact: Contact,
     now_ms: u64,
 }
@@ -71,7 +71,8 @@ impl Scheduler {
             return self.duties.clear();
         };
         // Each track has batches of its own size.
-        if self.track.replace(mix.layout().track()) != Some(mix.layout().track()) {
+        let layout = current(mix).track().layout();
+        if self.track.replace(layout) != Some(layout) {
             (self.order, self.timeouts) = Default::default();
             self.demotions.forget_usual_times();
         }
@@ -310,8 +311,8 @@ impl Scheduler {
     /// counted on. The short timeout applies once T+1 other batches have outputs on offer.
     fn is_stuck(&self, mix: &Mix, batch: BatchId, share: &Call) -> bool {
         let has_output = |&batch: &BatchId| mix.offers_for(Task::Output { batch }).next().is_some();
-        let is_behind =
-            mix.layout().batch_ids().filter(has_output).count() >= mix.phase_steps().into();
+        let is_behind = mix.track_of(batch).layout().batch_ids().filter(has_output).count()
+            >= mix.phase_steps().into();
         let limit_ms = self.timeouts.limit_ms(Queue::Making, mix);
         let limit_ms = self.timeouts.short_limit_ms().filter(|_| is_behind).unwrap_or(limit_ms);
         let is_overdue = |call: &Call| call.is_late || call.waited_ms > limit_ms;

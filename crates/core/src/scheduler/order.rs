@@ -9,17 +9,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Mix, OfferId, Progress, Task};
 
-use super::Duty;
+use super::{Duty, current};
 
 /// Whose turn `task` is when nobody fails, once its input is accepted.
 pub fn first_choice(progress: &Progress, task: Task) -> Option<ServerId> {
-    let (mix, servers) = (progress.mix()?, progress.round().server_count() as u16);
+    let (mix, servers) = (progress.mix()?, progress.round().server_count() as u32);
     let turn = match task {
-        Task::Shuffle { batch, step } if !follows_on(mix, task) => batch.0 + step.0,
-        Task::Shuffle { step, .. } => author_before(mix, task, step)?.0 + 1,
-        Task::Share { .. } | Task::Output { .. } => author_before(mix, task, Step(mix.steps()))?.0,
+        Task::Shuffle { batch, step } if !follows_on(mix, task) => {
+            batch.0 % servers + u32::from(step.0)
+        }
+        Task::Shuffle { step, .. } => u32::from(author_before(mix, task, step)?.0) + 1,
+        Task::Share { .. } | Task::Output { .. } => {
+            author_before(mix, task, Step(mix.steps()))?.0.into()
+        }
     };
-    Some(ServerId(turn % servers))
+    Some(ServerId((turn % servers) as u16))
 }
 
 /// Whether `task` shuffles the output of one earlier shuffle, so that it can be begun in advance.
@@ -62,10 +66,11 @@ impl Order {
     /// checked at each step, so that a liar gets named. Every node picks the same one: the first that is
     /// still open, and none once one of them has been accepted.
     pub(super) fn is_spot_check(&self, progress: &Progress, mix: &Mix, id: OfferId) -> bool {
-        let at_this_step = mix.layout().batch_ids().map(|batch| match id.task {
-            Task::Shuffle { step, .. } => Task::Shuffle { batch, step },
-            _ => Task::Output { batch },
-        });
+        let at_this_step =
+            mix.track_of(id.task.batch()).layout().batch_ids().map(|batch| match id.task {
+                Task::Shuffle { step, .. } => Task::Shuffle { batch, step },
+                _ => Task::Output { batch },
+            });
         let out_of_turn = at_this_step.filter(|&task| {
             mix.offer(OfferId { task, ..id }).is_some()
                 && self.turn(progress, task) != Some(id.author)
@@ -95,7 +100,8 @@ fn stand_ins(progress: &Progress, mix: &Mix) -> Option<BTreeMap<Task, ServerId>>
     }
     let is_orphan =
         |&task: &Task| first_choice(progress, task).is_some_and(|it| failed.contains(&it));
-    let tasks = mix.layout().batch_ids().map(|batch| Task::Shuffle { batch, step });
+    let tasks =
+        current(mix).track().layout().batch_ids().map(|batch| Task::Shuffle { batch, step });
     let orphans: Vec<_> = tasks.filter(is_orphan).collect();
     let working: Vec<_> = progress.round().servers().filter(|it| !failed.contains(it)).collect();
     let deal = |(place, &task)| Some((task, *working.get(place * working.len() / orphans.len())?));
@@ -105,7 +111,8 @@ fn stand_ins(progress: &Progress, mix: &Mix) -> Option<BTreeMap<Task, ServerId>>
 /// The servers that the ring skipped at `step`, and that had no part in any shuffle accepted then.
 fn passed_over(progress: &Progress, mix: &Mix, step: Step) -> Option<BTreeSet<ServerId>> {
     let (mut skipped, mut active) = (BTreeSet::new(), BTreeSet::new());
-    for task in mix.layout().batch_ids().map(|batch| Task::Shuffle { batch, step }) {
+    for task in current(mix).track().layout().batch_ids().map(|batch| Task::Shuffle { batch, step })
+    {
         let accepted = mix.accepted_offer(task)?;
         let ring = ring_from(progress, first_choice(progress, task)?);
         skipped.extend(ring.take_while(|&server| server != accepted.id().author));

@@ -70,7 +70,8 @@ impl Timeouts {
     /// How long a server may take over one duty.
     pub(super) fn limit_ms(&self, queue: Queue, mix: &Mix) -> u64 {
         let learned = |times: &Times| Some(FLOOR_MS + SLACK * times.usual_ms?);
-        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * mix.layout().size(BatchId(0)) as u64;
+        let layout = super::current(mix).track().layout();
+        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * layout.size(layout.first_batch()) as u64;
         let making = learned(&self.shuffles).unwrap_or(guess);
         match queue {
             Queue::Making => making,

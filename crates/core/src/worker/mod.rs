@@ -62,7 +62,7 @@ impl Worker for Honest {
             Job::ShuffleAhead(id) => {
                 return self.anticipate(progress, mix?, id).map(|()| Vec::new());
             }
-            Job::Confirm(_) => one_confirmation::confirm(self.disk.as_ref(), mix?)?,
+            Job::Confirm(digest) => one_confirmation::confirm(self.disk.as_ref(), mix?, digest)?,
             Job::Share { batch } => self.share(progress, accepted(progress, batch)?)?,
             Job::Combine { batch, ref shares } => {
                 self.combine(progress, accepted(progress, batch)?, shares)?

@@ -1,18 +1,41 @@
-//! The rule behind strict secrecy: a server confirms at most one mix for each track, whatever restarts come between.
+//! The rule behind strict secrecy: a server confirms at most one mix for each attempt at a track, and only mixes
+//! of one seal, whatever restarts come between.
 
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{Mix, Statement};
 
 use crate::disk::{Disk, Note};
 use crate::job::JobError;
 
-/// The only way to a confirmation. The mix's digest is in the journal before the statement exists.
-pub(super) fn confirm(disk: &dyn Disk, mix: &Mix) -> Result<Statement, JobError> {
-    let digest = mix.to_confirm().ok_or(JobError::NotDue)?;
-    let note = Note::Confirmation(mix.layout().track());
-    match disk.note(note) {
-        None => disk.write_note(note, &digest.0)?,
-        Some(earlier) if *earlier == digest.0 => {}
-        Some(_) => return Err(JobError::SecondConfirmation),
+/// All that a server has confirmed.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Confirmed {
+    /// The coin, which commits to the seal.
+    coin: Digest,
+    /// The digest of each attempt's mix, by its first batch.
+    attempts: BTreeMap<BatchId, Digest>,
+}
+
+/// The only way to a confirmation. What it covers is in the journal before the statement exists.
+pub(super) fn confirm(disk: &dyn Disk, mix: &Mix, digest: Digest) -> Result<Statement, JobError> {
+    let group = mix.to_confirm().into_iter().find(|group| group.digest == digest);
+    let group = group.ok_or(JobError::NotDue)?;
+    let mut confirmed = match disk.note(Note::Confirmations) {
+        Some(bytes) => borsh::from_slice(&bytes)?,
+        None => Confirmed { coin: mix.coin(), attempts: BTreeMap::new() },
+    };
+    // On a fork, a remix must not be a way to have a second set of inputs decrypted.
+    if confirmed.coin != mix.coin() {
+        return Err(JobError::SecondConfirmation);
     }
+    for (attempt, digest) in group.attempts {
+        if *confirmed.attempts.entry(attempt).or_insert(digest) != digest {
+            return Err(JobError::SecondConfirmation);
+        }
+    }
+    disk.write_note(Note::Confirmations, &borsh::to_vec(&confirmed)?)?;
     Ok(Statement::Confirm(digest))
 }

@@ -129,7 +129,7 @@ fn large_batches_give_the_same_bytes_on_every_backend() {
     });
     assert_eq!(
         digests,
-        ["23879d5a1ee6acba0d631d60", "4a9d17f141e692e5bfd72834", "6e234bea80c3a987bc167e6a"]
+        ["4480b7b08c394cf334b5f943", "26cb5501dcb5b1c19153e842", "eb68451a357ca9f1149baefc"]
     );
 }
 

@@ -18,7 +18,9 @@ mod tests;
 use std::collections::BTreeSet;
 
 use parmix_crypto::{Digest, ServerId};
-use parmix_protocol::{Entry, Extension, Offer, OfferId, Reason, Round, Statement, chain::Block};
+use parmix_protocol::{
+    Entry, Extension, Offer, OfferId, Reason, Remix, Round, Statement, chain::Block,
+};
 use serde::{Deserialize, Serialize};
 
 use self::{ballots::Ballots, findings::Findings};
@@ -74,7 +76,7 @@ impl Judge {
     pub fn new(terms: Terms) -> Self {
         Self {
             ballots: Ballots::default(),
-            shuffles: Shuffles::new(terms.tolerate, terms.tracks),
+            shuffles: Shuffles::new(terms.tolerate, terms.tracks.into()),
             terms,
             has_board: false,
             is_sealed: false,
@@ -151,6 +153,7 @@ impl Judge {
                 }
                 Ok(Entry::Statement(signed)) if signed.check(round).is_ok() => match signed.body {
                     Statement::Extend(extension) => self.extension(round, &extension),
+                    Statement::Remix(remix) => self.remix(round, &remix),
                     statement => self.statement(signed.server, statement, &mut changes),
                 },
                 _ => self.found.note_if(true, 2, "a forged entry is on the board", case),
@@ -163,7 +166,17 @@ impl Judge {
         if !self.is_sealed && !self.may_abort() {
             self.is_sealed = true;
             self.ballots.sealed(&mut self.found);
-            self.shuffles.batches = self.terms.batches(self.ballots.inputs);
+            self.shuffles.batches = self.terms.batches(self.ballots.inputs).into();
+        }
+    }
+
+    fn remix(&mut self, round: &Round, Remix(consents): &Remix) {
+        let signed = consents.iter().filter(|consent| consent.check(round).is_ok());
+        let signers: BTreeSet<_> = signed.map(|consent| consent.server).collect();
+        let has_majority = 2 * signers.len() > self.terms.servers;
+        self.found.note_if(!has_majority, 4, "a remix lacks a majority", signers.len());
+        if let Some(consent) = consents.first() {
+            self.shuffles.remix(consent.body.loss.batch.0, &mut self.found);
         }
     }
 
@@ -208,7 +221,7 @@ impl Judge {
             }
             Statement::Abort(_) => {
                 let what = "a request to abort came after the last shuffle";
-                self.found.note_if(self.shuffles.mixed_tracks() > 0, 2, what, case);
+                self.found.note_if(self.shuffles.first_track_was_mixed(), 2, what, case);
                 self.abort_requests.insert(server);
                 return;
             }

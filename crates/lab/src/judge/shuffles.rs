@@ -8,7 +8,7 @@ use parmix_protocol::{OfferId, Task};
 use super::{findings::Findings, terms::Terms};
 
 /// A batch and a step.
-pub type Slot = (u16, u16);
+pub type Slot = (u32, u16);
 
 /// An offer on the board.
 struct SeenOffer {
@@ -22,9 +22,10 @@ struct SeenOffer {
 pub struct Shuffles {
     /// T+1.
     phase_len: u16,
-    tracks: u16,
+    /// The number of the first batch of each track's latest attempt, in units of `batches`.
+    tracks: Vec<u32>,
     /// How many batches each track has; 0 before the seal.
-    pub(super) batches: u16,
+    pub(super) batches: u32,
     offers: BTreeMap<OfferId, SeenOffer>,
     accepted: BTreeMap<Slot, OfferId>,
     /// The first digest that each server was seen to sign for each shuffle, on the board or off it.
@@ -42,12 +43,12 @@ pub fn slot(task: Task) -> Option<Slot> {
 }
 
 impl Shuffles {
-    pub(super) fn new(tolerate: u16, tracks: u16) -> Self {
-        Self { phase_len: tolerate + 1, tracks, ..Self::default() }
+    pub(super) fn new(tolerate: u16, tracks: u32) -> Self {
+        Self { phase_len: tolerate + 1, tracks: (0..tracks).collect(), ..Self::default() }
     }
 
     /// How many batches each track has, once the inputs are sealed.
-    pub fn batches(&self) -> u16 {
+    pub fn batches(&self) -> u32 {
         self.batches
     }
 
@@ -63,21 +64,42 @@ impl Shuffles {
 
     /// How many tracks have had the last shuffle of every batch.
     pub fn mixed_tracks(&self) -> usize {
-        (0..self.tracks).filter(|track| self.may_decrypt(track * self.batches)).count()
+        self.tracks.iter().filter(|&track| self.may_decrypt(track * self.batches)).count()
+    }
+
+    /// Whether any attempt at the first track has, which ends aborts.
+    pub(super) fn first_track_was_mixed(&self) -> bool {
+        let latest = self.tracks.first().copied().unwrap_or(0);
+        let mut attempts = (0..=latest).step_by(self.tracks.len().max(1));
+        attempts.any(|track| self.may_decrypt(track * self.batches))
     }
 
     /// Whether every track has.
     pub fn is_mixed(&self) -> bool {
-        self.mixed_tracks() == usize::from(self.tracks)
+        self.mixed_tracks() == self.tracks.len()
     }
 
     /// Whether every batch in the track of `batch` has had its last shuffle.
-    pub fn may_decrypt(&self, batch: u16) -> bool {
+    pub fn may_decrypt(&self, batch: u32) -> bool {
         self.all_passed(batch, 2 * self.phase_len - 1)
     }
 
+    /// Whether `batch` is of its track's latest attempt.
+    pub fn is_current(&self, batch: u32) -> bool {
+        batch.checked_div(self.batches).is_some_and(|track| self.tracks.contains(&track))
+    }
+
+    /// Notes a remix of the track of `batch`.
+    pub(super) fn remix(&mut self, batch: u32, found: &mut Findings) {
+        found.note_if(!self.is_current(batch), 3, "one attempt was replaced twice", batch);
+        let (tracks, replaced) = (self.tracks.len() as u32, batch.checked_div(self.batches));
+        for track in self.tracks.iter_mut().filter(|track| Some(**track) == replaced) {
+            *track += tracks;
+        }
+    }
+
     /// Whether every batch in the track of `batch` has passed `step`.
-    fn all_passed(&self, batch: u16, step: u16) -> bool {
+    fn all_passed(&self, batch: u32, step: u16) -> bool {
         batch.checked_rem(self.batches).is_some_and(|position| {
             let mut track = batch - position..batch - position + self.batches;
             track.all(|batch| self.accepted.contains_key(&(batch, step)))
@@ -127,9 +149,7 @@ impl Shuffles {
 
     fn accept(&mut self, (batch, step): Slot, id: OfferId, found: &mut Findings) {
         let is_in_order = match step {
-            0 => {
-                batch < self.batches || (batch < self.tracks * self.batches && self.may_decrypt(0))
-            }
+            0 => self.is_current(batch),
             _ if step == self.phase_len => self.all_passed(batch, step - 1),
             _ => self.accepted.contains_key(&(batch, step - 1)),
         };

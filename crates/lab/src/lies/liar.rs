@@ -299,7 +299,10 @@ impl Liar {
             let needs_decryption =
                 matches!(timed_lie.name, Name::BadShare | Name::FalseAccuse | Name::FalseTally);
             timed_lie.has_begun(self, progress)
-                && (!needs_decryption || progress.mix().is_some_and(Mix::is_shuffled))
+                && (!needs_decryption
+                    || progress
+                        .mix()
+                        .is_some_and(|mix| parmix_core::scheduler::current(mix).is_shuffled()))
         };
         self.accomplices.contains(&server) && self.timed_lies.iter().all(is_due)
     }

@@ -204,7 +204,7 @@ impl Watch {
     /// Even part of a second shuffle is one too many.
     fn release(&mut self, node: usize, slot: Slot, blobs: &[Blob]) {
         let is_split = slot.1 + 1 == self.phase_steps();
-        let parts = if is_split { self.judge.shuffles().batches().into() } else { 1 };
+        let parts = if is_split { self.judge.shuffles().batches() as usize } else { 1 };
         let exposed = self.released.entry((node, slot)).or_default();
         exposed.extend(blobs);
         assert!(exposed.len() <= parts + 1, "node {node} lets out a second shuffle of {slot:?}");
@@ -285,7 +285,7 @@ impl Watch {
             outputs
                 .extend(rows.map(|row| fingerprint(track.name(), form.decode_row(row).as_ref())));
             assert_eq!(tally, Tally::of(form, &plaintexts), "the tally is not the outputs'");
-            let batches = usize::from(self.judge.shuffles().batches());
+            let batches = self.judge.shuffles().batches() as usize;
             let covers_all = anonymity.iter().all(|it| it.figures.batches.len() == batches);
             assert!(
                 !anonymity.is_empty() && covers_all,

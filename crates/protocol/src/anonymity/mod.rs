@@ -4,6 +4,10 @@
 //! *unknown* messages went from input batch `i` to output batch `j` (Borisov, 2005). With one honest
 //! shuffle a batch and phase it learns nothing more, and a given unknown sender in `i` wrote a given
 //! unknown output in `j` with probability `H[i][j] / (H[i][·] · H[·][j])`.
+//!
+//! After a remix the attacker may have seen several attempts decrypted. Their assignments are independent, so
+//! to first order their leaks add up. The figures take the largest leak of each earlier attempt off those of
+//! the last.
 
 #[cfg(test)]
 mod tests;
@@ -72,19 +76,55 @@ pub struct TooManyKnown {
 
 /// A track's report: a scenario for each stated share, then one for `assumed_known`.
 ///
-/// Nobody knows which inputs an attacker holds, so each known set is drawn from the coin.
-pub fn report(layout: Layout, coin: &Digest, assumed_known: u32) -> Vec<Scenario> {
+/// Nobody knows which inputs an attacker holds, so each known set is drawn from the coin. `earlier` are the
+/// track's other attempts that may have been decrypted.
+pub fn report(
+    layout: Layout,
+    earlier: &[Layout],
+    coin: &Digest,
+    assumed_known: u32,
+) -> Vec<Scenario> {
     let inputs = u64::from(layout.inputs());
     let stated = STATED_PERCENTS.map(|percent| (Some(percent), inputs * u64::from(percent) / 100));
     stated
         .into_par_iter()
         .chain([(None, inputs.min(assumed_known.into()))])
         .map(|(known_percent, known)| {
-            let mut unknown = Unknown::everything(layout);
-            unknown.draw_known(coin, known);
-            Scenario { known_percent, figures: unknown.figures() }
+            let figures = drawn(layout, coin, known).less_leaks_of(earlier, coin);
+            Scenario { known_percent, figures }
         })
         .collect()
+}
+
+fn drawn(layout: Layout, coin: &Digest, known: u64) -> Figures {
+    let mut unknown = Unknown::everything(layout);
+    unknown.draw_known(coin, known);
+    unknown.figures()
+}
+
+impl Figures {
+    /// What is left when the `earlier` attempts were decrypted too, with as many inputs known.
+    #[must_use]
+    pub fn less_leaks_of(mut self, earlier: &[Layout], coin: &Digest) -> Self {
+        let ideal = self.ideal_entropy_bits;
+        let less_leak = |bits: f64, earlier_bits: f64| (bits - (ideal - earlier_bits)).max(0.0);
+        for &layout in earlier {
+            let other = drawn(layout, coin, self.known_inputs);
+            let (mut entropy, mut min_entropy) = (ideal, ideal);
+            for batch in other.batches.iter().filter(|batch| batch.unknown_outputs > 0) {
+                entropy = entropy.min(batch.entropy_bits);
+                min_entropy = min_entropy.min(batch.min_entropy_bits);
+            }
+            self.worst_sender_entropy_bits =
+                less_leak(self.worst_sender_entropy_bits, other.worst_sender_entropy_bits);
+            for batch in self.batches.iter_mut().filter(|batch| batch.unknown_outputs > 0) {
+                batch.entropy_bits = less_leak(batch.entropy_bits, entropy);
+                batch.min_entropy_bits = less_leak(batch.min_entropy_bits, min_entropy);
+                batch.effective_set = batch.entropy_bits.exp2();
+            }
+        }
+        self
+    }
 }
 
 /// The exact figures for a known set, given each known input's input batch and output batch.
@@ -118,7 +158,7 @@ impl Unknown {
     /// is known with probability (known still to draw) / (messages left).
     fn draw_known(&mut self, coin: &Digest, mut known: u64) {
         let mut hasher = blake3::Hasher::new_derive_key("parmix v3 known inputs");
-        let mut stream = hasher.update(&coin.0).update(&[self.layout.track().tag()]).finalize_xof();
+        let mut stream = hasher.update(&coin.0).update(&self.layout.tag()).finalize_xof();
         let mut buffer = [[0; 4]; 4096];
         let mut left = u64::from(self.layout.inputs());
         for cell in self.cells.iter_mut().flatten() {

@@ -99,7 +99,7 @@ fn each_scenario_draws_exactly_its_share() {
         (7, 9, [0, 0, 2, 6, 7]),
         (200_001, 123, [0, 20_000, 80_000, 180_000, 123]),
     ] {
-        let report = report(Layout::new(inputs, 3), &Digest::of(b"coin"), assumed);
+        let report = report(Layout::new(inputs, 3), &[], &Digest::of(b"coin"), assumed);
         assert!(report.iter().map(|scenario| scenario.figures.known_inputs).eq(expected));
         assert!(!serde_json::to_string(&report).unwrap().contains("bits\":null"));
     }
@@ -119,7 +119,7 @@ fn every_known_set_is_drawn_equally_often() {
 
 #[test]
 fn a_large_round_loses_almost_nothing_to_parallel_mixing() {
-    let report = report(Layout::new(200_000, 9), &Digest::of(b"coin"), 0);
+    let report = report(Layout::new(200_000, 9), &[], &Digest::of(b"coin"), 0);
     let Figures { ideal_entropy_bits: ideal, worst_sender_entropy_bits: worst, .. } =
         report[2].figures;
     assert!((16.872..16.873).contains(&ideal));

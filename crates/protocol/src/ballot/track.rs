@@ -39,7 +39,7 @@ pub enum Comments {
 pub enum Track {
     /// Whole ballots: the only track of a round with comments together.
     Ballots = 0,
-    /// The answers, which are mixed and published first.
+    /// The answers, which are published first.
     Answers = 1,
     /// The comments, empty ones included.
     Comments = 2,
@@ -63,7 +63,7 @@ impl fmt::Display for Track {
 }
 
 impl Form {
-    /// The round's tracks, in the order of their columns. They are also mixed in this order.
+    /// The round's tracks, in the order of their columns. Their batches are numbered in this order.
     pub fn tracks(&self) -> &'static [Track] {
         match self.comments {
             Comments::Together => &[Track::Ballots],

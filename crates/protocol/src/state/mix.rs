@@ -1,12 +1,14 @@
 //! The state of mixing and decryption: what is due, and on what input. Who goes when is only policy, and
 //! is not decided here.
 //!
-//! Tracks are mixed and decrypted one after the other. So the answers are published first, and the board up
-//! to that point is a whole record of them, with no comment in it but the encrypted inputs.
+//! Tracks are mixed side by side, each at its own pace. `confirming.rs` says when they may be decrypted. Only a
+//! track's latest [`Attempt`] counts: no method here knows the batches of one that a remix has replaced.
 
+mod attempt;
 mod confirming;
 mod exposing;
 mod judging;
+mod remixing;
 mod track;
 
 use std::{
@@ -22,7 +24,7 @@ use parmix_crypto::{
     shuffle,
 };
 
-pub use self::track::MixTrack;
+pub use self::{attempt::Attempt, confirming::ToConfirm, remixing::Remixed, track::MixTrack};
 use super::Offered;
 use crate::{
     Blob, Held, Invalid, Offer, OfferId, Round, Source, Task, concat, layout::Layout, tally::Tally,
@@ -33,25 +35,12 @@ use crate::{
 pub struct Mix {
     round: Arc<Round>,
     coin: Digest,
-    tracks: Vec<Arc<MixTrack>>,
-    current: Current,
-    offers: BTreeMap<OfferId, Arc<Offered>>,
-    authors: BTreeMap<Task, ServerId>,
-}
-
-/// The track that is being worked on. Those before it are published, and those after it have not begun.
-#[derive(Clone)]
-struct Current {
-    track: Arc<MixTrack>,
-    /// How many of its batches have passed each step.
-    passed: BTreeMap<Step, u16>,
-    confirmed: BTreeSet<ServerId>,
-}
-
-impl Current {
-    fn begin(track: Arc<MixTrack>) -> Self {
-        Self { track, passed: BTreeMap::new(), confirmed: BTreeSet::new() }
-    }
+    /// The latest attempt at each track. A copy of the mix shares those that it does not change.
+    attempts: Vec<Arc<Attempt>>,
+    remixes: Vec<Arc<Remixed>>,
+    confirmations: BTreeMap<Digest, BTreeSet<ServerId>>,
+    questions_were_mixed: bool,
+    answers_were_published: bool,
 }
 
 /// Proof that a batch may be decrypted: every batch of its track has had its last shuffle and, with
@@ -89,25 +78,46 @@ impl Mix {
             manifest.batches,
             manifest.min_cell,
         );
-        let layouts = manifest.form.tracks().iter().map(|&it| Layout::new(inputs, batches).of(it));
-        let tracks: Vec<_> = layouts.map(|it| Arc::new(MixTrack::new(&round, keys, it))).collect();
-        let current = Current::begin(tracks.first().expect("a form has a track").clone());
-        Self { round, coin, tracks, current, offers: BTreeMap::new(), authors: BTreeMap::new() }
+        let last_step = Step(2 * round.threshold() as u16 - 1);
+        let mut attempts = Vec::new();
+        for &name in manifest.form.tracks() {
+            let layout = Layout::new(inputs, batches).of(name);
+            attempts.push(Attempt::begin(MixTrack::new(&round, keys, coin, layout), last_step));
+        }
+        Self {
+            round,
+            coin,
+            attempts,
+            remixes: Vec::new(),
+            confirmations: BTreeMap::new(),
+            questions_were_mixed: false,
+            answers_were_published: false,
+        }
+    }
+
+    /// The latest attempt at each track, in order.
+    pub fn attempts(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.iter().map(Arc::as_ref)
+    }
+
+    /// The attempt that `batch` belongs to, unless a remix has replaced it.
+    pub fn attempt_of(&self, batch: BatchId) -> Option<&Attempt> {
+        self.attempts().find(|attempt| attempt.track.layout().contains(batch))
     }
 
     /// Every track, in order.
     pub fn tracks(&self) -> impl Iterator<Item = &MixTrack> {
-        self.tracks.iter().map(Arc::as_ref)
+        self.attempts().map(Attempt::track)
     }
 
     /// The tracks whose outputs are all accepted.
     pub fn published_tracks(&self) -> impl Iterator<Item = &MixTrack> {
-        self.tracks().filter(|track| self.is_published(track))
+        self.attempts().filter(|attempt| attempt.is_published()).map(Attempt::track)
     }
 
-    /// The track that `batch` belongs to. For a batch that the round lacks, it is the current one.
+    /// The track that `batch` belongs to. For a batch that the mix lacks, it is the first.
     pub fn track_of(&self, batch: BatchId) -> &MixTrack {
-        self.tracks().find(|track| track.layout().contains(batch)).unwrap_or(&self.current.track)
+        self.attempt_of(batch).or(self.attempts().next()).expect("a form has a track").track()
     }
 
     /// Every batch of every track, in order.
@@ -118,11 +128,6 @@ impl Mix {
     /// The coin that assigns inputs to batches.
     pub fn coin(&self) -> Digest {
         self.coin
-    }
-
-    /// The batches of the current track, which is the only one with tasks that are due.
-    pub fn layout(&self) -> Layout {
-        self.current.track.layout()
     }
 
     /// T+1, the shuffles in a phase.
@@ -137,28 +142,29 @@ impl Mix {
 
     /// One offer.
     pub fn offer(&self, id: OfferId) -> Option<&Offered> {
-        self.offers.get(&id).map(Arc::as_ref)
+        self.attempt_of(id.task.batch())?.offers.get(&id).map(Arc::as_ref)
     }
 
     /// Every offer, accepted or not.
     pub fn offers(&self) -> impl Iterator<Item = &Offered> {
-        self.offers.values().map(Arc::as_ref)
+        self.attempts().flat_map(Attempt::offers)
     }
 
     /// Every offer for one task.
     pub fn offers_for(&self, task: Task) -> impl Iterator<Item = &Offered> {
         let by = |author| OfferId { task, author: ServerId(author) };
-        self.offers.range(by(0)..=by(u16::MAX)).map(|(_, offered)| offered.as_ref())
+        let offers = self.attempt_of(task.batch()).map(|it| it.offers.range(by(0)..=by(u16::MAX)));
+        offers.into_iter().flatten().map(|(_, offered)| offered.as_ref())
     }
 
     /// The offer that was accepted for a task.
     pub fn accepted_offer(&self, task: Task) -> Option<&Offered> {
-        self.offer(OfferId { task, author: *self.authors.get(&task)? })
+        self.attempt_of(task.batch())?.accepted_offer(task)
     }
 
-    /// Every accepted offer: shuffles by batch and step, then outputs by batch.
+    /// Every accepted offer, track by track.
     pub fn accepted_offers(&self) -> impl Iterator<Item = &Offered> {
-        self.authors.keys().filter_map(|&task| self.accepted_offer(task))
+        self.attempts().flat_map(Attempt::accepted_offers)
     }
 
     /// A batch's plaintext points, once its output is accepted.
@@ -176,54 +182,56 @@ impl Mix {
         self.batch_ids().filter_map(|batch| Some((batch, self.output(batch)?)))
     }
 
-    /// Whether every shuffle of the current track is accepted.
-    pub fn is_shuffled(&self) -> bool {
-        self.all_passed(Step(self.steps() - 1))
+    /// Whether all tracks of questions have had their last shuffle. That ends aborts, and stays true through
+    /// any remix.
+    pub fn questions_were_mixed(&self) -> bool {
+        self.questions_were_mixed
     }
 
     /// The token for decrypting `batch`, once that may begin.
     pub fn accepted(&self, batch: BatchId) -> Option<AcceptedMix<'_>> {
-        let may_decrypt = if self.layout().contains(batch) {
-            self.is_shuffled() && self.is_confirmed()
-        } else {
-            self.output(batch).is_some()
-        };
-        may_decrypt.then_some(AcceptedMix { mix: self, batch })
+        self.attempt_of(batch)?.may_decrypt.then_some(AcceptedMix { mix: self, batch })
     }
 
     /// Whether every output of every track is accepted.
     pub fn is_complete(&self) -> bool {
-        self.is_published(&self.current.track) && self.next_track().is_none()
+        self.attempts().all(Attempt::is_published)
     }
 
-    /// Whether the current track is published, and another is yet to begin.
-    pub(super) fn is_between_tracks(&self) -> bool {
-        self.next_track().is_some() && self.is_published(&self.current.track)
+    /// Whether every output of every track of questions is accepted.
+    pub(super) fn answers_are_published(&self) -> bool {
+        self.questions().all(Attempt::is_published)
     }
 
-    pub(super) fn begin_next_track(&mut self) {
-        if let Some(next) = self.next_track() {
-            self.current = Current::begin(next.clone());
-        }
+    /// The mix as the answers' record has it.
+    pub(super) fn without_comments(&self) -> Self {
+        let mut answers = self.clone();
+        answers.attempts.retain(|attempt| attempt.has_questions());
+        answers
     }
 
     /// Whether offers for `task` are wanted now: its input is accepted, and it is not.
     pub fn is_due(&self, task: Task) -> bool {
-        let done = |task| self.authors.contains_key(&task);
-        self.layout().contains(task.batch())
-            && match task {
-                Task::Shuffle { batch, step } => {
-                    step.0 < self.steps() && !done(task) && self.has_input(batch, step)
-                }
-                Task::Share { batch } | Task::Output { batch } => {
-                    !done(Task::Output { batch }) && self.accepted(batch).is_some()
-                }
+        let Some(attempt) = self.attempt_of(task.batch()) else { return false };
+        let done = |task| attempt.authors.contains_key(&task);
+        match task {
+            Task::Shuffle { batch, step } => {
+                step.0 < self.steps() && !done(task) && self.has_input(attempt, batch, step)
             }
+            Task::Share { batch } | Task::Output { batch } => {
+                !done(Task::Output { batch }) && self.accepted(batch).is_some()
+            }
+        }
     }
 
-    /// Every task that is due.
+    /// Every task that is due, track by track.
     pub fn due(&self) -> impl Iterator<Item = Task> {
-        let tasks = self.layout().batch_ids().flat_map(|batch| {
+        self.attempts().flat_map(|attempt| self.due_in(attempt))
+    }
+
+    /// The tasks of one track that are due.
+    pub fn due_in(&self, attempt: &Attempt) -> impl Iterator<Item = Task> + use<'_> {
+        let tasks = attempt.track.layout().batch_ids().flat_map(|batch| {
             let shuffles = (0..self.steps()).map(move |k| Task::Shuffle { batch, step: Step(k) });
             shuffles.chain([Task::Share { batch }, Task::Output { batch }])
         });
@@ -254,7 +262,7 @@ impl Mix {
         let Task::Shuffle { batch, step } = id.task else { return Ok(()) };
         let phase_start = step.0 - step.0 % self.phase_steps();
         for step in (phase_start..step.0).map(Step) {
-            if self.authors.get(&Task::Shuffle { batch, step }) == Some(&id.author) {
+            if self.author_of(Task::Shuffle { batch, step }) == Some(id.author) {
                 return Err(Invalid::ServerReused { server: id.author, step });
             }
         }
@@ -306,27 +314,28 @@ impl Mix {
         }
     }
 
-    fn all_passed(&self, step: Step) -> bool {
-        self.current.passed.get(&step) == Some(&self.layout().batches())
+    fn questions(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts().filter(|attempt| attempt.has_questions())
     }
 
-    fn is_published(&self, track: &MixTrack) -> bool {
-        track.layout().batch_ids().all(|batch| self.authors.contains_key(&Task::Output { batch }))
+    fn attempt_mut(&mut self, batch: BatchId) -> Option<&mut Arc<Attempt>> {
+        self.attempts.iter_mut().find(|attempt| attempt.track.layout().contains(batch))
     }
 
-    fn next_track(&self) -> Option<&Arc<MixTrack>> {
-        self.tracks.iter().find(|track| track.name() > self.current.track.name())
+    fn author_of(&self, task: Task) -> Option<ServerId> {
+        self.attempt_of(task.batch())?.authors.get(&task).copied()
     }
 
-    fn has_input(&self, batch: BatchId, step: Step) -> bool {
+    fn has_input(&self, attempt: &Attempt, batch: BatchId, step: Step) -> bool {
         match step.0.checked_sub(1).map(Step) {
             None => true,
-            Some(before) if step.0 == self.phase_steps() => self.all_passed(before),
-            Some(before) => self.authors.contains_key(&Task::Shuffle { batch, step: before }),
+            Some(before) if step.0 == self.phase_steps() => attempt.all_passed(before),
+            Some(before) => attempt.authors.contains_key(&Task::Shuffle { batch, step: before }),
         }
     }
 
     fn input(&self, batch: BatchId, step: Step) -> Option<Source> {
+        let layout = self.attempt_of(batch)?.track.layout();
         let Some(before) = step.0.checked_sub(1).map(Step) else {
             return Some(Source::Board(batch));
         };
@@ -334,7 +343,6 @@ impl Mix {
             self.accepted_offer(Task::Shuffle { batch: from, step: before })?.held_at(index)
         };
         let parts = if step.0 == self.phase_steps() {
-            let layout = self.track_of(batch).layout();
             layout
                 .batch_ids()
                 .map(|from| part(from, layout.position(batch)))

@@ -19,7 +19,7 @@ pub use credentials::{Changes, Credentials, Half};
 use inputs::Added;
 pub use inputs::Inputs;
 pub use keygen::Keygen;
-pub use mix::{AcceptedMix, Mix, MixTrack};
+pub use mix::{AcceptedMix, Attempt, Mix, MixTrack, Remixed, ToConfirm};
 pub use offered::Offered;
 use parmix_crypto::Digest;
 pub use progress::{Ending, Progress, Seal, Stage};
@@ -37,6 +37,7 @@ pub struct State {
     progress: Progress,
     inputs: Inputs,
     answers_only: bool,
+    record_from: u64,
 }
 
 impl State {
@@ -55,6 +56,7 @@ impl State {
             progress: Progress::new(round),
             inputs: Inputs(Arc::new(store)),
             answers_only: false,
+            record_from: 0,
         }
     }
 
@@ -63,6 +65,19 @@ impl State {
     #[must_use]
     pub fn answers_only(self) -> Self {
         Self { answers_only: true, ..self }
+    }
+
+    /// Makes this the state of a reader who passes over any result before block `height`. After a remix a round
+    /// has several, and the record of an earlier one may have lost a blob.
+    #[must_use]
+    pub fn record_from(self, height: u64) -> Self {
+        Self { record_from: height, ..self }
+    }
+
+    /// The last block of the record that this reader wants, once it has been applied.
+    pub fn record_end(&self) -> Option<u64> {
+        let may_go_on = self.progress.ending() == Some(&Ending::Published);
+        self.progress.end_height().filter(|&end| end >= self.record_from || !may_go_on)
     }
 
     /// Ends the round here if the last block applied is the one that published the answers.
@@ -118,7 +133,7 @@ impl State {
         let Draft { next, tip, progress, added, .. } = draft;
         self.inputs.0.append(&added.in_order)?;
         (self.height, self.tip, self.progress) = (next.height, tip, progress);
-        if self.answers_only {
+        if self.answers_only && self.height >= self.record_from {
             self.end_with_answers();
         }
         Ok(entries)

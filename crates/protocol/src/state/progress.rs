@@ -9,13 +9,13 @@ use parmix_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Blamed, Credentials, Evidence, Keygen, Mix, Offered, Place};
+use super::{Blamed, Credentials, Keygen, Mix, Offered, Place};
 use crate::{
-    BadExtension, Extension, Held, Invalid, MAX_REASON_BYTES, OfferId, Reason, Round, Signed,
+    BadExtension, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round, Signed,
     SignedChange, Statement, Submission, manifest::Times,
 };
 
-/// The stage of a round, for people.
+/// The stage of a round, for people. A remix never takes it back.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema,
 )]
@@ -32,7 +32,7 @@ pub enum Stage {
     Sealed,
     /// Batches are being shuffled.
     Mixing,
-    /// Every shuffle of the first track is accepted.
+    /// Every shuffle of the questions is accepted.
     Decrypting,
     /// With comments apart: the answers are published, and the comments are being mixed and decrypted.
     AnswersPublished,
@@ -79,6 +79,8 @@ pub struct Progress {
     abort_requests: BTreeMap<ServerId, String>,
     ending: Option<(Ending, u64)>,
     answers: Option<Arc<Progress>>,
+    /// The round as it last ended, before a remix took it up again.
+    reopened: Option<Arc<Progress>>,
 }
 
 impl Progress {
@@ -98,6 +100,7 @@ impl Progress {
             abort_requests: BTreeMap::new(),
             ending: None,
             answers: None,
+            reopened: None,
         }
     }
 
@@ -111,8 +114,9 @@ impl Progress {
         match (self.ending(), &self.mix) {
             (Some(Ending::Published), _) => Stage::Published,
             (Some(_), _) => Stage::Aborted,
+            _ if self.reopened.is_some() => Stage::Published,
             _ if self.answers.is_some() => Stage::AnswersPublished,
-            (None, Some(mix)) if mix.is_shuffled() => Stage::Decrypting,
+            (None, Some(mix)) if mix.questions_were_mixed() => Stage::Decrypting,
             (None, Some(_)) => Stage::Mixing,
             _ if self.seal.is_some() => Stage::Sealed,
             _ if self.key_place.is_none() => Stage::KeyGeneration,
@@ -203,7 +207,7 @@ impl Progress {
         &self.abort_requests
     }
 
-    /// How the round ended.
+    /// How the round ended. While a remix is under way there is none, even after a result: see [`Self::ended`].
     pub fn ending(&self) -> Option<&Ending> {
         self.ending.as_ref().map(|(ending, _)| ending)
     }
@@ -213,7 +217,12 @@ impl Progress {
         self.ending.as_ref().map(|(_, height)| *height)
     }
 
-    /// With comments apart, the round as it stood when the last output of the answers was accepted.
+    /// The round as it stood when it last ended. Its record stays valid while a remix is under way.
+    pub fn ended(&self) -> Option<&Self> {
+        if self.ending.is_some() { Some(self) } else { self.reopened.as_deref() }
+    }
+
+    /// With comments apart, the round as it stood when the answers were last published ahead of the comments.
     ///
     /// It looks like a round that ended there, so it has a result and a record of its own. Both are final,
     /// whatever becomes of the comments, since no abort is valid any more.
@@ -223,17 +232,28 @@ impl Progress {
 
     /// The offers whose blobs belong to the record: those accepted, and those that are evidence.
     pub fn recorded(&self) -> Vec<&Offered> {
-        let Some(mix) = &self.mix else { return Vec::new() };
-        let evidence = self.blamed.iter().filter_map(|(&author, evidence)| match *evidence {
-            Evidence::Accused { task } => mix.offer(OfferId { task, author }),
-            _ => None,
-        });
-        mix.accepted_offers().chain(evidence).collect()
+        self.mix.as_ref().map(|mix| mix.recorded(&self.blamed)).unwrap_or_default()
+    }
+
+    /// The blob of the record that `loss` names, if there is one.
+    pub fn find_recorded(&self, loss: Loss) -> Option<Held> {
+        self.mix.as_ref()?.find_recorded(loss, &self.blamed)
     }
 
     /// The blobs of the record so far. Equal blobs may appear more than once.
     pub fn record_blobs(&self) -> Vec<Held> {
         self.recorded().into_iter().flat_map(Offered::held).collect()
+    }
+
+    /// The blobs that were in the record of an attempt until a remix replaced it.
+    pub fn replaced_blobs(&self) -> Vec<Held> {
+        let mut blobs = Vec::new();
+        for remix in self.mix.iter().flat_map(Mix::remixes) {
+            let convicted =
+                remix.replaced.offers().filter(|it| it.accusers().len() >= self.round.threshold());
+            blobs.extend(remix.replaced.accepted_offers().chain(convicted).flat_map(Offered::held));
+        }
+        blobs
     }
 
     pub(super) fn pass_deadlines(&mut self, time_ms: u64, parent: Digest) {
@@ -264,9 +284,10 @@ impl Progress {
     }
 
     pub(super) fn apply(&mut self, signed: &Signed<Statement>, at: Place) -> Result<(), Invalid> {
-        if self.ending.is_some() {
+        if self.ending.is_some() && !matches!(signed.body, Statement::Remix(_)) {
             return Err(Invalid::Ended);
         }
+        let had_answers = self.mix.as_ref().is_some_and(Mix::answers_are_published);
         let (server, blamed) = (signed.server, &mut self.blamed);
         let mix = self.mix.as_mut().ok_or(Invalid::OutOfTurn);
         match &signed.body {
@@ -284,14 +305,38 @@ impl Progress {
             Statement::Abort(reason) => self.request_abort(server, reason),
             Statement::Confirm(digest) => mix?.confirm(server, digest),
             Statement::Expose(evidence) => mix?.expose(evidence, blamed),
+            Statement::Remix(remix) => self.remix(remix, at),
         }?;
         self.keygen.advance(&self.round, self.passed_ms);
         self.ending = self.reached_ending().map(|ending| (ending, at.height));
-        if self.mix.as_ref().is_some_and(Mix::is_between_tracks) {
-            let ending = Some((Ending::Published, at.height));
-            self.answers = Some(Arc::new(Self { ending, ..self.clone() }));
-            self.mix.iter_mut().for_each(Mix::begin_next_track);
+        if !had_answers && self.mix.as_ref().is_some_and(Mix::answers_are_published) {
+            self.answers = self.ending.is_none().then(|| Arc::new(self.answers_alone(at)));
         }
+        Ok(())
+    }
+
+    /// The round as if it had no comments, and ended here.
+    fn answers_alone(&self, at: Place) -> Self {
+        Self {
+            mix: self.mix.as_ref().map(Mix::without_comments),
+            ending: Some((Ending::Published, at.height)),
+            answers: None,
+            reopened: None,
+            ..self.clone()
+        }
+    }
+
+    fn remix(&mut self, remix: &Remix, at: Place) -> Result<(), Invalid> {
+        let ended = match self.ending {
+            None => None,
+            // The block of a result is the last of its record, so it must not take the result back.
+            Some((Ending::Published, height)) if height < at.height => {
+                Some(Arc::new(Self { reopened: None, ..self.clone() }))
+            }
+            Some(_) => return Err(Invalid::Ended),
+        };
+        self.mix.as_mut().ok_or(Invalid::OutOfTurn)?.remix(remix, &self.blamed, at.height)?;
+        self.reopened = ended.or(self.reopened.take());
         Ok(())
     }
 

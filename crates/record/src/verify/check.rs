@@ -3,33 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parmix_crypto::{BatchId, Digest};
-use parmix_protocol::{Blob, Held, Inputs, Mix, MixTrack, OfferId, Offered, Source, Task, concat};
+use parmix_crypto::Digest;
+use parmix_protocol::{Blob, Held, Inputs, Mix, OfferId, Offered, Source, Task, concat};
 
 use crate::{Error, Flaw, folder::named};
-
-/// The inputs, as the coin assigned them.
-pub(super) struct Batches {
-    inputs: Inputs,
-    assigned: Vec<Vec<u32>>,
-}
-
-impl Batches {
-    pub(super) fn assign(mix: &Mix, inputs: Inputs) -> Self {
-        let assigned = mix.tracks().flat_map(|track| track.layout().assign(&mix.coin())).collect();
-        Self { inputs, assigned }
-    }
-
-    fn rows(&self, track: &MixTrack, batch: BatchId) -> Result<Bytes, Error> {
-        let numbers = self.assigned.get(batch.index()).map(Vec::as_slice).unwrap_or_default();
-        Ok(self.inputs.rows(track.name(), numbers)?.into())
-    }
-}
 
 /// The work of checking one offer's proof. It needs nothing more from the [`Verifier`](super::Verifier).
 pub struct Check {
     mix: Arc<Mix>,
-    batches: Arc<Batches>,
+    inputs: Inputs,
     id: OfferId,
 }
 
@@ -44,8 +26,8 @@ pub struct Checked {
 }
 
 impl Check {
-    pub(super) fn new(mix: Arc<Mix>, batches: Arc<Batches>, id: OfferId) -> Self {
-        Self { mix, batches, id }
+    pub(super) fn new(mix: Arc<Mix>, inputs: Inputs, id: OfferId) -> Self {
+        Self { mix, inputs, id }
     }
 
     /// The blobs that it reads: those of its input, and then its own.
@@ -66,7 +48,10 @@ impl Check {
         };
         let input = match self.source() {
             Source::Blobs(parts) => concat(&read_all(&parts)?),
-            Source::Board(batch) => self.batches.rows(self.mix.track_of(batch), batch)?,
+            Source::Board(batch) => {
+                let track = self.mix.track_of(batch);
+                self.inputs.rows(track.name(), track.inputs_of(batch))?.into()
+            }
         };
         let offered = self.offered();
         let proof_holds = self.mix.check_blobs(offered, &input, &read_all(&offered.held())?);

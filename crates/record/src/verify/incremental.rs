@@ -13,7 +13,7 @@ use parmix_protocol::{
     result::RoundResult,
 };
 
-use super::check::{Batches, Check, Checked};
+use super::check::{Check, Checked};
 use crate::{
     Error, Flaw, Signer,
     folder::named,
@@ -28,7 +28,6 @@ use crate::{
 pub struct Verifier {
     roll: Roll,
     state: State,
-    batches: Option<Arc<Batches>>,
     handed_out: BTreeSet<OfferId>,
     /// The first forged entry found. `state` is then ahead of what was checked, so this verifier must never
     /// succeed.
@@ -44,14 +43,20 @@ impl Verifier {
     /// A verifier on a state that has applied no block.
     pub fn with_state(state: State, roll: Roll) -> Self {
         assert_eq!(state.height(), 0, "blocks that were applied before would go unchecked");
-        let (batches, handed_out, forgery) = Default::default();
-        Self { roll, state, batches, handed_out, forgery }
+        let (handed_out, forgery) = Default::default();
+        Self { roll, state, handed_out, forgery }
     }
 
     /// See [`State::answers_only`].
     #[must_use]
     pub fn answers_only(self) -> Self {
         Self { state: self.state.answers_only(), ..self }
+    }
+
+    /// See [`State::record_from`].
+    #[must_use]
+    pub fn record_from(self, height: u64) -> Self {
+        Self { state: self.state.record_from(height), ..self }
     }
 
     /// See [`State::end_with_answers`].
@@ -83,11 +88,10 @@ impl Verifier {
     pub fn new_checks(&mut self) -> Vec<Check> {
         let progress = self.state.progress();
         let Some(mix) = progress.mix() else { return Vec::new() };
-        let assign = || Arc::new(Batches::assign(mix, self.state.inputs().clone()));
-        let batches = self.batches.get_or_insert_with(assign);
+        let inputs = self.state.inputs();
         let mix = Arc::new(mix.clone());
         let new = progress.recorded().into_iter().filter(|it| self.handed_out.insert(it.id()));
-        new.map(|offered| Check::new(mix.clone(), batches.clone(), offered.id())).collect()
+        new.map(|offered| Check::new(mix.clone(), inputs.clone(), offered.id())).collect()
     }
 
     /// Succeeds if the round has ended, and `checked` shows that every accepted offer is right and every

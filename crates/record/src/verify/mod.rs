@@ -61,7 +61,8 @@ pub fn verify(
         return Err(Flaw::OtherRound { found: round.id(), expected }.into());
     }
     let (roll, blocks) = (folder.roll(&round)?, folder.board(&round)?);
-    let (mut verifier, height) = (Verifier::new(round, roll), blocks.size_hint().0 as u64);
+    let (mut verifier, height) =
+        (Verifier::new(round, roll).record_from(u64::MAX), blocks.size_hint().0 as u64);
     verifier.extend(blocks, |reached| progress(Part::Board, reached, height))?;
     verifier.end_with_answers();
     require_ending(verifier.state())?;
@@ -85,7 +86,7 @@ pub fn verify_in_memory(
     blocks: impl Iterator<Item = Result<Arc<Block>, Error>> + Send,
     read: impl Fn(Blob) -> Result<Bytes, Error> + Sync,
 ) -> Result<(), Error> {
-    let mut verifier = Verifier::new(round, roll.clone());
+    let mut verifier = Verifier::new(round, roll.clone()).record_from(u64::MAX);
     verifier.replay(blocks)?;
     let checked = run_in_order(&verifier.new_checks(), read, drop)?;
     Ok(verifier.conclude(&checked)?)

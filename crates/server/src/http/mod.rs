@@ -154,6 +154,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(record::blocks))
         .routes(routes!(record::blob))
         .routes(routes!(record::fork))
+        .routes(routes!(record::records))
         .routes(routes!(archive::record))
         .routes(routes!(results::summary))
         .routes(routes!(results::winners))

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use axum::{
-    Extension,
+    Extension, Json,
     body::Body,
     extract::{Path, Query, State},
     http::{StatusCode, header},
@@ -11,7 +11,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
-use parmix_api::Mirror;
+use parmix_api::{Mirror, Records};
 use parmix_core::{
     disk::{Disk, Note},
     peers::may_fetch_for_public,
@@ -134,6 +134,14 @@ pub(super) async fn blocks(
         }
     }
     Ok(Bytes::from_owner(Sending(borsh::to_vec(&blocks).map_err(|_| BUSY)?, permit)))
+}
+
+/// Where the latest records end, so that a download can tell when a remix has overtaken it.
+#[utoipa::path(get, path = "/v1/records", tag = "record",
+    responses((status = OK, body = Records), Unavailable),
+)]
+pub(super) async fn records(State(api): Shared) -> Result<Json<Records>, Unavailable> {
+    Ok(Json(Records::of(&api.ready()?.ledger.snapshot().progress)))
 }
 
 /// Two final blocks that conflict, if this node has seen any. They prove that the board has forked.

@@ -139,7 +139,7 @@ impl Mirror {
         let roll = Clone::clone(self.ledger.roll().as_ref());
         let round = self.ledger.round();
         let inputs = DiskInputs::scratch(&self.scratch, round, self.budget.index_cache())?;
-        let state = State::with_store(round.clone(), inputs);
+        let state = State::with_store(round.clone(), inputs).record_from(u64::MAX);
         let (mut verifier, mut checked) = (Verifier::with_state(state, roll), vec![]);
         if let Some(answers) = self.ledger.snapshot().progress.answers() {
             (verifier, checked) = self.check(verifier, answers).await?;

@@ -148,7 +148,7 @@ fn batch_status(progress: &Progress, mix: &Mix, batch: BatchId) -> BatchStatus {
     };
     BatchStatus {
         track: mix.track_of(batch).name(),
-        size: mix.layout().size(batch),
+        size: mix.track_of(batch).layout().size(batch),
         steps: (0..mix.steps()).map(|k| status(Task::Shuffle { batch, step: Step(k) })).collect(),
         shares: offers(Task::Share { batch }),
         output: status(Task::Output { batch }),
@@ -195,10 +195,10 @@ fn waiting(progress: &Progress, missing: &Missing) -> Option<Waiting> {
             (servers(&out), format!("mixing needs {} servers that can work", round.threshold()))
         }
         _ => {
-            let mix = progress.mix().filter(|mix| mix.to_confirm().is_some())?;
+            let group = progress.mix()?.to_confirm().into_iter().next()?;
             let needed = round.confirmations_needed();
             let why = format!("strict secrecy needs {needed} servers to confirm the mix");
-            (servers(&|it| !mix.confirmed_by().contains(it)), why)
+            (servers(&|it| !group.confirmed_by.contains(it)), why)
         }
     };
     Some(waiting_for(round, waited_for, &why))

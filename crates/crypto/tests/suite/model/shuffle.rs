@@ -195,7 +195,8 @@ impl Statement {
 
     pub fn start(&self) -> Transcript {
         let Slot { round, batch, step, server } = self.slot;
-        let numbers = [batch.0, step.0, server.0].map(u16::to_le_bytes).concat();
+        let numbers =
+            [&batch.0.to_le_bytes()[..], &step.0.to_le_bytes(), &server.0.to_le_bytes()].concat();
         let key = hash(&self.key.to_bytes());
         Transcript::start("parmix v3 shuffle", &[&round.0.0, &key, &numbers, &hash(&self.input)])
     }

@@ -46,7 +46,7 @@ fn a_healthy_cluster_does_no_shuffle_twice_however_slow_loaded_or_uneven() {
             report
                 .authors
                 .iter()
-                .all(|(&(batch, step), &author)| usize::from(batch + step) % 9 == author)
+                .all(|(&(batch, step), &author)| (batch as usize + usize::from(step)) % 9 == author)
         );
     }
 }
@@ -76,7 +76,7 @@ fn the_second_phase_is_shared_evenly_when_three_neighbours_failed_in_the_first()
     for (gap, report) in gaps.iter().zip(reports) {
         for server in (0..9).filter(|server| !gap.contains(server)) {
             let own =
-                |&(&(_, step), &author): &(&(u16, u16), &usize)| step >= 4 && author == server;
+                |&(&(_, step), &author): &(&(u32, u16), &usize)| step >= 4 && author == server;
             assert_eq!(report.authors.iter().filter(own).count(), 6, "server {server}");
         }
     }

@@ -7,7 +7,7 @@ use parmix_lab::{
     lies::{Name, TimedLie},
     workload::Moment,
 };
-use parmix_protocol::{Ending, Evidence, Task, Track, ballot::Comments};
+use parmix_protocol::{Ending, Evidence, Task, ballot::Comments};
 
 use super::{play_all, publish_all};
 use crate::{
@@ -64,7 +64,9 @@ fn every_server_may_ask_to_abort_once_the_answers_are_known_and_the_round_is_pub
 #[test]
 fn with_strict_secrecy_both_tracks_are_confirmed_and_published() {
     let round = Scenario { strict_secrecy: true, ..apart(Scenario::calm(0, 9, 2, 3), false) };
-    let confirmations = [Track::Answers, Track::Comments].map(Note::Confirmation);
-    let has_both = |notes: &&Notes| confirmations.iter().all(|note| notes.contains_key(note));
+    // The note holds the coin, a count, and a batch and a digest for each track.
+    let has_both = |notes: &&Notes| {
+        notes.get(&Note::Confirmations).is_some_and(|it| it.len() == 32 + 4 + 2 * 36)
+    };
     assert!(publish_all(&[round])[0].notes.iter().filter(has_both).count() >= 7);
 }

@@ -80,9 +80,9 @@ pub struct Report {
     pub offered: usize,
     pub told: BTreeSet<Name>,
     /// Who shuffled each batch and step.
-    pub authors: BTreeMap<(u16, u16), usize>,
+    pub authors: BTreeMap<(u32, u16), usize>,
     /// How often each honest server computed each batch and step.
-    pub computed: BTreeMap<(usize, u16, u16), usize>,
+    pub computed: BTreeMap<(usize, u32, u16), usize>,
     /// How often honest servers began to combine shares.
     pub combined: usize,
     /// How many decryption shares honest servers began.

@@ -13,7 +13,7 @@ impl Mix {
     pub fn is_for_this_board(&self, offer: &Offer) -> bool {
         let task = offer.task;
         let last = if let Task::Share { batch } = task { Task::Output { batch } } else { task };
-        (self.is_due(task) || self.authors.contains_key(&last))
+        (self.is_due(task) || self.author_of(last).is_some())
             && self.input_name(task) == Some(offer.input)
     }
 

@@ -128,6 +128,7 @@ impl Mix {
     /// go into the record, where they also prove wrong whoever signed the opposite.
     fn settle(&mut self, offered: Offered, blamed: &mut Blamed) {
         let OfferId { task, author } = offered.id();
+        let mut is_accepted = false;
         if offered.accusers.len() >= self.round.threshold() {
             blame(blamed, author, Evidence::Accused { task });
             // Endorsing a false output's claim is no lie: it is how the output is tested.
@@ -140,17 +141,19 @@ impl Mix {
             });
             if !holds {
                 blame(blamed, author, Evidence::FalseOutput { task });
-            } else if !matches!(task, Task::Share { .. }) && !self.authors.contains_key(&task) {
-                self.authors.insert(task, author);
-                if let Task::Shuffle { step, .. } = task {
-                    *self.current.passed.entry(step).or_default() += 1;
-                }
+            } else if !matches!(task, Task::Share { .. }) && self.author_of(task).is_none() {
+                is_accepted = true;
                 for &accuser in &offered.accusers {
                     blame(blamed, accuser, Evidence::FalseAccusation { task, author });
                 }
             }
         }
-        self.offers.insert(offered.id(), Arc::new(offered));
+        let Some(attempt) = self.attempt_mut(task.batch()).map(Arc::make_mut) else { return };
+        attempt.offers.insert(offered.id(), Arc::new(offered));
+        if is_accepted {
+            attempt.accept(OfferId { task, author });
+            self.release_for_decryption();
+        }
     }
 }
 

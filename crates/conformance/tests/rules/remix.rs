@@ -1,0 +1,44 @@
+//! What a remix changes, and what it leaves. The corpus has a record for each rule that refuses one.
+
+use parmix_protocol::{
+    Blob, Invalid, Stage, Statement,
+    result::{Outcome, RoundResult},
+};
+
+use crate::{judge, progress, small, stage};
+
+#[test]
+fn the_earlier_result_stands_until_the_remix_is_published() {
+    let mut play = small();
+    let (earlier, height, blobs) = (play.finish().result(), play.blocks.len(), play.blobs.clone());
+    let read = |blob: Blob| blobs.get(&blob.digest).ok_or(());
+    let during = progress(play.remix(0).mix_until(1).remix(3).mix());
+    assert_eq!((during.stage(), during.ending()), (Stage::Published, None));
+    let ended = during.ended().unwrap();
+    assert_eq!(ended.end_height(), Some(height as u64));
+    assert_eq!(RoundResult::of(ended, read), Ok(Some(earlier)));
+    let after = progress(play.finish());
+    assert_eq!(after.ended().unwrap().end_height(), Some(play.blocks.len() as u64));
+}
+
+#[test]
+fn a_remix_leaves_aborts_as_they_were() {
+    let abort = || Statement::Abort("we lost".into());
+    let mut play = small();
+    assert_eq!(judge(play.mix_until(5).remix(0), 3, abort()), Ok(()));
+    assert_eq!(judge(play.mix().remix(3), 3, abort()), Err(Invalid::TooLateToAbort));
+    assert_eq!(stage(&play), Stage::Decrypting);
+}
+
+#[test]
+fn an_attempt_costs_anonymity_only_if_it_may_have_been_decrypted() {
+    let entropy_after = |step| {
+        let mut play = small();
+        play.mix_until(step).remix(0).finish();
+        let read = |blob: Blob| play.blobs.get(&blob.digest).ok_or(());
+        let result = RoundResult::of(&progress(&play), read).unwrap().unwrap();
+        let Outcome::Published { anonymity, .. } = result.outcome else { panic!("no result") };
+        anonymity[2].figures.worst_sender_entropy_bits
+    };
+    assert!(entropy_after(6) < entropy_after(5));
+}

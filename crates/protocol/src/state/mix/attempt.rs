@@ -1,0 +1,89 @@
+//! How far one attempt at one track has come.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parmix_crypto::{ServerId, Step};
+
+use super::MixTrack;
+use crate::{OfferId, Offered, Task, Track};
+
+/// The offers for the batches of one [`MixTrack`], and which were accepted. Each track goes at its own pace.
+#[derive(Clone)]
+pub struct Attempt {
+    pub(super) track: Arc<MixTrack>,
+    pub(super) offers: BTreeMap<OfferId, Arc<Offered>>,
+    pub(super) authors: BTreeMap<Task, ServerId>,
+    pub(super) may_decrypt: bool,
+    last_step: Step,
+    /// How many batches have passed each step.
+    passed: BTreeMap<Step, u16>,
+    outputs: u16,
+}
+
+impl Attempt {
+    pub(super) fn begin(track: MixTrack, last_step: Step) -> Arc<Self> {
+        Arc::new(Self {
+            track: Arc::new(track),
+            offers: BTreeMap::new(),
+            authors: BTreeMap::new(),
+            may_decrypt: false,
+            last_step,
+            passed: BTreeMap::new(),
+            outputs: 0,
+        })
+    }
+
+    /// What it mixes.
+    pub fn track(&self) -> &MixTrack {
+        &self.track
+    }
+
+    /// Every offer, accepted or not.
+    pub fn offers(&self) -> impl Iterator<Item = &Offered> {
+        self.offers.values().map(Arc::as_ref)
+    }
+
+    /// The offer that was accepted for a task.
+    pub fn accepted_offer(&self, task: Task) -> Option<&Offered> {
+        let id = OfferId { task, author: *self.authors.get(&task)? };
+        self.offers.get(&id).map(Arc::as_ref)
+    }
+
+    /// Every accepted offer: shuffles by batch and step, then outputs by batch.
+    pub fn accepted_offers(&self) -> impl Iterator<Item = &Offered> {
+        self.authors.keys().filter_map(|&task| self.accepted_offer(task))
+    }
+
+    /// Whether every shuffle is accepted.
+    pub fn is_shuffled(&self) -> bool {
+        self.all_passed(self.last_step)
+    }
+
+    /// Whether its decryption has been allowed. From then on an attacker may know its outputs, even if none
+    /// reaches the board.
+    pub fn may_decrypt(&self) -> bool {
+        self.may_decrypt
+    }
+
+    /// Whether every output is accepted.
+    pub fn is_published(&self) -> bool {
+        self.outputs == self.track.layout().batches()
+    }
+
+    pub(super) fn has_questions(&self) -> bool {
+        self.track.name() != Track::Comments
+    }
+
+    pub(super) fn all_passed(&self, step: Step) -> bool {
+        self.passed.get(&step) == Some(&self.track.layout().batches())
+    }
+
+    pub(super) fn accept(&mut self, OfferId { task, author }: OfferId) {
+        self.authors.insert(task, author);
+        match task {
+            Task::Shuffle { step, .. } => *self.passed.entry(step).or_default() += 1,
+            Task::Output { .. } => self.outputs += 1,
+            Task::Share { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Replacing a track's attempt with a fresh one.
+//!
+//! Redoing only the step whose blob is lost would show an attacker two shuffles of one input. A whole new mix
+//! of the same sealed inputs, in batches that have never been used, shows only what any mix shows.
+
+use std::sync::Arc;
+
+use parmix_crypto::{ServerId, Step};
+
+use super::{Attempt, Mix, MixTrack};
+use crate::{Blamed, Evidence, Held, Invalid, Loss, OfferId, Offered, Remix, Task, layout::Layout};
+
+/// A remix that is on the board.
+pub struct Remixed {
+    /// The block that holds it.
+    pub height: u64,
+    /// The blob that was gone.
+    pub lost: Held,
+    /// Who consented.
+    pub servers: Vec<ServerId>,
+    /// The attempt that it replaced, as that stood then.
+    pub replaced: Arc<Attempt>,
+}
+
+impl Mix {
+    /// Every remix so far, in order.
+    pub fn remixes(&self) -> &[Arc<Remixed>] {
+        &self.remixes
+    }
+
+    /// The replaced attempts at `track` that may have been decrypted.
+    pub fn decrypted_before(&self, track: &MixTrack) -> Vec<Layout> {
+        let replaced = self.remixes.iter().map(|remix| &remix.replaced);
+        let decrypted = replaced.filter(|it| it.may_decrypt && it.track.name() == track.name());
+        decrypted.map(|attempt| attempt.track.layout()).collect()
+    }
+
+    /// The offers whose blobs belong to the record: those accepted, and those that are evidence. Nothing of a
+    /// replaced attempt is among them.
+    pub(in crate::state) fn recorded<'a>(&'a self, blamed: &Blamed) -> Vec<&'a Offered> {
+        let mut recorded = Vec::from_iter(self.accepted_offers());
+        // Shuffles come before outputs, whatever their tracks.
+        recorded.sort_by_key(|offered| matches!(offered.id().task, Task::Output { .. }));
+        for (&author, evidence) in blamed {
+            if let Evidence::Accused { task } = *evidence {
+                recorded.extend(self.offer(OfferId { task, author }));
+            }
+        }
+        recorded
+    }
+
+    /// The blob of the record that `loss` names, if there is one.
+    pub(in crate::state) fn find_recorded(&self, loss: Loss, blamed: &Blamed) -> Option<Held> {
+        let recorded = self.recorded(blamed).into_iter();
+        let of_batch = recorded.filter(|offered| offered.id().task.batch() == loss.batch);
+        of_batch.flat_map(Offered::held).find(|held| held.blob == loss.blob)
+    }
+
+    pub(in crate::state) fn remix(
+        &mut self,
+        remix: &Remix,
+        blamed: &Blamed,
+        height: u64,
+    ) -> Result<(), Invalid> {
+        let loss = remix.check(&self.round)?;
+        // A replaced attempt has no recorded blobs, so one set of consents serves only once.
+        let lost = self.find_recorded(loss, blamed).ok_or(Invalid::NotRecorded)?;
+        let all_batches = self.tracks().map(|track| u32::from(track.layout().batches())).sum();
+        let last_step = Step(self.steps() - 1);
+        let attempt = self.attempt_mut(loss.batch).ok_or(Invalid::NotRecorded)?;
+        let track = attempt.track.next_attempt(all_batches).ok_or(Invalid::OutOfTurn)?;
+        let replaced = std::mem::replace(attempt, Attempt::begin(track, last_step));
+        let servers = remix.0.iter().map(|consent| consent.server).collect();
+        self.remixes.push(Arc::new(Remixed { height, lost, servers, replaced }));
+        Ok(())
+    }
+}
