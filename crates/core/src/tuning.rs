@@ -40,6 +40,15 @@ pub mod link {
     pub const LEAST_RATE: u64 = 1 << 18;
 }
 
+/// How long a node's mirror waits for auditors.
+pub mod mirror {
+    /// Auditors have finished when they have taken nothing for this long.
+    pub const QUIET_MS: u64 = 3000;
+    /// In all it waits as long as the record takes at this rate, which is about that of a small server's link. So
+    /// whoever downloads for ever can only postpone the mirror.
+    pub const BYTES_PER_MS: u64 = 12_000;
+}
+
 /// How downloads share the link, and when one asks another peer. A pair is a least and a greatest value.
 pub mod download {
     /// A blob has 256 pieces at most, and none but its last is shorter than this.

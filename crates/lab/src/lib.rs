@@ -65,6 +65,9 @@ pub struct NodeOptions {
     /// Threads for each node's cryptography [default: one a core]
     #[arg(long)]
     pub threads: Option<usize>,
+    /// The memory budget of each node, in MiB [default: what the machine has]
+    #[arg(long, value_name = "MIB")]
+    pub memory_mib: Option<u64>,
 }
 
 /// How a rehearsal is run.

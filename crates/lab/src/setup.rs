@@ -128,6 +128,7 @@ impl Bodies {
                 mirror: !options.no_mirror,
                 verify: !options.no_mirror,
                 threads: options.threads,
+                memory_mib: options.memory_mib,
                 peers: peers.clone(),
                 ..Settings::new(*listen)
             };
@@ -197,6 +198,8 @@ impl<'a> Organiser<'a> {
             (0..federation.nodes.len()).into_par_iter().map(offer).collect::<Result<_, _>>()?;
         let keys = RoundKeys { salt: Digest(self.seed.derive("salt", 0)), of_nodes };
         let (servers, witnesses) = keys.nodes(federation);
+        let batches =
+            manifest::default_batches(&form(settings), settings.members, settings.servers);
         let round = Arc::new(Round::new(Manifest {
             version: manifest::VERSION,
             languages: vec![],
@@ -217,7 +220,7 @@ impl<'a> Organiser<'a> {
             times,
             assumed_known: settings.assumed_known,
             min_inputs: settings.min_inputs,
-            batches: settings.batches.unwrap_or(settings.servers),
+            batches: settings.batches.unwrap_or(batches),
             // A workload that names its batches gets them, however small they are.
             min_cell: if settings.batches.is_some() { 1 } else { manifest::DEFAULT_MIN_CELL },
             strict_secrecy: settings.strict_secrecy,

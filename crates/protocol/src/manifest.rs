@@ -23,11 +23,28 @@ pub const MAX_ISSUERS: usize = 2;
 pub const MAX_BATCHES: u16 = 512;
 /// The default for [`Manifest::min_cell`]. At this size the worst sender loses about 0.02 bits.
 pub const DEFAULT_MIN_CELL: u32 = 100;
+/// By default, [`batch_bytes`] is at most this. A server's two jobs on such batches fit in 1 GiB, with all else.
+pub const DEFAULT_BATCH_BYTES: u64 = 48 << 20;
 /// The default for [`Times::tolerance_ms`].
 pub const DEFAULT_TOLERANCE_MS: u64 = 1000;
 
 /// The most for [`Times::auto_extend_ms`]. Liars who flood two honest servers can use it all.
 pub const MAX_AUTO_EXTEND_MS: u64 = 3_600_000;
+/// The measure of a batch of `rows` in the widest track: the memory of a job is a multiple of it.
+pub fn batch_bytes(form: &Form, rows: u64) -> u64 {
+    // A proof's scalars weigh as much as two more points in each row.
+    let widest = form.tracks().iter().map(|&track| form.columns(track).len()).max();
+    rows * parmix_crypto::ciphertext_len(widest.unwrap_or(0) + 2) as u64
+}
+
+/// The default for [`Manifest::batches`]: the fewest that keep a batch within [`DEFAULT_BATCH_BYTES`] if all `slots`
+/// vote. It is a multiple of the servers, so that they have equal work.
+pub fn default_batches(form: &Form, slots: u32, servers: u16) -> u16 {
+    let servers = servers.clamp(1, MAX_BATCHES);
+    let each =
+        batch_bytes(form, u64::from(slots).div_ceil(servers.into())).div_ceil(DEFAULT_BATCH_BYTES);
+    servers * each.clamp(1, (MAX_BATCHES / servers).into()) as u16
+}
 
 /// A manifest as written, not yet checked. [`Round`](crate::Round) is the checked form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]

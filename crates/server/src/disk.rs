@@ -14,9 +14,6 @@ use parmix_protocol::Blob;
 
 use crate::{durable::write_durably, open_files::patiently};
 
-/// The memory for blobs that jobs are about to read. It holds one step's blobs of a round of 2.4 million.
-const CACHE_BYTES: u64 = 512 << 20;
-
 /// A [`Disk`] of one file for each blob, released shuffle and note.
 pub struct Files {
     blobs: PathBuf,
@@ -30,6 +27,7 @@ pub struct Files {
     unreadable: Mutex<HashSet<Blob>>,
     /// Copies of stored blobs, newest first.
     cache: Mutex<VecDeque<(Blob, Bytes)>>,
+    cache_bytes: u64,
     notes: RwLock<BTreeMap<Note, Bytes>>,
 }
 
@@ -68,8 +66,15 @@ impl Files {
             held: RwLock::new(held),
             unreadable: Mutex::default(),
             cache: Mutex::default(),
+            cache_bytes: 0,
             notes,
         })
+    }
+
+    /// Gives it memory for [`Files::cache`].
+    #[must_use]
+    pub fn with_cache(self, bytes: usize) -> Self {
+        Self { cache_bytes: bytes as u64, ..self }
     }
 
     /// Where a blob is, or would be.
@@ -88,7 +93,7 @@ impl Files {
         cache.push_front((blob, bytes));
         cache.retain(|(blob, _)| {
             total += blob.len;
-            total <= CACHE_BYTES
+            total <= self.cache_bytes
         });
     }
 

@@ -1,10 +1,18 @@
 //! A node's memory budget, and how it is shared out.
+//!
+//! Two jobs of the mix, the board, the pools and the connections need what they need: the manifest bounds the first,
+//! and quotas the others. Caches and buffers share what is left. Each stops at the size beyond which a round of
+//! 2.4 million gains nothing, and all have reached that in 4 GiB.
 
 use std::{fs, path::Path};
 
 const MIB: u64 = 1 << 20;
 /// What is assumed where the system does not say.
 const REFERENCE_BYTES: u64 = 1024 * MIB;
+/// What is set aside before the caches get their shares.
+const NEEDED_BYTES: u64 = 768 * MIB;
+/// With less than this, the allocator is told to save memory rather than time.
+const AMPLE_BYTES: u64 = 4096 * MIB;
 
 /// The memory that a node may use in all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,11 +32,73 @@ impl Budget {
         self.bytes
     }
 
-    /// For the pages of one round's indexes.
-    pub(crate) fn index_cache(self) -> usize {
+    /// Fits the allocator and the process-wide caches to it. Call this before any thread is started.
+    pub fn apply(self) {
+        parmix_crypto::set_root_cache_bytes(self.roots());
+        if self.bytes < AMPLE_BYTES {
+            restrain_malloc();
+        }
+    }
+
+    /// All the caches and buffers of one round together, when they are full.
+    pub fn caches(self) -> u64 {
+        // Blobs that are being stored take as much again as those that are arriving.
+        (self.roots() + self.blobs() + 2 * self.downloads() + self.receipts()) as u64
+    }
+
+    /// For the pages of the indexes of inputs. A round uses no more of it than 12 bytes a member.
+    pub fn indexes(self) -> usize {
         (self.bytes / 16) as usize
     }
+
+    /// For the square roots that make decoding a batch cheaper the second time.
+    fn roots(self) -> usize {
+        self.share(3, 640 * MIB)
+    }
+
+    /// For blobs that jobs are about to read.
+    pub(crate) fn blobs(self) -> usize {
+        self.share(6, 512 * MIB)
+    }
+
+    /// For the pieces of blobs that are arriving.
+    pub(crate) fn downloads(self) -> usize {
+        self.share(6, 512 * MIB)
+    }
+
+    /// For the newest blocks, from which receipts are made.
+    pub(crate) fn receipts(self) -> usize {
+        self.share(12, 64 * MIB)
+    }
+
+    /// For the checks of the node's own verification. They run when the mix is over or stalled, in its memory.
+    pub(crate) fn checks(self) -> usize {
+        (self.bytes / 4).min(1536 * MIB) as usize
+    }
+
+    fn share(self, divisor: u64, most: u64) -> usize {
+        let spare = self.bytes.saturating_sub(NEEDED_BYTES).max(self.bytes / 4);
+        (spare / divisor).min(most) as usize
+    }
 }
+
+/// By default glibc keeps up to eight heaps for each core, and learns to put buffers of up to 32 MiB in them. Each
+/// heap then stays as large as it ever was.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code, reason = "glibc has no other way to set this from within a process")]
+fn restrain_malloc() {
+    // Blocks and pieces of blobs are smaller than this, and batches are larger.
+    const OWN_MAPPING_BYTES: i32 = 2 << 20;
+    // SAFETY: `mallopt` takes two integers, and only sets the allocator's own variables.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 2);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, OWN_MAPPING_BYTES);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 * OWN_MAPPING_BYTES);
+    }
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn restrain_malloc() {}
 
 /// The least of the machine's memory, and the limits of this process's cgroup and of those above it.
 fn available(root: &Path) -> Option<u64> {

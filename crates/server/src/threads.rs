@@ -8,6 +8,7 @@ use rustix::process::nice;
 
 const CHECKING_NICENESS: i32 = 4;
 const BULK_NICENESS: i32 = 10;
+const VERIFYING_NICENESS: i32 = 19;
 
 pub(crate) struct Threads {
     /// For shuffling, decrypting and counting.
@@ -15,6 +16,8 @@ pub(crate) struct Threads {
     /// For checking offers, which other servers wait for. In one pool, a check would queue behind a
     /// whole shuffle.
     pub(crate) checking: ThreadPool,
+    /// For the node's own verification of the record, which nobody waits for.
+    pub(crate) verifying: ThreadPool,
 }
 
 impl Threads {
@@ -22,6 +25,7 @@ impl Threads {
         Ok(Self {
             bulk: pool("mixing", cores, BULK_NICENESS)?,
             checking: pool("checking", cores, CHECKING_NICENESS)?,
+            verifying: pool("verifying", cores, VERIFYING_NICENESS)?,
         })
     }
 }

@@ -14,6 +14,7 @@ use parmix_protocol::{
     federation::{Federation, RoundKeys, Terms},
     manifest::{
         DEFAULT_MIN_CELL, DEFAULT_TOLERANCE_MS, IssuerInfo, Issuing, Manifest, Times, VERSION,
+        default_batches,
     },
     text::Text,
 };
@@ -151,6 +152,9 @@ impl Plan {
             self.comments.unwrap_or(if has_both { Comments::Apart } else { Comments::Together });
         let questions = self.question.into_iter().map(|it| it.question(&self.languages));
         let questions = questions.collect::<Result<_>>()?;
+        let form = Form { questions, comment_bytes: self.comment_bytes, comments };
+        let slots = members.saturating_add(issuing.late_members);
+        let batches = default_batches(&form, slots, servers.len().try_into()?);
         Ok(Manifest {
             version: VERSION,
             title: sorted(self.title, &self.languages),
@@ -159,10 +163,10 @@ impl Plan {
             languages: self.languages,
             nonce: keys.nonce(federation),
             tolerate: federation.tolerate,
-            batches: self.batches.unwrap_or(servers.len().try_into()?),
+            batches: self.batches.unwrap_or(batches),
             servers,
             witnesses,
-            form: Form { questions, comment_bytes: self.comment_bytes, comments },
+            form,
             members,
             roll: Digest::of(&roll),
             issuing,

@@ -6,6 +6,7 @@
 //! Times are on a clock that starts at 0 and does not count time in which the node itself was stopped.
 //! A node that wakes from a pause would otherwise conclude that everyone else had fallen silent.
 
+mod auditors;
 mod download;
 mod downloads;
 mod link;
@@ -18,6 +19,7 @@ use std::{
     sync::Arc,
 };
 
+pub use auditors::Auditors;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use download::Request;
 use downloads::Downloads;
@@ -45,6 +47,8 @@ pub struct Peers {
     pub presence: Presence,
     /// Takes a reading with every heartbeat.
     pub link: Link,
+    /// Says when the node's own mirror may use the link.
+    pub auditors: Auditors,
     me: NodeId,
     downloads: Downloads,
     /// When each peer last announced, and the blobs that it was starved of.
@@ -55,8 +59,8 @@ impl Peers {
     /// The view of node `me`, as after any start.
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let downloads = Downloads::new(me, round.nodes());
-        let (link, starved) = Default::default();
-        Self { presence: Presence::new(round, me), link, me, downloads, starved }
+        let (link, auditors, starved) = Default::default();
+        Self { presence: Presence::new(round, me), link, auditors, me, downloads, starved }
     }
 
     /// What the scheduler needs to know, given whether this node has caught up.
@@ -102,6 +106,7 @@ impl Peers {
         bytes: u64,
         now_ms: u64,
     ) -> bool {
+        self.auditors.note_download(now_ms);
         still_mixing(progress, task).is_none_or(|mix| {
             let shuffle = Task::Shuffle { batch: task.batch(), step: Step(0) };
             let offer_bytes = mix.blob_lens(shuffle).iter().sum::<usize>() as u64;

@@ -17,6 +17,7 @@ use parmix_simd::{Backend, Points};
 use rayon::prelude::*;
 
 use self::roots::PAGE;
+pub use self::roots::set_root_cache_bytes;
 pub(crate) use self::{
     interpolation::{WeightedShare, unmask},
     rows::Rows,

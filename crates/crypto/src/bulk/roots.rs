@@ -7,20 +7,28 @@
 use std::{
     collections::VecDeque,
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use crate::group::Word;
 
 /// An auditor needs one entry for each batch and one for each check under way. At full size that is
 /// 13 entries of 51 MB.
-const MOST_BYTES: usize = 640 << 20;
+static MOST_BYTES: AtomicUsize = AtomicUsize::new(640 << 20);
 const MOST_ENTRIES: usize = 16;
 /// Rows under one lock. Their decoded points fit in the cache.
 pub(super) const PAGE: usize = 512;
 
 /// The least recently used comes first.
 static CACHE: Mutex<VecDeque<Arc<Roots>>> = Mutex::new(VecDeque::new());
+
+/// Sets the memory of this process's cache of decoded batches, which is 640 MiB at first. Less can only cost time.
+pub fn set_root_cache_bytes(bytes: usize) {
+    MOST_BYTES.store(bytes, Relaxed);
+}
 
 /// A root for each point of one batch.
 pub(crate) struct Roots {
@@ -47,7 +55,8 @@ impl Roots {
     /// The cached roots of a batch. Unless it is small, an entry is made if there is none.
     pub(super) fn kept(words: &[Word], columns: usize) -> Option<Arc<Self>> {
         let (key, rows) = (Key::of(words, columns), words.len() / columns);
-        if rows < PAGE || size_of_val(words) > MOST_BYTES {
+        let most_bytes = MOST_BYTES.load(Relaxed);
+        if rows < PAGE || size_of_val(words) > most_bytes {
             return None;
         }
         let mut cache = lock(&CACHE);
@@ -57,7 +66,7 @@ impl Roots {
         });
         cache.push_back(roots.clone());
         let bytes = |roots: &Arc<Self>| roots.key.words * size_of::<Word>();
-        while cache.len() > MOST_ENTRIES || cache.iter().map(bytes).sum::<usize>() > MOST_BYTES {
+        while cache.len() > MOST_ENTRIES || cache.iter().map(bytes).sum::<usize>() > most_bytes {
             cache.pop_front();
         }
         Some(roots)

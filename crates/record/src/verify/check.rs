@@ -36,7 +36,7 @@ impl Check {
     }
 
     /// The memory that it takes: an input, an output, and as much again for the proof and the work on it.
-    pub(super) fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         let (batch, track) = (self.id.task.batch(), self.mix.track_of(self.id.task.batch()));
         4 * track.layout().size(batch) * track.ciphertext_len()
     }

@@ -74,6 +74,8 @@ pub fn serve_with(
     let folder = Folder::new(&options.dir);
     let (membership, settings) = (folder.membership()?, folder.settings()?);
     let _lock = folder.lock()?;
+    let budget = Budget::new(settings.memory_mib);
+    budget.apply();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let cores = settings.threads.unwrap_or(cores).max(1);
     let io_threads = cores.clamp(2, MOST_IO_THREADS);
@@ -86,7 +88,7 @@ pub fn serve_with(
         clock,
         threads: Arc::new(Threads::new(cores).map_err(Error::Start)?),
         io_threads,
-        budget: Budget::new(settings.memory_mib),
+        budget,
         port: Port::default(),
         site: Arc::new(Site::new(exchange.clone(), certificate.transpose()?)),
         wire: Box::new(wire),
@@ -119,6 +121,7 @@ async fn run(
     let tls = certificate.clone().map(Certificate::acceptor);
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::Start)?;
 
+    let memory_mib = resources.budget.bytes() >> 20;
     let (ports, site) = (settings.listen, resources.site.clone());
     let _board = resources.port.listen(ports.board)?;
     tasks.spawn_on(listen(ports.http, site.public(), http::connections(), tls), public_runtime);
@@ -126,7 +129,7 @@ async fn run(
     tasks.spawn(keep_fresh(certificate).map_err(Error::Start));
     exchange.start(&settings, &mut tasks).map_err(Error::Start)?;
     tasks.spawn(Supervisor::new(folder, resources, options.stop_on_failure).run());
-    tracing::info!(http = %ports.http, arithmetic = parmix_crypto::arithmetic(), "started");
+    tracing::info!(http = %ports.http, arithmetic = parmix_crypto::arithmetic(), memory_mib, "started");
 
     loop {
         tokio::select! {

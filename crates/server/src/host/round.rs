@@ -33,7 +33,7 @@ use crate::{
     },
     peers::SharedPeers,
     threads::Threads,
-    transfer::{self, Fetcher},
+    transfer::{self, Arriving, Fetcher},
 };
 
 type Wire = dyn Fn(&Joined) -> Box<dyn Wiring> + Send + Sync;
@@ -73,10 +73,10 @@ impl RunningRound {
         let server = round.as_server(me);
         let files =
             Files::open(&folder.data_dir(), &folder.journal_dir()).map_err(JobError::Disk)?;
-        let cache_bytes = resources.budget.index_cache();
-        let inputs = DiskInputs::create(&folder.inputs_dir(), &round, cache_bytes, alarm.clone())?;
+        let (budget, scratch) = (resources.budget, folder.inputs_dir());
+        let inputs = DiskInputs::create(&scratch, &round, budget.indexes(), alarm.clone())?;
         let ledger = Ledger::with_state(State::with_store(round.clone(), inputs), roll, me);
-        let (files, ledger) = (Arc::new(files), Arc::new(ledger));
+        let (files, ledger) = (Arc::new(files.with_cache(budget.blobs())), Arc::new(ledger));
         let worker = server.zip(round_secret).map(|(me, secret)| {
             let honest = Honest::new(me, secret, ledger.clone(), files.clone());
             (me, wiring.worker(honest, ledger.clone(), files.clone()))
@@ -117,7 +117,9 @@ impl RunningRound {
         let peers = Arc::new(SharedPeers::new(round.clone(), me, resources.clock.clone()));
         let name = round_name(round.manifest().nonce);
         let addresses = addresses.into_iter().map(|peer| format!("{}/rounds/{name}", peer.blobs));
-        let fetcher = Fetcher::new(&round, me, &key, addresses, peers.clone(), files.clone());
+        let arriving = Arriving::new(budget.downloads(), scratch.clone());
+        let fetcher =
+            Fetcher::new(&round, me, &key, addresses, peers.clone(), files.clone(), arriving);
         let (fetcher, threads) = (Arc::new(fetcher.map_err(Error::Start)?), &resources.threads);
         let results = Arc::new(Results {
             ledger: ledger.clone(),
@@ -134,8 +136,8 @@ impl RunningRound {
                 files.clone(),
                 fetcher.clone(),
                 threads.clone(),
-                folder.inputs_dir(),
-                resources.budget,
+                peers.clone(),
+                (scratch, budget),
             ),
         });
         let node = Arc::new(Node {
@@ -144,6 +146,7 @@ impl RunningRound {
             has_worker: worker.is_some(),
             folder: folder.clone(),
             clock: clock.clone(),
+            budget,
             ledger,
             board,
             files,

@@ -12,7 +12,7 @@ use tokio::sync::{OnceCell, Semaphore};
 
 use crate::net::{Origin, Quota};
 
-/// How many of the newest blocks are cached. Their members are the ones who wait for receipts.
+/// How many of the newest blocks are cached, if there is memory for them. Their members are the ones who wait for receipts.
 const CACHED_BLOCKS: usize = 64;
 /// How many requests may wait for a receipt from an older block. Anyone can replay an old input, and each
 /// replay costs reading a block, so these have a queue of their own.
@@ -28,15 +28,17 @@ struct Certified {
 
 pub(super) struct Certifier {
     board: Board,
+    cache_bytes: usize,
     newest: Mutex<BTreeMap<u64, Arc<OnceCell<Certified>>>>,
     old_waiting: Quota<Origin>,
     old_reads: Semaphore,
 }
 
 impl Certifier {
-    pub(super) fn new(board: Board) -> Self {
+    pub(super) fn new(board: Board, cache_bytes: usize) -> Self {
         Self {
             board,
+            cache_bytes,
             newest: Mutex::default(),
             old_waiting: Quota::new(OLD_WAITING, OLD_WAITING_AN_ORIGIN),
             old_reads: Semaphore::new(OLD_READS),
@@ -63,8 +65,11 @@ impl Certifier {
     fn cell(&self, height: u64) -> Option<Arc<OnceCell<Certified>>> {
         let mut newest = self.newest.lock();
         newest.entry(height).or_default();
-        if newest.len() > CACHED_BLOCKS {
-            newest.pop_first();
+        let len = |cell: &OnceCell<Certified>| cell.get().map_or(0, |it| it.block.encoded_len());
+        let mut bytes: usize = newest.values().map(|cell| len(cell)).sum();
+        while newest.len() > CACHED_BLOCKS || bytes > self.cache_bytes {
+            let Some((_, oldest)) = newest.pop_first() else { break };
+            bytes = bytes.saturating_sub(len(&oldest));
         }
         newest.get(&height).cloned()
     }

@@ -115,7 +115,7 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
     let submitting = connections() * 3 / 4;
     let api = Api {
         node: node.clone(),
-        certifier: Certifier::new(node.board.clone()),
+        certifier: Certifier::new(node.board.clone(), node.budget.receipts()),
         checker: OnceLock::new(),
         key: OnceCell::new(),
         submitting: Quota::new(submitting, submitting),

@@ -16,11 +16,14 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Error, disk::Files, memory::Budget, threads::Threads, transfer::Fetcher};
+use crate::{
+    Error, disk::Files, memory::Budget, peers::SharedPeers, threads::Threads, transfer::Fetcher,
+};
 
 /// Every node mirrors at the same time, and auditors are still downloading. They should get the larger
 /// share of each server's link, since the outside world waits for them.
 const FETCHES_AT_ONCE: usize = 2;
+const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// The comments count as stalled once nothing is accepted for this long, or for as long as the answers took.
 const LEAST_STALL: Duration = Duration::from_secs(20);
 /// A disk that is full stays so for a while, and the round can go on without this node's verdict.
@@ -32,6 +35,7 @@ pub(crate) struct Mirror {
     files: Arc<Files>,
     fetcher: Arc<Fetcher>,
     threads: Arc<Threads>,
+    peers: Arc<SharedPeers>,
     /// Where the verifier keeps its own copy of the inputs, so that it takes nothing on the ledger's word.
     scratch: PathBuf,
     budget: Budget,
@@ -58,11 +62,11 @@ impl Mirror {
         files: Arc<Files>,
         fetcher: Arc<Fetcher>,
         threads: Arc<Threads>,
-        scratch: PathBuf,
-        budget: Budget,
+        peers: Arc<SharedPeers>,
+        (scratch, budget): (PathBuf, Budget),
     ) -> Self {
         let (fetches, status) = (Semaphore::new(FETCHES_AT_ONCE), Mutex::new(Status::Partial));
-        Self { ledger, board, files, fetcher, threads, scratch, budget, fetches, status }
+        Self { ledger, board, files, fetcher, threads, peers, scratch, budget, fetches, status }
     }
 
     pub fn status(&self) -> Status {
@@ -103,9 +107,18 @@ impl Mirror {
     async fn obtain(&self, held: Held) -> Result<(), Error> {
         if !self.files.holds(held.blob) {
             let _permit = self.fetches.acquire().await;
+            self.yield_to_auditors().await;
             self.fetcher.fetch(&held).await.map_err(JobError::Disk)?;
         }
         Ok(())
+    }
+
+    async fn yield_to_auditors(&self) {
+        let record = self.ledger.snapshot().progress.record_blobs();
+        let record_bytes = record.iter().map(|held| held.blob.len).sum();
+        while !self.peers.with(|peers, now_ms| peers.auditors.allow_mirror(record_bytes, now_ms)) {
+            tokio::time::sleep(ASK_AGAIN).await;
+        }
     }
 
     /// Verifies the answers if they are out, and then the whole record once the round has ended.
@@ -138,7 +151,7 @@ impl Mirror {
     async fn verify(&self) -> Result<(), Stop> {
         let roll = Clone::clone(self.ledger.roll().as_ref());
         let round = self.ledger.round();
-        let inputs = DiskInputs::scratch(&self.scratch, round, self.budget.index_cache())?;
+        let inputs = DiskInputs::scratch(&self.scratch, round, self.budget.indexes())?;
         let state = State::with_store(round.clone(), inputs).record_from(u64::MAX);
         let (mut verifier, mut checked) = (Verifier::with_state(state, roll), vec![]);
         if let Some(answers) = self.ledger.snapshot().progress.answers() {
@@ -166,9 +179,12 @@ impl Mirror {
         let (called_for, checks) = mpsc::unbounded_channel();
         verifier.new_checks().into_iter().for_each(move |check| _ = called_for.send(check));
         let obtain = |held| async { self.obtain(held).await.map_err(Stop::Node) };
-        let run = |check: Check| {
-            let files = self.files.clone();
-            self.on_bulk_threads(move || check.run(|blob| files.read(blob).ok_or_else(damaged)))
+        let memory = Semaphore::new(self.budget.checks());
+        let run = async |check: Check| {
+            // A check that needs more than there is runs alone.
+            let bytes = check.memory_bytes().min(self.budget.checks());
+            let (_reserved, files) = (memory.acquire_many(bytes as u32).await, self.files.clone());
+            self.in_background(move || check.run(|blob| files.read(blob).ok_or_else(damaged))).await
         };
         Ok((verifier, run_as_blobs_arrive(checks, obtain, run).await?))
     }
@@ -182,15 +198,15 @@ impl Mirror {
         let block = move |height| {
             runtime.block_on(board.finalized(height)).map(|(block, _)| block).ok_or_else(damaged)
         };
-        self.on_bulk_threads(move || verifier.replay(heights.map(block)).map(|()| verifier)).await
+        self.in_background(move || verifier.replay(heights.map(block)).map(|()| verifier)).await
     }
 
-    async fn on_bulk_threads<T: Send + 'static>(
+    async fn in_background<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T, RecordError> + Send + 'static,
     ) -> Result<T, Stop> {
         let threads = self.threads.clone();
-        let outcome = spawn_blocking(move || threads.bulk.install(work)).await;
+        let outcome = spawn_blocking(move || threads.verifying.install(work)).await;
         outcome.map_err(|panic| Stop::Node(panic.into()))?.map_err(Stop::Record)
     }
 }

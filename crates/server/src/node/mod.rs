@@ -33,7 +33,8 @@ pub(crate) use saving::keep_saving;
 use turned_away::Spells;
 
 use crate::{
-    Error, clock::Clock, disk::Files, folder::RoundFolder, peers::SharedPeers, transfer::Fetcher,
+    Error, clock::Clock, disk::Files, folder::RoundFolder, memory::Budget, peers::SharedPeers,
+    transfer::Fetcher,
 };
 
 /// The parts of a running round, for the request handlers and for the node's status. Gossip, mixing and the
@@ -44,6 +45,7 @@ pub struct Node {
     pub(crate) has_worker: bool,
     pub(crate) folder: RoundFolder,
     pub(crate) clock: Arc<Clock>,
+    pub(crate) budget: Budget,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) board: Board,
     pub(crate) files: Arc<Files>,

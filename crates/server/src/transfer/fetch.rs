@@ -20,7 +20,12 @@ use tokio::{
     task::{AbortHandle, JoinSet, spawn_blocking},
 };
 
-use super::{PASS_HEADER, arriving::Arriving, names::Names, pass_digest, tree};
+use super::{
+    PASS_HEADER,
+    arriving::{Arriving, Piece},
+    names::Names,
+    pass_digest, tree,
+};
 use crate::{Error, disk::Files, peers::SharedPeers};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,7 +39,7 @@ struct Endpoint {
 }
 
 /// What a request has brought: a true piece with its path, or `None` when it fails.
-type Delivery = (Request, Option<(usize, Bytes)>);
+type Delivery = (Request, Option<(usize, Piece)>);
 
 #[derive(Default)]
 struct Wanted {
@@ -75,20 +80,21 @@ impl Fetcher {
         addresses: impl Iterator<Item = String>,
         peers: Arc<SharedPeers>,
         files: Arc<Files>,
+        arriving: Arriving,
     ) -> io::Result<Self> {
         let endpoints = round.nodes().zip(addresses).map(|(node, address)| {
             let signature = key.sign(&pass_digest(round.id(), me, node).0);
             (node, Endpoint { address, pass: format!("{me} {}", hex::encode(signature.0)) })
         });
         let http = client()?;
-        let (arriving, wanted, wanted_changed, stored, received) = Default::default();
+        let (wanted, wanted_changed, stored, received) = Default::default();
         let (endpoints, stores) = (endpoints.collect(), Semaphore::new(STORES_AT_ONCE));
         Ok(Self {
             peers,
             endpoints,
             http,
             files,
-            arriving,
+            arriving: Arc::new(arriving),
             wanted,
             wanted_changed,
             stored,
@@ -223,7 +229,8 @@ impl Fetcher {
             if piece + 1 == end && !(chunk.is_empty() && response.chunk().await.ok()?.is_none()) {
                 return None;
             }
-            to.send((request, Some((piece, proven.into())))).ok()?;
+            let kept = self.arriving.keep(blob, piece, proven).await;
+            to.send((request, Some((piece, kept)))).ok()?;
         }
         Some(())
     }
@@ -231,10 +238,12 @@ impl Fetcher {
     /// A failure goes to the callers who wait for the blob. It stops the node only if the mix needs the
     /// blob, since anyone can make a node fetch part of the record.
     async fn store(self: Arc<Self>, blob: Blob) -> Result<Blob, Error> {
-        let (_permit, files) = (self.stores.acquire().await, self.files.clone());
-        let arriving = self.arriving();
+        let (files, arriving) = (self.files.clone(), self.arriving());
+        // A blob is whole in memory while it is stored, so a large one takes the turns of several.
+        let turns = blob.len.div_ceil((arriving.memory_bytes() / STORES_AT_ONCE).max(1) as u64);
+        let _permit = self.stores.acquire_many(turns.clamp(1, STORES_AT_ONCE as u64) as u32).await;
         // Vouches rest on the blob's name, so it is checked once more, without the code for pieces.
-        let join = move || Some(arriving.join(blob)).filter(|bytes| Blob::of(bytes) == blob);
+        let join = move || arriving.join(blob).filter(|bytes| Blob::of(bytes) == blob);
         let Some(bytes) = spawn_blocking(join).await? else { return Ok(blob) };
         if self.wanted.lock().for_mix.iter().any(|held| held.blob == blob) {
             files.cache(blob, bytes.clone());

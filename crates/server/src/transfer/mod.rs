@@ -14,6 +14,7 @@ mod stored;
 mod tests;
 mod tree;
 
+pub(crate) use arriving::Arriving;
 pub(crate) use fetch::{Fetcher, client};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::chain::NodeId;

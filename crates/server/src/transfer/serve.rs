@@ -74,7 +74,9 @@ async fn pieces(
     }
     let body_len = || asked.clone().map(|piece| tree::proven_len(blob, piece) as u64).sum();
     if let Some(pieces) = service.arriving.get(blob, asked.clone()) {
-        return Ok(response(body_len(), stream::iter(pieces).map(Ok), permit));
+        let numbered = stream::iter(asked.clone().zip(pieces));
+        let proven = numbered.then(move |(number, piece)| piece.proven(blob, number));
+        return Ok(response(body_len(), proven, permit));
     }
     if !service.files.holds(blob) {
         return Err(StatusCode::NOT_FOUND);

@@ -1,6 +1,6 @@
 //! A fetcher and a blob server, over real sockets.
 
-use std::{fs, sync::Arc};
+use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_core::{disk::Disk, peers::Pieces};
@@ -9,7 +9,11 @@ use parmix_protocol::{Blob, Held, Task, chain::NodeId};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
-use super::{Fetcher, arriving::Arriving, router, tree};
+use super::{
+    Fetcher,
+    arriving::{Arriving, Piece},
+    router, tree,
+};
 use crate::{clock::Clock, disk::Files, peers::SharedPeers};
 
 /// Nodes 1 and 2 hold a blob of several pieces, and node 0 wants it.
@@ -25,14 +29,19 @@ struct Three {
 
 impl Three {
     async fn start() -> Self {
+        Self::with_memory(64 << 20).await
+    }
+
+    async fn with_memory(memory_bytes: usize) -> Self {
         let play = Play::new(Plan::SMALL);
         let (round, dirs) = (play.round().clone(), [(); 3].map(|()| TempDir::new().unwrap()));
         let files = dirs.each_ref().map(|it| Arc::new(Files::open(it.path(), it.path()).unwrap()));
         let bytes = Vec::from_iter((0..20 << 20).map(|place| (place % 251) as u8));
         let (blob, mut addresses) = (Blob::of(&bytes), vec![String::new()]);
-        let relayed = Arc::<Arriving>::default();
+        let arriving = || Arriving::new(memory_bytes, dirs[0].path().to_owned());
+        let relayed = Arc::new(arriving());
         for ((node, files), arriving) in
-            (0..).map(NodeId).zip(&files).skip(1).zip([relayed.clone(), Arc::default()])
+            (0..).map(NodeId).zip(&files).skip(1).zip([relayed.clone(), Arc::new(arriving())])
         {
             files.write(blob, &bytes).unwrap();
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -44,8 +53,15 @@ impl Three {
         }
         let (me, [own, ..]) = (NodeId(0), files.clone());
         let peers = Arc::new(SharedPeers::new(round.clone(), me, Arc::new(Clock::new())));
-        let fetcher =
-            Fetcher::new(&round, me, &Parties::node_key(me), addresses.into_iter(), peers, own);
+        let fetcher = Fetcher::new(
+            &round,
+            me,
+            &Parties::node_key(me),
+            addresses.into_iter(),
+            peers,
+            own,
+            arriving(),
+        );
         let fetcher = Arc::new(fetcher.unwrap());
         tokio::spawn(fetcher.clone().run());
         let held =
@@ -60,6 +76,23 @@ async fn a_blob_of_several_pieces_arrives_whole_over_several_connections() {
     three.fetcher.want(vec![three.held.clone()]);
     three.fetcher.stored().await;
     assert_eq!(fs::read(three.files[0].path(three.held.blob.digest)).unwrap(), three.bytes);
+}
+
+#[tokio::test]
+async fn a_blob_that_is_larger_than_the_memory_for_downloads_arrives_whole() {
+    let three = Three::with_memory(1 << 20).await;
+    three.fetcher.fetch(&three.held).await.unwrap();
+    assert_eq!(fs::read(three.files[0].path(three.held.blob.digest)).unwrap(), three.bytes);
+}
+
+#[tokio::test]
+async fn a_piece_that_is_damaged_while_it_waits_on_the_disk_is_not_passed_on() {
+    let (dir, bytes) = (TempDir::new().unwrap(), vec![7; 1000]);
+    let (arriving, blob) = (Arc::new(Arriving::new(0, dir.path().to_owned())), Blob::of(&bytes));
+    let kept = arriving.keep(blob, 0, bytes.clone()).await;
+    assert_eq!(kept.clone().proven(blob, 0).await.unwrap(), bytes);
+    assert!(matches!(&kept, Piece::Spilled(file) if file.write_all_at(&[8], 500).is_ok()));
+    assert!(kept.proven(blob, 0).await.is_err());
 }
 
 #[tokio::test]
@@ -80,13 +113,15 @@ async fn false_pieces_of_the_right_length_are_neither_stored_nor_passed_on() {
     let Three { dirs: _dirs, files, relayed, fetcher, bytes, held } = Three::start().await;
     let (blob, pieces) = (held.blob, 0..Pieces::of(held.blob).count());
     for piece in pieces.clone() {
-        relayed.add(blob, piece, vec![0; tree::proven_len(blob, piece)].into());
+        relayed.add(blob, piece, Piece::InMemory(vec![0; tree::proven_len(blob, piece)].into()));
     }
     fetcher.want(vec![held]);
     while !files[0].holds(blob) {
         for piece in pieces.clone() {
             let passed_on = fetcher.arriving().get(blob, piece..piece + 1).unwrap_or_default();
-            assert!(passed_on.iter().all(|proven| proven.iter().any(|&byte| byte != 0)));
+            for kept in passed_on {
+                assert!(kept.proven(blob, piece).await.unwrap().iter().any(|&byte| byte != 0));
+            }
         }
         tokio::task::yield_now().await;
     }
