@@ -5,10 +5,17 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 use parmix_protocol::Round;
 use parmix_server::durable::{write_durably, write_secret};
+use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Hashes a roll, which may be larger than the memory.
+pub fn open_roll(path: &Path) -> Result<DiskRoll> {
+    fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(DiskRoll::open(path, Alarm::default())?)
 }
 
 pub fn read_round(path: &Path) -> Result<Round> {

@@ -2,14 +2,19 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::{Stream, future::join_all, stream::FuturesUnordered};
+use futures::{
+    Stream,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use parmix_api::RoundState;
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
+    Roll,
     chain::NodeId,
     federation::{Federation, OneTimeKey, RoundProposal, upload_digest},
 };
+use reqwest::Body;
 
 use crate::{
     Error, NodeError, Options,
@@ -56,18 +61,21 @@ impl<'a> FederationClient<'a> {
         &self,
         proposal: &RoundProposal,
         manifest: &[u8],
-        roll: &[u8],
+        roll: &Roll,
         organiser: &SigningKey,
     ) -> impl Stream<Item = (NodeId, Result<RoundState, NodeError>)> {
-        let (round, body) =
-            (proposal.terms.round, Bytes::from([&proposal.framed(), manifest, roll].concat()));
-        let patience = 12 * PROBE_TIMEOUT + UPLOAD_TIME_PER_BYTE.mul_f64(body.len() as f64);
+        let (round, head) = (proposal.terms.round, [&proposal.framed(), manifest].concat());
+        let len = head.len() as u64 + proposal.terms.roll_bytes;
+        let patience = 12 * PROBE_TIMEOUT + UPLOAD_TIME_PER_BYTE.mul_f64(len as f64);
         let uploads = self.federation.numbered().zip(&self.nodes).map(|((id, node), endpoint)| {
-            let (pass, body) = (organiser.sign(&upload_digest(round, node.key).0), body.clone());
+            let pass = organiser.sign(&upload_digest(round, node.key).0);
+            let pieces = std::iter::once(Ok(head.clone())).chain(roll.pieces());
+            let body = Body::wrap_stream(stream::iter(pieces));
             let upload = async move {
                 self.probe(id).await?;
                 let path = format!("/v1/proposals/{round}");
-                let answer = endpoint.upload(&path, &pass.to_string(), body, patience).await?;
+                let answer =
+                    endpoint.upload(&path, &pass.to_string(), (body, len), patience).await?;
                 serde_json::from_slice(&answer).map_err(NodeError::lie)
             };
             async move { (id, upload.await) }

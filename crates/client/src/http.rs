@@ -67,10 +67,11 @@ impl Endpoint {
         &self,
         path: &str,
         pass: &str,
-        body: Bytes,
+        (body, len): (reqwest::Body, u64),
         patience: Duration,
     ) -> Result<Bytes, NodeError> {
         let request = self.http.put(format!("{}{path}", self.url)).header("parmix-pass", pass);
+        let request = request.header(reqwest::header::CONTENT_LENGTH, len);
         let response = by(Instant::now() + patience, request.body(body).send()).await?;
         let status = response.status();
         Answer { status, body: self.read(response, SMALL, &|_| ()).await? }.accepted()

@@ -225,7 +225,7 @@ impl<'a> Organiser<'a> {
             min_cell: if settings.batches.is_some() { 1 } else { manifest::DEFAULT_MIN_CELL },
             strict_secrecy: settings.strict_secrecy,
         })?);
-        let terms = Terms::of(federation, keys, &round, &self.roll);
+        let terms = Terms::of(federation, keys, &round);
         Ok(Proposed { round, proposal: RoundProposal::new(terms, &bodies.organiser) })
     }
 
@@ -243,7 +243,7 @@ impl<'a> Organiser<'a> {
         }
         let folder = folder(&bodies.dir, node);
         let stored = folder.store_proposal(proposal, unix_ms())?;
-        folder.store_files(round.id(), &round.manifest().to_bytes(), self.roll.clone())?;
+        folder.store_files(round.id(), &round.manifest().to_bytes(), &self.roll[..])?;
         folder.approve(round.id(), unix_ms())?;
         stored.set_moderation(&Moderation { show: true, ..<_>::default() })?;
         Ok(())

@@ -30,6 +30,7 @@ pub const DEFAULT_TOLERANCE_MS: u64 = 1000;
 
 /// The most for [`Times::auto_extend_ms`]. Liars who flood two honest servers can use it all.
 pub const MAX_AUTO_EXTEND_MS: u64 = 3_600_000;
+
 /// The measure of a batch of `rows` in the widest track: the memory of a job is a multiple of it.
 pub fn batch_bytes(form: &Form, rows: u64) -> u64 {
     // A proof's scalars weigh as much as two more points in each row.

@@ -7,6 +7,8 @@ use std::{
     path::Path,
 };
 
+use tempfile::NamedTempFile;
+
 use crate::open_files::patiently;
 
 /// The prefix of a temporary file's name. Such a file that is left after a crash can be deleted.
@@ -44,16 +46,43 @@ pub fn move_durably(from: &Path, to: &Path) -> io::Result<()> {
     sync_parent(to).and_then(|()| sync_parent(from))
 }
 
+/// A file that is written under a temporary name, and is deleted unless it is persisted.
+pub(crate) struct Draft(NamedTempFile);
+
+impl Draft {
+    /// An empty draft in the folder of `path`.
+    pub(crate) fn beside(path: &Path) -> io::Result<Self> {
+        Self::with_mode(path, 0o644)
+    }
+
+    fn with_mode(path: &Path, mode: u32) -> io::Result<Self> {
+        // `tempfile`'s own way of opening hides the error's number.
+        let create = |path: &Path| {
+            patiently(|| File::options().write(true).create_new(true).mode(mode).open(path))
+        };
+        tempfile::Builder::new().prefix(UNFINISHED).make_in(parent(path), create).map(Self)
+    }
+
+    pub(crate) fn file(&self) -> &File {
+        self.0.as_file()
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    /// Replaces the file at `path`. When this returns, the new content is on the disk.
+    pub(crate) fn persist(self, path: &Path) -> io::Result<()> {
+        self.file().sync_all()?;
+        self.0.persist(path)?;
+        sync_parent(path)
+    }
+}
+
 fn write_with_mode(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
-    // `tempfile`'s own way of opening hides the error's number.
-    let create = |path: &Path| {
-        patiently(|| File::options().write(true).create_new(true).mode(mode).open(path))
-    };
-    let mut file = tempfile::Builder::new().prefix(UNFINISHED).make_in(parent(path), create)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    sync_parent(path)
+    let draft = Draft::with_mode(path, mode)?;
+    draft.file().write_all(bytes)?;
+    draft.persist(path)
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {

@@ -24,7 +24,7 @@ use parmix_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::{
     fs::File,
-    io::{AsyncRead, AsyncReadExt},
+    io::{AsyncRead, AsyncReadExt, AsyncSeekExt, AsyncWriteExt},
     sync::Semaphore,
     task::{JoinSet, spawn_blocking},
     time::{sleep, timeout},
@@ -55,7 +55,7 @@ pub(crate) struct Exchange {
     folder: Folder,
     pub(crate) membership: Membership,
     clock: Arc<Clock>,
-    /// Bounds how many rolls are received at once, since they are checked in memory. There are T+1 permits, so
+    /// Bounds how many rolls are received at once, since each takes disk space. There are T+1 permits, so
     /// peers that send slowly on purpose cannot hold them all.
     receiving: Semaphore,
     /// The one-time keys that each node offers, as JSON for the organiser.
@@ -135,11 +135,13 @@ impl Exchange {
         };
         let (folder, _turn) = (self.blocking(store).await??, self.receiving.acquire().await);
         if folder.state() == RoundState::Fetching {
-            if free_bytes(self.folder.path())? < manifest_bytes + roll_bytes + SPARE_DISK_BYTES {
+            // The roll is received into one file, and copied from there.
+            let needed = manifest_bytes + 2 * roll_bytes + SPARE_DISK_BYTES;
+            if free_bytes(self.folder.path())? < needed {
                 return Err(NotStored::DiskFull);
             }
             let manifest = read(source, manifest_bytes).await?;
-            let roll = read(source, roll_bytes).await?;
+            let roll = spool(source, roll_bytes, folder.path()).await?;
             self.blocking(move |it| it.folder.store_files(id, &manifest, roll)).await??;
             if folder.state() == RoundState::Proposed {
                 tracing::info!("round {id:.12} is proposed; `parmix approve` shows it");
@@ -295,6 +297,21 @@ async fn proposal(
     Ok(Body::from_stream(stream::iter([Ok(head)]).chain(files).inspect(move |_| {
         let _held = &permit;
     })))
+}
+
+/// Reads exactly `len` bytes into a nameless file in `dir`, of which a broken transfer or a crash leaves nothing.
+async fn spool(
+    source: &mut (impl AsyncRead + Unpin),
+    len: u64,
+    dir: &std::path::Path,
+) -> io::Result<std::fs::File> {
+    let mut file = File::from_std(tempfile::tempfile_in(dir)?);
+    for start in (0..len).step_by(1 << 20) {
+        file.write_all(&read(source, (len - start).min(1 << 20)).await?).await?;
+    }
+    file.flush().await?;
+    file.rewind().await?;
+    Ok(file.into_std().await)
 }
 
 /// Reads exactly `len` bytes, taking memory only as they arrive.

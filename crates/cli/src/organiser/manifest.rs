@@ -7,7 +7,6 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::{Span, SpanRelativeTo};
-use parmix_crypto::Digest;
 use parmix_protocol::{
     Round,
     ballot::{Choice, Comments, Form, Kind, Question},
@@ -16,6 +15,7 @@ use parmix_protocol::{
         DEFAULT_MIN_CELL, DEFAULT_TOLERANCE_MS, IssuerInfo, Issuing, Manifest, Times, VERSION,
         default_batches,
     },
+    store::RollStore,
     text::Text,
 };
 use parmix_server::unix_ms;
@@ -104,7 +104,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let manifest = plan.assemble(dir, times, &federation, &keys).with_context(cannot_use)?;
     let round = Round::new(manifest).with_context(cannot_use)?;
     round.check_witnesses().with_context(cannot_use)?;
-    Terms::of(&federation, keys.clone(), &round, &[]).check(&federation)?;
+    Terms::of(&federation, keys.clone(), &round).check(&federation)?;
     args.office.keep_draft(round.id(), &keys)?;
     files::create(&args.out, &round.manifest().to_bytes())?;
     let keyless = round.nodes().zip(&keys.of_nodes).filter(|(_, key)| key.is_none());
@@ -121,17 +121,17 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
 impl Plan {
     /// The size of the roll, and its issuers. By default they may add 1% and each reissue 10% of that.
-    fn issuing(&self, dir: &Path, roll: &[u8]) -> Result<(u32, Issuing)> {
+    fn issuing(&self, dir: &Path, roll_len: u64) -> Result<(u32, Issuing)> {
         let path = dir.join(&self.roll).with_file_name(ISSUERS_FILE);
         let issuers: Vec<IssuerInfo> = serde_json::from_slice(&files::read(&path)?)
             .with_context(|| format!("{} is not from `parmix roll`", path.display()))?;
-        let slot_len = 32 * issuers.len().max(1);
+        let slot_len = 32 * issuers.len().max(1) as u64;
         ensure!(
-            roll.len().is_multiple_of(slot_len),
+            roll_len.is_multiple_of(slot_len),
             "{} is not from `parmix roll`",
             self.roll.display()
         );
-        let members: u32 = (roll.len() / slot_len).try_into()?;
+        let members: u32 = (roll_len / slot_len).try_into()?;
         let late_members = self.late_members.unwrap_or((members / 100).max(LEAST_CHANGES));
         let reissues = self.reissues.unwrap_or((members / 10).max(LEAST_CHANGES));
         Ok((members, Issuing { issuers, late_members, reissues }))
@@ -144,8 +144,8 @@ impl Plan {
         federation: &Federation,
         keys: &RoundKeys,
     ) -> Result<Manifest> {
-        let roll = files::read(&dir.join(&self.roll))?;
-        let (members, issuing) = self.issuing(dir, &roll)?;
+        let (roll, roll_len) = files::open_roll(&dir.join(&self.roll))?.name();
+        let (members, issuing) = self.issuing(dir, roll_len)?;
         let (servers, witnesses) = keys.nodes(federation);
         let has_both = !self.question.is_empty() && self.comment_bytes > 0;
         let comments =
@@ -168,7 +168,7 @@ impl Plan {
             witnesses,
             form,
             members,
-            roll: Digest::of(&roll),
+            roll,
             issuing,
             times,
             assumed_known: self.assumed_known,

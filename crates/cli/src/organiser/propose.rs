@@ -3,7 +3,6 @@
 use std::{path::PathBuf, pin::pin, process::ExitCode};
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use futures::StreamExt;
 use parmix_api::RoundState;
 use parmix_client::FederationClient;
@@ -41,8 +40,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let Args { office, output, replaces, .. } = &args;
     let (federation, round) = (office.federation()?, files::read_round(&args.manifest)?);
-    let (id, roll) = (round.id(), Bytes::from(files::read(&args.roll)?));
-    Roll::new(&round, roll.clone())?;
+    let (id, roll) = (round.id(), Roll::new(&round, files::open_roll(&args.roll)?)?);
     ensure!(
         *replaces != Some(id),
         "--replaces names this very manifest; make the corrected one first"
@@ -51,7 +49,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         replaces.is_none_or(|old| office.has_proposed(old)),
         "--replaces names no round that was proposed from here"
     );
-    let terms = Terms::of(&federation, office.keys_of(id)?, &round, &roll);
+    let terms = Terms::of(&federation, office.keys_of(id)?, &round);
     let key = office.key()?;
     let proposal = RoundProposal::new(Terms { replaces: *replaces, ..terms }, &key);
     proposal.check(&federation)?;

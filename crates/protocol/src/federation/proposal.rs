@@ -8,12 +8,12 @@ use parmix_crypto::{
 use serde::{Deserialize, Serialize};
 
 use super::{Federation, RoundKeys};
-use crate::{Round, encode::encode, manifest::MAX_MANIFEST_BYTES};
+use crate::{Roll, Round, encode::encode, manifest::MAX_MANIFEST_BYTES};
 
 /// The longest proposal, as JSON. One for the largest board is half as long.
 pub const MAX_PROPOSAL_BYTES: usize = 64 << 10;
-/// The longest roll that a node takes over the network.
-const MAX_ROLL_BYTES: u64 = 1 << 30;
+/// No roll is longer: two keys for each of 2³² members. A node takes one only if its disk has room.
+const MAX_ROLL_BYTES: u64 = 1 << 38;
 
 /// What the organiser signs. It is small, so a node can check it before it reads the manifest or the roll.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -90,14 +90,14 @@ impl RoundProposal {
 
 impl Terms {
     /// The terms on which `round` would be proposed.
-    pub fn of(federation: &Federation, keys: RoundKeys, round: &Round, roll: &[u8]) -> Self {
+    pub fn of(federation: &Federation, keys: RoundKeys, round: &Round) -> Self {
         Self {
             federation: federation.id(),
             round: round.id(),
             keys,
             latest_cutoff_ms: round.manifest().times.latest_cutoff_ms,
             manifest_bytes: round.manifest().to_bytes().len() as u64,
-            roll_bytes: roll.len() as u64,
+            roll_bytes: Roll::file_len(round),
             replaces: None,
         }
     }

@@ -3,7 +3,11 @@
 //! A round takes its one-time key as soon as the node hears of it, approved or not. The other servers may
 //! already have encrypted shares to that key, so it must be erased with the round.
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    fs,
+    io::{self, Read},
+    path::PathBuf,
+};
 
 use parmix_api::RoundState;
 use parmix_crypto::RoundId;
@@ -11,6 +15,7 @@ use parmix_protocol::{
     Roll, Round,
     federation::{BadProposal, KEY_LIFE_MS, RoundProposal, Terms, round_name},
 };
+use parmix_store::{Alarm, DiskRoll};
 
 use super::{
     Folder, Membership, create_private_dir,
@@ -18,7 +23,7 @@ use super::{
     files::{destroy_seed, write, write_json},
     round::{APPROVED, PROPOSAL, RoundFolder},
 };
-use crate::durable::{create_dir_durably, move_durably};
+use crate::durable::{Draft, create_dir_durably, move_durably};
 
 /// So long after its latest cutoff, a round that has ended is retired, and one that was not approved is removed.
 pub const KEPT_AFTER_CUTOFF_MS: u64 = 7 * 24 * 3_600_000;
@@ -68,17 +73,21 @@ impl Folder {
         &self,
         id: RoundId,
         manifest: &[u8],
-        roll: Vec<u8>,
+        mut roll: impl Read,
     ) -> Result<(), FolderError> {
         let (folder, round) = (self.round(id), Round::parse(manifest)?);
         // Once a round is approved, its id alone vouches for the manifest.
         if !(folder.is_approved() && round.id() == id) {
             self.check_proposed(&folder, &round)?;
         }
-        Roll::new(&round, roll.clone())?;
+        // The roll may be larger than the memory, so it is checked in the file that will hold it.
+        let path = folder.roll_file();
+        let draft = Draft::beside(&path).at(&path)?;
+        io::copy(&mut roll, &mut draft.file()).at(&path)?;
+        Roll::new(&round, DiskRoll::open(draft.path(), Alarm::default())?)?;
         let _lock = self.lock_rounds()?;
         if folder.state() == RoundState::Fetching {
-            write(&folder.roll_file(), &roll)?;
+            draft.persist(&path).at(&path)?;
             write(&folder.manifest_file(), manifest)?;
         }
         Ok(())

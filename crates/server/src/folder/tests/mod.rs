@@ -96,8 +96,7 @@ impl Bodies {
         times.deal_by_ms = times.open_ms;
         change(&mut manifest);
         let round = Round::new(manifest.clone()).unwrap();
-        let terms =
-            Terms::of(&self.federation, keys, &round, &self.template.roll.to_bytes().unwrap());
+        let terms = Terms::of(&self.federation, keys, &round);
         Sent {
             proposal: RoundProposal::new(Terms { replaces, ..terms }, &self.organiser),
             manifest,
@@ -107,7 +106,7 @@ impl Bodies {
     fn deliver(&self, sent: &Sent, to: &Folder) -> Result<RoundFolder, FolderError> {
         let round = to.store_proposal(&sent.proposal, self.now_ms)?;
         let roll = self.template.roll.to_bytes().unwrap();
-        to.store_files(sent.id(), &sent.manifest.to_bytes(), roll).map(|()| round)
+        to.store_files(sent.id(), &sent.manifest.to_bytes(), &roll[..]).map(|()| round)
     }
 
     fn approve(&self, sent: &Sent, node: usize) -> RoundFolder {

@@ -169,8 +169,10 @@ fn even_the_organiser_can_store_only_a_few_proposals_that_nobody_approves() {
     bodies.deliver(&better, folder).unwrap();
 
     let mut huge = bodies.propose();
-    huge.proposal =
-        RoundProposal::new(Terms { roll_bytes: 1 << 31, ..huge.proposal.terms }, &bodies.organiser);
+    huge.proposal = RoundProposal::new(
+        Terms { roll_bytes: (1 << 38) + 1, ..huge.proposal.terms },
+        &bodies.organiser,
+    );
     assert_refused(&bodies, &huge, BadProposal::TooLong);
 }
 
