@@ -10,4 +10,5 @@ mod peers;
 mod public;
 mod secrets;
 mod status;
+mod stores;
 mod twins;

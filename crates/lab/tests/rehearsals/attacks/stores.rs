@@ -1,0 +1,129 @@
+//! Flipped, torn and rolled-back indexes, ciphertexts and rolls, under running nodes and under stopped ones.
+
+use std::{fs, path::PathBuf};
+
+use parmix_client::Outcome;
+use parmix_crypto::{MemberId, ServerId};
+use parmix_protocol::Reason;
+use parmix_server::folder::Settings;
+use serde_json::json;
+
+use super::nodes::{Nodes, WITNESS, eventually};
+
+/// Enough to fill more than a page of each file.
+const BALLOTS: usize = 200;
+const LAST_MEMBER: u32 = 2999;
+
+/// An open round whose nodes have so little memory that they keep only one page of each file.
+fn on_small_machines() -> Nodes {
+    let mut nodes = Nodes::with(json!({"members": LAST_MEMBER + 1}));
+    for node in 0..=WITNESS {
+        nodes.configure(node, &Settings { memory_mib: Some(0), ..nodes.settings(node) });
+    }
+    nodes.open();
+    nodes
+}
+
+/// One file on each of some nodes, with what it held earlier.
+struct Victims(Vec<(usize, PathBuf, Vec<u8>)>);
+
+impl Victims {
+    fn note(nodes: &Nodes, which: impl Iterator<Item = usize>, name: &str) -> Self {
+        let note = |node| {
+            let path = nodes.in_round(node, name);
+            let earlier = fs::read(&path).unwrap();
+            (node, path, earlier)
+        };
+        Self(which.map(note).collect())
+    }
+
+    /// The nodes take turns: one's file is flipped, the next one's torn, and the next one's rolled back.
+    fn harm(&self) {
+        for (node, path, earlier) in &self.0 {
+            let mut bytes = fs::read(path).unwrap();
+            match node % 3 {
+                0 => bytes.iter_mut().step_by(4000).for_each(|byte| *byte ^= 1),
+                1 => bytes.truncate(100),
+                _ => bytes.clone_from(earlier),
+            }
+            fs::write(path, bytes).unwrap();
+        }
+    }
+
+    fn have_noticed(&self, nodes: &Nodes) -> bool {
+        let says = |path: &PathBuf| format!("{} no longer holds", path.display());
+        self.0.iter().all(|(node, path, _)| nodes.log(*node).contains(&says(path)))
+    }
+}
+
+/// The status with which a node answers whether a member has voted.
+fn look_up(nodes: &Nodes, node: usize, member: u32) -> Option<u16> {
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("{}/v1/members/{member}", nodes.url(node));
+    let answer = nodes.runtime.block_on(async { http.get(url).send().await });
+    Some(answer.ok()?.status().as_u16())
+}
+
+fn assert_member_0_cannot_vote_again(nodes: &Nodes) {
+    let round = &nodes.stage.round;
+    let key = nodes.runtime.block_on(nodes.client.key()).unwrap();
+    let credential = nodes.stage.issuer.credential(round.id(), MemberId(0));
+    let second = credential.submission(key, &round.manifest().form.spoiled(), &[9; 32]).unwrap();
+    let outcome = nodes.runtime.block_on(nodes.client.submit(second, ServerId(0)));
+    let is_refused = matches!(outcome, Outcome::Refused(Reason::AlreadySubmitted));
+    assert!(is_refused, "{outcome:?}");
+}
+
+#[test]
+fn an_index_that_is_damaged_on_every_node_at_once_lets_nobody_vote_twice() {
+    let mut nodes = on_small_machines();
+    let indexes = ["members", "places", "randomness"]
+        .map(|name| Victims::note(&nodes, 0..=WITNESS, &format!("data/inputs/{name}")));
+    nodes.vote(BALLOTS);
+    for victims in indexes {
+        for node in 0..=WITNESS {
+            nodes.until_status(node, |status| status.inputs as usize >= BALLOTS);
+            // That pushes member 0's page out of the cache.
+            assert_eq!(look_up(&nodes, node, LAST_MEMBER), Some(404));
+        }
+        victims.harm();
+        eventually("every node noticed the damage", || {
+            for node in 0..=WITNESS {
+                assert_ne!(look_up(&nodes, node, 0), Some(404), "member 0 has voted");
+            }
+            assert_member_0_cannot_vote_again(&nodes);
+            nodes.vote(2);
+            victims.have_noticed(&nodes).then_some(())
+        });
+
+        // What a stopped node leaves is never read again, so the same harm then goes unnoticed and does none.
+        (0..=WITNESS).for_each(|node| _ = nodes.until_status(node, |_| true));
+        (0..=WITNESS).for_each(|node| nodes.kill(node));
+        victims.harm();
+        (0..=WITNESS).for_each(|node| nodes.start(node));
+        assert_member_0_cannot_vote_again(&nodes);
+    }
+    nodes.finish(0);
+}
+
+#[test]
+fn damaged_rolls_refuse_no_member_and_damaged_ciphertexts_get_nobody_blamed() {
+    let mut nodes = on_small_machines();
+    let mut rolls = Victims::note(&nodes, 0..3, "roll.bin");
+    // A roll never changes, so an old one is that of another round.
+    rolls.0.iter_mut().for_each(|(.., earlier)| earlier.reverse());
+    let ciphertexts = Victims::note(&nodes, 0..3, "data/inputs/ballots");
+    rolls.harm();
+    // Only peers can supply a new roll, and the board has no quorum until they have.
+    eventually("the nodes noticed their rolls", || {
+        nodes.vote(1);
+        rolls.have_noticed(&nodes).then_some(())
+    });
+    nodes.vote(BALLOTS);
+    for node in 0..=WITNESS {
+        nodes.until_status(node, |status| status.inputs as usize > BALLOTS);
+    }
+    ciphertexts.harm();
+    nodes.finish(WITNESS);
+    assert!(ciphertexts.have_noticed(&nodes));
+}
