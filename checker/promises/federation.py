@@ -44,7 +44,7 @@ class Federation:
             where = ["--host", "127.0.0.1", "--port", port, "--url", f"http://127.0.0.1:{port + 2}"]
             self.must(folder, "init", self.home(node), "--name", node, *where, *["--witness"] * (node >= servers))
             settings = self.home(node) / "node.toml"
-            settings.write_text("threads = 2\n" + settings.read_text())
+            settings.write_text(f"threads = 2\n{settings.read_text()}\n[port]\nbundles_from = ['127.0.0.1/32']\n")
         files = [f"nodes/{node}/public.json" for node in self.nodes]
         plan = f"name = 'Test'\ntolerate = {tolerate}\nservers = {files[:servers]}\nwitnesses = {files[servers:]}\n"
         (folder / "federation.toml").write_text(plan)

@@ -3,13 +3,14 @@
 //! A request takes a connection until it is answered. With one for each submission, a client that sends
 //! thousands a second would open thousands of connections whenever it asked more servers, and fall behind.
 //! So a submission leaves at once if none has just left, and otherwise with the others that come in a short
-//! pause. A member's one ballot always travels alone.
+//! pause. A member's one ballot always travels alone. So do all, once the server has said that its operator has not
+//! listed this address.
 
 use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -45,12 +46,13 @@ pub(crate) struct Outbox {
     /// `Some` while a task is emptying it.
     queue: Mutex<Option<VecDeque<(Bytes, Reply)>>>,
     open_requests: AtomicU32,
+    refuses_bundles: AtomicBool,
 }
 
 impl Outbox {
     pub fn new(server: Endpoint, options: Options, submission_len: usize) -> Arc<Self> {
-        let (queue, open_requests) = Default::default();
-        Arc::new(Self { server, options, submission_len, queue, open_requests })
+        let (queue, open_requests, refuses_bundles) = Default::default();
+        Arc::new(Self { server, options, submission_len, queue, open_requests, refuses_bundles })
     }
 
     /// What the server answers to a submission. If this is dropped early enough, the submission is not sent.
@@ -59,18 +61,23 @@ impl Outbox {
             return self.server.post("/v1/submissions", BINARY, bytes).await;
         }
         let (reply, answer) = oneshot::channel();
+        self.enqueue(bytes, reply);
+        answer.await.unwrap_or(Err(NodeError::Slow))
+    }
+
+    fn enqueue(self: &Arc<Self>, bytes: Bytes, reply: Reply) {
         let start_sending = || {
             tokio::spawn(self.clone().empty());
             VecDeque::new()
         };
         self.queue.lock().get_or_insert_with(start_sending).push_back((bytes, reply));
-        answer.await.unwrap_or(Err(NodeError::Slow))
     }
 
     async fn empty(self: Arc<Self>) {
-        let most = (MOST_BYTES / self.submission_len).max(1);
+        let full_bundle = (MOST_BYTES / self.submission_len).max(1);
         loop {
             let connection = self.server.connection().await;
+            let most = if self.refuses_bundles.load(Relaxed) { 1 } else { full_bundle };
             let taken = self.take(if connection.is_ok() { most } else { usize::MAX });
             if taken.is_empty() {
                 return;
@@ -105,9 +112,16 @@ impl Outbox {
         let (submissions, replies): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
         let unanswered = replies.into_iter().map(Some).collect();
         let mut replies = Replies { unanswered, grace: self.options.hedge };
-        let for_the_rest = self.exchange(submissions, &mut replies).await;
-        for reply in replies.unanswered.into_iter().flatten() {
-            drop(reply.send(for_the_rest.clone()));
+        let for_the_rest = self.exchange(&submissions, &mut replies).await;
+        let is_refused = submissions.len() > 1
+            && for_the_rest.as_ref().is_ok_and(|answer| answer.status == StatusCode::FORBIDDEN);
+        self.refuses_bundles.fetch_or(is_refused, Relaxed);
+        for (bytes, reply) in submissions.into_iter().zip(replies.unanswered) {
+            match reply {
+                Some(reply) if is_refused => self.enqueue(bytes, reply),
+                Some(reply) => drop(reply.send(for_the_rest.clone())),
+                None => {}
+            }
         }
         self.open_requests.fetch_sub(1, Relaxed);
     }
@@ -115,7 +129,7 @@ impl Outbox {
     /// Returns the answer for the submissions that have had no frame of their own.
     async fn exchange(
         &self,
-        submissions: Vec<Bytes>,
+        submissions: &[Bytes],
         replies: &mut Replies,
     ) -> Result<Answer, NodeError> {
         let is_bundle = submissions.len() > 1;

@@ -17,6 +17,7 @@ use parmix_protocol::{
     manifest::{self, Issuing, Manifest, Times},
 };
 use parmix_server::{
+    Access,
     folder::{Folder, Listen, Moderation, NewNode, Peer, Settings},
     unix_ms,
 };
@@ -64,6 +65,19 @@ pub struct Site {
 }
 
 impl Site {
+    /// The least that the rehearsal's clients need of the public port. Browsers on this host need nothing.
+    fn access(&self) -> Result<Access> {
+        let (mut access, is_remote) = (Access::default(), !self.listen.http.ip().is_loopback());
+        if !self.has_tls {
+            // The library's client sends bundles.
+            access.bundles_from.push(if is_remote { "0.0.0.0/0" } else { "127.0.0.1/32" }.parse()?);
+        } else if is_remote {
+            // All browsers then share their machine's one address.
+            access.address_scale = 100_000.try_into()?;
+        }
+        Ok(access)
+    }
+
     pub fn new(host: &str, listen: Listen, round: &workload::Round) -> Self {
         let (public_port, has_tls) = (listen.http.port(), round.has_browsers());
         Self { host: host.to_owned(), listen, public_port, has_tls, peers: BTreeMap::new() }
@@ -130,6 +144,7 @@ impl Bodies {
                 threads: options.threads,
                 memory_mib: options.memory_mib,
                 peers: peers.clone(),
+                port: site.access()?,
                 ..Settings::new(*listen)
             };
             let folder = folder(dir, node);

@@ -1,14 +1,21 @@
-//! The threads for heavy arithmetic. They run at a lower priority than the board, whose timeouts would
-//! otherwise fire.
+//! The threads for heavy arithmetic, and those of the public port. They all run at a lower priority than the board,
+//! whose timeouts would otherwise fire.
 
 use std::io;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use rustix::process::nice;
+use rustix::process::{getpid, getpriority_process, nice, setpriority_process};
+use tokio::runtime::{Builder, Runtime};
 
+/// An overload then shows at the port's door, where it is cheap to shed, and not as a slow board.
+const INTAKE_NICENESS: i32 = 2;
 const CHECKING_NICENESS: i32 = 4;
 const BULK_NICENESS: i32 = 10;
 const VERIFYING_NICENESS: i32 = 19;
+/// The same as the mix, so that an auditor keeps up with it, and a flood of readers counts as one more of its threads.
+const READING_NICENESS: i32 = BULK_NICENESS;
+/// Each download that waits for the disk takes one.
+const PORT_BLOCKING_THREADS: usize = 128;
 
 pub(crate) struct Threads {
     /// For shuffling, decrypting and counting.
@@ -28,6 +35,32 @@ impl Threads {
             verifying: pool("verifying", cores, VERIFYING_NICENESS)?,
         })
     }
+}
+
+/// The public port has threads of its own, so that a flood of requests cannot slow a round.
+pub(crate) struct PortThreads {
+    /// For handshakes, ballots and members' look-ups.
+    pub(crate) intake: Runtime,
+    /// For all that the public only reads.
+    pub(crate) reading: Runtime,
+}
+
+impl PortThreads {
+    /// Has `threads` for intake, and half as many for reading.
+    pub(crate) fn new(threads: usize) -> io::Result<Self> {
+        Ok(Self {
+            intake: port_runtime("port intake", threads, INTAKE_NICENESS)?,
+            reading: port_runtime("port reading", threads.div_ceil(2), READING_NICENESS)?,
+        })
+    }
+}
+
+fn port_runtime(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime> {
+    // A blocking thread inherits the priority of the worker that starts it, so this one is set and not added.
+    let priority = getpriority_process(Some(getpid()))? + niceness;
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).max_blocking_threads(PORT_BLOCKING_THREADS).thread_name(name);
+    builder.on_thread_start(move || _ = setpriority_process(None, priority)).enable_all().build()
 }
 
 fn pool(name: &'static str, threads: usize, niceness: i32) -> io::Result<ThreadPool> {

@@ -228,6 +228,17 @@ async fn false_and_missing_answers_to_a_bundle_send_the_client_on() {
 }
 
 #[tokio::test]
+async fn a_client_whose_bundles_are_forbidden_sends_its_submissions_one_by_one() {
+    let nodes = Nodes::start(|request| match request.path.as_str() {
+        "/v1/bundles" => say(StatusCode::FORBIDDEN),
+        _ => honest(request),
+    })
+    .await;
+    assert_all_receipts(&nodes.client_with(untimed())).await;
+    assert_eq!(nodes.asked()[1..], [0; 7]);
+}
+
+#[tokio::test]
 async fn an_answer_in_a_bundle_does_not_wait_for_the_others() {
     let nodes = Nodes::start(|_| unfinished(honest_frame(1, &input(1)))).await;
     let client = nodes.client();

@@ -9,6 +9,8 @@ use std::{
 use parmix_protocol::{Round, chain::NodeId, manifest::NodeInfo};
 use serde::{Deserialize, Serialize};
 
+use crate::net::Access;
+
 /// A node's local settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +27,9 @@ pub struct Settings {
     pub memory_mib: Option<u64>,
     /// Where it listens.
     pub listen: Listen,
+    /// Who may do more on the public port than a member may.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub port: Access,
     /// The certificate of the public port. Without one, that port speaks plain HTTP.
     pub tls: Option<Tls>,
     /// Where to reach other nodes, if not where the manifest says.
@@ -86,6 +91,7 @@ impl Settings {
             threads: None,
             memory_mib: None,
             listen,
+            port: Access::default(),
             tls: None,
             peers: BTreeMap::new(),
         }
@@ -127,4 +133,8 @@ fn on_same_port(address: &str) -> Option<SocketAddr> {
 
 fn yes() -> bool {
     true
+}
+
+fn is_default(access: &Access) -> bool {
+    *access == Access::default()
 }

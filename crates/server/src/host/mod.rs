@@ -18,11 +18,9 @@ use runner::runtime;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use supervisor::Supervisor;
 use tokio::{
-    runtime::Handle,
     signal::unix::{SignalKind, signal},
     task::JoinSet,
 };
-use tokio_rustls::TlsAcceptor;
 pub use wiring::Wiring;
 
 use crate::{
@@ -30,10 +28,10 @@ use crate::{
     clock::Clock,
     exchange::Exchange,
     folder::{Folder, Joined, Settings},
-    http::{self, Site},
+    http::Site,
     memory::Budget,
-    net,
-    threads::Threads,
+    net::{Door, Service},
+    threads::{PortThreads, Threads},
     tls::{Certificate, keep_fresh},
     transfer,
 };
@@ -42,7 +40,6 @@ use crate::{
 const MOST_IO_THREADS: usize = 4;
 /// The limit on blocking threads for serving other nodes. On an overloaded host more threads only add to the load.
 const INNER_BLOCKING_THREADS: usize = 64;
-const PUBLIC_BLOCKING_THREADS: usize = 512;
 
 /// How to run a node.
 #[derive(Clone, Debug)]
@@ -84,23 +81,24 @@ pub fn serve_with(
     let clock = Arc::new(Clock::new());
     let exchange = Arc::new(Exchange::new(folder.clone(), membership, clock.clone()));
     let certificate = settings.tls.as_ref().map(|tls| Certificate::load(folder.path(), tls));
+    let (budget, port) =
+        (Budget::new(settings.memory_mib), PortThreads::new(io_threads).map_err(Error::Start)?);
+    let site = Site::new(exchange.clone(), certificate.transpose()?, &settings, budget, &port);
     let resources = Resources {
         clock,
         threads: Arc::new(Threads::new(cores).map_err(Error::Start)?),
         io_threads,
         budget,
         port: Port::default(),
-        site: Arc::new(Site::new(exchange.clone(), certificate.transpose()?)),
+        site: Arc::new(site),
         wire: Box::new(wire),
         print_events: options.events,
     };
-    // The public port has threads of its own, so that a flood of requests cannot slow a round.
     let inner = runtime(io_threads, INNER_BLOCKING_THREADS).build().map_err(Error::Start)?;
-    let public = runtime(io_threads, PUBLIC_BLOCKING_THREADS).build().map_err(Error::Start)?;
-    let outcome =
-        inner.block_on(run(options, folder, settings, resources, exchange, public.handle()));
+    let outcome = inner.block_on(run(options, folder, settings, resources, exchange));
     // A node is safe to kill at any moment, so there is nothing to wait for.
-    public.shutdown_background();
+    port.intake.shutdown_background();
+    port.reading.shutdown_background();
     inner.shutdown_background();
     outcome
 }
@@ -111,21 +109,21 @@ async fn run(
     settings: Settings,
     resources: Resources,
     exchange: Arc<Exchange>,
-    public_runtime: &Handle,
 ) -> Result<(), Error> {
     let mut tasks = JoinSet::new();
     if let Some(file) = options.clock_offset_file.clone() {
         tasks.spawn(resources.clock.follow_offset(file));
     }
     let certificate = resources.site.certificate.clone();
-    let tls = certificate.clone().map(Certificate::acceptor);
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::Start)?;
 
     let memory_mib = resources.budget.bytes() >> 20;
     let (ports, site) = (settings.listen, resources.site.clone());
     let _board = resources.port.listen(ports.board)?;
-    tasks.spawn_on(listen(ports.http, site.public(), http::connections(), tls), public_runtime);
-    tasks.spawn(listen(ports.blobs, site.for_peers(), transfer::connections(), None));
+    let public = site.public();
+    let intake = public.intake.clone();
+    tasks.spawn_on(listen(ports.http, site.connections(), public), &intake);
+    tasks.spawn(listen(ports.blobs, transfer::connections(), site.for_peers()));
     tasks.spawn(keep_fresh(certificate).map_err(Error::Start));
     exchange.start(&settings, &mut tasks).map_err(Error::Start)?;
     tasks.spawn(Supervisor::new(folder, resources, options.stop_on_failure).run());
@@ -140,12 +138,7 @@ async fn run(
     }
 }
 
-async fn listen(
-    address: SocketAddr,
-    routes: net::Routes,
-    connections: usize,
-    tls: Option<TlsAcceptor>,
-) -> Result<(), Error> {
-    let listener = net::bind(address).map_err(|error| Error::Listen(address, error))?;
-    match net::accept(listener, routes, connections, tls).await {}
+async fn listen(address: SocketAddr, connections: usize, service: Service) -> Result<(), Error> {
+    let door = Door::open(address, connections, service);
+    match door.map_err(|error| Error::Listen(address, error))?.run().await {}
 }

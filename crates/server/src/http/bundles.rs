@@ -46,8 +46,8 @@ pub(super) struct Turns {
 }
 
 impl Turns {
-    pub(super) fn new() -> Self {
-        let waiting = super::connections() / 10;
+    pub(super) fn new(connections: usize) -> Self {
+        let waiting = connections / 10;
         Self {
             waiting: Quota::new(waiting, waiting),
             checking: Semaphore::new(CHECKED_AT_ONCE),
@@ -71,6 +71,7 @@ impl Turns {
     responses(
         (status = OK, content_type = "application/octet-stream", body = Binary),
         (status = BAD_REQUEST, description = "It is not a whole number of submissions."),
+        (status = FORBIDDEN, description = "The operator has not listed this address.", body = Problem),
         (status = PAYLOAD_TOO_LARGE),
         Unavailable,
     ),
@@ -98,6 +99,10 @@ pub(super) async fn submit(
         let _turn = api.port.turns.take(origin).await.ok_or_else(|| api.turn_away(sent.len()))?;
         admit_all(&api, &Vec::from_iter(parsed.iter().flatten()), arrived_ms).await.into_iter()
     };
+
+    if admissions.as_slice().contains(&Admission::Accepted) {
+        api.settle(origin, Admission::Accepted);
+    }
 
     let answers = FuturesUnordered::new();
     for ((index, bytes), submission) in (0..).zip(sent).zip(parsed) {

@@ -1,6 +1,6 @@
 //! Making receipts. All the receipts of a block share one read, one tree and one certificate.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 use parmix_board::Board;
@@ -8,9 +8,12 @@ use parmix_protocol::{
     Place, Receipt,
     chain::{Block, Finality, Tree},
 };
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::{
+    runtime::Handle,
+    sync::{OnceCell, Semaphore},
+};
 
-use crate::net::{Origin, Quota};
+use crate::net::{Accounts, Cost, Origin, Quota};
 
 /// How many of the newest blocks are cached, if there is memory for them. Their members are the ones who wait for receipts.
 const CACHED_BLOCKS: usize = 64;
@@ -29,19 +32,29 @@ struct Certified {
 pub(super) struct Certifier {
     board: Board,
     cache_bytes: usize,
+    accounts: Arc<Accounts>,
+    /// Where old blocks are decoded and hashed, so that this never holds up a ballot.
+    reading: Handle,
     newest: Mutex<BTreeMap<u64, Arc<OnceCell<Certified>>>>,
     old_waiting: Quota<Origin>,
-    old_reads: Semaphore,
+    old_reads: Arc<Semaphore>,
 }
 
 impl Certifier {
-    pub(super) fn new(board: Board, cache_bytes: usize) -> Self {
+    pub(super) fn new(
+        board: Board,
+        cache_bytes: usize,
+        accounts: Arc<Accounts>,
+        reading: Handle,
+    ) -> Self {
         Self {
             board,
             cache_bytes,
+            accounts,
+            reading,
             newest: Mutex::default(),
             old_waiting: Quota::new(OLD_WAITING, OLD_WAITING_AN_ORIGIN),
-            old_reads: Semaphore::new(OLD_READS),
+            old_reads: Arc::new(Semaphore::new(OLD_READS)),
         }
     }
 
@@ -49,17 +62,19 @@ impl Certifier {
     /// `None` means busy.
     pub(super) async fn receipt(&self, place: Place, origin: Origin) -> Option<Receipt> {
         if let Some(cell) = self.cell(place.height) {
-            let load = || async { self.load(place.height).await.ok_or(()) };
+            let load = || async { Certified::load(&self.board, place.height).await.ok_or(()) };
             return cell.get_or_try_init(load).await.ok()?.receipt(place.index);
         }
         let _waiting = self.old_waiting.take(origin)?;
-        let _reading = self.old_reads.acquire().await.ok()?;
-        self.load(place.height).await?.receipt(place.index)
-    }
-
-    async fn load(&self, height: u64) -> Option<Certified> {
-        let (block, finality) = self.board.finalized(height).await?;
-        Some(Certified { tree: block.tree(), block, finality })
+        self.accounts.charge(origin, Cost::OldReceipt, Instant::now());
+        let (reading, board) =
+            (self.old_reads.clone().acquire_owned().await.ok()?, self.board.clone());
+        let read = async move {
+            // The read goes on if the client hangs up, so it keeps the permit.
+            let _reading = reading;
+            Certified::load(&board, place.height).await?.receipt(place.index)
+        };
+        self.reading.spawn(read).await.ok()?
     }
 
     fn cell(&self, height: u64) -> Option<Arc<OnceCell<Certified>>> {
@@ -76,6 +91,11 @@ impl Certifier {
 }
 
 impl Certified {
+    async fn load(board: &Board, height: u64) -> Option<Self> {
+        let (block, finality) = board.finalized(height).await?;
+        Some(Self { tree: block.tree(), block, finality })
+    }
+
     fn receipt(&self, index: u32) -> Option<Receipt> {
         Receipt::new(&self.block, &self.tree, index, self.finality.clone())
     }

@@ -14,8 +14,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{Refusal, Signed, SignedChange};
 use tokio::time::timeout;
 
-use super::{BUSY, Origin, Shared, Unavailable, openapi::Binary};
-use crate::node::Node;
+use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary};
 
 pub(super) const MOST_AT_ONCE: usize = 512;
 pub(super) const MOST_AN_ORIGIN: usize = 256;
@@ -41,7 +40,7 @@ pub(super) async fn change(
     let node = api.ready()?;
     let _permit = api.changing.take(origin).ok_or(BUSY)?;
     let decision = match SignedChange::parse(&body) {
-        Ok(change) => decide(node, &change).await?,
+        Ok(change) => decide(&api, origin, &change).await?,
         Err(reason) => Decision::Refused(reason),
     };
     match decision {
@@ -57,9 +56,11 @@ pub(super) async fn change(
     }
 }
 
-async fn decide(node: &Node, change: &SignedChange) -> Result<Decision, Unavailable> {
-    let mut blocks = node.ledger.subscribe();
-    match node.ledger.admit_change(change, node.clock.now_ms()) {
+async fn decide(api: &Api, origin: Origin, change: &SignedChange) -> Result<Decision, Unavailable> {
+    let (node, mut blocks) = (&api.node, api.node.ledger.subscribe());
+    let admission = node.ledger.admit_change(change, node.clock.now_ms());
+    api.settle(origin, admission);
+    match admission {
         Admission::Decided(decision) => return Ok(decision),
         Admission::Retry(retry) => return Err(retry.into()),
         Admission::Accepted | Admission::Wait => node.gossip.wake(),

@@ -29,7 +29,7 @@ use super::{
     openapi::{Binary, JSON},
     site::{Served, Site},
 };
-use crate::{exchange::NotStored, folder::FolderError, net::Routes};
+use crate::{exchange::NotStored, folder::FolderError, net::Service};
 
 type Shared = State<Arc<Site>>;
 
@@ -45,8 +45,8 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
 }
 
 impl Site {
-    /// The routes of the public port.
-    pub(crate) fn public(self: &Arc<Self>) -> Routes {
+    /// What the public port does.
+    pub(crate) fn public(self: &Arc<Self>) -> Service {
         let own = Router::from(routes()).route("/", get(front_page));
         let own = own.route("/v1/openapi.json", get(super::document));
         self.public_with(own.layer(super::any_origin()).with_state(self.clone()))

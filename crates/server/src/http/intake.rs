@@ -14,7 +14,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{Place, Refusal, Signed, Submission};
 use tokio::time::timeout;
 
-use super::{Api, BUSY, Origin, Shared, Unavailable, batch_check::BatchChecker, openapi::Binary};
+use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary};
 
 /// A request that has waited this long for the board gives up its connection. Its submission stays pooled.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
@@ -57,10 +57,9 @@ pub(super) async fn submit(
 ) -> Result<Response, Unavailable> {
     let node = api.ready()?;
     node.server().ok_or(WITNESS)?;
-    let _permit = api.hold_connection(origin)?;
     // A copy, so that a pooled submission does not keep its connection's buffer alive.
     let decision = match Submission::parse(node.round(), Bytes::copy_from_slice(&body)) {
-        Ok(submission) => decision(&api, &submission, admit(&api, &submission).await).await?,
+        Ok(submission) => admit(&api, origin, &submission).await?,
         Err(reason) => Decision::Refused(reason),
     };
     let (status, answer) = answer(&api, origin, &body, decision).await?;
@@ -89,20 +88,24 @@ async fn receipt(api: &Api, place: Place, origin: Origin) -> Result<Vec<u8>, Una
     Ok(api.certifier.receipt(place, origin).await.ok_or(BUSY)?.to_bytes())
 }
 
-async fn admit(api: &Api, submission: &Submission) -> Admission {
-    let (node, ledger) = (&api.node, &api.node.ledger);
-    let arrived_ms = node.clock.now_ms();
-    let checker = api.checker.get_or_init(|| BatchChecker::start(ledger.clone()));
-    let checked =
-        if ledger.needs_check(submission) { checker.check(submission).await } else { None };
-    let admission = match checked {
-        Some(authentic) => ledger.admit_checked(&authentic, arrived_ms),
-        None => ledger.admit(submission, arrived_ms),
-    };
+/// Checks one submission alone, so that no forgery can spoil another's check. A server's members come too few at a
+/// time for a check together to be cheaper.
+async fn admit(
+    api: &Api,
+    origin: Origin,
+    submission: &Submission,
+) -> Result<Decision, Unavailable> {
+    let admission = api.node.ledger.admit(submission, api.node.clock.now_ms());
+    api.settle(origin, admission);
     if admission == Admission::Accepted {
-        node.gossip.wake();
+        api.node.gossip.wake();
     }
-    admission
+    // A request that waits cannot be evicted, so only so many may. The submission stays pooled either way.
+    let waits = matches!(admission, Admission::Accepted | Admission::Wait);
+    let permits =
+        || api.submitting.take(origin).zip(api.port.submitting.take(origin)).ok_or(UNDECIDED);
+    let _permits = waits.then(permits).transpose()?;
+    decision(api, submission, admission).await
 }
 
 /// Waits for the board to decide, if the `admission` says so.

@@ -1,7 +1,6 @@
 //! The public HTTP interface. `docs/openapi.json` is made from the handlers.
 
 mod archive;
-mod batch_check;
 mod bundles;
 mod certified;
 mod changes;
@@ -18,8 +17,9 @@ mod results;
 mod site;
 
 use std::{
+    num::NonZeroU32,
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -34,29 +34,32 @@ use certified::Certifier;
 use openapi::Binary;
 pub use pages::{gzip, static_page};
 use parmix_api::{Problem, Status};
+use parmix_core::ledger::{Admission, Decision};
 use parmix_protocol::{Entry, GiveUp, Signed, Statement};
 pub(crate) use site::{Served, Site};
-use tokio::sync::OnceCell;
+use tokio::{runtime::Handle, sync::OnceCell};
 use tower_http::cors::CorsLayer;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     folder::RoundFolder,
-    net::{Origin, Permit, Quota, connection_limit},
+    memory::Budget,
+    net::{Accounts, Cost, Origin, Permit, Quota, connection_limit},
     node::Node,
+    threads::PortThreads,
 };
 
 const CONNECTIONS: usize = 8192;
+/// The most memory that one connection can be made to hold: a TLS record, the buffers of HTTP, and a body.
+const CONNECTION_BYTES: u64 = 64 << 10;
 
 /// What the handlers share. Each kind of request has its own bound, so a flood of one starves no other.
 struct Api {
     node: Arc<Node>,
     certifier: Certifier,
-    /// Started by the first submission, so that it runs on the public port's threads.
-    checker: OnceLock<batch_check::BatchChecker>,
     /// The key's receipt, which every member asks for.
     key: OnceCell<Bytes>,
-    /// Submissions that are being checked, or wait for a block.
+    /// Requests that wait for a block with their submission.
     submitting: Quota<Origin>,
     /// The same, for those that came in bundles.
     bundled: Quota<Origin>,
@@ -72,15 +75,28 @@ struct Api {
 
 /// The bounds on all of a host's rounds together, since they share the port's connections and threads.
 struct PortLimits {
+    connections: usize,
+    accounts: Arc<Accounts>,
+    intake: Handle,
+    reading: Handle,
     submitting: Quota<Origin>,
     turns: bundles::Turns,
 }
 
 impl PortLimits {
-    fn new() -> Self {
+    fn new(address_scale: NonZeroU32, budget: Budget, threads: &PortThreads) -> Self {
+        let by_memory = (budget.bytes() / 4 / CONNECTION_BYTES) as usize;
+        let connections = connection_limit(CONNECTIONS.min(by_memory), 3);
         // This is more than one round may take, so that a stalled one leaves some for the others.
-        let submitting = connections() * 7 / 8;
-        Self { submitting: Quota::new(submitting, submitting), turns: bundles::Turns::new() }
+        let submitting = connections * 7 / 8;
+        Self {
+            connections,
+            accounts: Arc::new(Accounts::new(address_scale)),
+            intake: threads.intake.handle().clone(),
+            reading: threads.reading.handle().clone(),
+            submitting: Quota::new(submitting, submitting),
+            turns: bundles::Turns::new(connections),
+        }
     }
 }
 
@@ -99,10 +115,6 @@ impl IntoResponse for Unavailable {
     }
 }
 
-pub(crate) fn connections() -> usize {
-    connection_limit(CONNECTIONS, 3)
-}
-
 /// Nothing here depends on who asks, and a ballot page must reach every server.
 fn any_origin() -> CorsLayer {
     CorsLayer::permissive().max_age(Duration::from_secs(3600))
@@ -112,11 +124,15 @@ fn any_origin() -> CorsLayer {
 pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Router {
     // A connection whose request is being handled cannot be evicted, so submissions may take only part of the
     // connections.
-    let submitting = connections() * 3 / 4;
+    let submitting = site.limits.connections * 3 / 4;
     let api = Api {
         node: node.clone(),
-        certifier: Certifier::new(node.board.clone(), node.budget.receipts()),
-        checker: OnceLock::new(),
+        certifier: Certifier::new(
+            node.board.clone(),
+            node.budget.receipts(),
+            site.limits.accounts.clone(),
+            site.limits.reading.clone(),
+        ),
         key: OnceCell::new(),
         submitting: Quota::new(submitting, submitting),
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
@@ -177,10 +193,16 @@ async fn document() -> impl IntoResponse {
 }
 
 impl Api {
-    /// Lets a request with submissions keep its connection from eviction, while the result is held.
-    fn hold_connection(&self, origin: Origin) -> Result<impl Send + use<>, Unavailable> {
-        let permits = self.submitting.take(origin).zip(self.port.submitting.take(origin));
-        permits.ok_or_else(|| self.turn_away(1))
+    /// Charges `origin` for a refusal, or credits it for an entry that nobody had brought here before.
+    fn settle(&self, origin: Origin, admission: Admission) {
+        match admission {
+            Admission::Accepted => self.port.accounts.credit(origin, Instant::now()),
+            Admission::Decided(Decision::Refused(_)) => {
+                self.port.accounts.charge(origin, Cost::Refusal, Instant::now());
+            }
+            // A replay earns nothing: anyone can read ballots off the board.
+            Admission::Decided(Decision::Input(_)) | Admission::Wait | Admission::Retry(_) => {}
+        }
     }
 
     /// Says "busy" to `ballots` ballots, and keeps the record of that.

@@ -2,37 +2,48 @@
 //!
 //! On both ports, all that belongs to a round is under `/rounds/{name}`. The rest is the host's.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
 
 use axum::{
-    Router,
-    http::{Uri, request::Parts},
+    Json, Router,
+    http::{Method, StatusCode, Uri, request::Parts},
     response::Redirect,
 };
 use parking_lot::RwLock;
-use parmix_api::bundle;
+use parmix_api::{Problem, bundle};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Submission, federation::round_name};
+use tokio::runtime::Handle;
 
-use super::{PortLimits, Unavailable};
+use super::{BUSY, PortLimits, Unavailable, any_origin};
 use crate::{
     exchange::Exchange,
-    net::{Route, Routes},
+    folder::Settings,
+    memory::Budget,
+    net::{Access, Accounts, Lane, RequestBody, Rights, Route, Service},
     node::Node,
+    threads::PortThreads,
     tls::Certificate,
 };
 
 const NO_SUCH_ROUND: Unavailable = Unavailable(
     "this node is not running that round: it has yet to approve it, is starting it, or has removed it; try another",
 );
+const NO_BUNDLES: &str = "this node takes bundles only from the addresses in its `port.bundles_from`; send submissions one by one";
+const NO_METRICS: &str = "this node shows metrics only to its own machine, and to the addresses in its `port.metrics_from`";
 /// Room for an operator's statement, and for a submission that is a little too long to get its refusal.
 const SPARE_BODY_BYTES: usize = 4096;
+/// Room for one server's consent to an extension, in JSON.
+const CONSENT_BYTES: usize = 256;
 
 /// All that a host's two HTTP ports answer.
 pub(crate) struct Site {
     pub(super) exchange: Arc<Exchange>,
     pub(crate) certificate: Option<Arc<Certificate>>,
     pub(super) limits: Arc<PortLimits>,
+    access: Access,
+    /// Whether requests from this machine may be the public's, through a proxy that the operator has not named.
+    has_unnamed_proxy: bool,
     running: RwLock<BTreeMap<String, Arc<Served>>>,
     /// The rounds that are approved and not retired. Each of them should be running.
     expected: RwLock<Vec<RoundId>>,
@@ -52,10 +63,31 @@ pub(crate) struct Served {
 pub(crate) struct Listed<'a>(&'a Site, String);
 
 impl Site {
-    pub(crate) fn new(exchange: Arc<Exchange>, certificate: Option<Arc<Certificate>>) -> Self {
-        let (running, expected, without_secret) = Default::default();
-        let limits = Arc::new(PortLimits::new());
-        Self { exchange, certificate, limits, running, expected, without_secret }
+    pub(crate) fn new(
+        exchange: Arc<Exchange>,
+        certificate: Option<Arc<Certificate>>,
+        settings: &Settings,
+        budget: Budget,
+        threads: &PortThreads,
+    ) -> Self {
+        let (access, membership) = (settings.port.clone(), &exchange.membership);
+        let own = membership.federation.nodes.get(membership.me.index());
+        let has_proxy = certificate.is_none() && own.is_some_and(|it| it.url.starts_with("https:"));
+        Self {
+            limits: Arc::new(PortLimits::new(access.address_scale, budget, threads)),
+            has_unnamed_proxy: has_proxy && access.proxies.is_empty(),
+            exchange,
+            certificate,
+            access,
+            running: RwLock::default(),
+            expected: RwLock::default(),
+            without_secret: RwLock::default(),
+        }
+    }
+
+    /// How many connections the public port keeps open.
+    pub(crate) fn connections(&self) -> usize {
+        self.limits.connections
     }
 
     pub(crate) fn list(&self, served: Served) -> Listed<'_> {
@@ -94,47 +126,136 @@ impl Site {
         self.expected.read().iter().map(find).collect()
     }
 
-    /// The routes of the public port, of which `own` are the host's.
-    pub(super) fn public_with(self: &Arc<Self>, own: Router) -> Routes {
-        self.routes(own, |served| Route {
-            router: served.public.clone(),
-            body_bytes: Some(
-                bundle::MOST_BYTES.max(Submission::len(&served.round) + SPARE_BODY_BYTES),
-            ),
-        })
-    }
-
-    /// The routes of the port where nodes fetch blobs and proposals.
-    pub(crate) fn for_peers(self: &Arc<Self>) -> Routes {
-        let of_round =
-            |served: &Served| Route { router: served.blobs.clone(), body_bytes: Some(0) };
-        self.routes(self.exchange.router(), of_round)
-    }
-
-    fn routes(self: &Arc<Self>, own: Router, of_round: fn(&Served) -> Route) -> Routes {
+    /// What the public port does, where `own` are the host's routes.
+    pub(super) fn public_with(self: &Arc<Self>, own: Router) -> Service {
+        let (site, finder) = (self.clone(), Finder::new(self.clone(), own));
+        let (no_bundles, no_metrics) = (forbidden(NO_BUNDLES), forbidden(NO_METRICS));
+        let routes = move |head: &mut Parts, rights: Rights| {
+            let (served, router) = finder.find(head, |served| &served.public);
+            let route = |lane, body| Route { router, lane, body };
+            let may_read_metrics =
+                rights.is_monitor || (rights.is_local && !site.has_unnamed_proxy);
+            let (last, no_body) = (Lane::Intake { has_sequel: false }, RequestBody::Whole(0));
+            match (served, &head.method, head.uri.path()) {
+                (_, _, "/metrics") if !may_read_metrics => {
+                    Route { router: no_metrics.clone(), lane: Lane::Reading, body: no_body }
+                }
+                (Some(_), &Method::POST, "/v1/bundles") if rights.may_send_bundles => {
+                    route(Lane::Intake { has_sequel: true }, RequestBody::Whole(bundle::MOST_BYTES))
+                }
+                (Some(_), &Method::POST, "/v1/bundles") => Route {
+                    router: no_bundles.clone(),
+                    lane: last,
+                    body: RequestBody::Ignored(bundle::MOST_BYTES),
+                },
+                // An issuer sends many changes, and a member one ballot.
+                (Some(served), &Method::POST, path) => {
+                    let lane = Lane::Intake { has_sequel: path == "/v1/changes" };
+                    route(lane, RequestBody::Whole(longest_body(&served.round)))
+                }
+                // A page asks with `?keep` while its member reviews the ballot, which then needs no handshake.
+                (Some(_), &Method::GET, path)
+                    if path.starts_with("/v1/members/") || path == "/v1/key" =>
+                {
+                    route(Lane::Intake { has_sequel: head.uri.query() == Some("keep") }, no_body)
+                }
+                // The handler of the organiser's upload checks a pass before it reads any of it.
+                (None, &Method::PUT, path) if path.starts_with("/v1/proposals/") => {
+                    route(Lane::Reading, RequestBody::Streamed)
+                }
+                _ => route(Lane::Reading, RequestBody::Ignored(bundle::MOST_BYTES)),
+            }
+        };
         let site = self.clone();
-        let absent = Router::new().fallback(async || NO_SUCH_ROUND).layer(super::any_origin());
+        Service {
+            routes: Arc::new(routes),
+            tls: self.certificate.clone().map(Certificate::acceptor),
+            access: self.access.clone(),
+            accounts: self.limits.accounts.clone(),
+            intake: self.limits.intake.clone(),
+            reading: self.limits.reading.clone(),
+            busy: Router::new().fallback(async || BUSY).layer(any_origin()),
+            on_shed: Box::new(move |connections| site.note_shed(connections)),
+        }
+    }
+
+    /// What the port where nodes fetch blobs and proposals does, on the caller's threads.
+    pub(crate) fn for_peers(self: &Arc<Self>) -> Service {
+        let finder = Finder::new(self.clone(), self.exchange.router());
+        let routes = move |head: &mut Parts, _| {
+            let (_, router) = finder.find(head, |served| &served.blobs);
+            Route { router, lane: Lane::Peer, body: RequestBody::Whole(0) }
+        };
+        Service {
+            routes: Arc::new(routes),
+            tls: None,
+            access: Access::default(),
+            accounts: Arc::new(Accounts::new(NonZeroU32::MIN)),
+            intake: Handle::current(),
+            reading: Handle::current(),
+            busy: Router::new(),
+            on_shed: Box::new(drop),
+        }
+    }
+
+    /// A connection that is dropped before its handshake has named no round, so it counts in each that is open.
+    fn note_shed(&self, connections: u64) {
+        for Served { node, round, .. } in self.running.read().values().map(Arc::as_ref) {
+            let now_ms = node.clock.now_ms();
+            if (round.manifest().times.open_ms..node.ledger.cutoff_ms()).contains(&now_ms) {
+                node.turned_away.note(now_ms, 0, connections);
+            }
+        }
+    }
+}
+
+/// Finds the router of a request on one port.
+struct Finder {
+    site: Arc<Site>,
+    own: Router,
+    absent: Router,
+    to_page: Router,
+}
+
+impl Finder {
+    fn new(site: Arc<Site>, own: Router) -> Self {
+        let absent = Router::new().fallback(async || NO_SUCH_ROUND).layer(any_origin());
         // The round's page has relative links, so its address must end with a slash.
         let to_page = Router::new().fallback(async |uri: Uri| {
             Redirect::permanent(&format!("./{}/", uri.path().trim_start_matches("/rounds/")))
         });
-        Arc::new(move |head: &mut Parts| {
-            let target = head.uri.path_and_query().map_or("/", |it| it.as_str());
-            let Some(named) = target.strip_prefix("/rounds/") else {
-                // Only the organiser's upload has a body, and its handler checks a pass before it reads any.
-                return Route { router: own.clone(), body_bytes: None };
-            };
-            let (name, rest) = named.split_at(named.find(['/', '?']).unwrap_or(named.len()));
-            let Some(served) = site.running.read().get(name).cloned() else {
-                return Route { router: absent.clone(), body_bytes: Some(bundle::MOST_BYTES) };
-            };
-            let Some(uri) = rest.parse().ok().filter(|_| rest.starts_with('/')) else {
-                return Route { router: to_page.clone(), body_bytes: Some(0) };
-            };
-            head.uri = uri;
-            of_round(&served)
-        })
+        Self { site, own, absent, to_page }
     }
+
+    /// If the request is for a running round, this returns that too, and takes its name off the path.
+    fn find(
+        &self,
+        head: &mut Parts,
+        of_round: fn(&Served) -> &Router,
+    ) -> (Option<Arc<Served>>, Router) {
+        let target = head.uri.path_and_query().map_or("/", |it| it.as_str());
+        let Some(named) = target.strip_prefix("/rounds/") else { return (None, self.own.clone()) };
+        let (name, rest) = named.split_at(named.find(['/', '?']).unwrap_or(named.len()));
+        let Some(served) = self.site.running.read().get(name).cloned() else {
+            return (None, self.absent.clone());
+        };
+        let Some(uri) = rest.parse().ok().filter(|_| rest.starts_with('/')) else {
+            return (None, self.to_page.clone());
+        };
+        head.uri = uri;
+        let router = of_round(&served).clone();
+        (Some(served), router)
+    }
+}
+
+fn forbidden(why: &'static str) -> Router {
+    let answer = async move || (StatusCode::FORBIDDEN, Json(Problem { error: why.to_owned() }));
+    Router::new().fallback(answer).layer(any_origin())
+}
+
+/// The longest body of a POST, other than a bundle.
+fn longest_body(round: &Round) -> usize {
+    SPARE_BODY_BYTES + Submission::len(round).max(CONSENT_BYTES * round.server_count())
 }
 
 impl Drop for Listed<'_> {

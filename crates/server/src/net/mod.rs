@@ -1,8 +1,26 @@
 //! Serving HTTP on a port, in bounded memory whatever clients do. Nothing here knows of a round.
+//!
+//! A handshake is most of what a member costs, so overload is dealt with before it:
+//!
+//! 1. The [`door`] accepts each connection at once, and looks up its address in the [`accounts`]: what has it
+//!    cost lately, against the ballots that it has brought?
+//! 2. The connection waits in the [`queue`], behind those of better standing, until the threads have nothing older
+//!    to do. If that takes too long it is reset, which costs a fiftieth of serving it.
+//! 3. It takes a place in the [`table`], from the connection that has been idle longest if need be.
+//! 4. The [`connection`] reads each request whole, and moves to the threads of that request's [`Lane`].
 
-mod connections;
-mod listener;
+mod access;
+mod accounts;
+mod connection;
+mod door;
+mod queue;
 mod quota;
+mod socket;
+mod table;
 
-pub(crate) use listener::{Origin, Route, Routes, accept, bind, connection_limit};
+pub use access::Access;
+pub(crate) use access::Rights;
+pub(crate) use accounts::{Accounts, Cost, Origin};
+pub(crate) use connection::{Lane, RequestBody, Route, Service};
+pub(crate) use door::{Door, connection_limit};
 pub(crate) use quota::{Permit, Quota};

@@ -18,9 +18,9 @@ use tokio_rustls::{
     TlsAcceptor,
     rustls::{
         ServerConfig,
-        crypto::aws_lc_rs,
+        crypto::{CryptoProvider, aws_lc_rs},
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-        server::{ClientHello, ResolvesServerCert},
+        server::{ClientHello, NoServerSessionStorage, ResolvesServerCert},
         sign::CertifiedKey,
     },
 };
@@ -86,11 +86,18 @@ impl Certificate {
 
     /// What answers handshakes, always with the latest certificate.
     pub fn acceptor(self: Arc<Self>) -> TlsAcceptor {
-        let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        // A client chooses the group, so an attacker would choose the dearest. What travels here is published
+        // anyway, so a post-quantum exchange would protect no ballot.
+        let kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
+        let provider = CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
+        let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .expect("the default provider has the default versions")
             .with_no_client_auth()
             .with_cert_resolver(self);
+        // Few members come back to the same server, and a resumed handshake saves only the signature.
+        config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
         config.alpn_protocols =
             [b"http/1.1", b"http/1.0", CHALLENGE_PROTOCOL].map(Vec::from).into();
         Arc::new(config).into()

@@ -6,6 +6,7 @@ mod disks;
 mod host;
 mod nodes;
 mod outage;
+mod overload;
 mod peers;
 mod public;
 mod secrets;

@@ -167,6 +167,14 @@ impl Nodes {
         fs::read_to_string(self.path(format!("{node}.log"))).unwrap()
     }
 
+    pub fn set_paused(&self, node: usize, is_paused: bool) {
+        let process = self.processes[node].as_ref().unwrap();
+        process.set_stopped(is_paused);
+        if is_paused {
+            process.wait_until_stopped();
+        }
+    }
+
     /// Sets how many files a running node may have open, and returns the limit that it had.
     pub fn limit_files(&self, node: usize, files: u64) -> u64 {
         self.processes[node].as_ref().unwrap().limit_files(files).unwrap()

@@ -40,6 +40,15 @@ fn with_few_files() -> Nodes {
     nodes
 }
 
+/// Nodes whose operator has listed the attackers, and members, as senders of bundles.
+fn taking_bundles_from_all() -> Nodes {
+    let nodes = with_few_files();
+    let mut settings = nodes.settings(0);
+    settings.port.bundles_from = vec!["127.0.0.0/8".parse().unwrap()];
+    nodes.configure(0, &settings);
+    nodes
+}
+
 async fn connect(attacker: u16, target: SocketAddr) -> io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_recv_buffer_size(4096)?;
@@ -272,7 +281,7 @@ fn a_flood_of_junk_and_replays_is_told_busy_while_members_get_receipts() {
 
 #[test]
 fn a_flood_of_forged_bundles_is_told_busy_while_each_in_a_members_bundle_gets_its_own_answer() {
-    let mut nodes = with_few_files();
+    let mut nodes = taking_bundles_from_all();
     nodes.open();
     let (target, old) = (nodes.settings(0).listen.http, nodes.vote(1).remove(0));
     let mut forged = nodes.ballot().to_vec();
@@ -317,7 +326,7 @@ fn a_flood_of_forged_bundles_is_told_busy_while_each_in_a_members_bundle_gets_it
 
 #[test]
 fn bundles_that_wait_for_their_turn_take_no_permits_from_single_submissions() {
-    let mut nodes = with_few_files();
+    let mut nodes = taking_bundles_from_all();
     nodes.open();
     let (target, mut forged) = (nodes.settings(0).listen.http, nodes.ballot().to_vec());
     forged[100] ^= 1;

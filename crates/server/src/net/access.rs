@@ -1,0 +1,132 @@
+//! The addresses that an operator has named, and who is behind a request.
+
+use std::{net::IpAddr, num::NonZeroU32};
+
+use axum::http::{HeaderMap, header::FORWARDED};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use super::accounts::Origin;
+
+const FORWARDED_FOR: &str = "x-forwarded-for";
+
+/// `[port]` in `node.toml`: who may do more on the public port than a member may.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Access {
+    /// The networks that may send bundles. They never count as a flood, and their connections are kept open.
+    pub bundles_from: Vec<IpNet>,
+    /// The networks that may read `/metrics`, besides this machine.
+    pub metrics_from: Vec<IpNet>,
+    /// Proxies that put each client's address at the end of `X-Forwarded-For`.
+    pub proxies: Vec<IpNet>,
+    /// Each address counts as this many, for load tests from a few machines.
+    pub address_scale: NonZeroU32,
+}
+
+/// What the sender of one request may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Rights {
+    pub(crate) may_send_bundles: bool,
+    /// Whether it is in `metrics_from`.
+    pub(crate) is_monitor: bool,
+    /// Whether it came straight from this machine, as far as its headers show.
+    pub(crate) is_local: bool,
+}
+
+/// The sender of one request.
+pub(super) struct Sender {
+    pub(super) origin: Origin,
+    pub(super) rights: Rights,
+    /// Whether a proxy made the connection, so that the sender has not passed the door.
+    pub(super) is_proxied: bool,
+}
+
+impl Default for Access {
+    fn default() -> Self {
+        let (bundles_from, metrics_from, proxies) = Default::default();
+        Self { bundles_from, metrics_from, proxies, address_scale: NonZeroU32::MIN }
+    }
+}
+
+impl Access {
+    /// The origin of a connection from `peer`.
+    pub(super) fn origin(&self, peer: IpAddr) -> Origin {
+        if is_in(&self.bundles_from, peer) || is_in(&self.proxies, peer) {
+            Origin::listed(peer)
+        } else {
+            Origin::of(peer)
+        }
+    }
+
+    /// Who sent a request with these `headers`, on a connection from `peer` to this machine's address `own`.
+    pub(super) fn sender(&self, peer: IpAddr, own: IpAddr, headers: &HeaderMap) -> Sender {
+        let is_relayed = headers.contains_key(FORWARDED_FOR) || headers.contains_key(FORWARDED);
+        let is_proxied = is_relayed && is_in(&self.proxies, peer);
+        let client = if is_proxied { self.behind_proxies(headers) } else { Some(peer) };
+        // A proxy that the operator has not named must not lend its own rights to the public.
+        let entitled = client.filter(|_| is_proxied || !is_relayed);
+        let rights = Rights {
+            may_send_bundles: entitled.is_some_and(|it| is_in(&self.bundles_from, it)),
+            is_monitor: entitled.is_some_and(|it| is_in(&self.metrics_from, it)),
+            is_local: entitled == Some(own),
+        };
+        let origin = client.map_or(Origin::of(peer), |client| self.origin(client));
+        Sender { origin, rights, is_proxied }
+    }
+
+    /// The last forwarded address that is not a named proxy's. The client wrote all that comes before it.
+    fn behind_proxies(&self, headers: &HeaderMap) -> Option<IpAddr> {
+        let mut client = None;
+        for line in headers.get_all(FORWARDED_FOR).iter().rev() {
+            for hop in line.as_bytes().rsplit(|&byte| byte == b',') {
+                let hop = str::from_utf8(hop).ok()?.trim().parse::<IpAddr>().ok()?.to_canonical();
+                if !is_in(&self.proxies, hop) {
+                    return Some(hop);
+                }
+                client = Some(hop);
+            }
+        }
+        client
+    }
+}
+
+fn is_in(networks: &[IpNet], address: IpAddr) -> bool {
+    networks.iter().any(|network| network.contains(&address))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sender(peer: &str, forwarded_for: Option<&'static str>) -> Sender {
+        let access: Access = toml::from_str(
+            r#"bundles_from = ["10.0.0.0/8"]
+               proxies = ["127.0.0.1/32"]"#,
+        )
+        .unwrap();
+        let mut headers = HeaderMap::new();
+        if let Some(hops) = forwarded_for {
+            headers.insert(FORWARDED_FOR, hops.parse().unwrap());
+        }
+        access.sender(peer.parse().unwrap(), [127, 0, 0, 1].into(), &headers)
+    }
+
+    #[test]
+    fn a_named_proxy_is_believed_about_its_own_client_only() {
+        let member = sender("127.0.0.1", Some("10.0.0.1, 192.0.2.7"));
+        assert!(member.origin == Origin::of([192, 0, 2, 7].into()));
+        assert!(!member.rights.may_send_bundles && !member.rights.is_local);
+        assert!(sender("127.0.0.1", Some("10.0.0.1")).rights.may_send_bundles);
+        assert!(!sender("127.0.0.1", Some("nonsense")).rights.is_local);
+        assert!(sender("127.0.0.1", None).rights.is_local);
+    }
+
+    #[test]
+    fn anyone_else_gains_nothing_by_naming_an_address() {
+        let stranger = sender("192.0.2.7", Some("10.0.0.1"));
+        assert!(stranger.origin == Origin::of([192, 0, 2, 7].into()));
+        assert!(!stranger.rights.may_send_bundles);
+        assert!(!sender("10.0.0.1", Some("192.0.2.7")).rights.may_send_bundles);
+    }
+}

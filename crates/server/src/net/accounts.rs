@@ -1,0 +1,298 @@
+//! What each address has cost lately, against the ballots that it has brought.
+//!
+//! A rate for each address cannot tell a flood from a mobile network: one of a thousand attacking addresses is no
+//! busier than an address that thousands of members share. But only members bring new ballots, since those need
+//! credentials. So work is charged to an address, a new ballot pays for it, and the balance fades with time.
+//!
+//! Only work that was done is charged. Members who were shed and try again thus do not sink their address.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    net::{IpAddr, Ipv6Addr},
+    num::NonZeroU32,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+/// Amounts are in connections. A balance halves in this many seconds.
+const HALF_LIFE_S: f32 = 30.0;
+/// The most debt of each standing but the last. One member's whole visit stays within the first.
+const FRESH_DEBT: f32 = 3.0;
+const GOOD_DEBT: f32 = 8.0;
+const DOUBTFUL_DEBT: f32 = 64.0;
+/// What a ballot pays: enough for the neighbours who only look, or whose ballots go to other servers.
+const BALLOT_CREDIT: f32 = 16.0;
+const MAX_CREDIT: f32 = 256.0;
+/// What all debtors together may cost in a second, even on an idle port. It is about a tenth of a core, so a flood
+/// leaves the rest to the board and the mix.
+const DEBTORS_PER_SECOND: f32 = 400.0;
+
+/// The accounts are a cache of this many sets of [`WAYS`], which takes 1 MiB.
+const SETS: usize = 1 << 14;
+const WAYS: usize = 4;
+
+/// Where a request came from, used only to share resources out fairly. It is never logged.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Origin {
+    address: IpAddr,
+    is_listed: bool,
+}
+
+/// How an address stands, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// New, or paid up.
+    Fresh,
+    /// As a member who has had to try a few times.
+    Good,
+    Doubtful,
+    Bad,
+}
+
+/// The kinds of work that are charged.
+#[derive(Clone, Copy)]
+pub(crate) enum Cost {
+    /// A handshake and one request.
+    Connection,
+    /// Another request to the intake threads, on a connection that was kept.
+    Request,
+    /// Checking a submission or a change, and signing that it is refused.
+    Refusal,
+    /// Reading an old block from the disk.
+    OldReceipt,
+}
+
+pub(crate) struct Accounts {
+    began: Instant,
+    scale: f32,
+    /// Keyed at random, so that nobody can aim at another's set, and no address is kept.
+    hasher: RandomState,
+    books: Mutex<Books>,
+}
+
+struct Books {
+    sets: Vec<[Account; WAYS]>,
+    /// A token bucket that holds one second's worth for debtors.
+    debtors_tokens: f32,
+    refilled: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    tag: u32,
+    /// Negative for credit.
+    debt: f32,
+    /// When `debt` was last faded, in whole seconds since the start.
+    faded_s: u32,
+    has_brought_ballots: bool,
+}
+
+impl Origin {
+    /// One IPv6 customer may have a whole /56.
+    pub(crate) fn of(address: IpAddr) -> Self {
+        let address = match address.to_canonical() {
+            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 72 << 72).into(),
+            ip => ip,
+        };
+        Self { address, is_listed: false }
+    }
+
+    /// An address that the operator has listed. It is never a debtor, but may have to wait for those who are paid up.
+    pub(super) fn listed(address: IpAddr) -> Self {
+        Self { address, is_listed: true }
+    }
+
+    pub(super) fn is_listed(self) -> bool {
+        self.is_listed
+    }
+}
+
+impl Standing {
+    pub(super) const ALL: [Self; 4] = [Self::Fresh, Self::Good, Self::Doubtful, Self::Bad];
+
+    pub(super) fn is_debtor(self) -> bool {
+        self > Self::Good
+    }
+}
+
+impl Cost {
+    fn amount(self) -> f32 {
+        match self {
+            Self::Request => 0.5,
+            Self::Connection | Self::Refusal => 1.0,
+            Self::OldReceipt => 2.0,
+        }
+    }
+}
+
+impl Accounts {
+    /// Each address counts as `scale` addresses.
+    pub(crate) fn new(scale: NonZeroU32) -> Self {
+        let (began, sets) = (Instant::now(), vec![Default::default(); SETS]);
+        let books = Books { sets, debtors_tokens: DEBTORS_PER_SECOND, refilled: began };
+        Self { began, scale: scale.get() as f32, hasher: RandomState::new(), books: books.into() }
+    }
+
+    pub(super) fn standing(&self, origin: Origin, now: Instant) -> Standing {
+        self.standing_of(origin, self.read(origin, now))
+    }
+
+    /// Whether turning `origin` away may keep a member out.
+    pub(super) fn may_be_member(&self, origin: Origin, now: Instant) -> bool {
+        let account = self.read(origin, now);
+        account.has_brought_ballots || !self.standing_of(origin, account).is_debtor()
+    }
+
+    pub(crate) fn charge(&self, origin: Origin, cost: Cost, now: Instant) {
+        let before = self.update(origin, now, |account| account.debt += cost.amount());
+        if self.standing_of(origin, before).is_debtor() {
+            let mut books = self.books.lock();
+            books.refill(now);
+            books.debtors_tokens -= cost.amount();
+        }
+    }
+
+    /// Notes that `origin` has brought what only a member can, and only once. That also clears its debt, or an
+    /// address whose members all came to look first would never stand well again.
+    pub(crate) fn credit(&self, origin: Origin, now: Instant) {
+        self.update(origin, now, |account| {
+            account.debt = (account.debt.min(0.0) - BALLOT_CREDIT).max(-MAX_CREDIT * self.scale);
+            account.has_brought_ballots = true;
+        });
+    }
+
+    /// How long it is until a debtor may be served, which is zero if one may be now.
+    pub(super) fn debtors_wait(&self, now: Instant) -> Duration {
+        let mut books = self.books.lock();
+        books.refill(now);
+        Duration::from_secs_f32((1.0 - books.debtors_tokens).max(0.0) / DEBTORS_PER_SECOND)
+    }
+
+    fn standing_of(&self, origin: Origin, account: Account) -> Standing {
+        match account.debt / self.scale {
+            ..FRESH_DEBT => Standing::Fresh,
+            ..GOOD_DEBT => Standing::Good,
+            _ if origin.is_listed => Standing::Good,
+            ..DOUBTFUL_DEBT => Standing::Doubtful,
+            _ => Standing::Bad,
+        }
+    }
+
+    fn read(&self, origin: Origin, now: Instant) -> Account {
+        let (set, tag) = self.place(origin);
+        let books = self.books.lock();
+        let found = books.sets.get(set).into_iter().flatten().find(|it| it.tag == tag);
+        found.map_or_else(Account::default, |account| account.faded(self.seconds(now)))
+    }
+
+    /// Changes an account, opening it if need be, and returns it as it was.
+    fn update(&self, origin: Origin, now: Instant, change: impl FnOnce(&mut Account)) -> Account {
+        let (set, tag) = self.place(origin);
+        let (mut books, now_s) = (self.books.lock(), self.seconds(now));
+        let Some(set) = books.sets.get_mut(set) else { return Account::default() };
+        *set = set.map(|account| account.faded(now_s));
+        // The address's own account if it has one, and otherwise the one that is least worth keeping.
+        let rank = |it: &Account| if it.tag == tag { -1.0 } else { it.worth() };
+        let Some(account) = set.iter_mut().min_by(|a, b| rank(a).total_cmp(&rank(b))) else {
+            return Account::default();
+        };
+        if account.tag != tag {
+            *account = Account { tag, faded_s: now_s, ..Account::default() };
+        }
+        let before = *account;
+        change(account);
+        before
+    }
+
+    /// The set and the tag of an address's account.
+    fn place(&self, origin: Origin) -> (usize, u32) {
+        let hash = self.hasher.hash_one(origin);
+        (hash as usize % SETS, (hash >> 32) as u32)
+    }
+
+    fn seconds(&self, now: Instant) -> u32 {
+        now.saturating_duration_since(self.began).as_secs() as u32
+    }
+}
+
+impl Books {
+    fn refill(&mut self, now: Instant) {
+        let earned =
+            now.saturating_duration_since(self.refilled).as_secs_f32() * DEBTORS_PER_SECOND;
+        self.debtors_tokens = (self.debtors_tokens + earned).min(DEBTORS_PER_SECOND);
+        self.refilled = self.refilled.max(now);
+    }
+}
+
+impl Account {
+    fn faded(self, now_s: u32) -> Self {
+        let halvings = now_s.saturating_sub(self.faded_s) as f32 / HALF_LIFE_S;
+        Self { debt: self.debt * (-halvings).exp2(), faded_s: self.faded_s.max(now_s), ..self }
+    }
+
+    /// What forgetting the account would lose. Most credits are of members who will not come again, so a ballot's
+    /// credit counts for less than a connection's debt.
+    fn worth(&self) -> f32 {
+        self.debt.max(-self.debt / (2.0 * BALLOT_CREDIT))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    fn origin(number: u32) -> Origin {
+        Origin::of(Ipv4Addr::from_bits(number).into())
+    }
+
+    #[test]
+    fn of_two_equally_busy_addresses_only_the_one_that_brings_ballots_stands_well() {
+        let (accounts, start) = (Accounts::new(NonZeroU32::MIN), Instant::now());
+        let (mobile, attacker) = (origin(1), origin(2));
+        for tick in 0..600 {
+            let now = start + Duration::from_millis(100 * tick);
+            accounts.charge(mobile, Cost::Connection, now);
+            accounts.charge(attacker, Cost::Connection, now);
+            // Its members only look for the first half minute.
+            if tick >= 300 && tick % 4 == 0 {
+                accounts.credit(mobile, now);
+            }
+            assert!(tick < 300 || accounts.standing(mobile, now) == Standing::Fresh);
+        }
+        let now = start + Duration::from_secs(60);
+        assert_eq!(accounts.standing(attacker, now), Standing::Bad);
+        assert!(!accounts.may_be_member(attacker, now));
+        assert_eq!(accounts.standing(attacker, now + Duration::from_secs(300)), Standing::Fresh);
+    }
+
+    #[test]
+    fn a_million_members_do_not_make_the_port_forget_a_debtor() {
+        let (accounts, now) = (Accounts::new(NonZeroU32::MIN), Instant::now());
+        (0..20).for_each(|_| accounts.charge(origin(0), Cost::Connection, now));
+        for member in (1..=1_000_000).map(origin) {
+            accounts.charge(member, Cost::Connection, now);
+            accounts.credit(member, now);
+        }
+        assert_eq!(accounts.standing(origin(0), now), Standing::Doubtful);
+    }
+
+    #[test]
+    fn debtors_share_one_budget_and_others_do_not_draw_on_it() {
+        let (accounts, now) = (Accounts::new(NonZeroU32::MIN), Instant::now());
+        (1..5000).for_each(|member| accounts.charge(origin(member), Cost::Connection, now));
+        assert!(accounts.debtors_wait(now).is_zero());
+        (0..500).for_each(|_| accounts.charge(origin(0), Cost::Connection, now));
+        assert!(!accounts.debtors_wait(now).is_zero());
+        assert!(accounts.debtors_wait(now + Duration::from_secs(1)).is_zero());
+    }
+
+    #[test]
+    fn an_address_can_be_made_to_count_as_many() {
+        let (accounts, now) = (Accounts::new(1000.try_into().unwrap()), Instant::now());
+        (0..2000).for_each(|_| accounts.charge(origin(0), Cost::Connection, now));
+        assert_eq!(accounts.standing(origin(0), now), Standing::Fresh);
+    }
+}

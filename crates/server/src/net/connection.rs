@@ -1,0 +1,355 @@
+//! One connection that has been let in: its handshake and its requests.
+
+use std::{
+    convert::Infallible,
+    net::IpAddr,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Router,
+    body::Body,
+    http::{HeaderValue, Request, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use futures::{FutureExt, StreamExt, future::BoxFuture};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    runtime::Handle,
+    sync::{Notify, OwnedSemaphorePermit},
+    task::yield_now,
+    time::timeout,
+};
+use tokio_io_timeout::TimeoutStream;
+use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
+
+use super::{
+    access::{Access, Rights, Sender},
+    accounts::{Accounts, Cost, Origin, Standing},
+    socket::{Meter, Metered},
+    table::Place,
+};
+
+/// How long a client may take over its handshake, again over the head of a request, again over its body, and again
+/// to make room for more of an answer.
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
+const BUFFER_BYTES: usize = 16 << 10;
+
+/// Says from a request's head where it goes. It may rewrite the path.
+pub(crate) type Routes = Arc<dyn Fn(&mut Parts, Rights) -> Route + Send + Sync>;
+
+/// What a port does with the connections that it lets in.
+pub(crate) struct Service {
+    pub(crate) routes: Routes,
+    pub(crate) tls: Option<TlsAcceptor>,
+    pub(crate) access: Access,
+    pub(crate) accounts: Arc<Accounts>,
+    /// The threads that the door runs on.
+    pub(crate) intake: Handle,
+    /// The threads of [`Lane::Reading`].
+    pub(crate) reading: Handle,
+    /// The answer to a debtor behind a proxy, for whom there is no time now.
+    pub(crate) busy: Router,
+    /// Is told how many connections were dropped that may have been members'.
+    pub(crate) on_shed: Box<dyn Fn(u64) + Send + Sync>,
+}
+
+/// Where one request goes.
+pub(crate) struct Route {
+    pub(crate) router: Router,
+    pub(crate) lane: Lane,
+    pub(crate) body: RequestBody,
+}
+
+/// The kinds of request, which differ in their threads and in what becomes of their connections.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// On the intake threads. The connection is closed after the answer, unless more is about to come on it.
+    Intake { has_sequel: bool },
+    /// On threads of their own, which give way to intake and to the board. The connection is kept.
+    Reading,
+    /// From another node. Only a pass gets a successful answer, so that earns credit, as a member's ballot does.
+    Peer,
+}
+
+/// How a request's body is read.
+#[derive(Clone, Copy)]
+pub(crate) enum RequestBody {
+    /// Whole, before the handler is called, up to this length.
+    Whole(usize),
+    /// The same, but it is thrown away. Left unread, it would reset the connection before the answer arrived.
+    Ignored(usize),
+    /// The handler gets it as it arrives, and must bound it itself.
+    Streamed,
+}
+
+pub(super) struct Connection {
+    service: Arc<Service>,
+    peer: IpAddr,
+    /// The address of this machine that the client called.
+    own: IpAddr,
+    meter: Arc<Meter>,
+    has_had_request: AtomicBool,
+    is_reading: Mutex<bool>,
+    changed_lane: Notify,
+}
+
+impl Connection {
+    /// Serves `socket`, which has bytes waiting. `turn` is given back when the work on them begins.
+    pub(super) fn start(
+        service: Arc<Service>,
+        socket: TcpStream,
+        peer: IpAddr,
+        place: Place,
+        turn: OwnedSemaphorePermit,
+    ) {
+        let Ok(own) = socket.local_addr() else { return };
+        let connection = Self::new(service, peer, own.ip().to_canonical(), place);
+        let this = connection.clone();
+        let serving = async move {
+            let _ = socket.readable().await;
+            drop(turn);
+            let mut socket = TimeoutStream::new(Metered { socket, meter: this.meter.clone() });
+            socket.set_write_timeout(Some(PATIENCE));
+            let socket = Box::pin(socket);
+            // The boxes keep a connection from holding memory for the stages that it is not in.
+            let Some(tls) = &this.service.tls else { return Box::pin(this.serve(socket)).await };
+            if let Ok(Ok(stream)) = Box::pin(timeout(PATIENCE, tls.accept(socket))).await {
+                Box::pin(this.serve(stream)).await;
+            }
+        };
+        connection.spawn(serving.boxed());
+    }
+
+    fn new(service: Arc<Service>, peer: IpAddr, own: IpAddr, place: Place) -> Arc<Self> {
+        let (has_had_request, is_reading, changed_lane) = Default::default();
+        let meter = Meter::new(place);
+        Arc::new(Self { service, peer, own, meter, has_had_request, is_reading, changed_lane })
+    }
+
+    /// Polls `serving` on the threads of the connection's lane. Only a request shows which lane that is, so the whole
+    /// connection moves then, and a download's encryption moves with it.
+    fn spawn(self: Arc<Self>, mut serving: BoxFuture<'static, ()>) {
+        let service = self.service.clone();
+        let threads = if *self.is_reading.lock() { &service.reading } else { &service.intake };
+        threads.spawn(async move {
+            tokio::select! {
+                biased;
+                () = self.meter.place.evicted() => {}
+                () = self.changed_lane.notified() => self.clone().spawn(serving),
+                () = &mut serving => {}
+            }
+        });
+    }
+
+    async fn serve(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let service = service_fn(|request| {
+            let connection = self.clone();
+            async move { Ok::<_, Infallible>(connection.answer(request).await) }
+        });
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
+        let _ = http.serve_connection(TokioIo::new(stream), service).await;
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> Response {
+        let Service { access, accounts, routes, busy, .. } = &*self.service;
+        let (mut head, body) = request.into_parts();
+        let sender = access.sender(self.peer, self.own, &head.headers);
+        let mut route = routes(&mut head, sender.rights);
+        if !self.charge(&sender, route.lane) {
+            route.router = busy.clone();
+        }
+        self.move_to(route.lane).await;
+        head.extensions.insert(sender.origin);
+        let mut response = match self.read(body, route.body).await {
+            Ok(body) => self.handle(route.router, Request::from_parts(head, body)).await,
+            Err(status) => status.into_response(),
+        };
+
+        let (now, caller) = (Instant::now(), access.origin(self.peer));
+        if route.lane == Lane::Peer && response.status().is_success() {
+            accounts.credit(caller, now);
+        }
+        let mut standing = accounts.standing(caller, now);
+        match route.lane {
+            // A debtor's next request must pass the door again.
+            Lane::Intake { has_sequel }
+                if !caller.is_listed() && (!has_sequel || standing.is_debtor()) =>
+            {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            Lane::Peer if standing.is_debtor() => {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            // Readers' idle connections make room before members' do.
+            Lane::Reading if !caller.is_listed() => standing = standing.max(Standing::Doubtful),
+            _ => {}
+        }
+        self.meter.place.waits_for_client(standing, now);
+        response
+    }
+
+    /// Charges for a request that the door has not charged for. Returns false if it must be told "busy".
+    fn charge(&self, sender: &Sender, lane: Lane) -> bool {
+        let is_first = !self.has_had_request.swap(true, Relaxed);
+        // Reading is free, so that people who watch the turnout cannot keep their neighbours from voting.
+        if lane == Lane::Reading || (is_first && !sender.is_proxied) {
+            return true;
+        }
+        let (accounts, now) = (&self.service.accounts, Instant::now());
+        if sender.is_proxied && self.must_wait(sender.origin, now) {
+            if accounts.may_be_member(sender.origin, now) {
+                (self.service.on_shed)(1);
+            }
+            return false;
+        }
+        accounts.charge(sender.origin, Cost::Request, now);
+        true
+    }
+
+    fn must_wait(&self, origin: Origin, now: Instant) -> bool {
+        let accounts = &self.service.accounts;
+        accounts.standing(origin, now).is_debtor() && !accounts.debtors_wait(now).is_zero()
+    }
+
+    async fn move_to(&self, lane: Lane) {
+        let is_reading = lane == Lane::Reading;
+        if std::mem::replace(&mut *self.is_reading.lock(), is_reading) != is_reading {
+            self.changed_lane.notify_one();
+            // The task that polls this next is on the other threads.
+            yield_now().await;
+        }
+    }
+
+    /// Handlers see only whole requests, so a client that sends slowly holds nothing but its connection.
+    async fn read(&self, body: Incoming, how: RequestBody) -> Result<Body, StatusCode> {
+        let (RequestBody::Whole(limit) | RequestBody::Ignored(limit)) = how else {
+            self.meter.allow_body(usize::MAX);
+            return Ok(Body::new(body));
+        };
+        self.meter.allow_body(limit);
+        let (mut chunks, mut whole, mut len) = (Body::new(body).into_data_stream(), Vec::new(), 0);
+        let read_all = async {
+            while let Some(chunk) = chunks.next().await {
+                let chunk = chunk.ok().filter(|chunk| len + chunk.len() <= limit)?;
+                len += chunk.len();
+                // A copy. Kept as they are, chunks of one byte would take many times the limit.
+                if let RequestBody::Whole(_) = how {
+                    whole.extend_from_slice(&chunk);
+                }
+            }
+            Some(())
+        };
+        match timeout(PATIENCE, read_all).await {
+            Ok(Some(())) => Ok(whole.into()),
+            Ok(None) => Err(StatusCode::PAYLOAD_TOO_LARGE),
+            Err(_) => Err(StatusCode::REQUEST_TIMEOUT),
+        }
+    }
+
+    async fn handle(&self, router: Router, request: Request<Body>) -> Response {
+        self.meter.place.waits_for_node();
+        let mut handler = pin!(router.oneshot(request));
+        let Some(Ok(response)) = handler.as_mut().now_or_never() else {
+            let Ok(response) = handler.await;
+            return response;
+        };
+        // Yield, so that a client that sends requests back to back cannot keep this thread to itself.
+        yield_now().await;
+        response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{num::NonZeroU32, sync::atomic::AtomicUsize, thread};
+
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt, duplex},
+        runtime::Builder,
+    };
+
+    use super::*;
+    use crate::net::table::Table;
+
+    fn connection(router: Router, lane: fn(&Parts) -> Lane, reading: Handle) -> Arc<Connection> {
+        let route = move |head: &mut Parts, _| Route {
+            router: router.clone(),
+            lane: lane(head),
+            body: RequestBody::Whole(1),
+        };
+        let service = Service {
+            routes: Arc::new(route),
+            tls: None,
+            access: Access::default(),
+            accounts: Arc::new(Accounts::new(NonZeroU32::MIN)),
+            intake: Handle::current(),
+            reading,
+            busy: Router::new(),
+            on_shed: Box::new(drop),
+        };
+        let place = Table::new(1).take(Standing::Fresh, Instant::now()).unwrap();
+        Connection::new(Arc::new(service), [10, 0, 0, 1].into(), [10, 0, 0, 2].into(), place)
+    }
+
+    #[tokio::test]
+    async fn requests_sent_back_to_back_yield_the_thread_after_each() {
+        static HANDLED: AtomicUsize = AtomicUsize::new(0);
+        let router = Router::new().fallback(async || _ = HANDLED.fetch_add(1, Relaxed));
+        let connection = connection(router, |_| Lane::Peer, Handle::current());
+        let (mut client, stream) = duplex(BUFFER_BYTES);
+        let request = b"POST / HTTP/1.1\r\nhost: x\r\ncontent-length: 1\r\n\r\nx";
+        client.write_all(&request.repeat(32)).await.unwrap();
+
+        let mut serving = pin!(connection.serve(stream));
+        for polls in 1..=8 {
+            assert_eq!(serving.as_mut().now_or_never(), None);
+            assert!(HANDLED.load(Relaxed) <= polls, "{HANDLED:?} in {polls} polls");
+        }
+        assert!(HANDLED.load(Relaxed) > 1);
+    }
+
+    #[tokio::test]
+    async fn each_request_runs_on_its_lanes_threads_and_a_ballots_answer_ends_the_connection() {
+        let reading = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("r")
+            .enable_all()
+            .build()
+            .unwrap();
+        let is_on_reading = async || format!("<{}>", thread::current().name() == Some("r"));
+        let lane = |head: &Parts| match head.uri.path() {
+            "/read" => Lane::Reading,
+            path => Lane::Intake { has_sequel: path == "/keep" },
+        };
+        let connection =
+            connection(Router::new().fallback(is_on_reading), lane, reading.handle().clone());
+        let (mut client, stream) = duplex(BUFFER_BYTES);
+        for path in ["/keep", "/read", "/ballot", "/too-late"] {
+            let request = format!("GET {path} HTTP/1.1\r\nhost: x\r\n\r\n");
+            client.write_all(request.as_bytes()).await.unwrap();
+        }
+        let this = connection.clone();
+        connection.spawn(async move { this.serve(stream).await }.boxed());
+        let mut answers = String::new();
+        timeout(PATIENCE / 2, client.read_to_string(&mut answers)).await.unwrap().unwrap();
+        let bodies = Vec::from_iter(answers.split(['<', '>']).skip(1).step_by(2));
+        assert_eq!(bodies, ["false", "true", "false"]);
+        reading.shutdown_background();
+    }
+}

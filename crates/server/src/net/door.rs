@@ -1,0 +1,275 @@
+//! Accepting connections, and choosing which of them get a handshake.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::{self, IpAddr, SocketAddr},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parmix_api::shortage::warn_if_short;
+use rustix::{
+    io::Errno,
+    net::{SocketFlags, acceptfrom_with},
+    process::{Resource, getrlimit},
+};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    net::{TcpSocket, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::yield_now,
+    time::sleep,
+};
+
+use super::{
+    accounts::{Cost, Origin, Standing},
+    connection::{Connection, PATIENCE, Service},
+    queue::Queue,
+    table::{Place, Table},
+};
+
+const BACKLOG: u32 = 4096;
+/// The queue holds one connection for every so many in the table.
+const QUEUE_SHARE: usize = 4;
+/// Handshakes that may have been let in and not yet begun, for each thread.
+const TURNS_PER_THREAD: usize = 2;
+/// The most connections in good standing that are accepted for each that is served. It keeps shedding to a small
+/// part of the threads' time. What is left over overflows the kernel's backlog, which costs nothing.
+const ACCEPTED_PER_TURN: usize = 8;
+/// The same for debtors' connections. It is far more, since they must not fill that backlog ahead of members.
+const DEBTORS_PER_TURN: usize = 128;
+const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
+const BETWEEN_FLOOD_WARNINGS: Duration = Duration::from_secs(60);
+
+/// At most `connections`, and at most one in `share` of the files that the process may open. With its queue and the
+/// connections that are leaving, a port holds three eighths more. The rest is for the board and the disk.
+pub(crate) fn connection_limit(connections: usize, share: u64) -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    connections.min(usize::try_from(files / share).unwrap_or(usize::MAX))
+}
+
+/// A connection that has been accepted, and on which nothing has been spent.
+struct Caller {
+    socket: net::TcpStream,
+    peer: IpAddr,
+    origin: Origin,
+    /// Whether it has had a turn already, at which it had not yet sent anything.
+    is_back: bool,
+}
+
+/// A listening port.
+pub(crate) struct Door {
+    listener: AsyncFd<net::TcpListener>,
+    service: Arc<Service>,
+    queue: Queue<Caller>,
+    table: Arc<Table>,
+    /// Callers that were silent at their turn come back through this once they have spoken. Their places in the table
+    /// bound it.
+    send_back: mpsc::UnboundedSender<(Caller, Place)>,
+    come_back: mpsc::UnboundedReceiver<(Caller, Place)>,
+    members_shed: u64,
+    debtors_shed: u64,
+    next_flood_warning: Instant,
+}
+
+impl Door {
+    /// Listens on the caller's runtime, for at most `connections` at a time.
+    pub(crate) fn open(
+        address: SocketAddr,
+        connections: usize,
+        service: Service,
+    ) -> io::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        // Accepted sockets inherit this.
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        // Tokio's own listener would register each connection with the runtime, also those that are then shed.
+        #[expect(
+            deprecated,
+            reason = "it is unsound only for a type that does not own its descriptor"
+        )]
+        let listener =
+            AsyncFd::with_interest(socket.listen(BACKLOG)?.into_std()?, Interest::READABLE)?;
+        let ((send_back, come_back), now) = (mpsc::unbounded_channel(), Instant::now());
+        Ok(Self {
+            listener,
+            service: Arc::new(service),
+            queue: Queue::new(connections / QUEUE_SHARE, now),
+            table: Table::new(connections),
+            send_back,
+            come_back,
+            members_shed: 0,
+            debtors_shed: 0,
+            next_flood_warning: now,
+        })
+    }
+
+    pub(crate) fn address(&self) -> io::Result<SocketAddr> {
+        self.listener.get_ref().local_addr()
+    }
+
+    /// Serves the port on the caller's runtime.
+    ///
+    /// A handshake needs a turn, and gives it back when the runtime first polls its socket. A runtime polls sockets
+    /// when it has run out of other work. So requests under way come first, and the wait in the queue measures how
+    /// busy the threads are, whatever keeps them busy.
+    pub(crate) async fn run(mut self) -> Infallible {
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let turns = Arc::new(Semaphore::new(TURNS_PER_THREAD * threads));
+        loop {
+            self.table.vacated().await;
+            let Ok(turn) = turns.clone().acquire_owned().await else { continue };
+            let may_have_more = self.accept().await;
+            let now = Instant::now();
+            while let Ok((caller, _place)) = self.come_back.try_recv() {
+                // It gives up its place in the table, so the queue must bound it.
+                if self.queue.is_full() {
+                    self.reset(caller, now);
+                } else {
+                    self.enqueue(caller, now);
+                }
+            }
+            while let Some(caller) = self.queue.shed(now) {
+                self.reset(caller, now);
+            }
+            let next = self.next(now);
+            self.report(now);
+            match next {
+                Some((caller, place)) => self.begin(caller, place, turn, now),
+                None if may_have_more => yield_now().await,
+                None => self.wait_for_work(now).await,
+            }
+        }
+    }
+
+    /// Moves some connections from the kernel's backlog to the queue. Returns false if it has emptied the backlog.
+    async fn accept(&mut self) -> bool {
+        let (mut members, mut debtors, now) = (0, 0, Instant::now());
+        while members < ACCEPTED_PER_TURN && debtors < DEBTORS_PER_TURN && !self.queue.is_full() {
+            let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+            let accept = |listener: &_| Ok(acceptfrom_with(listener, flags)?);
+            let (socket, address) = match self.listener.try_io(Interest::READABLE, accept) {
+                Ok(accepted) => accepted,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::CONNABORTED) => continue,
+                Err(error) => {
+                    warn_if_short("accept a connection", &error);
+                    // Those in the queue hold descriptors too, so they go first.
+                    if self.queue.best().is_none_or(Standing::is_debtor) {
+                        sleep(AFTER_FAILED_ACCEPT).await;
+                    }
+                    break;
+                }
+            };
+            let Some(Ok(address)) = address.map(SocketAddr::try_from) else { continue };
+            let peer = address.ip().to_canonical();
+            let origin = self.service.access.origin(peer);
+            let caller = Caller { socket: socket.into(), peer, origin, is_back: false };
+            if self.enqueue(caller, now).is_debtor() { debtors += 1 } else { members += 1 }
+        }
+        true
+    }
+
+    fn enqueue(&mut self, caller: Caller, now: Instant) -> Standing {
+        let standing = self.service.accounts.standing(caller.origin, now);
+        self.queue.push(standing, caller, now);
+        standing
+    }
+
+    /// The caller whose turn it is, with its place in the table.
+    fn next(&mut self, now: Instant) -> Option<(Caller, Place)> {
+        loop {
+            let line = self.queue.best()?;
+            if line.is_debtor() && !self.service.accounts.debtors_wait(now).is_zero() {
+                return None;
+            }
+            let caller = self.queue.pop(line, now)?;
+            // An address is charged only when served, so it may have queued many while it still stood well.
+            let standing = self.service.accounts.standing(caller.origin, now);
+            if standing > line {
+                self.queue.push(standing, caller, now);
+                continue;
+            }
+            match self.table.take(standing, now) {
+                Some(place) => return Some((caller, place)),
+                None => self.reset(caller, now),
+            }
+        }
+    }
+
+    fn begin(&self, caller: Caller, place: Place, turn: OwnedSemaphorePermit, now: Instant) {
+        if !caller.is_back {
+            self.service.accounts.charge(caller.origin, Cost::Connection, now);
+        }
+        match caller.socket.peek(&mut [0]) {
+            Ok(1..) => {
+                let Ok(socket) = TcpStream::from_std(caller.socket) else { return };
+                Connection::start(self.service.clone(), socket, caller.peer, place, turn);
+            }
+            // Its handshake would begin whenever it chose, so it must wait for another turn then.
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock && !caller.is_back => {
+                tokio::spawn(wait_until_it_speaks(caller, place, self.send_back.clone()));
+            }
+            // It has hung up.
+            Ok(0) | Err(_) => {}
+        }
+    }
+
+    async fn wait_for_work(&mut self, now: Instant) {
+        // Only debtors can be left in the queue.
+        let debtors_wait = self.queue.best().map(|_| self.service.accounts.debtors_wait(now));
+        tokio::select! {
+            _ = self.listener.readable() => {}
+            Some((caller, _place)) = self.come_back.recv() => {
+                self.enqueue(caller, Instant::now());
+            }
+            () = async { sleep(debtors_wait.unwrap_or_default()).await }, if debtors_wait.is_some() => {}
+        }
+    }
+
+    /// Closing a socket whose hello is unread resets it, which tells a page at once to try another server.
+    fn reset(&mut self, caller: Caller, now: Instant) {
+        if self.service.accounts.may_be_member(caller.origin, now) {
+            self.members_shed += 1;
+        } else {
+            self.debtors_shed += 1;
+        }
+    }
+
+    fn report(&mut self, now: Instant) {
+        let members = std::mem::take(&mut self.members_shed) + self.table.take_cut_short();
+        if members > 0 {
+            (self.service.on_shed)(members);
+        }
+        if self.debtors_shed > 0 && now >= self.next_flood_warning {
+            let connections = std::mem::take(&mut self.debtors_shed);
+            let port = self.address().map_or(0, |address| address.port());
+            tracing::warn!(
+                port,
+                connections,
+                "flooded: dropping connections from addresses that only cost"
+            );
+            self.next_flood_warning = now + BETWEEN_FLOOD_WARNINGS;
+        }
+    }
+}
+
+async fn wait_until_it_speaks(
+    caller: Caller,
+    place: Place,
+    send_back: mpsc::UnboundedSender<(Caller, Place)>,
+) -> Option<()> {
+    let socket = TcpStream::from_std(caller.socket).ok()?;
+    tokio::select! {
+        biased;
+        () = place.evicted() => return None,
+        _ = socket.readable() => {}
+        () = sleep(PATIENCE) => return None,
+    }
+    // It must not be evicted on its way, since the door waits for evicted connections to close.
+    place.waits_for_node();
+    let caller = Caller { socket: socket.into_std().ok()?, is_back: true, ..caller };
+    send_back.send((caller, place)).ok()
+}

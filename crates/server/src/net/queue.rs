@@ -1,0 +1,126 @@
+//! Connections that wait for their handshake, with a line for each standing.
+//!
+//! Each line follows Facebook's server queues (Maurer, "Fail at Scale", 2015). While it is short it is first in,
+//! first out. Once it is slow the newest goes first, whose client is surely still there. And as in CoDel, a burst
+//! may wait long, but a line that has not been empty for that long is an overload, and is kept short.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use super::accounts::Standing;
+
+/// The newest goes first once the oldest has waited this long.
+const SLOW: Duration = Duration::from_millis(50);
+/// The longest wait in a burst, or after the machine has stalled.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// The longest wait in an overload. It ends before a page's hedge, so the page asks one more server and not three.
+const TARGET: Duration = Duration::from_millis(250);
+
+pub(super) struct Queue<T> {
+    capacity: usize,
+    lines: [Line<T>; Standing::ALL.len()],
+}
+
+struct Line<T> {
+    /// Oldest first, each with when it joined.
+    waiting: VecDeque<(Instant, T)>,
+    last_empty: Instant,
+}
+
+impl<T> Queue<T> {
+    pub(super) fn new(capacity: usize, now: Instant) -> Self {
+        let line = |_| Line { waiting: VecDeque::new(), last_empty: now };
+        Self { capacity, lines: Standing::ALL.map(line) }
+    }
+
+    pub(super) fn push(&mut self, standing: Standing, item: T, now: Instant) {
+        if let Some(line) = self.lines.get_mut(standing as usize) {
+            if line.waiting.is_empty() {
+                line.last_empty = now;
+            }
+            line.waiting.push_back((now, item));
+        }
+    }
+
+    /// Whether it is full of those who stand best. None of them makes room for another: a burst of members waits in
+    /// the kernel's backlog instead.
+    pub(super) fn is_full(&self) -> bool {
+        let [fresh, ..] = &self.lines;
+        fresh.waiting.len() >= self.capacity
+    }
+
+    /// The best standing that anyone waits with.
+    pub(super) fn best(&self) -> Option<Standing> {
+        let mut lines = Standing::ALL.into_iter().zip(&self.lines);
+        lines.find(|(_, line)| !line.waiting.is_empty()).map(|(standing, _)| standing)
+    }
+
+    /// The next to be served of those with this standing.
+    pub(super) fn pop(&mut self, standing: Standing, now: Instant) -> Option<T> {
+        let waiting = &mut self.lines.get_mut(standing as usize)?.waiting;
+        let is_slow = now >= waiting.front()?.0 + SLOW;
+        let (_, item) = if is_slow { waiting.pop_back() } else { waiting.pop_front() }?;
+        Some(item)
+    }
+
+    /// The next that must be dropped, since it has waited too long or there is no room for it.
+    pub(super) fn shed(&mut self, now: Instant) -> Option<T> {
+        let len: usize = self.lines.iter().map(|line| line.waiting.len()).sum();
+        for (standing, line) in Standing::ALL.into_iter().zip(&mut self.lines).rev() {
+            let Some(&(joined, _)) = line.waiting.front() else { continue };
+            let is_overloaded = now >= line.last_empty + INTERVAL;
+            let must_make_room = len > self.capacity && standing != Standing::Fresh;
+            if must_make_room || (is_overloaded && now >= joined + TARGET) {
+                return line.waiting.pop_front().map(|(_, item)| item);
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn a_burst_is_served_in_order_and_then_newest_first_and_none_of_it_is_dropped() {
+        let start = Instant::now();
+        let mut queue = Queue::new(10, start);
+        (0..3).for_each(|number| queue.push(Standing::Fresh, number, start));
+        assert_eq!(queue.pop(Standing::Fresh, start + MS), Some(0));
+        assert_eq!(queue.shed(start + 900 * MS), None);
+        assert_eq!(queue.pop(Standing::Fresh, start + 900 * MS), Some(2));
+    }
+
+    #[test]
+    fn in_an_overload_nobody_waits_longer_than_the_target() {
+        let start = Instant::now();
+        let mut queue = Queue::new(usize::MAX, start);
+        for now in (0..3000).map(|ms| start + ms * MS) {
+            (0..10).for_each(|_| queue.push(Standing::Fresh, now, now));
+            let served = queue.pop(Standing::Fresh, now).unwrap();
+            while let Some(joined) = queue.shed(now) {
+                assert!(now < start + INTERVAL + MS || now - joined == TARGET);
+            }
+            assert!(now < start + 2 * SLOW || served == now);
+        }
+    }
+
+    #[test]
+    fn the_best_standing_is_served_first_and_the_worst_makes_room() {
+        let now = Instant::now();
+        let mut queue = Queue::new(2, now);
+        for standing in [Standing::Good, Standing::Bad, Standing::Fresh] {
+            queue.push(standing, standing, now);
+        }
+        assert_eq!([queue.shed(now), queue.shed(now)], [Some(Standing::Bad), None]);
+        assert_eq!(queue.best(), Some(Standing::Fresh));
+        (0..2).for_each(|_| queue.push(Standing::Fresh, Standing::Fresh, now));
+        assert_eq!([queue.shed(now), queue.shed(now)], [Some(Standing::Good), None]);
+        assert!(queue.is_full());
+    }
+}

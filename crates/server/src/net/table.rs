@@ -1,0 +1,206 @@
+//! A limit on open connections that slow clients cannot use to keep others out.
+//!
+//! At the limit, a new connection evicts the one that has waited longest for its own client. An address of better
+//! standing gets a few seconds' grace in that comparison.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::accounts::Standing;
+
+/// An evicted connection holds its descriptor until its task has run. Beyond the limit, one in this many may be
+/// such connections.
+const LEAVING_SHARE: usize = 8;
+/// A handshake and a request take less than this.
+const UNDER_WAY: Duration = Duration::from_secs(1);
+
+pub(super) struct Table {
+    capacity: usize,
+    freed: Notify,
+    places: Mutex<Places>,
+}
+
+/// When a connection's grace ends, and a number that tells equal times apart.
+type Rank = (Instant, u64);
+
+#[derive(Default)]
+struct Places {
+    /// Evicted connections count until they have closed.
+    open: usize,
+    leaving: usize,
+    tickets: u64,
+    /// The connections that wait for their clients, the next to be evicted first.
+    idle: BTreeMap<Rank, Arc<Notify>>,
+    /// How many were evicted although they stood well and had only just begun.
+    cut_short: u64,
+}
+
+/// One open connection, counted against the limit until it is dropped.
+pub(super) struct Place {
+    table: Arc<Table>,
+    state: Mutex<State>,
+    evicted: Arc<Notify>,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    /// It is in `idle` under this rank, unless it has been evicted since.
+    Idle(Rank, Standing),
+    Busy,
+    Evicted,
+}
+
+fn grace(standing: Standing) -> Duration {
+    Duration::from_secs(match standing {
+        Standing::Fresh => 8,
+        Standing::Good => 4,
+        Standing::Doubtful => 2,
+        Standing::Bad => 1,
+    })
+}
+
+impl Table {
+    pub(super) fn new(capacity: usize) -> Arc<Self> {
+        Arc::new(Self { capacity, freed: Notify::new(), places: Mutex::default() })
+    }
+
+    /// Waits until enough evicted connections have closed.
+    pub(super) async fn vacated(&self) {
+        while self.places.lock().leaving > self.capacity / LEAVING_SHARE {
+            self.freed.notified().await;
+        }
+    }
+
+    /// Admits a connection, unless the table is full of others that have a better claim.
+    pub(super) fn take(self: &Arc<Self>, standing: Standing, now: Instant) -> Option<Place> {
+        {
+            let mut places = self.places.lock();
+            if places.open - places.leaving >= self.capacity {
+                let oldest = places.idle.first_entry()?;
+                let (grace_ends, _) = *oldest.key();
+                if grace_ends > now + grace(standing) {
+                    return None;
+                }
+                oldest.remove().notify_one();
+                places.leaving += 1;
+                places.cut_short +=
+                    u64::from(grace_ends + UNDER_WAY > now + grace(Standing::Fresh));
+            }
+            places.open += 1;
+        }
+        let place =
+            Place { table: self.clone(), state: State::Busy.into(), evicted: Arc::default() };
+        place.waits_for_client(standing, now);
+        Some(place)
+    }
+
+    /// How many connections that may have been members' were evicted while under way, since the last call.
+    pub(super) fn take_cut_short(&self) -> u64 {
+        std::mem::take(&mut self.places.lock().cut_short)
+    }
+}
+
+impl Place {
+    /// Marks the connection as safe from eviction: the client has sent a whole request, and the node is
+    /// handling it.
+    pub(super) fn waits_for_node(&self) {
+        let mut state = self.state.lock();
+        if let State::Idle(rank, _) = *state {
+            let was_listed = self.table.places.lock().idle.remove(&rank).is_some();
+            *state = if was_listed { State::Busy } else { State::Evicted };
+        }
+    }
+
+    /// Marks the connection as open to eviction: it waits for the client to read an answer or send a request.
+    pub(super) fn waits_for_client(&self, standing: Standing, now: Instant) {
+        self.waits_for_node();
+        let mut state = self.state.lock();
+        if let State::Busy = *state {
+            let mut places = self.table.places.lock();
+            places.tickets += 1;
+            let rank = (now + grace(standing), places.tickets);
+            places.idle.insert(rank, self.evicted.clone());
+            *state = State::Idle(rank, standing);
+        }
+    }
+
+    /// Notes that the client has taken more of an answer, so that a long download does not count as idle.
+    pub(super) fn has_progressed(&self, now: Instant) {
+        let state = *self.state.lock();
+        if let State::Idle((grace_ends, _), standing) = state
+            && now + grace(standing) > grace_ends + UNDER_WAY / 4
+        {
+            self.waits_for_client(standing, now);
+        }
+    }
+
+    /// Returns when this connection has been evicted.
+    pub(super) async fn evicted(&self) {
+        self.evicted.notified().await;
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.waits_for_node();
+        let mut places = self.table.places.lock();
+        places.open -= 1;
+        if let State::Evicted = self.state.get_mut() {
+            places.leaving -= 1;
+            self.table.freed.notify_one();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn is_evicted(place: &Place) -> bool {
+        place.evicted().now_or_never().is_some()
+    }
+
+    #[test]
+    fn with_one_connection_for_each_address_the_oldest_idlers_go_first() {
+        let (table, now) = (Table::new(100), Instant::now());
+        let taken = Vec::from_iter((0..110).map(|_| table.take(Standing::Fresh, now).unwrap()));
+        for (number, place) in taken.iter().enumerate() {
+            assert_eq!(is_evicted(place), number < 10, "{number}");
+        }
+        assert_eq!(table.take_cut_short(), 10);
+    }
+
+    #[test]
+    fn a_newcomer_evicts_a_debtors_idler_before_a_members_and_never_a_request_in_hand() {
+        let (table, now) = (Table::new(4), Instant::now());
+        let standings = [Standing::Fresh, Standing::Bad, Standing::Bad, Standing::Bad];
+        let taken = standings.map(|standing| table.take(standing, now).unwrap());
+        taken[1].waits_for_node();
+        let newcomer = table.take(Standing::Fresh, now).unwrap();
+        assert_eq!(taken.each_ref().map(is_evicted), [false, false, true, false]);
+
+        taken.iter().chain([&newcomer]).for_each(Place::waits_for_node);
+        assert!(table.take(Standing::Fresh, now).is_none());
+        drop(taken);
+        assert!(table.take(Standing::Fresh, now).is_some());
+    }
+
+    #[test]
+    fn a_debtor_evicts_a_member_only_after_the_grace_and_never_a_download_that_moves() {
+        let (table, start) = (Table::new(2), Instant::now());
+        let [download, idler] = [(); 2].map(|()| table.take(Standing::Fresh, start).unwrap());
+        assert!(table.take(Standing::Bad, start).is_none());
+        let later = start + Duration::from_secs(10);
+        download.has_progressed(later);
+        assert!(table.take(Standing::Bad, later).is_some());
+        assert_eq!([&download, &idler].map(is_evicted), [false, true]);
+    }
+}
