@@ -78,8 +78,8 @@ retry curl -fsS $URL/readyz
 north preflight
 
 step "Vote"
-parmix pages --ballot-url https://vote.example.org/ --checker-url https://check.example.org/
 parmix status --manifest manifest.json --until ready
+parmix pages --ballot-url https://vote.example.org/ --checker-url https://check.example.org/
 parmix credentials members.csv
 mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' credentials.csv)
 vote() { parmix submit "${links[$1]}" --manifest manifest.json --answer "$2" --receipt "receipt-$1.bin"; }

@@ -1,8 +1,11 @@
 // Each page is one file that holds its own script and style, so one hash names all that it does.
 
 import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { buildSync } from "esbuild";
+import LANGUAGES from "../src/strings/languages.json";
 
 export const WEB = fileURLToPath(new URL("..", import.meta.url));
 
@@ -12,6 +15,8 @@ const FOR_MEMBERS = {
   connect: "%SERVERS%",
   head: `<meta name="parmix-round" content="%ROUND%">
 <meta name="parmix-manifest" content="%MANIFEST%">
+<meta name="parmix-key" content="%KEY%">
+<meta name="parmix-translations" content="%TRANSLATIONS%">
 <!-- It includes @noble/curves, @noble/hashes and qr (MIT, Paul Miller). -->
 `,
 };
@@ -34,7 +39,7 @@ export function build(root = WEB): Record<string, string> {
 
 /** The script is in the head, so that it survives in a copy that a browser saves while it runs. */
 function page(root: string, name: Name): string {
-  const script = bundle(root, `src/${name}/main.ts`);
+  const script = scriptOf(root, name);
   const style = bundle(root, PAGES[name].style);
   const policy = [
     "default-src 'none'",
@@ -71,10 +76,26 @@ ${PAGES[name].head}<style>${style}</style>
 `;
 }
 
-function bundle(root: string, entry: string): string {
+/** The pages for members share their words, and each carries only the groups that its code names. */
+function scriptOf(root: string, name: Name): string {
+  const entry = `src/${name}/main.ts`;
+  const code = bundle(root, entry, { MEMBER_WORDS: "{}" });
+  const isNamed = (key: string) => new RegExp(`["\`]${key.split(".")[0]}[".]`).test(code);
+  const read = (file: string) => {
+    const all = JSON.parse(readFileSync(join(root, `src/strings/${file}.json`), "utf8"));
+    return Object.fromEntries(Object.entries(all).filter(([key]) => isNamed(key)));
+  };
+  const inEach = (file: string) =>
+    Object.fromEntries(LANGUAGES.map((tag) => [tag, read(`${file}.${tag}`)]));
+  const words = { usual: inEach("member"), forMessages: inEach("member.messages") };
+  return bundle(root, entry, { MEMBER_WORDS: JSON.stringify(words) });
+}
+
+function bundle(root: string, entry: string, define = {}): string {
   const { outputFiles } = buildSync({
     absWorkingDir: root,
     entryPoints: [entry],
+    define,
     bundle: true,
     minify: true,
     write: false,

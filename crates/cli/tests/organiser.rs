@@ -285,6 +285,35 @@ fn a_body_is_shown_every_language_side_by_side_with_nothing_hidden() {
     }
 }
 
+#[test]
+fn a_language_without_the_pages_words_draws_a_warning_and_only_a_whole_translation_is_taken() {
+    let desk = Desk::with_manifest();
+    desk.write("translated.toml", &(desk.read("round.toml") + TRANSLATED));
+    fs::remove_file(desk.0.path().join("manifest.json")).unwrap();
+    let shown = desk.run("manifest translated.toml").unwrap();
+    assert!(shown.contains("no buttons or warnings in nb") && !shown.contains("warnings in en"));
+
+    let words = desk.run("pages --show-words").unwrap();
+    for (file, good, bad, why) in [
+        ("nb.json", "\"retry\": \"Try again\",", "", "it lacks \"retry\""),
+        ("nb.json", "{cutoff}", "{frist}", "must keep each name in braces"),
+        ("sv.json", "", "", "not among the round's languages"),
+    ] {
+        desk.write(file, &words.replace(good, bad));
+        let complaint = desk.run(&format!("{PAGES} --words {file}")).unwrap_err();
+        assert!(complaint.contains(why), "{complaint}");
+    }
+    desk.write("nb.json", &words.replace("Try again", "Prøv igjen"));
+    desk.run(&format!("{PAGES} --words nb.json")).unwrap();
+
+    // The listing is all that anyone else needs to check the pages.
+    desk.run("pages --like pages/pages.json --out again").unwrap();
+    assert!(desk.read("again/ballot.html") == desk.read("pages/ballot.html"));
+    desk.write("false.json", &desk.read("pages/pages.json").replace("Prøv", "Ikke"));
+    let complaint = desk.run("pages --like false.json --out other").unwrap_err();
+    assert!(complaint.contains("is not the one that this version"), "{complaint}");
+}
+
 const GUIDE: &str = include_str!("../../../docs/organiser.md");
 
 #[test]

@@ -85,13 +85,20 @@ impl Client {
 
     /// The encryption key, checked against its certificate. It is fetched once.
     pub async fn key(&self) -> Result<&PublicKey, Error> {
-        let fetch = || first_good(&self.0.nodes, self.0.options.hedge, |node| self.key_from(node));
-        self.0.key.get_or_try_init(fetch).await.map_err(|failures| failures.of("a certified key"))
+        let fetch = || async { Ok(self.certified_key().await?.0) };
+        self.0.key.get_or_try_init(fetch).await
     }
 
-    async fn key_from(&self, node: &Endpoint) -> Result<PublicKey, NodeError> {
-        let receipt = Receipt::from_bytes(&node.get("/v1/key", SMALL).await?);
-        receipt.and_then(|receipt| receipt.key(self.round())).map_err(NodeError::lie)
+    /// Fetches the encryption key, with the receipt that proves it.
+    pub async fn certified_key(&self) -> Result<(PublicKey, Receipt), Error> {
+        let found = first_good(&self.0.nodes, self.0.options.hedge, |node| self.key_from(node));
+        found.await.map_err(|failures| failures.of("a certified key"))
+    }
+
+    async fn key_from(&self, node: &Endpoint) -> Result<(PublicKey, Receipt), NodeError> {
+        let bytes = node.get("/v1/key", SMALL).await?;
+        let receipt = Receipt::from_bytes(&bytes).map_err(NodeError::lie)?;
+        Ok((receipt.key(self.round()).map_err(NodeError::lie)?, receipt))
     }
 
     pub(crate) fn servers(&self) -> impl Iterator<Item = &Endpoint> + Clone {

@@ -6,6 +6,10 @@
 
 mod hosts;
 mod page;
+mod translation;
 
 pub use hosts::{BadHost, Hosts};
-pub use page::{Page, sha256};
+pub use page::{Extras, Page, sha256};
+pub use translation::{
+    BadTranslation, Translations, Words, check_translation, english, untranslated,
+};

@@ -2,8 +2,11 @@
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use parmix_protocol::Round;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use url::Url;
+
+use crate::Translations;
 
 /// One of a round's two pages for members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,10 +17,22 @@ pub enum Page {
     Checker,
 }
 
+/// What a page holds besides its round's manifest.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Extras {
+    /// The receipt for the round's key. Without it, every member makes a connection to get that.
+    /// The page checks it either way.
+    #[serde(with = "hex")]
+    pub key_receipt: Vec<u8>,
+    /// The pages' own words in further languages.
+    pub translations: Translations,
+}
+
 impl Page {
-    /// The page for `round`: one HTML file, which depends only on the manifest and this program's
+    /// The page for `round`: one HTML file, which depends only on the arguments and this program's
     /// version. It works for no other round, and connects only to the round's servers.
-    pub fn build(self, round: &Round) -> String {
+    pub fn build(self, round: &Round, extras: &Extras) -> String {
+        let translations = serde_json::to_vec(&extras.translations).unwrap_or_default();
         let template = match self {
             Self::Ballot => include_str!("../../../web/dist/ballot.html"),
             Self::Checker => include_str!("../../../web/dist/checker.html"),
@@ -26,6 +41,8 @@ impl Page {
         template
             .replacen("%ROUND%", &round.id().to_string(), 1)
             .replacen("%SERVERS%", &policy_sources(servers), 1)
+            .replacen("%KEY%", &URL_SAFE_NO_PAD.encode(&extras.key_receipt), 1)
+            .replacen("%TRANSLATIONS%", &URL_SAFE_NO_PAD.encode(translations), 1)
             .replacen("%MANIFEST%", &URL_SAFE_NO_PAD.encode(round.manifest().to_bytes()), 1)
     }
 }

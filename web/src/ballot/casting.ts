@@ -7,13 +7,14 @@ import { actions, show, working } from "../member/screen.ts";
 import { codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import { TroubleNotice } from "../member/trouble.ts";
-import type { Outcome, Servers } from "../net/servers.ts";
+import type { Servers } from "../net/servers.ts";
 import { type Credential, changeTo, halvesOf, isChanged } from "../protocol/credential.ts";
 import { type Receipt, checkReceipt } from "../protocol/receipt.ts";
 import type { Reason } from "../protocol/refusal.ts";
 import { ballotCode, readSubmission, versionsOf } from "../protocol/submission.ts";
 import { button, h, note } from "../ui/dom.ts";
 import { showChanged } from "./changed.ts";
+import type { Deadline } from "./deadline.ts";
 import { type Source, showReceipt } from "./receipt.ts";
 import { forgetDraft, memberStorage } from "./storage.ts";
 import { startAfresh } from "./whose.ts";
@@ -24,6 +25,7 @@ export class Casting {
   constructor(
     private readonly servers: Servers,
     private readonly credential: Credential,
+    private readonly deadline: Deadline,
   ) {
     this.#stored = memberStorage(credential);
   }
@@ -85,6 +87,7 @@ export class Casting {
     show(() => ({
       standing: "unconfirmed",
       isSending: true,
+      aside: this.deadline.timer(),
       title: t("send.title"),
       body: [
         working(t("send.text")),
@@ -92,9 +95,7 @@ export class Casting {
         h("p", { class: "hint" }, t(stored ? "send.safe" : "send.keepOpen")),
       ],
     }));
-    let outcome: Outcome;
-    do outcome = await this.servers.submit(submission);
-    while (outcome.kind === "unknown");
+    const outcome = await this.servers.submit(submission, trouble.failed);
     trouble.stop();
 
     if (outcome.kind === "receipt") return this.#confirm(outcome.receipt, "now");
@@ -107,7 +108,7 @@ export class Casting {
     const { round } = this.servers;
     const hasTwo = this.credential.second !== undefined;
     const found = hasTwo
-      ? await this.servers.lookUp(this.credential.member, this.credential)
+      ? (await this.servers.lookUp(this.credential.member, "full", this.credential)).found
       : "unknown";
     if (typeof found !== "string" && this.#isFor(submission, found)) this.#confirm(found, "now");
     else if (!isChanged(reason)) showRefusal(reason);

@@ -21,28 +21,31 @@ export class Deadline {
   readonly #notice = h("div");
   readonly #timer = h("p", { role: "timer", class: "timer" });
   readonly #hurry = h("div", { role: "status" });
-  #askAtMs = 0;
+  #askAtMs = soon(ASK_MS);
   #waitMs = ASK_MS;
   /** It changes if the device's clock is set, or the device sleeps. */
   #epochMs = Date.now() - performance.now();
 
-  constructor(private readonly servers: Servers) {
+  constructor(
+    private readonly servers: Servers,
+    private readonly member: number,
+  ) {
     setInterval(() => this.#timer.isConnected && this.#tick(), TICK_MS);
   }
 
   /** The cutoff, and whether it was extended. */
   notice(): HTMLElement {
-    const { extendedToMs, round } = this.servers;
+    const { cutoff, round } = this.servers;
     const first = moment(round.manifest.times.cutoff_ms);
     fill(
       this.#notice,
-      h("p", { class: "lead" }, t("choose.lead", { cutoff: moment(this.#cutoffMs()) })),
-      extendedToMs !== undefined && note("calm", t("choose.extended", { cutoff: first })),
+      h("p", { class: "lead" }, t("choose.lead", { cutoff: moment(cutoff.atMs) })),
+      cutoff.extendedToMs !== undefined && note("calm", t("choose.extended", { cutoff: first })),
     );
     return this.#notice;
   }
 
-  /** The time left. It is empty unless T+1 servers agree on the time. */
+  /** The time left. It is empty unless the servers have borne out the time. */
   timer(): HTMLElement {
     this.#draw();
     return this.#timer;
@@ -51,34 +54,34 @@ export class Deadline {
   /** A warning that appears when the time is nearly up. */
   warning = (): HTMLElement => this.#hurry;
 
-  #cutoffMs = () => this.servers.extendedToMs ?? this.servers.round.manifest.times.cutoff_ms;
-
-  #leftMs(): number | undefined {
-    const nowMs = this.servers.clock.nowMs();
-    return nowMs === undefined ? undefined : this.#cutoffMs() - nowMs;
-  }
+  #leftMs = () => this.servers.cutoff.atMs - this.servers.clock.nowMs();
 
   #tick(): void {
     const epochMs = Date.now() - performance.now();
-    if (Math.abs(epochMs - this.#epochMs) > ASK_MS) this.servers.clock.forget();
+    if (Math.abs(epochMs - this.#epochMs) > ASK_MS) {
+      this.servers.clock.forget();
+      void this.#ask();
+    }
     this.#epochMs = epochMs;
     this.#draw();
-    const isSettled = (this.#leftMs() ?? 0) > 0;
-    if (isSettled) [this.#waitMs, this.#askAtMs] = [ASK_MS, soon(ASK_MS)];
-    else if (performance.now() >= this.#askAtMs && !document.hidden) void this.#ask();
+    if (this.#leftMs() > 0) {
+      [this.#waitMs, this.#askAtMs] = [ASK_MS, soon(ASK_MS)];
+    } else if (performance.now() >= this.#askAtMs && !document.hidden) {
+      this.#waitMs *= 2;
+      this.#askAtMs = soon(this.#waitMs);
+      void this.#ask();
+    }
   }
 
-  /** Asks for the time if it is unknown, and for an extension if it is up. */
+  /** A look-up brings the time and any extension. */
   async #ask(): Promise<void> {
-    this.#waitMs *= 2;
-    this.#askAtMs = soon(this.#waitMs);
-    const cutoffMs = this.#cutoffMs();
-    await this.servers.statuses();
-    if (this.#cutoffMs() !== cutoffMs) this.notice();
+    const cutoffMs = this.servers.cutoff.atMs;
+    await this.servers.lookUp(this.member, "quick");
+    if (this.servers.cutoff.atMs !== cutoffMs) this.notice();
   }
 
   #draw(): void {
-    const leftMs = this.#leftMs();
+    const leftMs = this.servers.clock.isChecked ? this.#leftMs() : undefined;
     fill(this.#timer, leftMs !== undefined && inWords(leftMs));
     const isShort = leftMs !== undefined && leftMs < HURRY_MS;
     const warning = isShort ? t(leftMs > 0 ? "left.hurry" : "left.late") : "";

@@ -4,13 +4,13 @@ import type { PublicKey } from "../crypto/encryption.ts";
 import { actions, obtainKey, show, showWaiting } from "../member/screen.ts";
 import { answers, codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
-import { Servers } from "../net/servers.ts";
+import { type Manner, Servers } from "../net/servers.ts";
 import type { Voting } from "../protocol/api.ts";
 import { type Credential, isChanged } from "../protocol/credential.ts";
 import { type Ballot, blankBallot } from "../protocol/form.ts";
 import type { Round } from "../protocol/round.ts";
 import { SealedBallot } from "../protocol/sealed.ts";
-import { button, h, note } from "../ui/dom.ts";
+import { type Child, button, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
 import { prose, words } from "../ui/wording.ts";
 import { Casting } from "./casting.ts";
@@ -27,31 +27,34 @@ class Visit {
   readonly #casting: Casting;
   readonly #deadline: Deadline;
   #draft: Ballot;
-  /** What T+1 servers last agreed on. */
+  /** What T+1 servers last agreed on, or one server and the page's clock. */
   #voting: Voting | "unknown" = "unknown";
+  /** Whether T+1 servers have said that the member has no ballot. */
+  #isSurelyUnused = false;
+  #connectedAtMs = -Infinity;
 
   constructor(
     private readonly round: Round,
     private readonly credential: Credential,
   ) {
     this.#servers = new Servers(round, credential.member);
-    this.#casting = new Casting(this.#servers, credential);
-    this.#deadline = new Deadline(this.#servers);
+    this.#deadline = new Deadline(this.#servers, credential.member);
+    this.#casting = new Casting(this.#servers, credential, this.#deadline);
     this.#draft = keptDraft(credential) ?? blankBallot(round.manifest.form);
   }
 
   async begin(): Promise<void> {
     if (this.#casting.showStoredReceipt()) return;
     const fetching = this.#servers.key();
-    if (!(await this.#mayStillVote())) return;
+    if (!(await this.#mayStillVote("quick"))) return;
     const choose = async () => this.#choose(await obtainKey(this.#servers, fetching));
     if (!this.#casting.showUnconfirmed(choose)) await choose();
   }
 
   /** Asks the servers about this member. If they have voted, or cannot, it says so. */
-  async #mayStillVote(): Promise<boolean> {
+  async #mayStillVote(manner: Manner): Promise<boolean> {
     showWaiting(() => t("loading.member"));
-    const found = await this.#servers.lookUp(this.credential.member, this.credential);
+    const { found, isCertain } = await this.#lookUp(manner);
     if (typeof found !== "string") {
       this.#casting.showFound(found);
       return false;
@@ -60,7 +63,7 @@ class Visit {
       showChanged(this.round, found);
       return false;
     }
-    this.#voting = found;
+    [this.#voting, this.#isSurelyUnused] = [found, isCertain];
     if (found !== "closed") return true;
     show(() => ({
       standing: "unused",
@@ -68,6 +71,24 @@ class Visit {
       body: h("p", {}, t("closed.text")),
     }));
     return false;
+  }
+
+  #lookUp = (manner: Manner) =>
+    this.#servers.lookUp(this.credential.member, manner, this.credential);
+
+  /** One server's "no ballot" may be a lie, so the member can ask for more. */
+  #unusedNote(key: PublicKey): Child {
+    const ask = async () => (await this.#mayStillVote("full")) && this.#choose(key);
+    if (this.#isSurelyUnused) {
+      return h("p", { class: "hint" }, t("unused.many", { threshold: this.round.threshold }));
+    }
+    const said = this.#voting !== "unknown" && `${t("unused.one")} `;
+    return h(
+      "p",
+      { class: "hint aside" },
+      said,
+      button("plain", t("unused.ask"), () => void ask()),
+    );
   }
 
   #choose(key: PublicKey): void {
@@ -85,6 +106,7 @@ class Visit {
         this.#voting === "unknown" && note("warn", t("choose.unchecked")),
         form.questions.length === 0 && senderNote(this.round),
         ballotForm(form, this.#draft, keep, () => this.#review(key)),
+        this.#unusedNote(key),
         limits(this.round),
       ],
     }));
@@ -101,6 +123,7 @@ class Visit {
       change();
     };
     const test = () => offerTest(sealed, { change, restart });
+    this.#connect();
     show(() => ({
       standing: "uncast",
       aside: this.#timeLeft(),
@@ -123,9 +146,16 @@ class Visit {
     }));
   }
 
+  /** Finds a server that works, and opens the ballot's connection to it, while the member reads. */
+  #connect(): void {
+    if (performance.now() - this.#connectedAtMs < this.#servers.timing.keepMs) return;
+    this.#connectedAtMs = performance.now();
+    void this.#lookUp("keep");
+  }
+
   /** Nothing is signed before the opening: a server could keep it, and cast it later. */
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {
-    if (this.#isEarly() && !(await this.#mayStillVote())) return;
+    if (this.#isEarly() && !(await this.#mayStillVote("full"))) return;
     if (this.#isEarly()) {
       return show(() => ({
         standing: "uncast",
@@ -143,10 +173,12 @@ class Visit {
     await this.#casting.send(sealed.cast());
   }
 
-  /** This device's clock may be wrong, so it decides only when the servers give no answer. */
   #isEarly(): boolean {
-    if (this.#voting === "unknown") return Date.now() < this.round.manifest.times.open_ms;
-    return this.#voting === "not-open";
+    if (this.#voting === "open") return false;
+    const { clock } = this.#servers;
+    // A clock that no server has borne out cannot overrule the servers.
+    if (this.#voting === "not-open" && !clock.isChecked) return true;
+    return clock.nowMs() < this.round.manifest.times.open_ms;
   }
 
   #timeLeft = () => !this.#isEarly() && this.#deadline.timer();

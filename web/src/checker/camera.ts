@@ -4,7 +4,6 @@ import decodeQR from "qr/decode.js";
 import { attempt } from "../crypto/bytes.ts";
 import { actions, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
-import { pause } from "../net/request.ts";
 import { button, h, note } from "../ui/dom.ts";
 
 const BETWEEN_FRAMES_MS = 100;
@@ -30,7 +29,7 @@ export async function scan(found: (text: string) => void, back: () => void): Pro
   let stream: MediaStream | undefined;
   try {
     video.srcObject = stream = await navigator.mediaDevices.getUserMedia({ video: CAMERA });
-    for (; !left.signal.aborted; await pause(BETWEEN_FRAMES_MS, left.signal)) {
+    for (; !left.signal.aborted; await new Promise((next) => setTimeout(next, BETWEEN_FRAMES_MS))) {
       // Redrawing the screen in another language pauses the video.
       if (video.paused) await video.play();
       const text = readFrame(video);

@@ -15,7 +15,7 @@ export async function checkNumber(servers: Servers, member: number): Promise<Ver
   const { members, issuing } = servers.round.manifest;
   if (!(member < members + issuing.late_members)) return problem("notOnRoll");
   showWaiting(() => t("news.asking"));
-  const found = await servers.lookUp(member);
+  const { found } = await servers.lookUp(member, "full");
   if (typeof found !== "string") return genuine(servers, found);
   if (found === "unknown") return problem("noAnswer");
   // Before the seal, the one honest server among those that agree may be cut off from the board.

@@ -2,7 +2,7 @@
 
 import { ensure, fromBase64Url, fromHex } from "../crypto/bytes.ts";
 import { type Round, readRound } from "../protocol/round.ts";
-import { speakOf } from "../ui/language.ts";
+import { addTranslations, speakOf } from "../ui/language.ts";
 import { offerHelp } from "./screen.ts";
 
 /** Throws inside a frame, where another site could cover the page. A file cannot forbid that by policy. */
@@ -10,6 +10,8 @@ export function builtInRound(): Round {
   const meta = (name: string) =>
     document.querySelector<HTMLMetaElement>(`meta[name="parmix-${name}"]`)?.content ?? "";
   const round = readRound(fromBase64Url(meta("manifest")), fromHex(meta("round")));
+  if (meta("key")) round.keyReceipt = fromBase64Url(meta("key"));
+  addTranslations(JSON.parse(new TextDecoder().decode(fromBase64Url(meta("translations")))));
   speakOf(round.manifest);
   offerHelp(round.manifest.help);
   ensure(window.top === window, "the page is inside a frame");

@@ -1,7 +1,7 @@
-import en from "../strings/member.en.json";
-import fr from "../strings/member.fr.json";
-import messagesEn from "../strings/member.messages.en.json";
-import messagesFr from "../strings/member.messages.fr.json";
-import { translator } from "../ui/language.ts";
+import type en from "../strings/member.en.json";
+import { type Strings, translator } from "../ui/language.ts";
 
-export const t = translator<keyof typeof en>({ en, fr }, { en: messagesEn, fr: messagesFr });
+/** The build fills this in from `strings/member.*`. */
+declare const MEMBER_WORDS: { usual: Strings; forMessages: Strings };
+
+export const t = translator<keyof typeof en>(MEMBER_WORDS.usual, MEMBER_WORDS.forMessages);

@@ -1,54 +1,89 @@
 // Telling a member why the servers keep them waiting.
+//
+// It says what became of the page's own requests. It asks the servers only when the member does,
+// since every waiting page would otherwise add to an overload.
 
-import { pause } from "../net/request.ts";
 import type { Servers } from "../net/servers.ts";
+import type { Reply } from "../net/walk.ts";
 import { nodesOf } from "../protocol/api.ts";
 import { type Trouble, troubleIn } from "../protocol/reports.ts";
-import { type Child, fill, h, note } from "../ui/dom.ts";
+import { type Child, button, fill, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
+import { actions, working } from "./screen.ts";
 import { t } from "./text.ts";
 
-/** The waits double, since every waiting member asks, and the cause may be an overload. */
-const [FIRST_WAIT_MS, LONGEST_WAIT_MS] = [3_000, 24_000];
+/** A wait this long is no longer usual. */
+const USUAL_MS = 3_000;
+const TICK_MS = 1_000;
+const BUSY = 503;
 
-/** Asks for the servers' statuses until `stop`, starting once the wait is longer than usual. */
 export class TroubleNotice {
-  readonly #element = h("div", { role: "status" });
-  readonly #stopped = new AbortController();
-  #trouble: Trouble | undefined;
+  readonly #said = h("div", { role: "status" });
+  readonly #offer = h("div");
+  readonly #startMs = performance.now();
+  readonly #ticking = setInterval(() => this.#update(), TICK_MS);
+  /** How each server's last request ended. */
+  readonly #failures = new Map<number, "unreachable" | "busy" | "other">();
+  #told: Trouble | "asking" | undefined;
 
-  constructor(private readonly servers: Servers) {
-    void this.#watch();
-  }
+  constructor(private readonly servers: Servers) {}
+
+  /** Notes a request that ended with no outcome. */
+  failed = ({ server, answer, tookMs }: Reply): void => {
+    const wasCutOff = !answer && tookMs < this.servers.timing.timeoutMs;
+    const how = wasCutOff ? "unreachable" : answer?.status === BUSY ? "busy" : "other";
+    this.#failures.set(server, how);
+  };
 
   /** The notice, in the present language. It keeps itself up to date. */
-  draw(): HTMLElement {
-    fill(this.#element, this.#trouble && this.#explain(this.#trouble));
-    return this.#element;
+  draw(): Child {
+    fill(this.#offer);
+    this.#update();
+    return [this.#said, this.#offer];
   }
 
   stop(): void {
-    this.#stopped.abort();
+    clearInterval(this.#ticking);
   }
 
-  async #watch(): Promise<void> {
-    const { signal } = this.#stopped;
-    for (let wait = FIRST_WAIT_MS; ; wait = Math.min(2 * wait, LONGEST_WAIT_MS)) {
-      await pause(wait, signal);
-      if (signal.aborted) return;
-      this.#trouble = troubleIn(this.servers.round, await this.servers.statuses());
-      this.draw();
-    }
+  #update(): void {
+    if (performance.now() - this.#startMs < USUAL_MS) return;
+    const { extendedToMs } = this.servers.cutoff;
+    const said = h(
+      "div",
+      {},
+      note("warn", t(`wait.${this.#cause()}`)),
+      this.#told === "asking" ? working(t("news.asking")) : this.#told && this.#explain(this.#told),
+      extendedToMs !== undefined &&
+        note("calm", t("trouble.extended", { cutoff: moment(extendedToMs) })),
+    );
+    // A screen reader reads it out at every change.
+    if (said.textContent !== this.#said.textContent) fill(this.#said, said);
+    if (this.#offer.hasChildNodes()) return;
+    fill(this.#offer, actions(button("plain", t("wait.ask"), () => void this.#ask())));
+  }
+
+  /** A browser does not tell a page why a connection failed, but it does say if it has no network. */
+  #cause() {
+    if (!navigator.onLine) return "offline";
+    const failures = [...this.#failures.values()];
+    const count = (how: string) => failures.filter((failure) => failure === how).length;
+    const { threshold } = this.servers.round;
+    if (count("unreachable") + count("busy") < threshold) return "slow";
+    return count("unreachable") === failures.length ? "unreachable" : "busy";
+  }
+
+  async #ask(): Promise<void> {
+    if (this.#told === "asking") return;
+    this.#told = "asking";
+    this.#update();
+    this.#told = troubleIn(this.servers.round, await this.servers.statuses());
+    this.#update();
   }
 
   #explain({ kind, nodes }: Trouble): Child {
     const all = nodesOf(this.servers.round.manifest);
     const names = nodes.map((node) => all[node]!.name).join(", ");
-    const { extendedToMs } = this.servers;
-    return [
-      note("warn", t(`trouble.${kind}`), names && ` ${t("trouble.nodes", { names })}`),
-      extendedToMs !== undefined &&
-        note("calm", t("trouble.extended", { cutoff: moment(extendedToMs) })),
-    ];
+    return note("warn", t(`trouble.${kind}`), names && ` ${t("trouble.nodes", { names })}`);
   }
 }

@@ -1,30 +1,46 @@
-// The time by the servers' clocks, since a device's own may be wrong by days.
+// The time by which the page acts and counts down, since a device's own may be wrong by days.
 
-/** Readings this close together count as the same time. */
-const AGREEMENT_MS = 10_000;
+/** Clocks this close are the same for a countdown, and these for hurrying at the cutoff. */
+export const [ROUGHLY_MS, CLOSELY_MS] = [10_000, 1_000];
 
-export class AgreedClock {
-  /** How far the servers are ahead of this device. */
+export class Clock {
+  /** How far the servers are ahead of this device, once that is known. */
   #aheadMs: number | undefined;
 
   constructor(private readonly threshold: number) {}
 
+  /** The servers' time if T+1 have agreed on it, and otherwise the device's. */
+  nowMs(): number {
+    return Date.now() + (this.#aheadMs ?? 0);
+  }
+
+  /** Whether a server has borne the time out. */
+  get isChecked(): boolean {
+    return this.#aheadMs !== undefined;
+  }
+
+  /** Notes that one server's clock agrees with this one. That moves nothing. */
+  confirm(): void {
+    this.#aheadMs ??= 0;
+  }
+
   /**
-   * Takes how far each of some servers was ahead of this device. It believes the latest time that
-   * T+1 share, so liars can move it only by seconds, and never give a member more time than is left.
+   * Takes how far each of some servers was ahead of this device, and returns whether T+1 agree.
+   * One of those is honest, so liars can move the time by `withinMs` at most.
    */
-  set(aheadMs: number[]): void {
+  set(aheadMs: number[], withinMs: number): boolean {
     const latestFirst = aheadMs.filter(Number.isSafeInteger).sort((a, b) => b - a);
-    const isShared = (ms: number, place: number) =>
-      ms - (latestFirst[place + this.threshold - 1] ?? -Infinity) <= AGREEMENT_MS;
-    this.#aheadMs = latestFirst.find(isShared) ?? this.#aheadMs;
+    for (let first = 0; first + this.threshold <= latestFirst.length; first++) {
+      const group = latestFirst.slice(first, first + this.threshold);
+      if (group[0]! - group.at(-1)! > withinMs) continue;
+      // The second latest, so that no one server can make the page hurry.
+      this.#aheadMs = group[1] ?? group[0];
+      return true;
+    }
+    return false;
   }
 
   forget(): void {
     this.#aheadMs = undefined;
-  }
-
-  nowMs(): number | undefined {
-    return this.#aheadMs === undefined ? undefined : Date.now() + this.#aheadMs;
   }
 }

@@ -16,9 +16,6 @@ export interface Answer {
 
 export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().decode(bytes));
 
-export const timedOut = (error: unknown) =>
-  error instanceof DOMException && error.name === "AbortError";
-
 export async function request(
   url: string,
   { body, mostBytes }: Request,
@@ -50,18 +47,4 @@ export async function request(
     clearTimeout(timer);
     cancelled?.removeEventListener("abort", drop);
   }
-}
-
-/** Ends early, and without an error, once `signal` is aborted. */
-export function pause(ms: number, signal: AbortSignal): Promise<void> {
-  if (ms <= 0 || signal.aborted) return Promise.resolve();
-  return new Promise((resolve) => {
-    const end = () => {
-      clearTimeout(timer);
-      signal.removeEventListener("abort", end);
-      resolve();
-    };
-    const timer = setTimeout(end, ms);
-    signal.addEventListener("abort", end);
-  });
 }

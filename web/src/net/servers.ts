@@ -1,65 +1,62 @@
-// What a member asks of the servers. No answer is used until it is checked, or T+1 agree on it.
+// What a member asks of the servers, by section 3.6 of the specification.
 
 import { attempt, ensure, equalBytes, toHex } from "../crypto/bytes.ts";
 import type { PublicKey } from "../crypto/encryption.ts";
-import {
-  type Extension,
-  type NoBallot,
-  type Status,
-  VOTING,
-  type Voting,
-} from "../protocol/api.ts";
-import { type Changed, type Credential, changeTo } from "../protocol/credential.ts";
-import { checkExtension } from "../protocol/extension.ts";
+import type { Status } from "../protocol/api.ts";
+import type { Credential } from "../protocol/credential.ts";
 import { type Receipt, checkKey, checkReceipt } from "../protocol/receipt.ts";
 import { type Reason, checkRefusal } from "../protocol/refusal.ts";
 import type { Round } from "../protocol/round.ts";
-import { type Question, TIMING, askAround } from "./ask.ts";
-import { Backoff } from "./backoff.ts";
-import { AgreedClock } from "./clock.ts";
+import { Clock } from "./clock.ts";
+import { Cutoff } from "./cutoff.ts";
+import { Delivery, type Errand } from "./delivery.ts";
+import { Inquiry, type Lookup } from "./lookup.ts";
 import { type Answer, json, request } from "./request.ts";
+import { TIMING } from "./timing.ts";
+import { type Reply, Walk, orderOf } from "./walk.ts";
 
 export const MOST_RECEIPT_BYTES = 1 << 20;
 const MOST_STATUS_BYTES = 4 << 20;
-const [NOT_FOUND, REFUSED] = [404, 422];
-/** From this long before the cutoff, a submission goes to T+1 servers at once. */
-const CLOSING_MS = 2_000;
-/** How long a page waits to learn something that it can do without. */
-const LOOKUP_MS = 5_000;
+const REFUSED = 422;
 
-/** What became of a submission. After `unknown`, send the same bytes again. */
-export type Outcome =
-  { kind: "receipt"; receipt: Receipt } | { kind: "refused"; reason: Reason } | { kind: "unknown" };
+export type Outcome = { kind: "receipt"; receipt: Receipt } | { kind: "refused"; reason: Reason };
 
-/** A member's receipt or, if they have not voted, whether they can. */
-export type Lookup = Receipt | Voting | Changed | "unknown";
-
-/** The extension that one server says it holds. */
-type Offered = Extension | null | undefined;
+/** A `quick` look-up may rest on one server. So may `keep`, which leaves its connection open for a ballot. */
+export type Manner = "quick" | "keep" | "full";
 
 export class Servers {
-  /** The latest cutoff that a majority has signed, and that T+1 servers hold. */
-  extendedToMs: number | undefined;
-  /** How far this device's clock may be behind. A liar can only make the page hurry. */
-  #behindMs = 0;
-  /** The time to show to a member. */
-  readonly clock: AgreedClock;
+  readonly clock: Clock;
+  readonly cutoff: Cutoff;
+  /** The servers in this member's order, with the one to ask next first. */
+  #order: number[];
+  /** How long the last look-up's answer took, if it got one. */
+  #answerMs: number | undefined;
+  #failedLookUps = 0;
 
-  /** Server `first`, modulo their number, is asked before the others. */
   constructor(
     readonly round: Round,
-    private readonly first: number,
-    private readonly timing = TIMING,
+    member: number,
+    readonly timing = TIMING,
   ) {
-    this.clock = new AgreedClock(round.threshold);
+    this.clock = new Clock(round.threshold);
+    this.cutoff = new Cutoff(round);
+    this.#order = orderOf(member, round.manifest.servers.length);
   }
 
-  key(): Promise<PublicKey | undefined> {
-    const judge = (answer: Answer) => checkKey(this.round, answer.bytes);
-    return askAround(this.#question("/v1/key", judge), this.timing);
+  /** The key that the page was built with, or else one from the servers. */
+  async key(): Promise<PublicKey | undefined> {
+    const { round, timing } = this;
+    if (round.keyReceipt) return checkKey(round, round.keyReceipt);
+    const errand = { ...this.#errand(), judge: (answer: Answer) => checkKey(round, answer.bytes) };
+    const walk = this.#walk("/v1/key");
+    const timer = setTimeout(() => walk.end(), timing.keyMs);
+    const key = await new Delivery(walk, errand, timing).run();
+    clearTimeout(timer);
+    return key;
   }
 
-  async submit(body: Uint8Array): Promise<Outcome> {
+  /** Keeps trying until there is a receipt, or T+1 servers refuse for one reason. */
+  async submit(body: Uint8Array, failed = (_: Reply) => {}): Promise<Outcome> {
     const { round } = this;
     const refusers = new Map<Reason, Set<number>>();
     const judge = ({ status, bytes }: Answer): Outcome => {
@@ -74,88 +71,63 @@ export class Servers {
       ensure(agreed.size >= round.threshold, "those who refuse may all be lying");
       return { kind: "refused", reason };
     };
-    const question = {
-      ...this.#question("/v1/submissions", judge),
-      body,
-      tries: Infinity,
-      urgentInMs: round.manifest.times.cutoff_ms - CLOSING_MS - Date.now() - this.#behindMs,
+    // An extension may yet lose to the seal, so the manifest's cutoff stays one to hurry for.
+    const cutoffsMs = () => [round.manifest.times.cutoff_ms, this.cutoff.atMs];
+    const errand = {
+      ...this.#errand(),
+      judge,
+      failed,
+      cutoffsInMs: () => cutoffsMs().map((ms) => ms - this.clock.nowMs()),
       needsAll: () => [...refusers.values()].some((agreed) => agreed.size > 1),
-      backoff: new Backoff(round.threshold, this.timing.retryMs),
     };
-    return (await askAround(question, this.timing)) ?? { kind: "unknown" };
+    const delivery = new Delivery(this.#walk("/v1/submissions", body), errand, this.timing);
+    // Nothing else ends this walk, so there is an outcome.
+    return (await delivery.run())!;
   }
 
-  /**
-   * One receipt proves that the member has voted. That they have not takes T+1 servers, and so does
-   * that their `credential` no longer works.
-   */
-  async lookUp(member: number, credential?: Credential): Promise<Lookup> {
-    const said: (Voting | Changed)[] = [];
-    const extensions: Offered[] = [];
-    const aheadMs: number[] = [];
-    const judge = (answer: Answer): Lookup | undefined => {
-      if (answer.status !== NOT_FOUND) {
-        const receipt = checkReceipt(this.round, answer.bytes);
-        ensure(receipt.member === member, "the receipt is another member's");
-        return receipt;
-      }
-      const { voting, halves, now_ms, extension } = json<NoBallot>(answer);
-      ensure(VOTING.includes(voting) && Number.isSafeInteger(now_ms), "not an answer");
-      this.#behindMs = Math.max(this.#behindMs, now_ms - Date.now());
-      aheadMs.push(now_ms - Date.now());
-      extensions.push(extension);
-      const word = (credential && voting !== "closed" && changeTo(credential, halves)) || voting;
-      said.push(word);
-      const agreeing = said.filter((other) => other === word).length;
-      if (agreeing >= this.round.threshold) return word;
-      ensure(agreeing === said.length, "the servers disagree");
-    };
-    const question = {
-      ...this.#question(`/v1/members/${member}`, judge),
-      atOnce: this.round.threshold,
-      tries: 1,
-    };
-    const found = await askAround(question, { ...this.timing, patienceMs: LOOKUP_MS });
-    this.clock.set(aheadMs);
-    if (this.#follow(extensions) === "disputed") await this.statuses();
-    return found ?? "unknown";
+  /** With a `credential`, it also finds out whether that has been replaced or revoked. */
+  async lookUp(member: number, manner: Manner, credential?: Credential): Promise<Lookup> {
+    const walk = this.#walk(`/v1/members/${member}${manner === "keep" ? "?keep" : ""}`);
+    const isFull = manner === "full" || this.clock.nowMs() >= this.cutoff.atMs;
+    const lookup = await new Inquiry(this, walk, member, credential).run(isFull);
+    // The ballot goes to a server that has just answered, or else to one that has not just failed.
+    const first = this.#order.indexOf(lookup.last?.server ?? walk.nextInTurn);
+    this.#order = [...this.#order.slice(first), ...this.#order.slice(0, first)];
+    this.#answerMs = lookup.last?.tookMs;
+    this.#failedLookUps = lookup.last ? 0 : this.#failedLookUps + 1;
+    return lookup;
   }
 
   /** Each server's status, if it gives one. These are only its word, and may be malformed. */
   async statuses(): Promise<(Status | undefined)[]> {
-    const aheadMs: number[] = [];
     const ask = async ({ url }: { url: string }) => {
-      const asked = request(`${url}/v1/status`, { mostBytes: MOST_STATUS_BYTES }, LOOKUP_MS);
+      const limit = { mostBytes: MOST_STATUS_BYTES };
+      const asked = request(`${url}/v1/status`, limit, this.timing.lookUpMs);
       const answer = await asked.catch(() => undefined);
       const status = answer && attempt(() => json<Status>(answer));
-      if (typeof status?.now_ms === "number") aheadMs.push(status.now_ms - Date.now());
       return status?.round === toHex(this.round.id) ? status : undefined;
     };
     const statuses = await Promise.all(this.round.manifest.servers.map(ask));
-    this.clock.set(aheadMs);
-    this.#follow(statuses.map((status) => status?.extension));
+    this.cutoff.follow(statuses.map((status) => this.cutoff.shownBy(status?.extension)));
     return statuses;
   }
 
-  /**
-   * Takes one answer from each of some servers. Signatures are not enough: liars can complete an
-   * extension with their own, and keep it from the board, so that members come too late.
-   */
-  #follow(extensions: Offered[]): "agreed" | "disputed" {
-    const later = (extension: Offered) =>
-      extension && extension.cutoff_ms > (this.extendedToMs ?? 0)
-        ? [checkExtension(this.round, extension)]
-        : [];
-    const cutoffs = extensions.flatMap((it) => attempt(() => later(it)) ?? []);
-    cutoffs.sort((a, b) => b - a);
-    const held = cutoffs[this.round.threshold - 1];
-    this.extendedToMs = held ?? this.extendedToMs;
-    return cutoffs[0] === held ? "agreed" : "disputed";
+  #walk(path: string, body?: Uint8Array): Walk {
+    const urlOf = (server: number) => this.round.manifest.servers[server]!.url + path;
+    const question = { ...(body && { body }), mostBytes: MOST_RECEIPT_BYTES };
+    return new Walk(this.#order, urlOf, question, this.timing.timeoutMs);
   }
 
-  #question<T>(path: string, judge: Question<T>["judge"]): Question<T> {
-    const { servers, tolerate } = this.round.manifest;
-    const urls = servers.map((_, n) => servers[(this.first + n) % servers.length]!.url + path);
-    return { urls, mostBytes: MOST_RECEIPT_BYTES, atOnce: 1, hedges: tolerate, tries: 2, judge };
+  #errand(): Omit<Errand<unknown>, "judge"> {
+    const { hedgeMs, latestHedgeMs } = this.timing;
+    return {
+      threshold: this.round.threshold,
+      // An answer on a new connection takes three round trips, and a receipt on an open one takes one.
+      hedgeMs: Math.min(hedgeMs + (this.#answerMs ?? Infinity) / 2, latestHedgeMs),
+      isCrowdedOut: this.#failedLookUps >= 2,
+      cutoffsInMs: () => [],
+      needsAll: () => false,
+      failed: () => {},
+    };
   }
 }

@@ -117,6 +117,14 @@ export interface BatchStatus {
   output: TaskStatus;
 }
 
+/** A spell of overload at one node. */
+export interface TurnedAway {
+  from_ms: number;
+  until_ms: number;
+  ballots: number;
+  connections: number;
+}
+
 export interface Status {
   height: number;
   round: string;
@@ -133,6 +141,7 @@ export interface Status {
   phase: Phase;
   inputs: number;
   electorate: number;
+  turned_away: TurnedAway[];
   waiting: { nodes: number[] } | null;
   absent: number[];
   batches: BatchStatus[];

@@ -19,6 +19,8 @@ export interface Round {
   /** T+1: this many servers include an honest one. */
   threshold: number;
   width: number;
+  /** The key with its certificate, if the page was built with it. */
+  keyReceipt?: Uint8Array;
 }
 
 /** How many of so many nodes must sign a block. */

@@ -1,8 +1,8 @@
 // Where the round stands: its phase, the turnout, and anything that holds it up.
 
-import type { Manifest, Phase, Status } from "../protocol/api.ts";
+import type { Manifest, Phase, Status, TurnedAway } from "../protocol/api.ts";
 import { type Child, foreign, h, note } from "../ui/dom.ts";
-import { moment, number, percent, share } from "../ui/language.ts";
+import { moment, number, percent, period, share } from "../ui/language.ts";
 import { bar, figure, nameOf } from "./parts.ts";
 import { t } from "./text.ts";
 
@@ -81,6 +81,7 @@ export function troubles(manifest: Manifest, status: Status): Child {
     status.lost_blobs &&
       note("warn", t("trouble.lostBlobs"), " ", h("code", {}, status.lost_blobs.blob.slice(0, 12))),
     status.stalled && note("bad", t("trouble.stalled")),
+    status.turned_away.length > 0 && turnedAway(status.turned_away),
     awaited.length > 0 && note("warn", t("trouble.waiting", { names: names(awaited) })),
     going && asked.length > 0 && note("warn", t("trouble.abort", { names: names(asked) })),
     going && status.gave_up.map(gaveUp),
@@ -88,4 +89,15 @@ export function troubles(manifest: Manifest, status: Status): Child {
     status.mirror.state === "refuted" &&
       note("bad", t("trouble.refuted"), " ", foreign(status.mirror.error ?? "")),
   ];
+}
+
+function turnedAway(spells: TurnedAway[]): HTMLElement {
+  const item = ({ from_ms, until_ms, ballots, connections }: TurnedAway) =>
+    h("li", {}, t("away.spell", { when: period(from_ms, until_ms), ballots, connections }));
+  const [first, last] = [spells[0]!, spells.at(-1)!];
+  return note(
+    "warn",
+    t("away.lead", { when: period(first.from_ms, last.until_ms) }),
+    h("details", {}, h("summary", {}, t("away.details")), h("ul", {}, spells.map(item))),
+  );
 }

@@ -1,19 +1,28 @@
-// The reader's language. To add one, add it here and translate the files in `strings/`.
+// The reader's language.
 
 import { attempt } from "../crypto/bytes.ts";
 import type { Manifest } from "../protocol/api.ts";
+import BUILT_IN from "../strings/languages.json";
 import { h } from "./dom.ts";
 
-/** The languages of the pages' own words. A round's questions may be in others. */
-const OURS = ["en", "fr"] as const;
 const STORED = "parmix/language";
+const RIGHT_TO_LEFT = /^(ar|ckb|dv|fa|he|ps|sd|ug|ur|yi)\b/;
 
-export type Language = (typeof OURS)[number];
+/** For each language, its wording of each string. */
+export type Strings = Record<string, Record<string, string>>;
 
 let chosen = attempt(() => localStorage.getItem(STORED)) ?? "";
-let theirs: string[] = [];
+/** The languages of the pages' own words, and of the round's questions. */
+let [ours, theirs]: [string[], string[]] = [BUILT_IN, []];
+let supplied: Strings = {};
 let isForMessages = false;
 let language = settle();
+
+/** Adds the organiser's translations of the pages' own words. */
+export function addTranslations(translations: Strings): void {
+  supplied = translations;
+  ours = [...new Set([...BUILT_IN, ...Object.keys(supplied)])];
+}
 
 /** From now on, offers the round's languages too, and speaks of messages if it has no questions. */
 export function speakOf({ languages = [], form }: Manifest): void {
@@ -24,8 +33,11 @@ export function speakOf({ languages = [], form }: Manifest): void {
 /** The language in which to show the organiser's words, if the manifest names any. */
 export const roundLanguage = (): string | undefined => preferred(theirs);
 
-function settle(): Language {
-  return (document.documentElement.lang = preferred(OURS) ?? "en");
+function settle(): string {
+  const tag = preferred(ours) ?? "en";
+  document.documentElement.lang = tag;
+  document.documentElement.dir = RIGHT_TO_LEFT.test(tag) ? "rtl" : "ltr";
+  return tag;
 }
 
 /** The reader's favourite among `tags`, or else the round's. A region matters only if it can. */
@@ -45,12 +57,10 @@ function baseOf(tag: string) {
  * Looks up a string, and fills in each `{name}`. In a round with no questions, those of
  * `forMessages` take the place of any that speak of ballots.
  */
-export function translator<Key extends string>(
-  strings: Record<Language, Record<Key, string>>,
-  forMessages: Record<Language, Partial<Record<Key, string>>>,
-) {
+export function translator<Key extends string>(usual: Strings, forMessages: Strings) {
   return (key: Key, values: Record<string, string | number> = {}): string => {
-    const text = (isForMessages && forMessages[language][key]) || strings[language][key];
+    const own = (isForMessages && forMessages[language]?.[key]) || usual[language]?.[key];
+    const text = supplied[language]?.[key] ?? own!;
     return text.replace(/\{(\w+)\}/g, (_, name: string) => {
       const value = values[name] ?? "";
       return typeof value === "number" ? number(value) : value;
@@ -59,7 +69,7 @@ export function translator<Key extends string>(
 }
 
 export function languagePicker(label: string, changed: () => void): HTMLElement {
-  const tags = [...theirs, ...OURS.filter((ours) => !theirs.map(baseOf).includes(ours))];
+  const tags = [...theirs, ...ours.filter((tag) => !theirs.map(baseOf).includes(baseOf(tag)))];
   const shown = preferred(tags) ?? language;
   const option = (tag: string) =>
     h("option", { value: tag, lang: tag, selected: tag === shown }, ownName(tag));
@@ -98,6 +108,12 @@ export function moment(ms: number): string {
   const day = { year: "numeric", month: "long", day: "numeric" } as const;
   const time = { hour: "numeric", minute: "2-digit", timeZoneName: "short" } as const;
   return new Date(ms).toLocaleString(locale(), { ...day, ...time });
+}
+
+/** To the second, since what matters is how near the cutoff it was. */
+export function period(fromMs: number, untilMs: number): string {
+  const format = new Intl.DateTimeFormat(locale(), { dateStyle: "long", timeStyle: "long" });
+  return format.formatRange(fromMs, Math.max(fromMs, untilMs));
 }
 
 /** Whole days, hours or minutes, rounded down. */

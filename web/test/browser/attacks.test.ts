@@ -103,7 +103,7 @@ test("voting, testing and checking show the servers no secret, and run nothing o
     .filter(({ url }) => cluster.urls.some((node) => url.startsWith(new URL("/", node).href)));
   for (const { url, type, body } of toNodes) {
     assert.equal(type, "fetch");
-    assert.match(url, body ? /\/v1\/submissions$/ : /\/v1\/(key|status|members\/\d+)$/);
+    assert.match(url, body ? /\/v1\/submissions$/ : /\/v1\/(key|status|members\/\d+(\?keep)?)$/);
   }
   assert.equal(submissions(toNodes).length, 1);
   for (const { page } of [first, second]) assert.equal(await page.locator("a").count(), 0);
@@ -189,10 +189,15 @@ test("the owner of a stolen link learns of it, though their first server denies 
   await cast(thief.page);
   await cluster.settle();
   const { page } = await fresh(t);
+  const halves = [{ version: 0, revoked: false }];
+  const now_ms = cluster.round.manifest.times.open_ms + 1;
+  await page.clock.setFixedTime(now_ms);
   await page.route(`${cluster.urls[memberOf(link) % 4]}/v1/members/*`, (route) =>
-    route.fulfill({ status: 404, headers: ANY_ORIGIN, json: { voting: "open", now_ms: 0 } }),
+    route.fulfill({ status: 404, headers: ANY_ORIGIN, json: { voting: "open", now_ms, halves } }),
   );
   await page.goto(link);
+  await page.getByText("One server says that your code has not been used").waitFor();
+  await press(page, "Ask more servers");
   await heading(page, "Your link has already been used");
   assert.equal(await code(page), await code(thief.page));
   await inspect(page, "used");

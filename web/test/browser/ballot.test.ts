@@ -150,9 +150,12 @@ test("a lost connection leaves the ballot unconfirmed, and it is resent on its r
   await press(page, "Cast my ballot");
   await inspect(page, "sending");
   await page.clock.fastForward(61_000);
+  await page.getByText("This device is offline").waitFor();
+  await press(page, "Ask the servers why");
   await page.getByText("No server can be reached").waitFor();
   assert.equal(await standing(page), "Not confirmed yet");
   await page.context().setOffline(false);
+  await page.clock.fastForward(16_000);
   await heading(page, "Your ballot is cast");
   assert.equal(submissions(sent).length, 1);
 });
@@ -316,6 +319,8 @@ test("when the board stands still, both pages name the nodes, and the ballot pag
   await page.clock.install();
   await press(page, "Cast my ballot");
   await onlooker.goto(`${cluster.urls[0]}/`);
+  for (const node of [0, 1]) await cluster.stalled(node, 2);
+  await press(page, "Ask the servers why");
   for (const shown of [page, onlooker]) {
     await shown.getByText(/ballot box has stopped/).waitFor();
     await shown.getByText("Waiting for East, West.").waitFor();
@@ -356,6 +361,26 @@ test("both pages follow an extension, and a ballot is cast after the first cutof
   await inspect(onlooker, "public-extended");
   await review(page, BALLOT);
   await cast(page);
+});
+
+test("a page that is still trying at the cutoff learns of an extension, and gets in", async (t) => {
+  // The nodes' clocks are past the manifest's cutoff, which the test above has extended.
+  const { page } = await fresh(t);
+  await page.clock.install();
+  await page.context().route("**/v1/**", (route) => route.abort());
+  await page.goto(link());
+  await review(page, BALLOT);
+  await press(page, "Cast my ballot");
+  await page.clock.fastForward(cluster.round.manifest.times.cutoff_ms - Date.now() + 1_000);
+  await page.getByText("cannot open a connection").waitFor();
+
+  await page.context().route("**/v1/members/*", (route) => route.continue());
+  await page.clock.fastForward(120_000);
+  await page.getByText("has extended the vote until").waitFor();
+  await inspect(page, "trying-extended");
+  await page.context().unrouteAll({ behavior: "wait" });
+  await page.clock.fastForward(16_000);
+  await heading(page, "Your ballot is cast");
 });
 
 test("after the cutoff a ballot is refused, and the page says so", async (t) => {

@@ -26,6 +26,7 @@ const STATUS: Status = {
   phase: "mixing",
   inputs: 1_534_210,
   electorate: manifest.members,
+  turned_away: [],
   waiting: null,
   absent: [],
   batches: [],
@@ -213,4 +214,14 @@ test("a share is of those who chose, and the turnout is of those who could vote"
   await motion.getByText("of the ballots that chose: 142").waitFor();
   await motion.getByText("Left blank: 11, or 7.2% of all valid ballots").waitFor();
   await page.locator(".figures").getByText("90.0%").waitFor();
+});
+
+test("the page says that ballots were turned away, and when", async (t) => {
+  const from_ms = Date.UTC(2030, 0, 8, 19, 58, 30);
+  const turned_away = [{ from_ms, until_ms: from_ms + 45_000, ballots: 812, connections: 40_000 }];
+  const page = await visit(t, { status: { ...STATUS, phase: "intake", turned_away } });
+  await page.getByText(/was overloaded.*8 January 2030.*19:58:30.*19:59:15/).waitFor();
+  await page.getByText("Each time that it happened").click();
+  await page.getByText("Ballots turned away: 812. Connections dropped unread: 40,000.").waitFor();
+  await inspect(page, "public-turned-away");
 });

@@ -39,6 +39,7 @@ before(async () => {
     members: 2 * CROWD + 40,
     lies,
     comments: "apart",
+    keylessPages: true,
   });
   await cluster.kill(DEAD);
   hosts = cluster.origins;
@@ -64,12 +65,13 @@ async function vote(page: Page, url: string, ballot: Ballot): Promise<void> {
 }
 
 for (const [n, [size, screen]] of Object.entries({ phone: PHONE, desktop: DESKTOP }).entries()) {
-  test(`a ${size} casts with its first server down`, async (t) => {
+  test(`a ${size} casts with its first server down, and its second silent once it has the ballot`, async (t) => {
     const { page, sent } = await device(t, browser, hosts, screen);
+    await page.route("**/v1/submissions", () => {}, { times: 1 });
     const credential = cluster.credential((text) => readCredential(text).member % 9 === DEAD);
     const ballot = { choices: [[n], [3, n, 2], [n, 4], [n, 8]], comment: HOSTILE[n]! };
     await vote(page, cluster.link(credential), ballot);
-    assert.equal(sent.find(({ body }) => body)?.url, `${cluster.urls[DEAD]}/v1/submissions`);
+    assert.ok(sent[1]!.url.startsWith(cluster.urls[DEAD]!));
   });
 
   test(`a ${size} casts, though its first server offers a false key`, async (t) => {

@@ -1,7 +1,7 @@
 // A round in several languages, with descriptions and a help contact.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { type TestContext, after, before, test } from "node:test";
 import { pathToFileURL } from "node:url";
@@ -124,6 +124,18 @@ test("questions are in the reader's language, or else the main one, and answers 
   await inspect(page, "described-arabic");
   await page.getByLabel("Langue").selectOption("en");
   assert.ok(await page.getByLabel("Reject").isChecked());
+});
+
+test("an organiser's translation gives the pages' own words in a further language", async (t) => {
+  const words = JSON.parse(cluster.parmix("pages --show-words"));
+  const arabic = { ...words, "standing.uncast": "لم يتم الإدلاء بعد", "checker.title": "تحقق" };
+  writeFileSync(cluster.path("ar.json"), JSON.stringify(arabic));
+  cluster.buildPages("--words", "ar.json");
+  const page = await visit(t, cluster.link(), { locale: "ar" });
+  await page.getByText("لم يتم الإدلاء بعد").waitFor();
+  assert.equal(await page.locator("html").getAttribute("dir"), "rtl");
+  await inspect(page, "translated");
+  await heading(await visit(t, cluster.checkerUrl, { locale: "ar" }), "تحقق");
 });
 
 test("the time left follows the servers and an extension, whatever this device's clock and a liar say", async (t) => {

@@ -40,6 +40,10 @@ export interface Plan {
   lies?: Record<number, string>;
   /** The end of round.toml, from the title on, in place of the usual questions. */
   wording?: string;
+  /** The pages are built before there is a key, and so must fetch it. */
+  keylessPages?: boolean;
+  /** The nodes serve TLS, with a certificate that only `parmix` is told to trust. */
+  tls?: boolean;
 }
 
 export async function until<T>(what: string, found: () => Promise<T | false | undefined>) {
@@ -64,11 +68,12 @@ export class Cluster {
   async start(plan: Plan): Promise<void> {
     process.on("exit", () => this.#running.forEach((child) => child.kill("SIGKILL")));
     const names = [...plan.servers, ...plan.witnesses];
+    const tls = plan.tls ? this.#certify() : [];
     for (const [node, name] of names.entries()) {
       const port = await reservePorts(3);
-      const url = `http://127.0.0.1:${port + 2}`;
+      const url = `${plan.tls ? "https" : "http"}://127.0.0.1:${port + 2}`;
       const role = ["--name", name, ...(node < plan.servers.length ? [] : ["--witness"])];
-      this.parmix(`init ${node} --host 127.0.0.1 --port ${port} --url ${url}`, ...role);
+      this.parmix(`init ${node} --host 127.0.0.1 --port ${port} --url ${url}`, ...role, ...tls);
     }
     writeFileSync(this.path("federation.toml"), federationFile(plan));
     const { federation } = JSON.parse(this.parmix("federation federation.toml --json"));
@@ -87,15 +92,37 @@ export class Cluster {
     this.parmix("manifest plan.toml");
     this.ballotUrl = await this.#host("pages/ballot.html");
     this.checkerUrl = await this.#host("pages/checker.html");
-    this.parmix(`pages --ballot-url ${this.ballotUrl} --checker-url ${this.checkerUrl}`);
-    this.parmix("credentials");
+    if (plan.keylessPages) this.buildPages();
     this.round = readRound(readFileSync(this.path("manifest.json")));
-    this.#credentials = readFileSync(this.path("credentials.csv"), "utf8").match(/(?<=#)[\w-]+/g)!;
 
     const { servers, witnesses } = this.round.manifest;
     this.urls = [...servers, ...witnesses].map(({ url }) => url);
     await this.#proposeAndApprove();
     await this.#allReach(({ phase }) => phase === (plan.opensLater ? "ready" : "intake"));
+    if (!plan.keylessPages) this.buildPages();
+    this.parmix("credentials");
+    this.#credentials = readFileSync(this.path("credentials.csv"), "utf8").match(/(?<=#)[\w-]+/g)!;
+  }
+
+  /** Builds the pages that are hosted, in place of any earlier ones. */
+  buildPages(...options: string[]): void {
+    rmSync(this.path("pages"), { recursive: true, force: true });
+    this.parmix(
+      `pages --ballot-url ${this.ballotUrl} --checker-url ${this.checkerUrl}`,
+      ...options,
+    );
+  }
+
+  /** Makes one certificate for all nodes, and returns the options that give it to one. */
+  #certify(): string[] {
+    const [key, certificate] = [this.path("tls.key"), this.path("tls.pem")];
+    const request = "req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj /CN=node";
+    const names = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE";
+    const files = ["-keyout", key, "-out", certificate];
+    execFileSync("openssl", [...`${request} ${names}`.split(" "), ...files], { stdio: "pipe" });
+    // Each test file has a process of its own. This version of Node.js takes no new root once it runs.
+    Object.assign(process.env, { SSL_CERT_FILE: certificate, NODE_TLS_REJECT_UNAUTHORIZED: "0" });
+    return ["--tls-certificate", certificate, "--tls-key", key];
   }
 
   /** Those of the nodes, and of the two pages' hosts. */
@@ -137,6 +164,14 @@ export class Cluster {
       const response = await fetch(`${this.urls[node]}/v1/status`).catch(() => undefined);
       const status: Status | undefined = await response?.json();
       return status?.ready && wanted(status) && status;
+    });
+  }
+
+  /** Returns once the node says that the board has stopped, for want of so many nodes. */
+  async stalled(node: number, missing: number): Promise<void> {
+    await until(`node ${node} is stalled`, async () => {
+      const status: Status = await (await fetch(`${this.urls[node]}/v1/status`)).json();
+      return status.stalled?.nodes.length === missing;
     });
   }
 

@@ -1,47 +1,30 @@
 // The failover and refusal rules, against servers that say whatever a test wants.
 
 import assert from "node:assert/strict";
-import { setMaxListeners } from "node:events";
 import { type TestContext, test } from "node:test";
 import { toHex } from "../../src/crypto/bytes.ts";
-import { TIMING as REAL_TIMING } from "../../src/net/ask.ts";
 import { Servers } from "../../src/net/servers.ts";
+import { TIMING as REAL_TIMING } from "../../src/net/timing.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { newsIn, troubleIn } from "../../src/protocol/reports.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
 import * as pretend from "../support/pretend.ts";
+import { type Reply, no, busy, ok, serve } from "../support/serve.ts";
 
 const { FORM, certify, credential, key, keyBytes, manifest, refusal, round, statement } = pretend;
 
-// Node.js would take one listener for each request for a leak.
-setMaxListeners(1000);
-
-/** Nothing times out unless a test says so. */
-const TIMING = { hedgeMs: 1, retryMs: 1, timeoutMs: 120_000, patienceMs: 120_000 };
+const NEVER_MS = 120_000;
+/** Nothing times out, and nothing waits. */
+const TIMING = {
+  ...REAL_TIMING,
+  ...{ hedgeMs: 1, latestHedgeMs: 1, silenceMs: 1, shortestPauseMs: 1, longestPauseMs: 1 },
+  ...{ lookUpMs: NEVER_MS, keyMs: NEVER_MS, timeoutMs: NEVER_MS },
+};
+const UNHEDGED = { ...TIMING, hedgeMs: NEVER_MS, latestHedgeMs: NEVER_MS, silenceMs: NEVER_MS };
 
 const cast = () => new SealedBallot(round, key, credential, blankBallot(FORM)).cast();
 const [submission, other] = [cast(), cast()];
 const receipt = certify(submission);
-
-const ok = (bytes: Uint8Array) => new Response(bytes.slice());
-const busy = () => new Response("{}", { status: 503 });
-const no = (body: unknown) => Response.json(body, { status: 422 });
-
-type Reply = Response | "down" | "silent";
-
-/** Returns the numbers of the servers that were asked, in order. */
-function serve(t: TestContext, reply: (server: number, lap: number) => Reply): number[] {
-  const asked: number[] = [];
-  t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
-    const server = Number(/node(\d+)/.exec(url)![1]);
-    const answer = reply(server, asked.filter((earlier) => earlier === server).length);
-    asked.push(server);
-    if (answer === "silent") await new Promise((end) => signal!.addEventListener("abort", end));
-    if (typeof answer === "string") throw new TypeError("fetch failed");
-    return answer;
-  });
-  return asked;
-}
 
 const submit = (first = 0, timing = TIMING) => new Servers(round, first, timing).submit(submission);
 
@@ -54,7 +37,7 @@ async function assertIgnored(t: TestContext, lie: (server: number) => Reply) {
 
 test("one honest answer is enough, and nobody else is asked", async (t) => {
   const asked = serve(t, () => ok(receipt));
-  assert.equal((await submit(13, { ...TIMING, hedgeMs: 120_000 })).kind, "receipt");
+  assert.equal((await submit(13, UNHEDGED)).kind, "receipt");
   assert.deepEqual(asked, [4]);
 });
 
@@ -98,83 +81,6 @@ test("T+1 refusals for one reason are final", async (t) => {
   assert.deepEqual(await submit(), { kind: "refused", reason: "closed" });
 });
 
-test("with no answer, the outcome is unknown", async (t) => {
-  serve(t, () => "silent");
-  assert.deepEqual(await submit(0, { ...TIMING, patienceMs: 20 }), { kind: "unknown" });
-});
-
-/** When one submission asks which server, in simulated time, if it begins `leftMs` before the cutoff. */
-async function requests(
-  t: TestContext,
-  reply: (server: number) => Reply,
-  { leftMs = 3_600_000, patienceMs = 60_000 } = {},
-): Promise<[ms: number, server: number][]> {
-  let [now, over] = [0, false];
-  const times: [number, number][] = [];
-  t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: manifest.times.cutoff_ms - leftMs });
-  t.mock.method(performance, "now", () => now);
-  serve(t, (server) => (times.push([now, server]), reply(server)));
-  void submit(0, { ...REAL_TIMING, patienceMs }).then(() => (over = true));
-  while (!over) {
-    await new Promise(setImmediate);
-    now += 50;
-    t.mock.timers.tick(50);
-  }
-  return times;
-}
-
-async function requestsInAMinute(t: TestContext, busyServers: number): Promise<number> {
-  return (await requests(t, (server) => (server < busyServers ? busy() : "down"))).length;
-}
-
-const startTimes = (asked: [number, number][]) => asked.map(([ms]) => ms);
-
-test("silence brings in T more servers after 300 ms, and then one every 2 s", async (t) => {
-  const asked = await requests(t, () => "silent", { patienceMs: 5_000 });
-  assert.deepEqual(startTimes(asked), [0, 300, 300, 300, 2_300, 4_300]);
-});
-
-test("a ballot started 250 ms before the cutoff goes to T+1 servers at once", async (t) => {
-  const asked = await requests(t, () => "silent", { leftMs: 250, patienceMs: 250 });
-  assert.deepEqual(startTimes(asked), [0, 0, 0, 0]);
-});
-
-test("a ballot that is waiting 2 s before the cutoff goes to T more servers then", async (t) => {
-  const asked = await requests(t, () => "silent", { leftMs: 2_100, patienceMs: 250 });
-  assert.deepEqual(startTimes(asked), [0, 100, 100, 100]);
-});
-
-test("after two refusals alike, every other server is asked at once", async (t) => {
-  const reply = (server: number) =>
-    server < 2 ? no(refusal(server, submission, "closed")) : "silent";
-  const asked = await requests(t, reply, { patienceMs: 250 });
-  assert.deepEqual(startTimes(asked), Array(9).fill(0));
-});
-
-test("a device whose clock is slow learns from the servers that the cutoff is near", async (t) => {
-  const late = () =>
-    Response.json({ voting: "open", now_ms: manifest.times.cutoff_ms - 250 }, { status: 404 });
-  const asked = serve(t, (_, lap) => (lap === 0 ? late() : ok(receipt)));
-  const servers = new Servers(round, 0, { ...TIMING, hedgeMs: 120_000 });
-  await servers.lookUp(credential.member);
-  await servers.submit(submission);
-  assert.deepEqual(asked, [0, 1, 2, 3, 0, 1, 2, 3]);
-});
-
-test("near the cutoff, busy servers are replaced at once, however many they are", async (t) => {
-  const reply = (server: number) => (server < 8 ? busy() : ok(receipt));
-  assert.deepEqual((await requests(t, reply, { leftMs: 250 })).at(-1), [0, 8]);
-});
-
-test("a member whom T+1 servers call busy slows down", async (t) => {
-  t.mock.method(Math, "random", () => 1);
-  assert.ok((await requestsInAMinute(t, 4)) < 40);
-});
-
-test("T busy servers do not slow a member", async (t) => {
-  assert.ok((await requestsInAMinute(t, 3)) > 90);
-});
-
 test("only a key that the board certified as the key is taken", async (t) => {
   const answers = [
     certify(statement(1, keyBytes(5n)), round.quorum - 1),
@@ -186,17 +92,28 @@ test("only a key that the board certified as the key is taken", async (t) => {
   assert.deepEqual((await new Servers(round, 0, TIMING).key())?.digest, key.digest);
 });
 
+test("a page that was built with the key asks for none, and checks it all the same", async (t) => {
+  const asked = serve(t, () => "down");
+  const keyOf = (signers: number) => {
+    const keyReceipt = certify(statement(1, keyBytes(100n)), signers);
+    return new Servers({ ...round, keyReceipt }, 0).key();
+  };
+  assert.deepEqual((await keyOf(round.quorum))?.digest, key.digest);
+  await assert.rejects(keyOf(round.quorum - 1));
+  assert.deepEqual(asked, []);
+});
+
 test("a member has not voted only if T+1 servers say so, and has if one proves it", async (t) => {
   const unused = (voting: string) => Response.json({ voting, now_ms: 0 }, { status: 404 });
   const anothers = { ...credential, member: credential.member + 1 };
   const foreign = certify(new SealedBallot(round, key, anothers, blankBallot(FORM)).cast());
   let [liar, honest]: (() => Reply)[] = [];
   const asked = serve(t, (server) => (server < 3 ? liar!() : honest!()));
-  const lookUp = (hedgeMs = 1) =>
-    new Servers(round, 0, { ...TIMING, hedgeMs }).lookUp(credential.member);
+  const lookUp = async (timing = TIMING) =>
+    (await new Servers(round, 0, timing).lookUp(credential.member, "full")).found;
 
   liar = honest = () => unused("open");
-  assert.deepEqual([await lookUp(120_000), asked], ["open", [0, 1, 2, 3]]);
+  assert.deepEqual([await lookUp(UNHEDGED), asked], ["open", [0, 1, 2, 3]]);
   honest = () => ok(receipt);
   assert.deepEqual(Object(await lookUp()).bytes, receipt);
   honest = () => "down";
@@ -213,8 +130,10 @@ test("a credential is replaced or revoked only if T+1 servers say so", async (t)
     const halves = [server < sayers ? half : { version: 0, revoked: false }];
     return Response.json({ voting: "open", now_ms: 0, halves }, { status: 404 });
   });
-  const lookUp = (version = 0) =>
-    new Servers(round, 0, TIMING).lookUp(credential.member, { ...credential, version });
+  const lookUp = async (version = 0) => {
+    const servers = new Servers(round, 0, TIMING);
+    return (await servers.lookUp(credential.member, "quick", { ...credential, version })).found;
+  };
   assert.equal(await lookUp(), "open");
   sayers = 4;
   assert.deepEqual(
@@ -273,7 +192,7 @@ test("the cutoff moves only to the latest time that a majority signed, within th
   const servers = new Servers(round, 0);
   for (extension of offered) {
     await servers.statuses();
-    assert.equal(servers.extendedToMs, cutoff_ms + 2);
+    assert.equal(servers.cutoff.extendedToMs, cutoff_ms + 2);
   }
 });
 
@@ -286,9 +205,9 @@ test("T servers can neither announce an extension that they alone hold, nor hide
     return Response.json({ ...answer, ...(holds(server) && { extension }) }, { status: 404 });
   });
   const shown = async () => {
-    const servers = new Servers(round, 0, { ...TIMING, hedgeMs: 120_000 });
-    assert.equal(await servers.lookUp(credential.member), "open");
-    return servers.extendedToMs;
+    const servers = new Servers(round, 0, UNHEDGED);
+    assert.equal((await servers.lookUp(credential.member, "quick")).found, "open");
+    return servers.cutoff.extendedToMs;
   };
   assert.equal(await shown(), undefined);
   holds = (server) => server >= 3;

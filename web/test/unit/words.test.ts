@@ -6,7 +6,7 @@ import { WEB } from "../../scripts/pages.ts";
 import { splitLinks } from "../../src/ui/links.ts";
 import { OF_VOTES } from "../support/member.ts";
 
-const FILES = readdirSync(join(WEB, "src/strings"));
+const FILES = readdirSync(join(WEB, "src/strings")).filter((file) => file !== "languages.json");
 
 /** Strings that are shown only if the round has questions. */
 const WITH_QUESTIONS =

@@ -31,7 +31,7 @@ impl Command {
             Self::Federation(args) => federation::run(&args),
             Self::Manifest(args) => manifest::run(&args),
             Self::Propose(args) => crate::source::block_on(propose::run(args)),
-            Self::Pages(args) => pages::run(&args),
+            Self::Pages(args) => crate::source::block_on(pages::run(args)),
             Self::Explain(args) => explain::run(&args),
         }
     }

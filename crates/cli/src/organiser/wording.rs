@@ -92,6 +92,8 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
         warnings
             .push("Members are not told whom to ask when something goes wrong. Set help.".into());
     }
+    let untranslated = parmix_pages::untranslated(manifest, &Default::default());
+    warnings.extend(untranslated.into_iter().map(super::pages::lacks_words));
     for (number, question) in manifest.form.questions.iter().enumerate() {
         warnings.extend(confusable(question).map(|(first, second, title)| {
             format!(

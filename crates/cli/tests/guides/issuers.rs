@@ -101,7 +101,9 @@ fn an_issuer_whose_keys_were_swapped_on_the_roll_sends_no_letters() {
     organiser.follow("roll");
     organiser.expect(0, "dd if=roll.bin of=roll.bin bs=32 count=1 seek=3 conv=notrunc");
     federation.propose_from(&mut organiser, "in 0s", "in 1h");
-    organiser.follow("pages");
+    // No body has approved, so there is no key to wait for.
+    organiser
+        .expect(0, "parmix pages --ballot-url https://a.example --checker-url https://b.example");
     assert!(organiser.expect(1, "parmix credentials members.csv").contains("changed your keys"));
 }
 

@@ -1,0 +1,35 @@
+// The cutoff, as far as the page knows of extensions.
+
+import { attempt } from "../crypto/bytes.ts";
+import type { Extension } from "../protocol/api.ts";
+import { checkExtension } from "../protocol/extension.ts";
+import type { Round } from "../protocol/round.ts";
+
+export class Cutoff {
+  /** The latest cutoff that a majority has signed, and that T+1 servers hold. */
+  extendedToMs: number | undefined;
+
+  constructor(private readonly round: Round) {}
+
+  get atMs(): number {
+    return this.extendedToMs ?? this.round.manifest.times.cutoff_ms;
+  }
+
+  /** The cutoff that one server's answer shows. An old or a false extension shows nothing new. */
+  shownBy(extension: Extension | null | undefined): number {
+    const isLater = extension && extension.cutoff_ms > this.atMs;
+    return (isLater && attempt(() => checkExtension(this.round, extension))) || this.atMs;
+  }
+
+  /**
+   * Takes what each of some servers showed, and returns whether none showed a later time than the
+   * page now holds. Signatures are not enough: liars can complete an extension with their own, and
+   * keep it from the board, so that members come too late.
+   */
+  follow(shownMs: number[]): boolean {
+    const latestFirst = [...shownMs].sort((a, b) => b - a);
+    const heldMs = latestFirst[this.round.threshold - 1] ?? 0;
+    if (heldMs > this.atMs) this.extendedToMs = heldMs;
+    return shownMs.every((ms) => ms <= this.atMs);
+  }
+}

@@ -1,0 +1,120 @@
+// How many TLS connections a member costs, counted on the wire between Chromium and real nodes.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { type Socket, connect, createServer } from "node:net";
+import { type TestContext, after, before, beforeEach, test } from "node:test";
+import type { Browser } from "playwright-core";
+import { readCredential } from "../../src/protocol/credential.ts";
+import { PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
+import { Cluster } from "../support/cluster.ts";
+import { cast, fillIn, standing } from "../support/member.ts";
+import { reservePorts } from "../support/ports.ts";
+
+const BALLOT = { choices: [[0]], comment: "" };
+const SERVERS = ["North", "South", "East", "West"];
+
+const cluster = new Cluster();
+let browser: Browser;
+/** The server of each connection that the browser has made in this test. */
+let connections: number[];
+/** The servers that reset every connection before its handshake. */
+let shedding: number[];
+
+before(async () => {
+  const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: 16 };
+  await cluster.start({ ...round, comments: "together", tls: true });
+  const rules = await Promise.all(cluster.urls.map(countAt));
+  browser = await launch([`--host-resolver-rules=${rules.join()}`, "--ignore-certificate-errors"]);
+});
+beforeEach(() => void ([connections, shedding] = [[], []]));
+after(() => Promise.all([cluster.stop(), browser?.close()]));
+
+/** Relays a server's bytes unread. Returns the rule that sends the browser through the relay. */
+async function countAt(url: string, server: number): Promise<string> {
+  const [{ host, port }, relayPort] = [new URL(url), await reservePorts(1)];
+  const relay = createServer((client: Socket) => {
+    connections.push(server);
+    if (shedding.includes(server)) return client.resetAndDestroy();
+    const node = connect(Number(port), "127.0.0.1");
+    for (const [from, to] of [
+      [client, node],
+      [node, client],
+    ] as const) {
+      from.on("error", () => to.destroy()).pipe(to);
+    }
+  });
+  await once(relay.unref().listen(relayPort, "127.0.0.1"), "listening");
+  return `MAP ${host} 127.0.0.1:${relayPort}`;
+}
+
+/** A member who asks the servers in the order of their numbers. The page's clock stands still, so a slow host sets off no hedge. */
+async function member(t: TestContext) {
+  const { page, sent } = await device(t, browser, cluster.origins, PHONE);
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 1_000);
+  const isFirstOfOrder = (number: number) => number % 8 < 4;
+  const credential = cluster.credential((text) => isFirstOfOrder(readCredential(text).member));
+  const first = readCredential(credential).member % SERVERS.length;
+  return { page, sent, first, open: () => page.goto(cluster.link(credential)) };
+}
+
+test("a member costs two connections, and the ballot takes the one that the review opened", async (t) => {
+  const { page, sent, first, open } = await member(t);
+  await open();
+  await fillIn(page, BALLOT);
+  assert.deepEqual(connections, [first]);
+  await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
+  const beforeCast = [...connections];
+  await cast(page);
+  assert.deepEqual(connections, beforeCast);
+  assert.ok(connections.length <= 2, `${connections}`);
+  const paths = sent
+    .slice(1)
+    .map(({ url }) => url.replace(cluster.urls[first]!, "").replace(/s\/\d+/, "s/N"));
+  assert.deepEqual(paths, ["/v1/members/N", "/v1/members/N?keep", "/v1/submissions"]);
+});
+
+test("a member whose first server sheds load asks it once, and then keeps to the next", async (t) => {
+  const { page, sent, first, open } = await member(t);
+  shedding = [first];
+  await open();
+  await fillIn(page, BALLOT);
+  await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
+  await cast(page);
+  const next = (first + 1) % SERVERS.length;
+  const servers = sent
+    .slice(1)
+    .map(({ url }) => cluster.urls.findIndex((it) => url.startsWith(it)));
+  assert.deepEqual(servers, [first, next, next, next]);
+  t.diagnostic(`connections: ${connections}`);
+});
+
+test("a page that can open no connection says so, asks for no status, and gets in later", async (t) => {
+  const { page, sent, open } = await member(t);
+  shedding = [...SERVERS.keys()];
+  await page.clock.resume();
+  await open();
+  await page.getByText("Too few servers answered").waitFor();
+  await fillIn(page, BALLOT);
+  await press(page, "Review my ballot");
+  await press(page, "Cast my ballot");
+  await page.getByText("cannot open a connection").waitFor();
+  assert.equal(await standing(page), "Not confirmed yet");
+  await inspect(page, "no-connection");
+  shedding = [];
+  await heading(page, "Your ballot is cast");
+  assert.ok(!sent.some(({ url }) => url.endsWith("/v1/status")));
+});
+
+test("a page that was built before the key costs one connection more", async (t) => {
+  const file = cluster.path("pages/ballot.html");
+  writeFileSync(file, readFileSync(file, "utf8").replace(/(?<="parmix-key" content=")[^"]+/, ""));
+  const { page, open } = await member(t);
+  await open();
+  await fillIn(page, BALLOT);
+  await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
+  await cast(page);
+  assert.ok(connections.length <= 3, `${connections}`);
+});

@@ -1,0 +1,32 @@
+// Servers that say whatever a test wants, in place of the network.
+
+import { setMaxListeners } from "node:events";
+import type { TestContext } from "node:test";
+
+// Node.js would take one listener for each request for a leak.
+setMaxListeners(1000);
+
+export type Reply = Response | "down" | "silent";
+
+export const ok = (bytes: Uint8Array) => new Response(bytes.slice());
+export const busy = () => new Response("{}", { status: 503 });
+export const no = (body: unknown) => Response.json(body, { status: 422 });
+
+/** Returns the numbers of the servers that were asked, in order. */
+export function serve(
+  t: TestContext,
+  reply: (server: number, lap: number, url: string) => Reply | Promise<Reply>,
+): number[] {
+  const asked: number[] = [];
+  t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
+    const server = Number(/node(\d+)/.exec(url)![1]);
+    const lap = asked.filter((earlier) => earlier === server).length;
+    asked.push(server);
+    const cancelled = new Promise((end) => signal!.addEventListener("abort", end));
+    const answer = await reply(server, lap, url);
+    if (answer === "silent") await cancelled;
+    if (typeof answer === "string") throw new TypeError("fetch failed");
+    return answer;
+  });
+  return asked;
+}
