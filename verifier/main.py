@@ -52,6 +52,8 @@ def summary(result, round_was_given):
         lines.append(f"Aborted ({result['reason']}) with {result['inputs']} inputs. Nothing was decrypted.")
     for extension in result.get("extensions", []):
         lines.append(f"Servers {extension['servers']} moved the cutoff to {extension['cutoff_ms']} ms since 1970.")
+    for remix in result.get("remixes", []):
+        lines.append(f"Servers {remix['servers']} had the {remix['track']} mixed again: blob {remix['blob']} was lost.")
     if changes := result.get("changes"):
         lines.append(
             f"Changes to the roll: {changes['reissued']} reissued by each issuer, {changes['added']} added, "

@@ -17,10 +17,12 @@ Task = namedtuple("Task", "kind batch step")
 Statement = namedtuple("Statement", "server position time_ms body")
 Extension = namedtuple("Extension", "cutoff_ms consents")
 Exposure = namedtuple("Exposure", "author task digest")
+Consent = namedtuple("Consent", "server batch blob time_ms is_signed")
+Remix = namedtuple("Remix", "position consents")
 Receipt = namedtuple("Receipt", "digest header finality")
 
 HEADER = struct.Struct("<QQ32sQI32s")
-DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE = range(10)
+DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX = range(11)
 CHANGE = 3
 
 
@@ -145,7 +147,7 @@ class Record:
         self.headers, self.inputs, self.offers, self.coin_times = [], [], [], []
         self.deals, self.announcements, self.confirmations, self.extensions = [], [], [], []
         # Offers that their author signed and another server posted; and submissions and changes, in the board's order.
-        self.exposures, self.members_entries = [], []
+        self.exposures, self.members_entries, self.remixes = [], [], []
         self._offers, self._accepted, self._position = {}, set(), 0
         self._read(Reader((folder / "board.log").read_bytes()))
 
@@ -227,6 +229,11 @@ class Record:
             cutoff_ms = reader.number(8)
             consents = [(reader.number(2), reader.take(64)) for _ in range(reader.number(4))]
             self.extensions.append(Extension(cutoff_ms, consents))
+        elif tag == REMIX:
+            consents = [self._remix_consent(reader) for _ in range(reader.number(4))]
+            if not consents:
+                raise Invalid(f"server {server} posts a remix with no consents")
+            self.remixes.append(Remix(self._position, consents))
         elif tag == COIN:
             self.coin_times.append(time_ms)
         elif tag == OFFER:
@@ -250,6 +257,13 @@ class Record:
                 raise Invalid(f"server {server} speaks of an offer that is not on the board")
             (offer.vouchers if tag == VOUCH else offer.accusers).add(server)
             self._settle(offer)
+
+    def _remix_consent(self, reader):
+        signed, signature = reader.take(54), reader.take(64)
+        server, batch, blob, _, time_ms = struct.unpack("<HI32sQQ", signed)
+        is_server = server < len(self.manifest["servers"])
+        is_true = is_server and is_signed(self.keys[server], tagged("remix", self.round + signed), signature)
+        return Consent(server, batch, blob.hex(), time_ms, is_true)
 
     def _settle(self, offer):
         if len(offer.vouchers) <= self.manifest["tolerate"] or offer.task in self._accepted:

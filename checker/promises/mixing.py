@@ -5,7 +5,7 @@ from math import inf
 
 from .board import Task
 from .checks import check
-from .tracks import tracks
+from .tracks import attempts, published_tracks
 
 FALSE_SHUFFLES = ("drop", "duplicate", "replace", "tag")
 # Nobody can prove that a blob is false without having it.
@@ -61,10 +61,10 @@ def each_batch_passes_distinct_servers_in_each_phase(run):
     for line in run.shuffles:
         if line["accepted"]:
             authors[line["batch"], line["step"] // (run.tolerate + 1)].append(line["server"])
-    if run.published:
-        authors = {(b, phase): authors[b, phase] for track in tracks(run) for b in track.sizes for phase in (0, 1)}
-    for (batch, phase), servers in authors.items():
-        if len(set(servers)) != len(servers) or (run.published and len(servers) != run.tolerate + 1):
+    whole = {(b, phase) for track in published_tracks(run) for b in track.sizes for phase in (0, 1)}
+    for batch, phase in sorted(whole | authors.keys()):
+        servers = authors[batch, phase]
+        if len(set(servers)) != len(servers) or ((batch, phase) in whole and len(servers) != run.tolerate + 1):
             yield f"batch {batch} passed servers {servers} in phase {phase + 1}"
 
 
@@ -76,9 +76,9 @@ def nothing_is_opened_early(run):
         yield "a coin share is on the board before the seal"
     if len(run.inputs) < run.round.get("min_inputs", 1) and (offers(run) or run.record.coin_times or run.published):
         yield "too few inputs were mixed"
-    # A batch may be opened only after the last shuffle of every batch of its own track.
+    # A batch may be opened only after the last shuffle of every batch of its own attempt.
     mixed_at = {}
-    for track in tracks(run):
+    for track in attempts(run):
         accepted = [offer.accepted_at for offer in run.record.accepted("shuffle") if offer.task.batch in track.sizes]
         if len(accepted) == run.steps * len(track.sizes):
             mixed_at |= dict.fromkeys(track.sizes, max(accepted))

@@ -145,8 +145,11 @@ def arrival_does_not_decide_the_batch(run):
             yield f"{together} neighbours on the board share a batch, where chance gives {expected:.0f}"
 
 
-def differences(found, wanted, where):
+def differences(found, wanted, where, at_most=False):
+    """With `at_most`, a figure in bits may be less than is wanted."""
     for name, value in wanted.items():
+        if at_most and name.endswith("_bits") and 0 <= found.get(name, -1) <= value:
+            continue
         if name not in found or not isclose(found[name], value, rel_tol=1e-9, abs_tol=1e-9):
             yield f"{where} has {found.get(name)} for {name}, not {value}"
 
@@ -178,7 +181,10 @@ def the_exact_report_matches_the_known_inputs_paths(run):
         received[target] += count
     bits = {(i, j): log2(sent[i] * received[j] / count) for (i, j), count in flows.items()}
     senders = [sum(flows[i, j] / sent[i] * bits[i, j] for j in received if (i, j) in bits) for i in sent]
-    yield from differences(run.anonymity, {"worst_sender_entropy_bits": min(senders, default=0)}, "the report")
+    # The report takes off what an earlier attempt leaked, and the paths through that attempt are lost with it.
+    name = published_tracks(run)[-1].name
+    leaked = any(remix["track"] == name and remix["decrypted"] for remix in run.record.result.get("remixes", []))
+    yield from differences(run.anonymity, {"worst_sender_entropy_bits": min(senders, default=0)}, "the report", leaked)
     if len(run.anonymity["batches"]) != len(sizes):
         yield "the report does not list every batch"
     for found, (j, size) in zip(run.anonymity["batches"], sizes.items()):
@@ -190,7 +196,7 @@ def the_exact_report_matches_the_known_inputs_paths(run):
             "entropy_bits": sum(flows[cell] / received[j] * bits[cell] for cell in cells),
             "min_entropy_bits": min((bits[cell] for cell in cells), default=0),
         }
-        yield from differences(found, wanted, f"batch {j}")
+        yield from differences(found, wanted, f"batch {j}", leaked)
 
 
 @check("5")

@@ -6,7 +6,7 @@ from math import inf, sqrt
 
 from .checks import check
 from .outputs import content
-from .tracks import published_tracks, tracks
+from .tracks import attempts, published_tracks
 
 
 def confirmed_at(run, track):
@@ -25,7 +25,7 @@ def confirmed_at(run, track):
 def strict_secrecy_holds_decryption_back(run):
     if not run.confirmers:
         return
-    for track in tracks(run) if run.record else []:
+    for track in attempts(run) if run.record else []:
         confirmed = confirmed_at(run, track)
         for offer in run.record.offers:
             if offer.task.kind != "shuffle" and offer.task.batch in track.sizes and offer.position < confirmed:
@@ -56,10 +56,15 @@ def both_tracks(run):
 def the_answers_come_first(run):
     if not both_tracks(run):
         return
-    answers, comments = both_tracks(run)
-    published = max(offer.accepted_at for offer in run.record.accepted("output") if offer.task.batch in answers.sizes)
-    if any(offer.task.batch in comments.sizes and offer.position < published for offer in run.record.offers):
-        yield "work on the comments was offered before the answers were published"
+    outputs, published = run.record.accepted("output"), inf
+    for track in attempts(run):
+        accepted = [offer.accepted_at for offer in outputs if offer.task.batch in track.sizes]
+        if track.name == "answers" and len(accepted) == len(track.sizes):
+            published = min(published, max(accepted))
+    comments = {batch for track in attempts(run) if track.name == "comments" for batch in track.sizes}
+    decrypting = (offer for offer in run.record.offers if offer.task.kind != "shuffle")
+    if any(offer.task.batch in comments and offer.position < published for offer in decrypting):
+        yield "comments were decrypted before the answers were published"
     answers_s = run.summary.get("close_to_answers_s")
     if answers_s is None or answers_s > run.summary["close_to_result_s"]:
         yield "the answers were not served before the whole result"
@@ -75,8 +80,8 @@ def a_comments_place_says_nothing_of_its_answers(run):
     if not both_tracks(run):
         return
     answers, comments = both_tracks(run)
-    batches = len(answers.sizes)
-    alike = sum(comments.batch_of(line) == answers.batch_of(line) + batches for line in run.inputs)
+    batches, apart = len(answers.sizes), min(comments.sizes) - min(answers.sizes)
+    alike = sum(comments.batch_of(line) == answers.batch_of(line) + apart for line in run.inputs)
     if beyond_chance(alike, len(run.inputs) / batches):
         yield f"{alike} of {len(run.inputs)} inputs entered both tracks in the same batch"
     # The attacker knows who wrote some comments, and guesses the answers that came out in the same row.

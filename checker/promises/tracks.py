@@ -1,15 +1,19 @@
-"""The tracks of a round (docs/spec.md, 3.4 and 3.8). With comments together there is one."""
+"""The tracks of a round (docs/spec.md, 3.4 and 3.8), and the attempts at them. With comments together there is one."""
 
 from math import isqrt
 from typing import NamedTuple
 
 
 class Track(NamedTuple):
+    """One attempt at a track."""
+
     name: str
     # The round's settings, with only this track's questions and comment.
     settings: dict
     # The size of each of its batches, by the batch's number.
     sizes: dict
+    # The remix that replaced it, if one did.
+    replaced_by: object = None
 
     def part(self, ballot):
         """What this track's output shows of a ballot. Garbage is spoiled in every track."""
@@ -31,7 +35,8 @@ class Track(NamedTuple):
         return run.record.result.get("comments", {}) if self.name == "comments" else run.record.result
 
 
-def tracks(run):
+def attempts(run):
+    """Every attempt at every track, by track and then in order."""
     manifest, inputs = run.record.manifest, len(run.inputs)
     fit = isqrt(max(0, inputs - manifest["assumed_known"]) // manifest["min_cell"])
     batches = max(1, min(manifest["batches"], fit))
@@ -39,12 +44,23 @@ def tracks(run):
     def sizes(first):
         return {first + batch: inputs // batches + (batch < inputs % batches) for batch in range(batches)}
 
-    if run.round.get("comments") != "apart":
-        return [Track("ballots", run.round, sizes(0))]
-    return [
-        Track("answers", run.round | {"comment_bytes": 0}, sizes(0)),
-        Track("comments", run.round | {"questions": []}, sizes(batches)),
-    ]
+    forms = {"ballots": run.round}
+    if run.round.get("comments") == "apart":
+        forms = {"answers": run.round | {"comment_bytes": 0}, "comments": run.round | {"questions": []}}
+    found = []
+    for place, (name, settings) in enumerate(forms.items()):
+        first = place * batches
+        for remix in run.record.remixes:
+            if remix.consents[0].batch in sizes(first):
+                found.append(Track(name, settings, sizes(first), remix))
+                first += len(forms) * batches
+        found.append(Track(name, settings, sizes(first)))
+    return found
+
+
+def tracks(run):
+    """The latest attempt at each track."""
+    return [attempt for attempt in attempts(run) if not attempt.replaced_by]
 
 
 def published_tracks(run):

@@ -6,7 +6,8 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from . import cutoff, faults, intake, mixing, opening, outputs, secrecy, serving, status  # noqa: F401 (they register)
+# Importing these registers their checks.
+from . import cutoff, faults, intake, mixing, opening, outputs, remixes, secrecy, serving, status  # noqa: F401
 from .board import Invalid
 from .checks import CHECKS, PROMISES, TIMED
 from .rehearsal import Rehearsal
@@ -30,6 +31,8 @@ def facts(run):
     yield "from the manifest's cutoff: " + ", ".join(f"{name} {s:.1f} s" for name, s in times.items() if s is not None)
     if receipts := summary.get("receipt_ms"):
         yield f"receipts: p99 {receipts['p99']:.0f} ms, slowest {receipts['max']:.0f} ms"
+    for remix in run.record.result.get("remixes", []) if run.record else []:
+        yield f"servers {remix['servers']} had the {remix['track']} mixed again, for a blob of {remix['task']}"
     if run.cutoff_ms != run.window_ms:
         yield f"the cutoff was extended by {run.cutoff_ms - run.window_ms:.0f} ms"
     if late := [ms for digest in run.ballots if (ms := run.first_sent_ms[digest] - run.cutoff_ms) > 0]:

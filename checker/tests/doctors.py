@@ -2,8 +2,8 @@
 
 import json
 
-from promises import cutoff, faults, intake, mixing, opening, outputs, secrecy, serving, status
-from promises.board import Exposure, Invalid
+from promises import cutoff, faults, intake, mixing, opening, outputs, remixes, secrecy, serving, status
+from promises.board import Consent, Exposure, Invalid, Remix
 
 DOCTORS = []
 
@@ -477,8 +477,9 @@ def decryption_with_too_few_servers_left(run):
 
 
 @caught_by(secrecy.the_answers_come_first, "small-apart")
-def comments_mixed_first(run):
-    next(offer for offer in run.record.offers if offer.task.batch == 3).position = 0
+def comments_decrypted_first(run):
+    last = max(offer.accepted_at for offer in run.record.accepted("output") if offer.task.batch < 3)
+    next(offer for offer in run.record.offers if offer.task[:2] == ("share", 3)).position = last - 1
 
 
 @caught_by(secrecy.a_comments_place_says_nothing_of_its_answers, "small-apart")
@@ -569,3 +570,13 @@ def an_equivocator_unnamed_though_seen_just_before_the_ending(run):
 @caught_by(mixing.an_honest_server_signs_one_shuffle_a_slot, "small-crashes")
 def an_honest_servers_second_shuffle_after_the_ending(run):
     a_second_shuffle_seen(run, 3, 60_000)
+
+
+@caught_by(remixes.a_remix_has_a_majority_for_one_recorded_blob)
+@caught_by(remixes.t_faults_never_bring_about_a_remix)
+@caught_by(remixes.a_remix_uses_no_slot_again)
+@caught_by(remixes.the_result_and_the_summary_tell_of_each_remix)
+def a_remix_by_the_liars_alone(run):
+    lost = run.record.accepted("shuffle")[0]
+    consents = [Consent(server, lost.task.batch, lost.blobs[0], 0, True) for server in run.lies]
+    run.record.remixes.append(Remix(lost.accepted_at + 1, consents))

@@ -48,8 +48,10 @@ def verify(path, round_id, progress):
     state = State(manifest, roll, log)
     outcome = _check_entries(state, blocks, stage("Checking entries"))
 
-    accepted = sorted((standing for mix in outcome.mixes for standing in mix.accepted.values()), key=_place)
-    accused = list(_accused(state, outcome))
+    accepted = [standing for mix in outcome.mixes for standing in sorted(mix.accepted.values(), key=_place)]
+    accepted.sort(key=lambda standing: standing.offer.task.kind == "output")
+    accused = [standing for mix in outcome.mixes for standing in mix.accused(outcome.blamed)]
+    accused.sort(key=lambda standing: standing.author)
     blobs = [blob for standing in accepted + accused for blob in standing.offer.blobs]
     folder.check_holds_exactly(blobs)
     progress("Hashing blobs")
@@ -98,9 +100,9 @@ def _check_entries(state, blocks, in_parallel):
 
 def _replay(state, blocks):
     for block in blocks:
-        height, answers_were_published = block.header.height, state.answers is not None
-        if state.ending:
-            raise Flaw("ending", f"block {height} comes after the round has ended")
+        height = block.header.height
+        if state.ending and state.ending.ending != "published":
+            raise Flaw("ending", f"block {height} comes after the round was aborted")
         state.start_block(block.header)
         for index, (offset, entry) in enumerate(block.entries()):
             place = f"entry {index} of block {height}"
@@ -112,11 +114,10 @@ def _replay(state, blocks):
                     state.change(read_change(state.manifest, entry))
             else:
                 _replay_statement(state, entry, place)
-    if state.ending:
-        return state.ending
-    if state.answers and not answers_were_published:
-        return state.answers
-    raise Flaw("ending", "the board stops before the round ends")
+    for outcome in state.ending, state.answers:
+        if outcome and outcome.height == state.height:
+            return outcome
+    raise Flaw("ending", "the round does not end in the board's last block")
 
 
 def _check_submission(state, submission, place):
@@ -130,14 +131,6 @@ def _replay_statement(state, entry, place):
         statement = read_statement(state.manifest, entry)
     if why := refusal(state.apply, statement):
         raise Flaw("entry", f"{place}, a statement `{statement.kind}`: {why}", _servers([statement.server]))
-
-
-def _accused(state, outcome):
-    """The recorded offers that are not accepted (4.1)."""
-    for server, evidence in sorted(outcome.blamed.items()):
-        if evidence["lie"] == "accused":
-            task = Task(**evidence["task"])
-            yield state.mix_of(task).offers[task, server]
 
 
 def _place(standing):

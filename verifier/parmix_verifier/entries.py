@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from . import signatures
 from .board import check_inclusion
-from .encoding import Reader, integer, pieces, u16
+from .encoding import Reader, integer, pieces, u16, u32, u64
 from .errors import require
 from .hashing import tagged
 from .logarithms import encryption_failure
@@ -137,10 +137,14 @@ def _task(reader):
     return Task(kind, reader.u32(), reader.u16() if kind == "shuffle" else None)
 
 
+def _blob_name(reader):
+    return BlobName(reader.digest(), reader.u64())
+
+
 def _offer(reader):
     start = reader.at
     task, input_name = _task(reader), reader.digest()
-    blobs = reader.list(lambda: BlobName(reader.digest(), reader.u64()))
+    blobs = reader.list(lambda: _blob_name(reader))
     claim, endorsement = reader.bytes(), reader.bytes()
     return Offer(task, input_name, blobs, claim, endorsement, reader.data[start : reader.at])
 
@@ -151,6 +155,25 @@ def _signature(reader):
 
 def _consents(reader):
     return reader.list(lambda: (reader.u16(), _signature(reader)))
+
+
+class RemixConsent(NamedTuple):
+    server: int
+    batch: int
+    blob: BlobName
+    time: int
+    signature: bytes
+
+    def check(self, manifest):
+        body = u32(self.batch) + self.blob.digest + u64(self.blob.length) + u64(self.time)
+        check_signed(manifest, "parmix v3 remix", self.server, body, self.signature)
+
+
+def _remix_consents(reader):
+    def consent():
+        return RemixConsent(reader.u16(), reader.u32(), _blob_name(reader), reader.u64(), _signature(reader))
+
+    return reader.list(consent)
 
 
 _STATEMENTS = [
@@ -164,6 +187,7 @@ _STATEMENTS = [
     ("Confirm", [Reader.digest]),
     ("Extend", [Reader.u64, _consents]),
     ("Expose", [Reader.u16, _offer, _signature, _offer, _signature]),
+    ("Remix", [_remix_consents]),
 ]
 
 

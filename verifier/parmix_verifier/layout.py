@@ -19,6 +19,10 @@ def permutation(seed, n):
     return a
 
 
+def attempt_tag(track_number, attempt):
+    return bytes([track_number]) + u32(attempt)
+
+
 class Layout:
     def __init__(self, inputs, assumed_known, min_cell, most_batches):
         self.inputs, self.assumed_known = inputs, assumed_known
@@ -34,7 +38,7 @@ class Layout:
         first = self.start(i) + (j - self.start(i)) % self.batches
         return len(range(first, self.start(i + 1), self.batches))
 
-    def assignment(self, coin, track_number, attempt=0):
+    def assignment(self, coin, tag):
         """For each batch, the numbers of its inputs."""
-        order = permutation(tagged("parmix v3 assignment", coin + bytes([track_number]) + u32(attempt)), self.inputs)
+        order = permutation(tagged("parmix v3 assignment", coin + tag), self.inputs)
         return [order[self.start(i) : self.start(i + 1)] for i in range(self.batches)]

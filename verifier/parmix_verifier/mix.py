@@ -1,13 +1,13 @@
-"""The state machine's rules for the offers of one track (3.8, 3.9)."""
+"""The state machine's rules for the offers of one attempt at one track (3.8, 3.9)."""
 
 from dataclasses import dataclass, field
 
 from . import decryption, shuffle
-from .encoding import u16, u32
 from .entries import Offer, Task
 from .errors import Refused, require
 from .group import points
 from .hashing import tagged
+from .layout import attempt_tag
 from .tally import tally_limit
 
 
@@ -25,15 +25,16 @@ class Standing:
 
 
 class Mix:
-    """`earlier` is the mix of the track before this one, if there is one. `blamed` is the whole round's."""
+    """`earlier` are the attempts at this track that came before. `blamed` is the whole round's."""
 
-    def __init__(self, manifest, track, keys, layout, coin, blamed, earlier):
+    def __init__(self, manifest, track, keys, layout, coin, blamed, earlier=()):
         self.manifest, self.tolerate, self.last_step = manifest, manifest.tolerate, 2 * manifest.tolerate + 1
         self.track, self.keys, self.layout, self.coin = track, keys.of_track(track), layout, coin
-        self.blamed, self.earlier = blamed, earlier
-        first = earlier.batches.stop if earlier else 0
+        self.blamed, self.earlier, self.attempt = blamed, earlier, len(earlier)
+        self.tag = attempt_tag(track.number, self.attempt)
+        first = layout.batches * (self.attempt * len(manifest.tracks) + manifest.tracks.index(track))
         self.batches = range(first, first + layout.batches)
-        self.offers, self.accepted, self.confirmed = {}, {}, set()
+        self.offers, self.accepted, self.is_released = {}, {}, False
 
     def _blame(self, server, lie, task, **details):
         self.blamed.setdefault(server, {"lie": lie, "task": task.as_json(), **details})
@@ -44,10 +45,6 @@ class Mix:
     def is_complete(self):
         return self._accepted_in_every_batch("shuffle", self.last_step)
 
-    def _is_confirmed(self):
-        enough = 2 * len(self.confirmed) > self.manifest.servers + self.tolerate
-        return self.is_complete() and (enough or not self.manifest.strict_secrecy)
-
     def is_published(self):
         return self._accepted_in_every_batch("output")
 
@@ -56,9 +53,7 @@ class Mix:
 
     def _is_due(self, task):
         """For a task that has an input."""
-        if self._is_done(task):
-            return False
-        return task.kind == "shuffle" or (self._is_confirmed() and (not self.earlier or self.earlier.is_published()))
+        return not self._is_done(task) and (task.kind == "shuffle" or self.is_released)
 
     def input_blobs(self, task):
         """The blobs that a task's input consists of. Refuses a task that has no input yet."""
@@ -157,17 +152,25 @@ class Mix:
         require(self._is_due(task) or self._is_done(task), f"{task} is neither due nor done")
         self._blame(author, "two-offers", task)
 
-    def confirm(self, s, digest):
-        require(self.is_complete(), "the mix is not complete")
-        require(not self._is_confirmed(), "the mix is confirmed already")
-        require(digest == self._digest(), "it is not the digest of the mix")
-        require(s not in self.confirmed, "the server has confirmed already")
-        self.confirmed.add(s)
+    def shuffles(self):
+        """The accepted shuffles of a complete attempt, by batch and then by step."""
+        steps = range(self.last_step + 1)
+        return [self.accepted[Task("shuffle", batch, step)] for batch in self.batches for step in steps]
 
-    def _digest(self):
-        tasks = [Task("shuffle", batch, step) for batch in self.batches for step in range(self.last_step + 1)]
-        listed = [u16(self.accepted[task].author) + self.accepted[task].offer.digest for task in tasks]
-        return tagged("parmix v3 mix", self.coin + u32(len(listed)) + b"".join(listed))
+    def accused(self, blamed):
+        """The recorded offers that are not accepted (4.1), by author."""
+        for server, evidence in sorted(blamed.items()):
+            if evidence["lie"] == "accused" and evidence["task"]["batch"] in self.batches:
+                yield self.offers[Task(**evidence["task"]), server]
+
+    def lost_task(self, batch, blob):
+        """Rule 5 of 3.17."""
+        tasks = [Task("shuffle", batch, step) for step in range(self.last_step + 1)] + [Task("output", batch)]
+        accepted = [self.accepted[task] for task in tasks if task in self.accepted]
+        for standing in [*accepted, *self.accused(self.blamed)]:
+            if standing.offer.task.batch == batch and blob in standing.offer.blobs:
+                return standing.offer.task
+        raise Refused(f"no recorded offer for batch {batch} has that blob")
 
     def _settle(self, standing):
         task, author = standing.offer.task, standing.author

@@ -9,10 +9,10 @@ from .tally import tally_blob
 
 class Offers:
     def __init__(self, state, mixes, folder):
-        self.state, self.folder = state, folder
+        self.state, self.mixes, self.folder = state, mixes, folder
         self.assigned = {}
         for mix in mixes:
-            self.assigned.update(zip(mix.batches, mix.layout.assignment(mix.coin, mix.track.number), strict=True))
+            self.assigned.update(zip(mix.batches, mix.layout.assignment(mix.coin, mix.tag), strict=True))
 
     def _joined(self, blobs):
         return b"".join(map(self.folder.blob, blobs))
@@ -24,7 +24,7 @@ class Offers:
 
     def check_right(self, standing):
         offer, task = standing.offer, standing.offer.task
-        mix = self.state.mix_of(task)
+        mix = next(mix for mix in self.mixes if task.batch in mix.batches)
         before = self._input(mix, task)
         if task.kind == "shuffle":
             after, proof = self._joined(offer.blobs[:-1]), self.folder.blob(offer.blobs[-1])

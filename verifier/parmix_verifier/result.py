@@ -8,11 +8,36 @@ from .hashing import Stream
 from .tally import tally
 
 
-def anonymity(layout, coin, track_number, first_batch):
+def anonymity(layout, coin, tag, first_batch, released_tags=()):
+    """`released_tags` are those of the track's earlier attempts that were released."""
+    report = _scenarios(layout, coin, tag, first_batch)
+    for earlier in released_tags:
+        for scenario, leaking in zip(report, _scenarios(layout, coin, earlier, first_batch), strict=True):
+            _take_off_leaks(scenario, leaking)
+    return report
+
+
+def _scenarios(layout, coin, tag, first_batch):
     known = [(percent, layout.inputs * percent // 100) for percent in (0, 10, 40, 90)]
     known.append((None, min(layout.inputs, layout.assumed_known)))
-    stream = Stream("parmix v3 known inputs", coin + bytes([track_number]) + u32(0))
+    stream = Stream("parmix v3 known inputs", coin + tag)
     return [_scenario(layout, first_batch, percent, K, _unknown_rows(layout, stream, K)) for percent, K in known]
+
+
+def _take_off_leaks(scenario, leaking):
+    def with_unknowns(figures):
+        return [batch for batch in figures["batches"] if batch["unknown_outputs"] > 0]
+
+    def take_off(figures, field, leaking_figures):
+        ideal = leaking["ideal_entropy_bits"]
+        leak = ideal - min([ideal, *(one[field] for one in leaking_figures)])
+        figures[field] = max(0.0, figures[field] - leak)
+
+    take_off(scenario, "worst_sender_entropy_bits", [leaking])
+    for batch in with_unknowns(scenario):
+        take_off(batch, "entropy_bits", with_unknowns(leaking))
+        take_off(batch, "min_entropy_bits", with_unknowns(leaking))
+        batch["effective_set"] = 2 ** batch["entropy_bits"]
 
 
 def _unknown_rows(layout, stream, wanted):
@@ -58,9 +83,10 @@ def result_of(state, outcome, count):
     """`count(mix)` counts the rows of a track that is published."""
 
     def report(mix):
+        released = [earlier.tag for earlier in mix.earlier if earlier.is_released]
         return {
             "tally": tally(mix.track.form, count(mix)),
-            "anonymity": anonymity(mix.layout, mix.coin, mix.track.number, mix.batches.start),
+            "anonymity": anonymity(mix.layout, mix.coin, mix.tag, mix.batches.start, released),
         }
 
     result = {"round": state.manifest.round.hex(), "inputs": len(state.inputs)}
@@ -76,6 +102,8 @@ def result_of(state, outcome, count):
         result["extensions"] = state.extensions
     if state.roll.is_changed():
         result["changes"] = state.roll.counts() | {"inputs": state.inputs_with_new_keys}
+    if outcome.remixes:
+        result["remixes"] = outcome.remixes
     return result
 
 

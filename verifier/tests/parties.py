@@ -94,6 +94,13 @@ class Parties:
         consents = [u16(s) + server_signature(self.round, "parmix v3 extension", s, u64(cutoff)) for s in signers]
         return server, b"\x08" + u64(cutoff) + u32(len(consents)) + b"".join(consents)
 
+    def remix_consent(self, server, batch, blob, time=0, length=None):
+        body = u32(batch) + digest(blob) + u64(len(blob) if length is None else length) + u64(time)
+        return u16(server) + body + server_signature(self.round, "parmix v3 remix", server, body)
+
+    def remix(self, server, consents):
+        return server, b"\x0a" + u32(len(consents)) + b"".join(consents)
+
     def expose(self, server, *offers):
         signed = [one.encoding + server_signature(self.round, "parmix v3 statement", *one.stated()) for one in offers]
         return server, b"\x09" + u16(offers[0].author) + b"".join(signed)

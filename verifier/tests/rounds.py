@@ -8,7 +8,7 @@ from parmix_verifier.entries import ciphertext_of
 from parmix_verifier.group import G, mul, sub
 from parmix_verifier.hashing import Transcript, digest, tagged
 from parmix_verifier.keygen import Keys
-from parmix_verifier.layout import Layout
+from parmix_verifier.layout import Layout, attempt_tag
 from parmix_verifier.result import anonymity
 from parmix_verifier.shuffle import start_transcript
 
@@ -48,11 +48,13 @@ class Round:
 class Mixed:
     """Server `k` takes step `k`. Batches count from 0 here, and `first` is the number of the first."""
 
-    def __init__(self, whole, track, first):
+    def __init__(self, whole, track, first, attempt=0, released=()):
+        """`released` are the numbers of the earlier attempts that were released."""
         self.whole, self.first, self.layout = whole, first, whole.layout
         self.keys = Keys(whole.parties.round, mul(SECRET, G), [])
-        self.anonymity = anonymity(self.layout, whole.coin, track.number, first)
-        assigned = self.layout.assignment(whole.coin, track.number)
+        tag, *released = (attempt_tag(track.number, number) for number in (attempt, *released))
+        self.anonymity = anonymity(self.layout, whole.coin, tag, first, released)
+        assigned = self.layout.assignment(whole.coin, tag)
         self.rows = [b"".join(ciphertext_of(whole.inputs[n], track) for n in batch) for batch in assigned]
         self.shuffles, self.entries, inputs = [], [], [[] for _ in assigned]
         for step in range(4):

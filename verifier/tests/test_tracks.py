@@ -90,10 +90,13 @@ class Tracks(TwoTracks):
         beyond = Offer(0, shuffle_task(0, 4), self.round.input_name(self.answers.rows), self.false_shuffle(0, 0).blobs)
         self.assert_flaw(self.record([self.answers.entries, [beyond.stated()]], 1), "entry", [0])
 
-    def test_the_comments_cannot_be_exposed_before_they_are_due(self):
-        exposure = self.parties.expose(1, self.false_shuffle(2, batch=1), self.false_shuffle(2, batch=1, filler=1))
-        self.assert_both(0, None, self.record([[*self.publishing(0), exposure]], 1))
-        self.assert_flaw(self.record([[exposure]], 1), "entry", [1])
+    def test_the_comments_are_shuffled_at_once_and_their_shares_are_due_only_after_the_answers(self):
+        name = self.round.input_name(self.comments.rows)
+        shares = [Offer(2, share_task(1), name, [bytes([filler]) * 160]) for filler in (0, 1)]
+        for entry in shares[0].stated(), self.parties.expose(1, *shares):
+            self.assert_both(0, None, self.record([self.comments.entries, [*self.publishing(0), entry]], 1))
+            too_early = self.record([self.comments.entries, [*self.answers.entries, entry]], 1)
+            self.assert_flaw(too_early, "entry", [entry[0]])
 
 
 class StrictSecrecy(TwoTracks):

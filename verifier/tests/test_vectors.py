@@ -11,7 +11,7 @@ from parmix_verifier.encoding import Reader, integer, pieces, u32
 from parmix_verifier.errors import Refused, refusal
 from parmix_verifier.group import G, mul
 from parmix_verifier.hashing import Stream, Transcript, digest, tagged
-from parmix_verifier.layout import Layout, permutation
+from parmix_verifier.layout import Layout, attempt_tag, permutation
 from parmix_verifier.manifest import Manifest
 from parmix_verifier.roll import Roll
 from parmix_verifier.tally import tally_blob
@@ -245,5 +245,6 @@ class Vectors(unittest.TestCase):
             layout = Layout(v["inputs"], v["assumed_known"], v["min_cell"], v["batches"])
             every = range(layout.batches)
             self.assertEqual([[layout.dealt(i, j) for j in every] for i in every], v["dealt"])
-            self.assertEqual([list(rows[:5]) for rows in layout.assignment(x(v["coin"]), 0)], v["first_assigned"])
+            assigned = layout.assignment(x(v["coin"]), attempt_tag(0, 0))
+            self.assertEqual([list(rows[:5]) for rows in assigned], v["first_assigned"])
             result.check_agrees(v["anonymity"], result.anonymity(layout, x(v["coin"]), 0, 0))
