@@ -247,4 +247,4 @@ class Vectors(unittest.TestCase):
             self.assertEqual([[layout.dealt(i, j) for j in every] for i in every], v["dealt"])
             assigned = layout.assignment(x(v["coin"]), attempt_tag(0, 0))
             self.assertEqual([list(rows[:5]) for rows in assigned], v["first_assigned"])
-            result.check_agrees(v["anonymity"], result.anonymity(layout, x(v["coin"]), 0, 0))
+            result.check_agrees(v["anonymity"], result.anonymity(layout, x(v["coin"]), attempt_tag(0, 0), 0))
