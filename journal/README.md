@@ -20,6 +20,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [naming-winners](naming-winners.md): Meek's method from a library, outside the record, with ties by lot
 - [ballot-encoding](ballot-encoding.md): bit fields that give each ballot exactly one plaintext
 - [two-tracks](two-tracks.md): mixing comments apart from answers, and why the answers may be decrypted first
+- [remix](remix.md): mixing a track again when three liars and a lost disk have taken a blob of its record
 - [anonymity-report](anonymity-report.md): figures that anyone can recompute, from a known set drawn by the coin
 
 ## The board

@@ -1,5 +1,7 @@
 # Reading the code as an attacker
 
+Since 2027-01-05 a [remix](remix.md) mends the loss of a blob to three liars and one disk.
+
 One reading, of well under an hour, by someone who had written none of it. The attacker holds three servers, perhaps a
 witness, the network's timing and many credentials. Read: the state machine, the schedule, the ledger, the mixer, blob
 transfer, intake, the board around the engine, the record's verifier, the client, and the code written for speed. Not read:

@@ -1,5 +1,7 @@
 # Comments apart from answers
 
+Since 2027-01-05 the tracks may be mixed side by side: see [remix](remix.md).
+
 **The problem.** Each output showed a member's answers beside their comment. A comment that gives its author away gave their vote
 away, and a buyer could ask for a code word in it. `with_comments_together_the_same_attacker_reads_every_answer` plays that: an attacker
 who knows who wrote each comment reads every answer. With comments apart, none of its four strategies beats a guess from the tally.

@@ -8,13 +8,14 @@ pub mod bundle;
 pub mod shortage;
 pub mod traffic;
 
-use parmix_crypto::{Digest, RoundId, ServerId};
+use parmix_crypto::{BatchId, Digest, RoundId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::traffic::Received;
 use parmix_protocol::{
     Consent, Extension, ExtensionState, GiveUp, OfferId, Progress, Signed, Stage, Task, Track,
-    chain::NodeId, result::Blame,
+    chain::NodeId,
+    result::{Blame, RemixReport, TalliesDiffer},
 };
 
 /// An answer that is not final: try again, or try another node.
@@ -180,8 +181,17 @@ pub struct Status {
     /// A height at which it has seen the board fork. It then does no more work, and serves the evidence
     /// at `/v1/fork`.
     pub forked_at: Option<u64>,
-    /// The last block of the record, once the round has ended.
+    /// The last block of the latest record, once the round has ended.
     pub end_height: Option<u64>,
+    /// The hashes of the blobs that some server has named as lost, and that this one lacks too. If a majority
+    /// lacks one for ten minutes, its track is mixed again.
+    pub missing: Vec<Digest>,
+    /// Each time that a track has been mixed again.
+    pub remixes: Vec<RemixReport>,
+    /// Whether a remix is under way. Any earlier result stands meanwhile.
+    pub remixing: bool,
+    /// Set if a remix came to other totals than an earlier attempt.
+    pub tallies_differ: Vec<TalliesDiffer>,
     /// Its own copy of the record.
     pub mirror: Mirror,
     /// What it has used since it started.
@@ -191,7 +201,7 @@ pub struct Status {
 }
 
 /// Where the round's latest records end. A remix leads to a later one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Records {
     /// How many remixes the board has had.
     pub remixes: u32,
@@ -253,6 +263,8 @@ pub const LOST_SECRET: &str = "this server lacks the round's secret, so it canno
 /// How far one batch has come.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct BatchStatus {
+    /// Its number.
+    pub batch: BatchId,
     /// Its track.
     pub track: Track,
     /// Its ciphertexts.

@@ -8,7 +8,7 @@ use parmix_protocol::{
 
 use crate::{
     drain::{holdings::HeldList, reports::Report},
-    peers::Announcement,
+    peers::{Announcement, Appeal},
 };
 
 /// The most bytes of submissions in one message.
@@ -48,6 +48,8 @@ pub enum Gossip {
     Changes(Vec<SignedChange>),
     /// How the sender's downloads stand.
     Downloads(Announcement),
+    /// The sender, a server, lacks a blob of the record.
+    Appeal(Appeal),
 }
 
 impl Gossip {

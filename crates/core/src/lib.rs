@@ -12,7 +12,7 @@
 //! | [`gossip`], [`fork`] | what nodes tell each other, and what follows from a fork | [`fork::keep`], for evidence of one |
 //! | [`peers`] | who is absent, whether the link is full, whom to ask for a blob | [`Peers`](peers::Peers), for each heartbeat and download |
 //! | [`scheduler`] | which server does each duty, and when another takes over | nothing: the mixer asks it |
-//! | [`mixer`] | which jobs to start, blobs to fetch and statements to send | [`Mixer::poll`](mixer::Mixer::poll), after any change |
+//! | [`mixer`] | which jobs to start, blobs to fetch and statements to send, and when to consent to a remix | [`Mixer::poll`](mixer::Mixer::poll), after any change |
 //! | [`worker`] | nothing. It does [`job`]s, with the round secret and the [`disk`] | [`Worker::run`](job::Worker::run), on other threads |
 //!
 //! # From a task to an accepted offer

@@ -1,6 +1,6 @@
 //! Every constant that tunes failure detection, downloads and the scheduler, each with its reason.
 //!
-//! No promise but speed rests on them. A timeout that is too short makes servers repeat each other's
+//! With one exception, no promise but speed rests on them. A timeout that is too short makes servers repeat each other's
 //! work, and one that is too long makes the round wait.
 
 /// When a node takes a peer for absent.
@@ -132,4 +132,21 @@ pub mod repeat {
     pub const STATEMENT_MS: u64 = 500;
     /// A server that has lacked blobs for this long computes its own again, in case no peer has them.
     pub const LOST_BLOB_MS: u64 = 30_000;
+}
+
+/// When a server consents to a remix.
+pub mod remix {
+    /// It tries this long to fetch a blob. That outlasts any restart, and the largest blob on the thinnest link.
+    /// Unlike the other constants here, this one bears on a promise: T faults alone must cause no remix.
+    pub const PATIENCE_MS: u64 = 600_000;
+    /// It names a blob to the others after asking for it for this fraction of its patience.
+    pub const NAMING_DIVISOR: u64 = 10;
+    /// A named blob goes ahead of all other downloads after this fraction.
+    pub const URGENT_DIVISOR: u64 = 2;
+    /// Its own lost work is computed again after this fraction at the latest, so that this comes before a remix.
+    pub const REDO_DIVISOR: u64 = 4;
+    /// How often it repeats the name and its consents.
+    pub const APPEAL_MS: u64 = 500;
+    /// A peer's word holds for this long, so that a few may be lost or delayed.
+    pub const APPEAL_NEWS_MS: u64 = 10_000;
 }

@@ -9,8 +9,9 @@ use parmix_conformance::{Plan, Play};
 use parmix_core::{
     disk::{Disk, Note},
     job::Job,
-    mixer::Mixer,
+    mixer::{Losses, Mixer},
     peers::Contact,
+    tuning::remix::PATIENCE_MS,
 };
 use parmix_crypto::{BatchId, Digest, ServerId, Step};
 use parmix_protocol::{Blob, OfferId};
@@ -69,7 +70,12 @@ fn an_offer_that_the_round_waits_for_is_checked_before_older_ones_that_are_beate
             play.say(server as u16, winner.vouch(server as u16));
         }
     }
-    let mut mixer = Mixer::new(ServerId(3), Arc::new(HoldsAll));
+    let losses = Losses::new(
+        ServerId(3),
+        parmix_conformance::Parties::node_key(ServerId(3).into()),
+        PATIENCE_MS,
+    );
+    let mut mixer = Mixer::new(ServerId(3), Arc::new(HoldsAll), losses);
     assert_eq!(next_check(&mut mixer, &play, 100).author, ServerId(1));
 
     let awaited = play.shuffle(0, 0, 0);

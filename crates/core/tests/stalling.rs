@@ -77,7 +77,7 @@ impl Stall {
         self.now_ms += TICK_MS;
         let present = self.play.round().servers().collect();
         let starved = self.peers.contact(true, self.now_ms).starved;
-        let contact = Contact { in_step: true, present, congested: false, starved };
+        let contact = Contact { in_step: true, present, starved, ..Contact::default() };
         self.scheduler.update(self.state.progress(), &contact, self.now_ms);
     }
 

@@ -1,12 +1,14 @@
 //! `result.json`: what a round came to. Nothing in it is signed, because all of it follows from the
 //! board and the outputs.
 
+use std::collections::BTreeSet;
+
 use parmix_crypto::{Digest, RoundId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blamed, Blob, Changes, Ending, Evidence, Extension, Mix, MixTrack, Progress, Remixed, Task,
-    Track,
+    Attempt, Blamed, Blob, Changes, Ending, Evidence, Extension, Mix, MixTrack, Progress, Remixed,
+    Task, Track,
     anonymity::{self, Scenario},
     tally::Tally,
 };
@@ -66,6 +68,50 @@ impl RemixReport {
             servers: servers.clone(),
             decrypted: replaced.may_decrypt(),
         }
+    }
+}
+
+/// Two attempts at one track that were published with different totals, which takes more than T liars.
+///
+/// It is no part of a result, since a record need not hold the earlier tallies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct TalliesDiffer {
+    /// The track.
+    pub track: Track,
+    /// The number of the earlier attempt.
+    pub attempt: u32,
+    /// Who signed for its tallies.
+    pub signers: Vec<ServerId>,
+    /// Who signed for those of the latest attempt, whose record shows whether they are right.
+    pub later_signers: Vec<ServerId>,
+}
+
+impl TalliesDiffer {
+    /// Compares each published attempt that a remix has replaced with the latest, if `read` has their tallies.
+    pub fn find<B: AsRef<[u8]>>(mix: &Mix, read: impl Fn(Blob) -> Option<B>) -> Vec<Self> {
+        let total = |attempt: &Attempt| {
+            let (form, mut signers) = (attempt.track().form(), BTreeSet::new());
+            let mut total = Tally::new(form);
+            for batch in attempt.track().layout().batch_ids() {
+                let output = attempt.accepted_offer(Task::Output { batch })?;
+                total =
+                    total.merge(Tally::from_bytes(form, read(output.held_at(1)?.blob)?.as_ref())?);
+                signers.extend(output.vouchers());
+            }
+            Some((total, Vec::from_iter(signers)))
+        };
+        let mut found = Vec::new();
+        for earlier in mix.remixes().iter().map(|remix| remix.replaced.as_ref()) {
+            let (track, attempt) = (earlier.track().name(), earlier.track().layout().attempt());
+            let latest = mix.attempts().find(|it| it.track().name() == track);
+            if let Some(((first, signers), (last, later_signers))) =
+                total(earlier).zip(latest.and_then(total))
+                && first != last
+            {
+                found.push(Self { track, attempt, signers, later_signers });
+            }
+        }
+        found
     }
 }
 

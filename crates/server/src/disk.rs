@@ -23,6 +23,7 @@ pub struct Files {
     journal: PathBuf,
     /// The length of each blob's file.
     held: RwLock<HashMap<Digest, u64>>,
+    held_at_start: HashSet<Digest>,
     /// Blobs whose last read failed. Their files stay, but they do not count as held until a read succeeds.
     unreadable: Mutex<HashSet<Blob>>,
     /// Copies of stored blobs, newest first.
@@ -63,6 +64,7 @@ impl Files {
             damaged: data_dir.join("damaged"),
             releases,
             journal,
+            held_at_start: held.keys().copied().collect(),
             held: RwLock::new(held),
             unreadable: Mutex::default(),
             cache: Mutex::default(),
@@ -97,11 +99,21 @@ impl Files {
         });
     }
 
-    /// Deletes every blob but those in `keep`, and empties the cache.
-    pub fn retain(&self, keep: &HashSet<Blob>) {
+    /// The blobs that this process has stored. One that was there when it started may belong to blocks that it
+    /// has yet to catch up on.
+    pub fn stored_since_start(&self) -> Vec<Digest> {
+        self.held
+            .read()
+            .keys()
+            .filter(|digest| !self.held_at_start.contains(digest))
+            .copied()
+            .collect()
+    }
+
+    /// Deletes these blobs, and empties the cache.
+    pub fn discard(&self, unwanted: &HashSet<Digest>) {
         self.cache.lock().clear();
-        let keep: HashSet<Digest> = keep.iter().map(|blob| blob.digest).collect();
-        let unwanted = Vec::from_iter(self.held.write().extract_if(|it, _| !keep.contains(it)));
+        let unwanted = Vec::from_iter(self.held.write().extract_if(|it, _| unwanted.contains(it)));
         for (digest, _) in unwanted {
             // A file that stays is only wasted space.
             let _ = fs::remove_file(self.path(digest));
@@ -273,7 +285,7 @@ mod tests {
         let (_dir, files, blob) = store_with(b"a who");
         assert!(!files.holds(blob));
         files.write(blob, b"a whole blob").unwrap();
-        files.retain(&HashSet::from([blob]));
+        files.discard(&HashSet::from([Digest::of(b"a who")]));
         assert_eq!(files.read(blob).unwrap(), &b"a whole blob"[..]);
     }
 }

@@ -215,7 +215,8 @@ impl fmt::Display for Words<'_> {
         if !status.batches.is_empty() {
             writeln!(f, "  Who did each step (* took it over, ? is under way):")?;
         }
-        for (number, batch) in status.batches.iter().enumerate() {
+        for batch in &status.batches {
+            let number = batch.batch.0;
             let steps: String = batch.steps.iter().map(cell).collect();
             writeln!(f, "  batch {number:>3} {steps} output {}", cell(&batch.output).trim_end())?;
         }
@@ -240,6 +241,35 @@ impl fmt::Display for Words<'_> {
         }
         if !status.absent.is_empty() {
             writeln!(f, "  Not heard from: {}", node_names(round, status.absent.iter().copied()))?;
+        }
+        for blob in &status.missing {
+            writeln!(
+                f,
+                "  MISSING: blobs/{blob}. If no node serves it within ten minutes, its track is mixed again."
+            )?;
+        }
+        for remix in &status.remixes {
+            let signers = node_names(round, remix.servers.iter().copied());
+            writeln!(
+                f,
+                "  The {} were sent to be mixed again by {signers}: the {} was lost.",
+                remix.track, remix.task
+            )?;
+        }
+        if status.remixing {
+            writeln!(
+                f,
+                "  A REMIX IS UNDER WAY. Any earlier result stands. Do not retire the round yet."
+            )?;
+        }
+        for differ in &status.tallies_differ {
+            let [earlier, later] = [&differ.signers, &differ.later_signers]
+                .map(|it| node_names(round, it.iter().copied()));
+            writeln!(
+                f,
+                "  THE TALLIES DIFFER: {earlier} signed other totals of the {} than {later} did after the remix.",
+                differ.track
+            )?;
         }
         for blame in &status.blamed {
             writeln!(f, "  Blamed: {} {}", node_name(round, blame.server), blame.evidence)?;

@@ -92,6 +92,15 @@ async fn stage(folder: &RoundFolder) -> Option<Stage> {
     stages.into_iter().nth_back(client.round().threshold() - 1)
 }
 
+/// Whether T+1 nodes say that a remix is under way or in sight, so that liars alone cannot put off retiring.
+async fn awaits_remix(folder: &RoundFolder) -> bool {
+    let Some(round) = folder.manifest().ok().filter(|_| !folder.is_retired()) else { return false };
+    let Ok(client) = Client::new(Arc::new(round), vec![], Options::default()) else { return false };
+    let statuses = client.statuses().await.into_iter().flatten();
+    statuses.filter(|it| it.remixing || !it.missing.is_empty()).count()
+        >= client.round().threshold()
+}
+
 /// Why a proposal is no longer worth approving. A restored node hears again of last week's rounds.
 fn is_over(folder: &RoundFolder, stage: Option<Stage>) -> Option<&'static str> {
     stage.filter(|&it| it >= Stage::Published && !folder.is_approved()).map(standing)
@@ -172,6 +181,11 @@ pub fn retire(args: &Retire) -> Result<ExitCode> {
         let record =
             Record::open(record).context("the record does not show that the round ended")?;
         source::expect(record.round(), Some(round.id()))?;
+        ensure!(
+            args.unfinished || !source::block_on(async { Ok(awaits_remix(&round).await) })?,
+            "the nodes have lost part of the record, and a remix needs this secret; wait until `parmix status` \
+             shows no remix and nothing missing, or give --unfinished"
+        );
     } else if round.is_approved() && !round.is_retired() {
         ensure!(
             args.unfinished,

@@ -16,6 +16,7 @@ impl Ledger {
     /// Whether a block after `pending` would carry an entry or pass a deadline. All through the drain
     /// it says yes, since the grace runs only while blocks become final.
     pub fn has_work(&self, pending: &[Arc<Block>], now_ms: u64) -> bool {
+        self.statements.lock().drop_lapsed(now_ms);
         let snapshot = self.snapshot();
         let pending = above(pending, snapshot.height);
         let passed = |deadline| pending.clone().any(|block| block.header().time_ms >= deadline);
@@ -38,6 +39,7 @@ impl Ledger {
     ///
     /// Call [`Ledger::save_extensions`] before the proposal leaves.
     pub fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
+        self.statements.lock().drop_lapsed(now_ms);
         let state = self.state.read();
         let Some(mut draft) = draft_after(&state, pending) else {
             return Proposal { time_ms: now_ms, entries: Vec::new() };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parmix_crypto::ServerId;
-use parmix_protocol::{Entry, Invalid, Signed, State, Statement};
+use parmix_protocol::{CONSENT_LIFE_MS, Entry, Invalid, Signed, State, Statement};
 
 use super::sightings::Sightings;
 
@@ -67,6 +67,13 @@ impl StatementPool {
         }
     }
 
+    /// Drops the remixes whose consents are too old to propose.
+    pub(super) fn drop_lapsed(&mut self, now_ms: u64) {
+        for queue in self.queues.values_mut() {
+            queue.retain(|waiting| !has_lapsed(&waiting.entry, CONSENT_LIFE_MS, now_ms));
+        }
+    }
+
     /// The statements that are valid on the final state.
     pub(super) fn valid(&self) -> impl Iterator<Item = &Waiting> {
         self.queues.values().flatten().filter(|waiting| waiting.valid)
@@ -79,10 +86,21 @@ impl StatementPool {
     }
 }
 
+/// Whether `entry` is a remix with a consent that is dated more than `life_ms` from now.
+pub(super) fn has_lapsed(entry: &Entry, life_ms: u64, now_ms: u64) -> bool {
+    let Entry::Statement(Signed { body: Statement::Remix(remix), .. }) = entry else {
+        return false;
+    };
+    remix.earliest_ms().abs_diff(now_ms) > life_ms
+}
+
 impl Waiting {
     /// Checks the statement against `state` again, and returns whether it is worth keeping.
     fn review(&mut self, state: &State) -> bool {
-        let verdict = state.draft().apply(&self.entry);
+        // It waits for the next block. A remix is not valid in the block of the result.
+        let mut draft = state.draft();
+        draft.begin_block(0);
+        let verdict = draft.apply(&self.entry);
         self.valid = verdict.is_ok();
         match verdict {
             Ok(()) => true,

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use parmix_protocol::{
-    Entry, Progress,
+    CONSENT_LIFE_MS, Entry, Progress,
     chain::{Block, Verdict},
 };
 
-use super::{Ledger, draft_after, intake::Intake, pool::Source};
+use super::{Ledger, draft_after, intake::Intake, pool::Source, statements::has_lapsed};
 use crate::drain::{Cutoff, reports::Drained};
 
 /// A block can overtake the reports and relays that justify it. A voter waits this long for them, and
@@ -29,7 +29,7 @@ impl Ledger {
     ///
     /// A quorum holds honest voters. So no deadline passes before their clocks reach it, the seal waits
     /// for the [drain](crate::drain), and no late submission gets in. A block's time is checked in no
-    /// other way, so a wrong clock stops mattering at the seal.
+    /// other way, so after the seal a wrong clock matters only to a remix.
     ///
     /// Call [`Ledger::save_extensions`] before the vote leaves.
     pub fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
@@ -37,6 +37,11 @@ impl Ledger {
             Ok(effect) => effect,
             Err(verdict) => return verdict,
         };
+        // Liars must not keep a majority's consents for a time when the blob is back. Voters allow twice the age
+        // that leaders do, so that their clocks need not agree.
+        if effect.entries.iter().any(|entry| has_lapsed(entry, 2 * CONSENT_LIFE_MS, now_ms)) {
+            return Verdict::Reject;
+        }
         match self.intake.lock().timeliness(block, &effect, now_ms) {
             Verdict::Accept => {}
             verdict => return verdict,

@@ -5,6 +5,7 @@
 
 mod ahead;
 mod fetching;
+mod losses;
 mod repair;
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
     sync::Arc,
 };
 
+pub use losses::Losses;
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task};
 use repair::Repair;
@@ -21,9 +23,9 @@ pub use repair::owed;
 use crate::{
     disk::Disk,
     job::{Job, JobError},
-    peers::Contact,
+    peers::{Appeal, Contact},
     scheduler::{Duty, Queue, Scheduler},
-    tuning::{repeat, timeout::FLOOR_MS},
+    tuning::{remix::REDO_DIVISOR, repeat, timeout::FLOOR_MS},
 };
 
 /// What a node should do now.
@@ -36,6 +38,10 @@ pub struct Plan {
     pub start: Vec<(Job, Option<Queue>)>,
     /// Statements to sign and send to every node.
     pub post: Vec<Statement>,
+    /// To send to every node.
+    pub appeal: Option<Appeal>,
+    /// The blobs that some server has named as lost, and that this one lacks. A remix may follow.
+    pub missing: Vec<Held>,
 }
 
 /// The outcome of a job.
@@ -49,6 +55,7 @@ pub struct Mixer {
     me: ServerId,
     disk: Arc<dyn Disk>,
     scheduler: Scheduler,
+    losses: Losses,
     /// The scheduler's clock. It stops while this node sees no blocks, so that nobody seems late then.
     scheduler_ms: u64,
     polled_ms: u64,
@@ -68,11 +75,12 @@ pub struct Mixer {
 
 impl Mixer {
     /// A mixer for server `me`, as after any start.
-    pub fn new(me: ServerId, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(me: ServerId, disk: Arc<dyn Disk>, losses: Losses) -> Self {
         Self {
             me,
             disk,
             scheduler: Scheduler::new(Some(me)),
+            losses,
             scheduler_ms: 0,
             polled_ms: 0,
             whole_ms: 0,
@@ -132,6 +140,7 @@ impl Mixer {
             // dropped, they would start again from nothing with the next block, and stall the board again.
             plan.fetch.extend(self.fetching.iter().cloned());
         }
+        self.losses.poll(progress, contact, self.disk.as_ref(), elapsed_ms, &mut plan);
         plan.fetch.retain(|held| !self.disk.holds(held.blob));
         plan
     }
@@ -198,7 +207,8 @@ impl Mixer {
         }
         let Some((mix, mut repair)) = progress.mix().zip(repair) else { return Default::default() };
         // One timer serves all blobs, so that a chain of lost shuffles costs one wait.
-        if now_ms >= self.whole_ms + repeat::LOST_BLOB_MS {
+        let wait_ms = repeat::LOST_BLOB_MS.min(self.losses.patience_ms() / REDO_DIVISOR);
+        if now_ms >= self.whole_ms + wait_ms {
             repair.add_unserved();
         }
         // A node that is catching up redoes nothing: a task that looks due may have been done long ago.

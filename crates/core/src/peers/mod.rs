@@ -24,12 +24,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use download::Request;
 use downloads::Downloads;
 pub use link::Link;
-use parmix_crypto::Step;
-use parmix_protocol::{Blob, Held, Mix, Progress, Round, Task, chain::NodeId};
+use parmix_crypto::{ServerId, Step};
+use parmix_protocol::{Blob, Held, Loss, Mix, Progress, Round, Task, chain::NodeId};
 pub use pieces::{PieceSet, Pieces};
-pub use presence::{Contact, Presence};
+pub use presence::{Appeal, Contact, Presence};
 
-use crate::tuning::download::{MOST_ANNOUNCED, STARVED_NEWS_MS};
+use crate::tuning::{
+    download::{MOST_ANNOUNCED, STARVED_NEWS_MS},
+    remix::APPEAL_NEWS_MS,
+};
 
 /// What a node tells the others of its downloads for the mix.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -53,14 +56,20 @@ pub struct Peers {
     downloads: Downloads,
     /// When each peer last announced, and the blobs that it was starved of.
     starved: BTreeMap<NodeId, (u64, Vec<Blob>)>,
+    /// Each server's last appeal, and when it came.
+    appeals: BTreeMap<ServerId, (u64, Appeal)>,
+    /// Every blob that this node is downloading.
+    wanted: Vec<Loss>,
+    round: Arc<Round>,
 }
 
 impl Peers {
     /// The view of node `me`, as after any start.
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let downloads = Downloads::new(me, round.nodes());
-        let (link, auditors, starved) = Default::default();
-        Self { presence: Presence::new(round, me), link, auditors, me, downloads, starved }
+        let (link, auditors, starved, appeals, wanted) = Default::default();
+        let presence = Presence::new(round.clone(), me);
+        Self { presence, link, auditors, me, downloads, starved, appeals, wanted, round }
     }
 
     /// What the scheduler needs to know, given whether this node has caught up.
@@ -69,7 +78,19 @@ impl Peers {
         let heard = recent.flat_map(|(&peer, (_, blobs))| blobs.iter().map(move |&it| (peer, it)));
         let own = self.downloads.starved(now_ms).map(|blob| (self.me, blob));
         let starved = heard.chain(own).collect();
-        Contact { starved, ..self.presence.contact(&self.link, caught_up, now_ms) }
+        let mut appeals = BTreeMap::new();
+        for (&server, (at_ms, appeal)) in &self.appeals {
+            if now_ms < at_ms + APPEAL_NEWS_MS {
+                appeals.insert(server, appeal.clone());
+            }
+        }
+        let downloads = self.wanted.clone();
+        Contact {
+            starved,
+            appeals,
+            downloads,
+            ..self.presence.contact(&self.link, caught_up, now_ms)
+        }
     }
 
     /// The other nodes that have not been heard from lately.
@@ -87,6 +108,9 @@ impl Peers {
         others: &[Held],
         now_ms: u64,
     ) -> BTreeSet<Request> {
+        let wanted = for_mix.iter().chain(others);
+        self.wanted =
+            wanted.map(|held| Loss { batch: held.task.batch(), blob: held.blob }).collect();
         self.downloads.poll((for_mix, others), &self.absent(now_ms), now_ms)
     }
 
@@ -135,6 +159,17 @@ impl Peers {
         let pieces = self.downloads.pieces_to_announce();
         let starved = Vec::from_iter(self.downloads.starved(now_ms));
         (pieces.len() + starved.len() > 0).then_some(Announcement { pieces, starved })
+    }
+
+    /// Takes a peer's appeal, and returns whether an honest node could have sent it.
+    pub fn hear_appeal(&mut self, from: NodeId, appeal: Appeal, now_ms: u64) -> bool {
+        let Some(server) = self.round.as_server(from) else { return false };
+        // A server pursues one blob for each server.
+        let fits = appeal.consents.len() <= self.round.server_count();
+        if fits {
+            self.appeals.insert(server, (now_ms, appeal));
+        }
+        fits
     }
 
     /// Takes a peer's announcement.

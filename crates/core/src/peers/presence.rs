@@ -7,8 +7,9 @@ use std::{
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::ServerId;
-use parmix_protocol::{Blob, Round, chain::NodeId};
+use parmix_protocol::{Blob, Loss, RemixConsent, Round, Signed, chain::NodeId};
 
 use super::link::Link;
 use crate::tuning::presence::{
@@ -28,6 +29,21 @@ pub struct Contact {
     pub congested: bool,
     /// Who says that it cannot get which blob, itself included.
     pub starved: BTreeSet<(NodeId, Blob)>,
+    /// The blobs that it is downloading, for any purpose.
+    pub downloads: Vec<Loss>,
+    /// What other servers have lately said of lost blobs.
+    pub appeals: BTreeMap<ServerId, Appeal>,
+    /// Its clock, by which it dates its consent to a remix. The driver fills this in.
+    pub clock_ms: u64,
+}
+
+/// What a server tells the others while it lacks a blob that some server has named.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Appeal {
+    /// The blob that it names itself.
+    pub missing: Option<Loss>,
+    /// Its own consents to a remix, unchecked.
+    pub consents: Vec<Signed<RemixConsent>>,
 }
 
 /// One node's failure detector.
@@ -137,7 +153,7 @@ impl Presence {
             in_step: caught_up && self.board_moves(now_ms),
             present: self.round.servers().filter(can_work).collect(),
             congested: link.is_full() || board_is_slow,
-            starved: BTreeSet::new(),
+            ..Contact::default()
         }
     }
 

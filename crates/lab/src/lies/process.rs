@@ -25,7 +25,10 @@ use parmix_board::{
     App, Board, Config, Proposal, Verdict,
     lab::{self, Outlet},
 };
-use parmix_core::{disk::Disk, gossip::Gossip, job::Worker, ledger::Ledger, worker::Honest};
+use parmix_core::{
+    disk::Disk, gossip::Gossip, job::Worker, ledger::Ledger, tuning::remix::PATIENCE_MS,
+    worker::Honest,
+};
 use parmix_crypto::{Digest, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Refusal, Round, Signed, Submission,
@@ -61,6 +64,9 @@ pub struct Args {
     /// The other dishonest servers
     #[arg(long, value_delimiter = ',', value_name = "SERVERS")]
     accomplices: Vec<u16>,
+    /// How long to try to fetch a blob before consenting to a remix. `parmix` always waits ten minutes
+    #[arg(long, value_name = "MS", default_value_t = PATIENCE_MS)]
+    remix_after_ms: u64,
 }
 
 /// Runs the node until it is stopped. It lies in every round of which it has the secret.
@@ -74,7 +80,7 @@ pub fn run(args: Args) -> Result<()> {
     let wire = move |joined: &Joined| -> Box<dyn Wiring> {
         let Some(secret) = joined.round_secret.clone().filter(|_| !args.timed_lies.is_empty())
         else {
-            return Box::new(AnyWitnesses);
+            return Box::new(AnyWitnesses { remix_after_ms: args.remix_after_ms });
         };
         let (me, key) = (ServerId(joined.me.0), SigningKey::from_seed(&joined.key_seed));
         let (lies, accomplices) = (args.timed_lies.clone(), args.accomplices.clone());
@@ -82,23 +88,31 @@ pub fn run(args: Args) -> Result<()> {
             let parts = Parts { me, key: key.clone(), secret: secret.clone(), ledger, disk };
             Liar::new(parts, lies.clone(), accomplices.iter().copied().map(ServerId).collect())
         });
-        Box::new(LiarWiring { make, liar: OnceLock::new(), board: OnceLock::new() })
+        let honest = AnyWitnesses { remix_after_ms: args.remix_after_ms };
+        Box::new(LiarWiring { honest, make, liar: OnceLock::new(), board: OnceLock::new() })
     };
     Ok(parmix_server::serve_with(&options, wire)?)
 }
 
 /// An honest node that waives the witness rule, so that faults can be played on small boards.
-struct AnyWitnesses;
+struct AnyWitnesses {
+    remix_after_ms: u64,
+}
 
 impl Wiring for AnyWitnesses {
     fn admit(&self, _: &Round) -> Result<(), ManifestError> {
         Ok(())
+    }
+
+    fn remix_after_ms(&self) -> u64 {
+        self.remix_after_ms
     }
 }
 
 type MakeLiar = dyn Fn(Arc<Ledger>, Arc<dyn Disk>) -> Liar;
 
 struct LiarWiring {
+    honest: AnyWitnesses,
     make: Box<MakeLiar>,
     liar: OnceLock<Arc<Liar>>,
     board: OnceLock<Board>,
@@ -107,7 +121,11 @@ struct LiarWiring {
 /// The parts of a node are wired in the order of these methods.
 impl Wiring for LiarWiring {
     fn admit(&self, round: &Round) -> Result<(), ManifestError> {
-        AnyWitnesses.admit(round)
+        self.honest.admit(round)
+    }
+
+    fn remix_after_ms(&self) -> u64 {
+        self.honest.remix_after_ms
     }
 
     fn worker(&self, _: Honest, ledger: Arc<Ledger>, disk: Arc<dyn Disk>) -> Arc<dyn Worker> {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use parmix_core::disk::Note;
+use parmix_core::{disk::Note, tuning::remix::PATIENCE_MS};
 use parmix_lab::{
     lies::{Name, TimedLie},
     workload::Disk,
@@ -57,6 +57,12 @@ pub struct Scenario {
     pub thin_links: Option<Links>,
     pub strikes: Vec<Strike>,
     pub demand: Demand,
+    /// How long a server tries to fetch a blob before it consents to a remix.
+    pub remix_after_ms: u64,
+    /// Whether liars name blobs as lost, and consent to every remix.
+    pub liars_appeal: bool,
+    /// The run goes on until this, even if the round has ended.
+    pub watched_until_ms: u64,
 }
 
 /// One side of a network that is cut in two for good. Until the cut, the runs of both sides are the same.
@@ -155,6 +161,8 @@ pub enum Harm {
         peers: Vec<usize>,
         one_way: bool,
     },
+    /// It serves no blob, but goes on working and voting.
+    Withhold,
     /// Half the blobs on its disk rot.
     Rot,
     /// Its operator consents to this later cutoff.
@@ -240,6 +248,9 @@ impl Scenario {
             thin_links: None,
             strikes: Vec::new(),
             demand: Demand::Receipts,
+            remix_after_ms: PATIENCE_MS,
+            liars_appeal: false,
+            watched_until_ms: 0,
         }
     }
 

@@ -256,7 +256,8 @@ impl Watch {
     pub fn is_ready(&self, node: usize, holds: impl Fn(Blob) -> bool) {
         let shuffles = self.judge.shuffles();
         for &id in shuffles.accepted().values() {
-            let owes = shuffles.has_signed(ServerId(node as u16), id)
+            let owes = shuffles.is_current(id.task.batch().0)
+                && shuffles.has_signed(ServerId(node as u16), id)
                 && !self.offers[&id].blobs.iter().copied().all(&holds);
             assert!(!owes || self.scenario.is_liar(node), "node {node} is ready without {id}");
         }

@@ -74,6 +74,11 @@ impl State {
         Self { record_from: height, ..self }
     }
 
+    /// Whether its reader wants only the answers, and they are yet to be published.
+    pub fn awaits_answers(&self) -> bool {
+        self.answers_only && self.record_end().is_none()
+    }
+
     /// The last block of the record that this reader wants, once it has been applied.
     pub fn record_end(&self) -> Option<u64> {
         let may_go_on = self.progress.ending() == Some(&Ending::Published);

@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use parmix_protocol::{
-    Blob, Entry, Invalid, OfferId, Progress, Reason, Roll, Round, State, chain::Block,
-    result::RoundResult,
+    Blob, Entry, Invalid, OfferId, Offered, Progress, Reason, Roll, Round, State, Track,
+    chain::Block, result::RoundResult,
 };
 
 use super::check::{Check, Checked};
@@ -86,12 +86,21 @@ impl Verifier {
 
     /// A check for each offer that has become part of the record since the last call.
     pub fn new_checks(&mut self) -> Vec<Check> {
+        self.new_checks_for(self.state.awaits_answers())
+    }
+
+    /// The same, but for the comments' offers if only the answers are wanted for now.
+    pub fn new_checks_for(&mut self, answers_only: bool) -> Vec<Check> {
         let progress = self.state.progress();
-        let Some(mix) = progress.mix() else { return Vec::new() };
-        let inputs = self.state.inputs();
-        let mix = Arc::new(mix.clone());
-        let new = progress.recorded().into_iter().filter(|it| self.handed_out.insert(it.id()));
-        new.map(|offered| Check::new(mix.clone(), inputs.clone(), offered.id())).collect()
+        let Some(mix) = progress.mix().cloned().map(Arc::new) else { return Vec::new() };
+        let mut checks = Vec::new();
+        for id in progress.recorded().into_iter().map(Offered::id) {
+            let is_comment = mix.track_of(id.task.batch()).name() == Track::Comments;
+            if !(answers_only && is_comment) && self.handed_out.insert(id) {
+                checks.push(Check::new(mix.clone(), self.state.inputs().clone(), id));
+            }
+        }
+        checks
     }
 
     /// Succeeds if the round has ended, and `checked` shows that every accepted offer is right and every

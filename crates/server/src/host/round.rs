@@ -1,15 +1,13 @@
 //! Starting one round from its folder, on what the host lends it.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use parmix_board::{Config, Port, Timeouts};
 use parmix_core::{
+    gossip::Gossip,
     job::{JobError, Worker},
     ledger::Ledger,
-    mixer::Mixer,
+    mixer::{Losses, Mixer, Plan, owed},
     worker::Honest,
 };
 use parmix_crypto::{ServerId, sign::SigningKey};
@@ -35,6 +33,9 @@ use crate::{
     threads::Threads,
     transfer::{self, Arriving, Fetcher},
 };
+
+const CALM_BEFORE_RETIRING_S: u32 = 3;
+const ALONE_MS: u64 = 60_000;
 
 type Wire = dyn Fn(&Joined) -> Box<dyn Wiring> + Send + Sync;
 
@@ -128,8 +129,9 @@ impl RunningRound {
             threads: threads.clone(),
             events: events.clone(),
             meters: Meters { board: board.clone(), gossip_received, fetcher: fetcher.clone() },
-            answers: OnceLock::new(),
-            published: OnceLock::new(),
+            answers: Default::default(),
+            published: Default::default(),
+            tallies_differ: Default::default(),
             mirror: Mirror::new(
                 ledger.clone(),
                 board.clone(),
@@ -157,6 +159,7 @@ impl RunningRound {
             notices: Default::default(),
             turned_away: Default::default(),
             results,
+            missing_blobs: Default::default(),
         });
 
         let mut tasks = JoinSet::new();
@@ -173,7 +176,15 @@ impl RunningRound {
         tasks.spawn(node.fetcher.clone().run());
         tasks.spawn(node.results.clone().run(settings.mirror, settings.verify));
         if let Some((me, worker)) = worker {
-            start_mixing(&node, me, worker, threads.clone(), events, &mut tasks);
+            start_mixing(
+                &node,
+                me,
+                worker,
+                threads.clone(),
+                events,
+                wiring.remix_after_ms(),
+                &mut tasks,
+            );
         }
         tracing::info!(node = %me, "running");
         Ok(Self { node, folder: folder.clone(), tasks, failures })
@@ -213,11 +224,14 @@ impl Drop for RunningRound {
 }
 
 /// Destroys the secret of a round that has ended, a week after its latest cutoff. Until then the secret may be
-/// needed to compute a lost part of the record again.
+/// needed to compute a lost part of the record again, or for a remix.
 async fn retire_in_time(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error> {
     let due_ms = node.round().manifest().times.latest_cutoff_ms + KEPT_AFTER_CUTOFF_MS;
-    while node.results.published.get().is_none() || node.clock.now_ms() < due_ms {
+    // A node that has just started needs a moment to hear of a remix, or of a blob that others lack.
+    let mut calm_s = 0;
+    while calm_s < CALM_BEFORE_RETIRING_S || node.clock.now_ms() < due_ms {
         tokio::time::sleep(Duration::from_secs(1)).await;
+        calm_s = if may_retire(&node) { calm_s + 1 } else { 0 };
     }
     if spawn_blocking(move || folder.retire()).await?? {
         tracing::info!("retired: the round secret is destroyed; now destroy the key of its backup");
@@ -245,6 +259,19 @@ async fn retry_unreadable(node: Arc<Node>) -> Result<(), Error> {
     }
 }
 
+/// Whether the round has a result, and no remix is under way or in sight.
+fn may_retire(node: &Node) -> bool {
+    let progress = node.ledger.snapshot().progress;
+    let owes = node.server().is_some_and(|me| !owed(&progress, me, node.files.as_ref()).is_empty());
+    let lacks_blobs = owes || !node.missing_blobs.borrow().is_empty();
+    // A node whose peers are gone never catches up, and must retire all the same.
+    let knows_the_board = node.caught_up() || node.peers.now_ms() > ALONE_MS;
+    node.results.published.get().is_some()
+        && progress.ending().is_some()
+        && knows_the_board
+        && !lacks_blobs
+}
+
 /// Picks up a consent that `parmix extend` left in the folder while it could not reach this node.
 async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error> {
     while !node.ledger.snapshot().progress.closed() {
@@ -264,6 +291,7 @@ fn start_mixing(
     worker: Arc<dyn Worker>,
     threads: Arc<Threads>,
     events: Arc<Events>,
+    remix_after_ms: u64,
     tasks: &mut JoinSet<Result<(), Error>>,
 ) {
     let mixing = Arc::new(Mixing {
@@ -275,10 +303,19 @@ fn start_mixing(
         events,
     });
     tasks.spawn(mixing.clone().prepare());
-    let (mixer, node) = (Mixer::new(me, node.files.clone()), node.clone());
+    let losses = Losses::new(me, node.key.clone(), remix_after_ms);
+    let (mixer, node) = (Mixer::new(me, node.files.clone(), losses), node.clone());
     tasks.spawn(async move {
-        let post =
-            |statement| node.gossip.post(Signed::new(node.round().id(), me, &node.key, statement));
-        mixing.run(mixer, || node.contact(), post).await
+        let send = |plan: &mut Plan| {
+            for statement in plan.post.drain(..) {
+                node.gossip.post(Signed::new(node.round().id(), me, &node.key, statement));
+            }
+            if let Some(appeal) = plan.appeal.take() {
+                node.gossip.broadcast(Gossip::Appeal(appeal));
+            }
+            node.missing_blobs
+                .send_replace(plan.missing.iter().map(|held| held.blob.digest).collect());
+        };
+        mixing.run(mixer, || node.contact(), send).await
     });
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use axum::Router;
 use parmix_board::{App, Board, Config};
-use parmix_core::{disk::Disk, job::Worker, ledger::Ledger, worker::Honest};
+use parmix_core::{
+    disk::Disk, job::Worker, ledger::Ledger, tuning::remix::PATIENCE_MS, worker::Honest,
+};
 use parmix_protocol::{Round, manifest::ManifestError};
 
 use crate::node::Node;
@@ -20,6 +22,11 @@ pub trait Wiring {
     /// The worker that does the mixer's jobs.
     fn worker(&self, honest: Honest, ledger: Arc<Ledger>, disk: Arc<dyn Disk>) -> Arc<dyn Worker> {
         Arc::new(honest)
+    }
+
+    /// How long a server tries to fetch a blob before it consents to a remix. `parmix` has no setting for it.
+    fn remix_after_ms(&self) -> u64 {
+        PATIENCE_MS
     }
 
     /// Starts the board.

@@ -20,7 +20,7 @@ use parmix_record::{
     folder::{BOARD, MANIFEST, RESULT, ROLL, blob_name},
     log::LogWriter,
 };
-use tokio::{fs::File, sync::OnceCell, time::timeout};
+use tokio::{fs::File, sync::Mutex, time::timeout};
 use tokio_util::io::ReaderStream;
 
 use super::{
@@ -39,12 +39,21 @@ const SECTOR: u64 = 512;
 /// Serves the record as a tar file. Such downloads may take hours, so they have a quota of their own.
 pub(super) struct Archives {
     quota: Quota<Origin>,
-    board: OnceCell<BoardLog>,
+    board: Mutex<Option<BoardLog>>,
 }
 
 impl Archives {
     pub(super) fn new() -> Self {
-        Self { quota: Quota::new(MOST_AT_ONCE, MOST_AN_ORIGIN), board: OnceCell::new() }
+        Self { quota: Quota::new(MOST_AT_ONCE, MOST_AN_ORIGIN), board: Mutex::default() }
+    }
+
+    /// The log up to `end_height`, which is measured once. A remix leads to a longer one.
+    async fn board_log(&self, node: &Arc<Node>, end_height: u64) -> Result<BoardLog, Unavailable> {
+        let mut kept = self.board.lock().await;
+        match kept.as_ref().filter(|log| log.end_height == end_height) {
+            Some(log) => Ok(log.clone()),
+            None => Ok(kept.insert(BoardLog::measure(node, end_height).await?).clone()),
+        }
     }
 }
 
@@ -58,9 +67,11 @@ pub(super) async fn record(
     Extension(origin): Extension<Origin>,
 ) -> Result<Response, Unavailable> {
     let (node, permit) = (api.ready()?, api.archives.quota.take(origin).ok_or(BUSY)?);
-    let result = node.results.published.get().ok_or(NO_RESULT)?.json.clone();
-    let board = api.archives.board.get_or_try_init(|| BoardLog::measure(node)).await?;
-    let mut blobs = node.ledger.snapshot().progress.record_blobs();
+    let published = node.results.published.get().ok_or(NO_RESULT)?;
+    let (result, end_height) =
+        (published.json.clone(), published.progress.end_height().ok_or(NO_RESULT)?);
+    let board = api.archives.board_log(node, end_height).await?;
+    let mut blobs = published.progress.record_blobs();
     blobs.sort_by_key(|held| held.blob);
     blobs.dedup_by_key(|held| held.blob);
 
@@ -138,8 +149,7 @@ struct BoardLog {
 }
 
 impl BoardLog {
-    async fn measure(node: &Arc<Node>) -> Result<Self, Unavailable> {
-        let end_height = node.ledger.snapshot().progress.end_height().ok_or(NO_RESULT)?;
+    async fn measure(node: &Arc<Node>, end_height: u64) -> Result<Self, Unavailable> {
         let (_, finality) = node.board.finalized(end_height).await.ok_or(BUSY)?;
         let mut log = Self { end_height, finality, len: 0 };
         let mut content = log.content(node.clone()).boxed();

@@ -171,7 +171,10 @@ pub(super) async fn blob(
 ) -> Result<Response, Unavailable> {
     let (node, permit) = (api.ready()?.clone(), api.downloads.take(origin).ok_or(BUSY)?);
     let progress = node.ledger.snapshot().progress;
-    let Some(held) = progress.record_blobs().into_iter().find(|held| held.blob.digest == digest)
+    // An earlier record is still served, but nobody is asked for its blobs: one of them is lost.
+    let replaced = progress.replaced_blobs().into_iter().filter(|held| node.files.holds(held.blob));
+    let Some(held) =
+        progress.record_blobs().into_iter().chain(replaced).find(|held| held.blob.digest == digest)
     else {
         // The blob may become part of the record a moment later, so no cache may keep this answer.
         return Ok((StatusCode::NOT_FOUND, [(header::CACHE_CONTROL, "no-store")]).into_response());

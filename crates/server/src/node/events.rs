@@ -5,7 +5,7 @@ use std::{collections::HashSet, io::Write};
 use parking_lot::Mutex;
 use parmix_api::{Event, Happened};
 use parmix_crypto::{Digest, RoundId};
-use parmix_protocol::{OfferId, Progress, Signed, Statement};
+use parmix_protocol::{OfferId, Progress, Signed, Statement, result::RemixReport};
 
 use crate::clock::unix_ms;
 
@@ -69,6 +69,9 @@ impl Events {
             if !before.blamed().contains_key(server) {
                 tracing::warn!(%server, %evidence, "a server is proved to have lied");
             }
+        }
+        for remix in RemixReport::all(after).iter().skip(RemixReport::all(before).len()) {
+            tracing::warn!(track = %remix.track, blob = %remix.blob, "a blob is lost, so its track is mixed again");
         }
         if before.stage() != after.stage() {
             tracing::info!(phase = ?after.stage(), inputs = after.inputs(), "the round moved on");

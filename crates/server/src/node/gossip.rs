@@ -93,7 +93,13 @@ impl Gossiper {
         inbox: Arc<SubmissionInbox>,
     ) -> Result<(), Error> {
         let least_ms = self.ledger.least_tick_ms();
-        while let Some(most_ms) = self.ledger.next_tick_ms(self.clock.now_ms()) {
+        loop {
+            let Some(most_ms) = self.ledger.next_tick_ms(self.clock.now_ms()) else {
+                // A remix takes the round up again.
+                let _ =
+                    self.ledger.subscribe().wait_for(|now| now.progress.ending().is_none()).await;
+                continue;
+            };
             let tick = Tick {
                 read_until_ms: inbox.read_until_ms(),
                 now_ms: self.clock.now_ms(),
@@ -106,7 +112,6 @@ impl Gossiper {
                 let _ = timeout(Duration::from_millis(more_ms), self.tick_soon.notified()).await;
             }
         }
-        Ok(())
     }
 
     async fn read_others<F: Future<Output = Result<bool, Error>>>(

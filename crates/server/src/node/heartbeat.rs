@@ -62,6 +62,9 @@ impl Node {
                 self.fetcher.review();
                 true
             }
+            Gossip::Appeal(appeal) => {
+                self.peers.with(|peers, now_ms| peers.hear_appeal(from, appeal, now_ms))
+            }
             Gossip::Fork(fork) => {
                 let keep = move || fork::keep(self.files.as_ref(), self.round().committee(), &fork);
                 tokio::task::spawn_blocking(keep).await?.map_err(JobError::Disk)?

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use parmix_api::Mirror as Status;
 use parmix_board::Board;
 use parmix_core::{disk::Disk, job::JobError, ledger::Ledger};
-use parmix_protocol::{Held, Progress, State, store::StoreError};
+use parmix_protocol::{Held, Progress, State, Track, store::StoreError};
 use parmix_record::{Check, Checked, Error as RecordError, Replay, Verifier, run_as_blobs_arrive};
 use parmix_store::DiskInputs;
 use tokio::{
@@ -73,6 +73,18 @@ impl Mirror {
         self.status.lock().clone()
     }
 
+    /// Says that a remix has led to a new record. A refutation of the earlier one stands.
+    pub fn begin_again(&self) {
+        self.set_status(Status::Partial);
+    }
+
+    fn set_status(&self, new: Status) {
+        let mut status = self.status.lock();
+        if !matches!(*status, Status::Refuted(_)) {
+            *status = new;
+        }
+    }
+
     /// Returns when it is time to verify the answers of a round whose comments are still being mixed.
     ///
     /// A witness has nothing else to do. A server needs its processor and its link for the comments, and so
@@ -81,7 +93,7 @@ impl Mirror {
         let mut snapshots = self.ledger.subscribe();
         let _ = snapshots.wait_for(|now| now.progress.closed()).await;
         let sealed = Instant::now();
-        let _ = snapshots.wait_for(|now| now.progress.answers().is_some()).await;
+        let _ = snapshots.wait_for(|now| awaits_comments(&now.progress)).await;
         if self.ledger.round().as_server(self.ledger.me()).is_none() {
             return;
         }
@@ -94,8 +106,8 @@ impl Mirror {
     }
 
     /// Fetches the record of a round that has ended.
-    pub async fn copy(&self) -> Result<(), Error> {
-        let record = self.ledger.snapshot().progress.record_blobs();
+    pub async fn copy(&self, ended: &Progress) -> Result<(), Error> {
+        let record = ended.record_blobs();
         futures::future::try_join_all(record.into_iter().map(|it| self.obtain(it))).await?;
         let mut status = self.status.lock();
         if *status == Status::Partial {
@@ -127,7 +139,7 @@ impl Mirror {
             match self.verify().await {
                 Ok(()) => {
                     tracing::info!("the record verifies");
-                    *self.status.lock() = Status::Verified;
+                    self.set_status(Status::Verified);
                     return Ok(());
                 }
                 Err(Stop::Record(RecordError::Flaw(flaw))) => {
@@ -159,11 +171,13 @@ impl Mirror {
             if let Some(answers) = verifier.answers() {
                 answers.conclude(&checked).map_err(|flaw| Stop::Record(flaw.into()))?;
                 tracing::info!("the answers verify");
-                *self.status.lock() = Status::AnswersVerified;
+                self.set_status(Status::AnswersVerified);
             }
         }
-        let _ = self.ledger.subscribe().wait_for(|now| now.progress.ending().is_some()).await;
-        let (verifier, more) = self.check(verifier, &self.ledger.snapshot().progress).await?;
+        let mut snapshots = self.ledger.subscribe();
+        let ended = snapshots.wait_for(|now| now.progress.ending().is_some()).await;
+        let ended = ended.map(|now| now.progress.clone()).map_err(|_| Stop::Record(damaged()))?;
+        let (verifier, more) = self.check(verifier, &ended).await?;
         checked.extend(more);
         verifier.conclude(&checked).map_err(|flaw| Stop::Record(flaw.into()))
     }
@@ -176,8 +190,13 @@ impl Mirror {
     ) -> Result<(Verifier, Vec<Checked>), Stop> {
         let heights = verifier.state().height() + 1..=ended.end_height().unwrap_or(0);
         let mut verifier = self.extend(verifier, heights).await?;
+        let has_comments =
+            ended.mix().is_some_and(|mix| mix.tracks().any(|it| it.name() == Track::Comments));
         let (called_for, checks) = mpsc::unbounded_channel();
-        verifier.new_checks().into_iter().for_each(move |check| _ = called_for.send(check));
+        verifier
+            .new_checks_for(!has_comments)
+            .into_iter()
+            .for_each(move |check| _ = called_for.send(check));
         let obtain = |held| async { self.obtain(held).await.map_err(Stop::Node) };
         let memory = Semaphore::new(self.budget.checks());
         let run = async |check: Check| {
@@ -209,6 +228,11 @@ impl Mirror {
         let outcome = spawn_blocking(move || threads.verifying.install(work)).await;
         outcome.map_err(|panic| Stop::Node(panic.into()))?.map_err(Stop::Record)
     }
+}
+
+/// Whether the answers are published, and the round has never ended.
+fn awaits_comments(progress: &Progress) -> bool {
+    progress.answers().is_some() && progress.ended().is_none()
 }
 
 fn damaged() -> RecordError {

@@ -6,7 +6,7 @@ use parmix_api::Happened;
 use parmix_core::{
     job::{Job, JobError, Worker},
     ledger::Ledger,
-    mixer::Mixer,
+    mixer::{Mixer, Plan},
     peers::Contact,
     scheduler::{Duty, Queue},
 };
@@ -31,19 +31,19 @@ pub(crate) struct Mixing {
 }
 
 impl Mixing {
-    /// Runs until the disk fails. `post` signs a statement and sends it to every node.
+    /// Runs until the disk fails. `send` takes what a plan has for other nodes.
     pub(crate) async fn run(
         self: Arc<Self>,
         mut mixer: Mixer,
         contact: impl Fn() -> Contact,
-        post: impl Fn(Statement),
+        send: impl Fn(&mut Plan),
     ) -> Result<(), Error> {
         let (mut blocks, mut jobs) = (self.ledger.subscribe(), JoinSet::new());
         loop {
             let progress = blocks.borrow_and_update().progress.clone();
             mixer.expect(self.ledger.expected_mix());
-            let plan = mixer.poll(&progress, &contact(), self.peers.now_ms());
-            plan.post.into_iter().for_each(&post);
+            let mut plan = mixer.poll(&progress, &contact(), self.peers.now_ms());
+            send(&mut plan);
             for (job, queue) in plan.start {
                 let (mixing, progress) = (self.clone(), progress.clone());
                 jobs.spawn_blocking(move || (mixing.do_job(&job, queue, &progress), job));

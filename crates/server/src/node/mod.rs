@@ -26,10 +26,11 @@ pub(crate) use monitor::Monitor;
 use notices::Notices;
 use parmix_board::{Board, Mode};
 use parmix_core::{ledger::Ledger, peers::Contact};
-use parmix_crypto::{ServerId, sign::SigningKey};
+use parmix_crypto::{Digest, ServerId, sign::SigningKey};
 use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId};
 pub(crate) use results::{Published, Results};
 pub(crate) use saving::keep_saving;
+use tokio::sync::watch;
 use turned_away::Spells;
 
 use crate::{
@@ -56,6 +57,8 @@ pub struct Node {
     pub(crate) notices: Notices,
     pub(crate) turned_away: Spells,
     pub(crate) results: Arc<Results>,
+    /// The blobs that some server has named as lost, and that this one lacks.
+    pub(crate) missing_blobs: watch::Sender<Vec<Digest>>,
 }
 
 impl Node {
@@ -111,7 +114,8 @@ impl Node {
 
     pub(crate) fn contact(&self) -> Contact {
         let caught_up = self.caught_up();
-        self.peers.with(|peers, now_ms| peers.contact(caught_up, now_ms))
+        let contact = self.peers.with(|peers, now_ms| peers.contact(caught_up, now_ms));
+        Contact { clock_ms: self.clock.now_ms(), ..contact }
     }
 
     /// Returns once the blob is on this node's disk, however long that takes.

@@ -1,15 +1,19 @@
 //! After the last entry: the result first, then the plaintexts, then a whole copy of the record, then its
-//! verification.
+//! verification. After a remix all of that begins again, and the earlier result is served meanwhile.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::HashSet,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use parmix_api::{Happened, Usage};
+use parking_lot::Mutex;
+use parmix_api::{Happened, Records, Usage};
 use parmix_core::{disk::Disk, job::JobError, ledger::Ledger};
 use parmix_protocol::{
-    Held, Progress, Task,
-    result::{Outcome, RoundResult},
+    Held, Mix, Progress, Task,
+    result::{Outcome, RoundResult, TalliesDiffer},
 };
 use tokio::{sync::Notify, task::spawn_blocking};
 
@@ -24,6 +28,30 @@ pub(crate) struct Published {
     pub(crate) outcome: Outcome,
     /// What the node used from the seal until it had this.
     pub(super) cost: Usage,
+    /// The round as it stood at the end of this result's record.
+    pub(crate) progress: Arc<Progress>,
+}
+
+/// A result that a remix may replace. Requests may still be reading an earlier one, so none is ever freed.
+#[derive(Default)]
+pub(crate) struct Latest(OnceLock<Box<(Published, Latest)>>);
+
+impl Latest {
+    pub(crate) fn get(&self) -> Option<&Published> {
+        let (published, later) = self.0.get()?.as_ref();
+        later.get().or(Some(published))
+    }
+
+    fn set(&self, published: Published) {
+        match self.0.get() {
+            Some(earlier) => earlier.1.set(published),
+            None => _ = self.0.set(Box::new((published, Self::default()))),
+        }
+    }
+
+    fn is_of(&self, record: &Progress) -> bool {
+        self.get().is_some_and(|it| it.progress.end_height() == record.end_height())
+    }
 }
 
 /// A node's results, as they become known, and what it takes to work them out.
@@ -35,19 +63,40 @@ pub(crate) struct Results {
     pub events: Arc<Events>,
     pub meters: Meters,
     /// With comments apart, the result of the answers alone.
-    pub answers: OnceLock<Published>,
-    pub published: OnceLock<Published>,
+    pub answers: Latest,
+    pub published: Latest,
+    pub tallies_differ: Mutex<Vec<TalliesDiffer>>,
     pub mirror: Mirror,
 }
 
 impl Results {
-    /// Runs from the start of the round until the node has nothing more to do for it.
+    /// Runs for as long as the round does.
     pub(crate) async fn run(self: Arc<Self>, mirror: bool, verify: bool) -> Result<(), Error> {
+        let mut blocks = self.ledger.subscribe();
+        let _ = blocks.wait_for(|now| now.progress.closed()).await;
+        let at_seal = self.meters.usage();
+        // What this node is after changes with each remix, and with each result that follows one.
+        let remixed = |progress: &Progress| Some(Records::of(progress)).filter(|it| it.remixes > 0);
+        loop {
+            let before = remixed(&blocks.borrow().progress);
+            let work = async {
+                self.follow(mirror, verify, at_seal).await?;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                _ = blocks.wait_for(|now| remixed(&now.progress) != before) => {}
+                failed = work => return failed,
+            }
+        }
+    }
+
+    async fn follow(&self, mirror: bool, verify: bool, at_seal: Usage) -> Result<(), Error> {
         let is_published = Notify::new();
         let copy = async {
-            self.publish().await?;
+            let Some(ended) = self.publish(at_seal).await? else { return Ok(()) };
             is_published.notify_one();
-            if mirror { self.mirror.copy().await } else { Ok(()) }
+            if mirror { self.mirror.copy(&ended).await } else { Ok(()) }
         };
         let verdict = async {
             tokio::select! {
@@ -59,25 +108,53 @@ impl Results {
         if mirror && verify { tokio::try_join!(copy, verdict).map(drop) } else { copy.await }
     }
 
-    /// Publishes each result as soon as it can, and then fetches the plaintexts.
-    async fn publish(&self) -> Result<(), Error> {
-        let _ = self.ledger.subscribe().wait_for(|now| now.progress.closed()).await;
-        let at_seal = self.meters.usage();
+    /// Publishes each result as soon as it can, and then fetches the plaintexts. Returns the round as it ended,
+    /// unless a remix has taken it up again.
+    async fn publish(&self, at_seal: Usage) -> Result<Option<Arc<Progress>>, Error> {
         let progress =
-            self.await_tallies(|now| now.answers().is_some() || now.ending().is_some()).await?;
-        if let Some(answers) = progress.answers() {
-            let result = self.add_up(answers, at_seal).await?;
-            self.answers.get_or_init(|| result);
+            self.await_tallies(|now| now.answers().is_some() || now.ended().is_some()).await?;
+        if let Some(answers) = progress.answers().filter(|it| !self.answers.is_of(it)) {
+            self.answers.set(self.add_up(answers, at_seal).await?);
         }
-        let progress = self.await_tallies(|now| now.ending().is_some()).await?;
-        let result = self.add_up(&progress, at_seal).await?;
-        self.published.get_or_init(|| result);
-        self.events.emit(Happened::Result { usage: self.meters.usage() });
-        // Shares and offers that were not accepted are of no more use, and the disk may be nearly full.
-        let (record, files) = (progress.record_blobs(), self.files.clone());
-        let keep = record.iter().map(|held| held.blob).collect();
-        spawn_blocking(move || files.retain(&keep)).await?;
-        Ok(self.fetch_outputs().await?)
+        let progress = self.await_tallies(|now| now.ended().is_some()).await?;
+        let Some(ended) = progress.ended().cloned().map(Arc::new) else { return Ok(None) };
+        if !self.published.is_of(&ended) {
+            let result = self.add_up(&ended, at_seal).await?;
+            if ended.answers().is_none() && self.answers.get().is_some() {
+                // The answers were mixed again after the comments, so their own record is out of date.
+                self.answers.set(self.add_up(&ended, at_seal).await?);
+            }
+            if self.published.get().is_some() {
+                self.mirror.begin_again();
+            }
+            self.published.set(result);
+            self.events.emit(Happened::Result { usage: self.meters.usage() });
+        }
+        if progress.ending().is_none() {
+            return Ok(None);
+        }
+        self.discard_unrecorded().await?;
+        self.fetch_all(outputs(&ended)).await?;
+        Ok(Some(ended))
+    }
+
+    /// Deletes shares, and offers that were not accepted: the disk may be nearly full. What a replaced attempt
+    /// had in its record stays, since an earlier result may rest on it.
+    async fn discard_unrecorded(&self) -> Result<(), Error> {
+        // The list comes first, so that it holds nothing of a remix that the state does not show yet.
+        let mut unwanted = HashSet::from_iter(self.files.stored_since_start());
+        let progress = self.ledger.snapshot().progress;
+        if progress.ending().is_none() {
+            return Ok(());
+        }
+        for offered in progress.mix().into_iter().flat_map(Mix::offers) {
+            unwanted.extend(offered.offer().blobs.iter().map(|blob| blob.digest));
+        }
+        for held in [progress.record_blobs(), progress.replaced_blobs()].concat() {
+            unwanted.remove(&held.blob.digest);
+        }
+        let files = self.files.clone();
+        Ok(spawn_blocking(move || files.discard(&unwanted)).await?)
     }
 
     /// Fetches each output's tally as it is accepted, until the round is `far_enough`.
@@ -88,15 +165,17 @@ impl Results {
         let mut blocks = self.ledger.subscribe();
         loop {
             let progress = blocks.borrow_and_update().progress.clone();
-            self.fetch_all(tallies(&progress)).await?;
             if far_enough(&progress) {
                 return Ok(progress);
             }
+            self.fetch_all(tallies(&progress)).await?;
             let _ = blocks.changed().await;
         }
     }
 
     async fn add_up(&self, progress: &Arc<Progress>, at_seal: Usage) -> Result<Published, Error> {
+        self.fetch_all(tallies(progress)).await?;
+        self.compare_attempts(progress).await?;
         loop {
             let (files, threads, ended) =
                 (self.files.clone(), self.threads.clone(), progress.clone());
@@ -104,10 +183,32 @@ impl Results {
             let tally = move || threads.bulk.install(|| RoundResult::of(&ended, read));
             if let Ok(Some(result)) = spawn_blocking(tally).await? {
                 let (json, cost) = (result.to_bytes().into(), self.meters.usage().since(at_seal));
-                return Ok(Published { json, outcome: result.outcome, cost });
+                return Ok(Published {
+                    json,
+                    outcome: result.outcome,
+                    cost,
+                    progress: progress.clone(),
+                });
             }
-            self.fetch_outputs().await?;
+            self.fetch_all(outputs(progress)).await?;
         }
+    }
+
+    async fn compare_attempts(&self, progress: &Arc<Progress>) -> Result<(), Error> {
+        let Some(mix) = progress.mix().filter(|mix| !mix.remixes().is_empty()).cloned() else {
+            return Ok(());
+        };
+        let files = self.files.clone();
+        for differ in
+            spawn_blocking(move || TalliesDiffer::find(&mix, |blob| files.read(blob))).await?
+        {
+            let mut known = self.tallies_differ.lock();
+            if !known.contains(&differ) {
+                tracing::error!(?differ, "a remix came to other totals than an earlier attempt");
+                known.push(differ);
+            }
+        }
+        Ok(())
     }
 
     /// The result of the round, or else that of its answers.
@@ -115,9 +216,9 @@ impl Results {
         self.published.get().or(self.answers.get())
     }
 
-    /// Returns once this node holds the plaintexts of every accepted output.
+    /// Returns once this node holds the plaintexts of its latest result.
     pub(crate) async fn fetch_outputs(&self) -> Result<(), JobError> {
-        self.fetch_all(outputs(&self.ledger.snapshot().progress)).await
+        self.fetch_all(self.latest().map(|it| outputs(&it.progress)).unwrap_or_default()).await
     }
 
     async fn fetch_all(&self, blobs: Vec<Held>) -> Result<(), JobError> {

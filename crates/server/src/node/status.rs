@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use parmix_api::{BatchStatus, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting};
 use parmix_core::{fork, mixer::owed, peers::Contact, scheduler::first_choice};
 use parmix_crypto::{BatchId, ServerId, Step};
-use parmix_protocol::{Mix, Progress, Round, Stage, Task, chain::NodeId, result::Blame};
+use parmix_protocol::{
+    Mix, Progress, Round, Stage, Task,
+    chain::NodeId,
+    result::{Blame, RemixReport},
+};
 
 use super::Node;
 
@@ -62,7 +66,11 @@ impl Node {
             abort_requests: progress.abort_requests().keys().copied().collect(),
             gave_up: self.notices.all(),
             forked_at: fork::evidence(self.files.as_ref()).map(|fork| fork.height()),
-            end_height: progress.end_height(),
+            end_height: progress.ended().and_then(Progress::end_height),
+            missing: self.missing_blobs.borrow().clone(),
+            remixes: RemixReport::all(progress),
+            remixing: progress.ending().is_none() && progress.mix().is_some_and(Mix::is_remixing),
+            tallies_differ: self.results.tallies_differ.lock().clone(),
             mirror: self.results.mirror.status(),
             usage: self.results.meters.usage(),
             seal_to_result: self.results.published.get().map(|published| published.cost),
@@ -147,6 +155,7 @@ fn batch_status(progress: &Progress, mix: &Mix, batch: BatchId) -> BatchStatus {
         accepted: mix.accepted_offer(task).map(|offered| offered.id().author),
     };
     BatchStatus {
+        batch,
         track: mix.track_of(batch).name(),
         size: mix.track_of(batch).layout().size(batch),
         steps: (0..mix.steps()).map(|k| status(Task::Shuffle { batch, step: Step(k) })).collect(),

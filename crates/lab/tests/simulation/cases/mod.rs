@@ -8,6 +8,7 @@ mod losses;
 mod opening;
 mod outages;
 mod presence;
+mod remix;
 mod schedule;
 mod seeds;
 mod thin_links;

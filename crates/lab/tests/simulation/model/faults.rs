@@ -61,6 +61,10 @@ impl World {
             && !self.harms(node).any(|harm| matches!(harm, Harm::Pause))
     }
 
+    pub(super) fn withholds(&self, node: usize) -> bool {
+        self.harms(node).any(|harm| matches!(harm, Harm::Withhold))
+    }
+
     pub(super) fn slowness(&self, node: usize) -> u64 {
         if self.harms(node).any(|harm| matches!(harm, Harm::Slow)) { 10 } else { 1 }
     }
@@ -118,6 +122,7 @@ impl World {
                 let (disk, committee) = (&*self.nodes[node].disk, self.setup.round.committee());
                 return assert!(parmix_core::fork::keep(disk, committee, &fork).unwrap());
             }
+            Harm::Withhold => "withhold",
             Harm::Pause => "pause",
             Harm::Slow => "slow",
             Harm::Skew(_) => "skew",

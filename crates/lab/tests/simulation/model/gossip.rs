@@ -12,6 +12,10 @@ use super::{World, setup::EPOCH_MS};
 impl World {
     /// Ticks a node's ledger as often as it asks for.
     pub(super) fn keep_ticking(&mut self, node: usize) {
+        if self.process(node).progress().ending().is_some() {
+            // A remix may take the round up again.
+            return self.in_process(node, 1000, move |world| world.keep_ticking(node));
+        }
         self.tick_ledger(node);
         let (ledger, now_ms) = (self.process(node).ledger.clone(), self.clock_ms(node));
         let disk = self.nodes[node].disk.clone();
@@ -34,9 +38,8 @@ impl World {
         for outgoing in liar.map(|liar| liar.gossip(now_ms)).unwrap_or_default() {
             self.send(node, outgoing);
         }
-        if let Some(delay_ms) = ledger.next_tick_ms(now_ms) {
-            self.in_process(node, delay_ms, move |world| world.keep_ticking(node));
-        }
+        let delay_ms = ledger.next_tick_ms(now_ms).unwrap_or(0);
+        self.in_process(node, delay_ms, move |world| world.keep_ticking(node));
     }
 
     /// Returns whether the node still runs.
@@ -105,6 +108,10 @@ impl World {
             Gossip::Report(report) => ledger.hear_report(from, report, arrived_ms),
             Gossip::Changes(changes) => is_honest = ledger.hear_changes(changes),
             Gossip::Consents(consents) => is_honest = ledger.hear_consents(&consents),
+            Gossip::Appeal(appeal) => {
+                let process = self.process(to);
+                is_honest = process.peers.hear_appeal(from, appeal, process.steady_ms);
+            }
             Gossip::Held(list) => is_honest = ledger.hear_held(list),
             gossip => {
                 let incoming = Incoming { from, arrived_ms, gossip };

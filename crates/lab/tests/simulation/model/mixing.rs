@@ -4,19 +4,24 @@ use std::sync::Arc;
 
 use parmix_core::{
     disk::Disk,
+    gossip::{Gossip, Outgoing},
     job::{Job, JobError},
     mixer::Plan,
+    peers::Appeal,
     scheduler::Duty,
 };
 use parmix_crypto::{Digest, ServerId};
 use parmix_lab::lies::{LiarPlan, TargetedStatement};
-use parmix_protocol::{Blob, Mix, Progress, Signed, Statement, Task};
+use parmix_protocol::{
+    Blob, Loss, Mix, Progress, RemixConsent, Signed, Statement, Task, chain::NodeId,
+};
 
 use super::{World, node::Process};
 use crate::scenario::{Cue, Point};
 
 impl World {
     pub(super) fn poll(&mut self, node: usize) {
+        let (clock_ms, has_thin_links) = (self.clock_ms(node), self.scenario.thin_links.is_some());
         let process = self.process(node);
         let (progress, mut contact, steady_ms) =
             (process.progress(), process.contact(), process.steady_ms);
@@ -27,6 +32,10 @@ impl World {
             (peer, blobs.find(|it| it.digest == blob.digest).copied().unwrap_or(blob))
         };
         contact.starved = contact.starved.into_iter().map(on_board).collect();
+        for loss in contact.downloads.iter_mut().filter(|_| has_thin_links) {
+            loss.blob = on_board((NodeId(0), loss.blob)).1;
+        }
+        contact.clock_ms = clock_ms;
         let Some((mixer, _)) = &mut process.server else { return };
         mixer.expect(process.ledger.expected_mix());
         let mut plan = mixer.poll(&progress, &contact, steady_ms);
@@ -47,6 +56,11 @@ impl World {
         if let Some(mix) = progress.mix().filter(|_| self.scenario.eager_checker == Some(node)) {
             self.check_eagerly(node, &progress, mix, &mut plan);
         }
+        if let Some(appeal) = plan.appeal.filter(|_| !self.scenario.is_liar(node)) {
+            self.count(if appeal.missing.is_some() { "blob named" } else { "blob pursued" });
+            self.report.consenters.extend(appeal.consents.first().map(|_| node));
+            self.send(node, Outgoing::to_all(Gossip::Appeal(appeal)));
+        }
         self.want(node, plan.fetch);
         for (job, _) in plan.start {
             self.begin(node, job, progress.clone());
@@ -54,6 +68,19 @@ impl World {
         for statement in plan.post {
             self.post(node, statement);
         }
+    }
+
+    /// Names some blob of the record, and consents to a remix for that and for whatever others have named.
+    pub(super) fn appeal_falsely(&mut self, node: usize) {
+        let (process, me) = (self.process(node), ServerId(node as u16));
+        let (record, appeals) = (process.progress().record_blobs(), process.contact().appeals);
+        let own = record.iter().cycle().nth((self.now_ms / 1000) as usize % 97);
+        let missing = own.map(|held| Loss { batch: held.task.batch(), blob: held.blob });
+        let (round, key, at_ms) = (self.setup.round.id(), self.key(node), self.clock_ms(node));
+        let named = appeals.values().filter_map(|appeal| appeal.missing).chain(missing);
+        let consents = named.map(|loss| Signed::new(round, me, &key, RemixConsent { loss, at_ms }));
+        let appeal = Appeal { missing, consents: consents.collect() };
+        self.send(node, Outgoing::to_all(Gossip::Appeal(appeal)));
     }
 
     /// Checks take no time here, so that liars' offers beat honest ones.

@@ -22,13 +22,13 @@ use std::{
 
 use parmix_crypto::{Digest, ServerId};
 use parmix_lab::lies::Name;
-use parmix_protocol::{Ending, Evidence, Progress, Task, chain::Header};
+use parmix_protocol::{Ending, Evidence, Progress, Task, chain::Header, result::RemixReport};
 use parmix_record::verify_in_memory;
 
 use self::{board::Board, clients::Client, links::Flow, node::Node};
 use crate::{
     random::Dice,
-    scenario::{CUTOFF_MS, Cue, Demand, Notes, Scenario},
+    scenario::{CUTOFF_MS, Cue, Demand, Harm, Notes, Scenario},
     watch::Watch,
 };
 
@@ -91,6 +91,9 @@ pub struct Report {
     pub sharers: BTreeSet<usize>,
     /// A name for the mix of which honest servers began a decryption share, if they did.
     pub decrypted: Option<Digest>,
+    pub remixes: Vec<RemixReport>,
+    /// The honest servers that consented to a remix.
+    pub consenters: BTreeSet<usize>,
     pub headers: Vec<Header>,
     /// What each node's journal holds at the end.
     pub notes: Vec<Notes>,
@@ -154,7 +157,9 @@ impl World {
         }
         self.cue(Cue::Start);
         let must_end = self.scenario.demand > Demand::Nothing;
-        let limit_ms = CUTOFF_MS + if must_end { PATIENCE_MS } else { VIGIL_MS };
+        let withholds = self.scenario.strikes.iter().any(|it| matches!(it.harm, Harm::Withhold));
+        let remix_ms = if withholds { self.scenario.remix_after_ms } else { 0 };
+        let limit_ms = CUTOFF_MS + remix_ms + if must_end { PATIENCE_MS } else { VIGIL_MS };
         while !self.is_over() && self.now_ms < limit_ms {
             let until_ms = self.now_ms + 500;
             while let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= until_ms)
@@ -174,6 +179,7 @@ impl World {
         };
         let mut spared = (0..self.nodes.len()).filter(|&node| self.scenario.spares(node));
         self.board.ended_ms.is_some()
+            && self.now_ms >= self.scenario.watched_until_ms
             && spared.all(|node| has_ended(&self.nodes[node]))
             && self.clients.iter().all(|client| client.done)
     }
@@ -190,6 +196,7 @@ impl World {
         if let Some(progress) = self.board.progress.clone() {
             self.check_record(&progress);
             self.report.ending = progress.ending().cloned();
+            self.report.remixes = RemixReport::all(&progress);
             self.report.blamed = progress.blamed().clone();
             let dealers = progress.keygen().qualified().keys();
             self.report.dealers = dealers.map(|dealer| dealer.index()).collect();
@@ -211,7 +218,10 @@ impl World {
 
     /// Honest nodes must still hold the whole record between them, and it must verify.
     fn check_record(&mut self, progress: &Progress) {
-        let honest = || (0..self.nodes.len()).filter(|&node| !self.scenario.is_liar(node));
+        let honest = || {
+            (0..self.nodes.len())
+                .filter(|&node| !self.scenario.is_liar(node) && !self.withholds(node))
+        };
         let find = |blob| honest().find_map(|node| self.nodes[node].disk.intact(blob));
         let whole = progress.record_blobs().iter().all(|held| find(held.blob).is_some());
         assert!(whole || self.scenario.demand == Demand::Nothing, "part of the record is lost");

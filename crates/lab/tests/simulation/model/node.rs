@@ -11,7 +11,7 @@ use parmix_core::{
     drain::outage::Reading,
     job::Worker,
     ledger::Ledger,
-    mixer::{Mixer, owed},
+    mixer::{Losses, Mixer, owed},
     peers::Announcement,
     peers::{Contact, Peers, Request},
     tuning::presence::HEARTBEAT_MS,
@@ -125,7 +125,8 @@ impl World {
             } else {
                 Arc::new(Honest::new(me, secret, ledger, disk.clone()))
             };
-            (Mixer::new(me, disk.clone()), worker)
+            let losses = Losses::new(me, self.key(node), self.scenario.remix_after_ms);
+            (Mixer::new(me, disk.clone(), losses), worker)
         });
         for block in &self.board.chain[..disk.platter().data.blocks] {
             ledger.finalize(block).unwrap();
@@ -221,6 +222,9 @@ impl World {
             if peer != node && self.reaches(node, peer) && self.is_awake(peer) {
                 self.heartbeat(node, peer, can_work, announcement.clone());
             }
+        }
+        if self.scenario.liars_appeal && self.scenario.is_liar(node) {
+            self.appeal_falsely(node);
         }
         self.follow(node);
     }

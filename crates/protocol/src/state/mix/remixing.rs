@@ -28,6 +28,11 @@ impl Mix {
         &self.remixes
     }
 
+    /// Whether a track that was remixed is yet to be published.
+    pub fn is_remixing(&self) -> bool {
+        self.attempts().any(|it| it.track.layout().attempt() > 0 && !it.is_published())
+    }
+
     /// The replaced attempts at `track` that may have been decrypted.
     pub fn decrypted_before(&self, track: &MixTrack) -> Vec<Layout> {
         let replaced = self.remixes.iter().map(|remix| &remix.replaced);

@@ -1,0 +1,173 @@
+//! When a server consents to a remix, and when a node still votes for one.
+
+#![allow(clippy::unwrap_used, reason = "this is test code")]
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use parmix_conformance::{Parties, Plan, Play};
+use parmix_core::{
+    disk::{Disk, Note},
+    job::{Job, JobError, Worker},
+    ledger::Ledger,
+    mixer::{self, Losses, Mixer},
+    peers::{Appeal, Contact},
+    tuning::remix::PATIENCE_MS,
+    worker::Honest,
+};
+use parmix_crypto::{BatchId, Digest, ServerId, Step};
+use parmix_protocol::{
+    Blob, CONSENT_LIFE_MS, Loss, Progress, Remix, Signed, Statement,
+    chain::{NodeId, Verdict},
+};
+
+const ME: ServerId = ServerId(6);
+const CLOCK_MS: u64 = 1 << 41;
+
+/// Holds every blob but these.
+#[derive(Default)]
+struct Lacks(Vec<Blob>, Mutex<BTreeMap<Note, Bytes>>);
+
+impl Disk for Lacks {
+    fn holds(&self, blob: Blob) -> bool {
+        !self.0.contains(&blob)
+    }
+    fn read(&self, _: Blob) -> Option<Bytes> {
+        None
+    }
+    fn write(&self, _: Blob, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+    fn released(&self, _: BatchId, _: Step) -> io::Result<Option<Digest>> {
+        Ok(None)
+    }
+    fn note_release(&self, _: BatchId, _: Step, _: Digest) -> io::Result<()> {
+        Ok(())
+    }
+    fn note(&self, note: Note) -> Option<Bytes> {
+        self.1.lock().get(&note).cloned()
+    }
+    fn write_note(&self, note: Note, bytes: &[u8]) -> io::Result<()> {
+        self.1.lock().insert(note, Bytes::copy_from_slice(bytes));
+        Ok(())
+    }
+}
+
+/// A server after the result, which lacks the tallies of batches 0 and 1. Server 0 names the first.
+struct Server {
+    play: Play,
+    progress: Progress,
+    mixer: Mixer,
+    contact: Contact,
+    now_ms: u64,
+}
+
+impl Server {
+    fn new() -> Self {
+        let play = Play::new(Plan::SMALL).finish().clone();
+        let disk = Arc::new(Lacks(vec![play.loss(0).blob, play.loss(1).blob], Mutex::default()));
+        let mixer =
+            Mixer::new(ME, disk, Losses::new(ME, Parties::node_key(ME.into()), PATIENCE_MS));
+        let appeals = BTreeMap::from([(ServerId(0), naming(play.loss(0)))]);
+        let contact = Contact { in_step: true, appeals, clock_ms: CLOCK_MS, ..Contact::default() };
+        let progress = play.state().progress().clone();
+        let mut server = Self { play, progress, mixer, contact, now_ms: 0 };
+        server.after(0);
+        server
+    }
+
+    fn after(&mut self, ms: u64) -> mixer::Plan {
+        self.now_ms += ms;
+        self.mixer.poll(&self.progress, &self.contact, self.now_ms)
+    }
+
+    fn consents_after(&mut self, ms: u64) -> bool {
+        self.after(ms).appeal.is_some_and(|appeal| !appeal.consents.is_empty())
+    }
+
+    fn hears_consent(&mut self, server: u16, at_ms: u64) {
+        let Remix(consents) = self.play.parties.remix([server], self.play.loss(0), at_ms);
+        self.contact.appeals.insert(ServerId(server), Appeal { missing: None, consents });
+    }
+}
+
+fn naming(loss: Loss) -> Appeal {
+    Appeal { missing: Some(loss), consents: Vec::new() }
+}
+
+#[test]
+fn only_time_with_a_quorum_counts_towards_consent() {
+    let mut server = Server::new();
+    assert!(!server.consents_after(PATIENCE_MS - 1000));
+    server.contact.in_step = false;
+    assert!(!server.consents_after(3 * PATIENCE_MS));
+    server.contact.in_step = true;
+    assert!(!server.consents_after(500));
+    assert!(server.consents_after(500));
+}
+
+#[test]
+fn a_named_blob_goes_ahead_of_all_other_downloads_long_before_the_server_consents() {
+    let mut server = Server::new();
+    let (first, second) = (server.play.loss(0), server.play.loss(1));
+    server.contact.appeals.clear();
+    server.after(PATIENCE_MS / 2);
+    server.contact.appeals.insert(ServerId(1), naming(second));
+    let wanted = |plan: mixer::Plan| Vec::from_iter(plan.fetch.iter().map(|held| held.blob));
+    assert_eq!(wanted(server.after(1)), [first.blob, second.blob]);
+    assert_eq!(wanted(server.after(PATIENCE_MS / 2)), [second.blob, first.blob]);
+}
+
+#[test]
+fn a_liar_has_one_blob_pursued_at_a_time() {
+    let mut server = Server::new();
+    server.contact.appeals.insert(ServerId(0), naming(server.play.loss(1)));
+    assert_eq!(server.after(PATIENCE_MS).missing.len(), 1);
+}
+
+#[test]
+fn a_stale_or_forged_consent_neither_counts_nor_spoils_the_others() {
+    let mut server = Server::new();
+    server.hears_consent(0, CLOCK_MS - CONSENT_LIFE_MS);
+    (1..4).for_each(|other| server.hears_consent(other, CLOCK_MS));
+    server.contact.appeals.get_mut(&ServerId(1)).unwrap().consents[0].body.at_ms += 1;
+    assert_eq!(server.after(PATIENCE_MS).post, []);
+    server.hears_consent(4, CLOCK_MS);
+    let remix = server.after(1000).post.pop().unwrap();
+    assert_eq!(server.play.judge(server.play.says(6, remix)), Ok(()));
+}
+
+#[test]
+fn a_remix_wakes_an_ended_board_until_its_consents_lapse() {
+    let mut play = Play::new(Plan::SMALL);
+    let (round, roll) = (play.round().clone(), Arc::new(play.parties.roll.clone()));
+    let ledger = Ledger::new(round.clone(), roll, NodeId(6));
+    play.finish().blocks.iter().for_each(|block| drop(ledger.finalize(block).unwrap()));
+    let remix = Statement::Remix(play.parties.remix(0..4, play.loss(0), CLOCK_MS));
+    let block = play.say(1, remix.clone()).blocks.last().unwrap();
+    assert_eq!(ledger.verify(&[], block, CLOCK_MS + 2 * CONSENT_LIFE_MS), Verdict::Accept);
+    assert_eq!(ledger.verify(&[], block, CLOCK_MS + 2 * CONSENT_LIFE_MS + 1), Verdict::Reject);
+
+    let signed = Signed::new(round.id(), ServerId(1), &Parties::node_key(NodeId(1)), remix);
+    ledger.pool_statement(signed, true);
+    assert_eq!(ledger.propose(&[], CLOCK_MS + CONSENT_LIFE_MS).entries.len(), 1);
+    assert_eq!(ledger.propose(&[], CLOCK_MS + CONSENT_LIFE_MS + 1).entries.len(), 0);
+}
+
+#[test]
+fn with_strict_secrecy_a_server_confirms_each_attempt_but_never_another_seal() {
+    let mut here = Play::new(Plan { strict_secrecy: true, ..Plan::SMALL });
+    let mut other_side = here.open().intake().clone();
+    other_side.submit(&[other_side.submission(Plan::SMALL.inputs, 0)]).seal();
+    let ledger = Ledger::new(here.round().clone(), Arc::new(here.parties.roll.clone()), ME.into());
+    let worker = Honest::new(ME, Parties::secret(ME), Arc::new(ledger), Arc::new(Lacks::default()));
+    let confirm = |play: &Play| {
+        let Statement::Confirm(digest) = play.confirmation() else { unreachable!() };
+        worker.run(&Job::Confirm(digest), play.state().progress())
+    };
+    assert!(confirm(here.seal().mix()).is_ok());
+    let second_seal = confirm(other_side.mix_until(1).remix(0).mix());
+    assert!(matches!(second_seal, Err(JobError::SecondConfirmation)));
+    assert!(confirm(here.remix(0).mix()).is_ok());
+}
