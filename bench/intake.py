@@ -196,7 +196,7 @@ def play(name, seed, args, scratch):
     summary = json.loads((out / "summary.json").read_text())
     requests, generator, counted = summary["requests"], summary["generator"], max(summary["inputs"], 1)
     cast = requests["receipt"] + requests["refused"] + requests["unknown"]
-    waits = [ms if ms < 1e100 else "never" for ms in (summary["receipt_ms"] or dict.fromkeys("abc", 1e100)).values()]
+    waits = [(summary["receipt_ms"] or {}).get(name) for name in ("p50", "p99", "max")]
     notes = onlooker.notes + (under_overload(it, out) if it.burst else [])
     notes += [f"flooded={summary['flooded']}"] if summary["flooded"] else []
     notes += [f"unknown={requests['unknown']}"] if requests["unknown"] else []

@@ -11,7 +11,8 @@ follows from the arguments, so the clocks must agree, and the network must be on
 --plan prints the times.
 
 A case is words joined by `+`: `new` or `old` for the build; `b18` for eighteen batches; `m36` for 36 servers; `lean`
-for no mirrors; `alone` for no auditor; `apart` for comments apart; and a set of faults from bench/rounds.py. A node's machine applies its own faults, except `cut`, which
+for no mirrors; `alone` for no auditor; `apart` for comments apart; `browsers` for
+members with browsers, whose round trip is the network's own plus --round-trip-ms; and a set of faults from bench/rounds.py. A node's machine applies its own faults, except `cut`, which
 is yours to apply. Here `step:K` is when a node has seen K shuffles accepted for each batch.
 
 With fewer hosts than nodes, the nodes are dealt round them.
@@ -37,6 +38,8 @@ from rounds import COLUMNS, FAULTS, Build, anonymity, answers, figures, short
 NODES = 11
 # The generator's closing surge peaks at this many times the mean rate.
 SURGE = 4.5
+# The first browsers open their links this long before the opening.
+THINK_S = 30
 
 
 @dataclass
@@ -54,11 +57,14 @@ class Round:
     lean: bool = False
     alone: bool = False
     apart: bool = False
+    browsers: bool = False
     faults: list = field(default_factory=list)
 
 
 def plan(args):
     lead_s = args.lead_s or 20 + args.n // 10_000
+    if any("browsers" in case.split("+") for case in args.cases):
+        lead_s += THINK_S + 1
     window_s = math.ceil(args.n / args.rate * (SURGE if args.surge else 1))
     after_s = args.after_s or 45 + args.n // 6000
     for number, name in enumerate(args.cases * args.runs):
@@ -69,12 +75,12 @@ def plan(args):
                 it.build = getattr(args, word)
             elif word in FAULTS:
                 it.faults += FAULTS[word]
-            elif word in ("lean", "alone", "apart"):
+            elif word in ("lean", "alone", "apart", "browsers"):
                 setattr(it, word, True)
             elif word[:1] in "bm" and word[1:].isdigit():
                 setattr(it, {"b": "batches", "m": "servers"}[word[0]], int(word[1:]))
             else:
-                sys.exit(f"{name}: `{word}` is not bN, mN, lean, alone, apart, a build that was given, or one of {', '.join(FAULTS)}")
+                sys.exit(f"{name}: `{word}` is not bN, mN, lean, alone, apart, browsers, a build that was given, or one of {', '.join(FAULTS)}")
         it.batches = it.batches or it.servers
         yield it
 
@@ -84,6 +90,7 @@ def prepare(it, args, scratch, submissions, nodes):
     shape += f" --full-comments --servers {it.servers} --batches {it.batches} --seed {it.seed}"
     shape += f" --give-up-s {(it.end_s - it.cutoff_s) * 0.8}" + ("" if args.surge else " --steady")
     shape += " --apart" if it.apart else ""
+    shape += f" --browsers --think-s {THINK_S} --round-trip-ms {args.round_trip_ms}" if it.browsers else ""
     args.new.write_workload(scratch / "vote", shape, it.faults)
     flags = f"--prepare --hosts {args.hosts} --first-port {args.first_port} --seed {it.seed} --open-at {it.open_s}"
     flags += (" --no-mirror" if it.lean else "") + (f" --threads {args.threads}" if args.threads else "")
@@ -105,8 +112,15 @@ def play_clients(it, args, scratch):
     if (out / "summary.json").exists():
         summary = json.loads((out / "summary.json").read_text())
         notes = [(answers if it.apart else anonymity)(it.build, out), *own_accounts(summary["nodes"][: it.servers])]
+        notes += browser_notes(summary) if it.browsers else []
         line += [*figures(scratch / "vote", out), " ".join(notes)]
     print(",".join(map(short, line)), flush=True)
+
+
+def browser_notes(summary):
+    void = summary["generator"]["void"]
+    lost, connections = summary["requests"]["left_out_in_time"], summary["connections_per_member"]
+    return [f"lost={lost}", f"connections={connections}"] + ([f"VOID: {void}"] if void else [])
 
 
 def own_accounts(servers):
@@ -218,6 +232,7 @@ def main():
     add("-n", type=int, default=400_000, help="ballots")
     add("--rate", type=int, default=10_000, help="submissions a second")
     add("--surge", action="store_true", help="an opening rush, and a closing surge that peaks at --rate")
+    add("--round-trip-ms", type=float, default=50, help="added between browsers and servers")
     add("--threads", type=int, help="for each node, where several share a machine")
     add("--runs", type=int, default=1)
     add("--lead-s", type=int, help="the time for keys and encryption; the default suits 8 cores")

@@ -119,6 +119,8 @@ def figures(workload, out):
 
 
 def short(value):
+    if isinstance(value, float) and value > 1e100:
+        return "never"
     if isinstance(value, float):
         return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
     return "" if value is None else str(value).replace(",", " ")

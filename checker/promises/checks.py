@@ -9,6 +9,7 @@ PROMISES = {
     "6": "no copies, no links",
     "7": "a ballot sent in time is counted",
     "8": "T servers cannot keep the round from opening",
+    "9": "load does not stop intake",
     "C": "changes to the roll do what they say",
     "H": "rounds on one host leave each other alone",
     "S": "nodes tell the truth about the round",

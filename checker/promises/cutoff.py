@@ -6,7 +6,9 @@ from .checks import check
 from .intake import ended, missed
 from .rehearsal import DOCUMENTED_TOLERANCE_MS
 
-IN_TIME_MS = 250
+IN_TIME_MS, IN_TIME_UNDER_FLOOD_MS = 250, 5000
+# A browser gets so many round trips more, for new connections.
+ROUND_TRIPS = 5
 SEAL_MS, SEAL_WITH_FAULTS_MS = 1000, 15_000
 RECEIPT_P99_MS, SLOWEST_RECEIPT_MS = 1000, 2000
 # A server takes two blocks of 1 MiB before it says "busy". A submission of a rehearsal has at most about 400 bytes.
@@ -19,6 +21,12 @@ LADDER_MINUTES = (1, 2, 4, 8, 15, 30, 45, 60)
 PLAIN_OUTAGE_MS = 3000
 
 
+def in_time_ms(run):
+    if run.is_flooded(run.cutoff_ms - IN_TIME_UNDER_FLOOD_MS, run.cutoff_ms):
+        return IN_TIME_UNDER_FLOOD_MS
+    return IN_TIME_MS + (ROUND_TRIPS * run.round.get("round_trip_ms", 50) if run.has_browsers else 0)
+
+
 def left_out(run, margin_ms):
     for line in missed(run):
         early_ms = run.cutoff_ms - line["sent_ms"]
@@ -29,7 +37,7 @@ def left_out(run, margin_ms):
 @check("7", timed=True)
 def ballots_started_in_time_are_counted(run):
     """Nothing excuses this but too many faults. If a server says "busy", the client must find another."""
-    return left_out(run, IN_TIME_MS)
+    return left_out(run, in_time_ms(run))
 
 
 @check("7")
@@ -38,7 +46,13 @@ def ballots_started_in_time_are_counted_unless_overloaded(run):
     closing = (line for line in run.history if abs(line["sent_ms"] - run.cutoff_ms) < 2000)
     lag_ms = max((line["sent_ms"] - run.requests[line["id"]]["at_ms"] for line in closing), default=0)
     if sum(line["sent_ms"] <= run.cutoff_ms < line["done_ms"] for line in run.history) <= QUEUE:
-        yield from left_out(run, max(IN_TIME_MS, 10 * lag_ms))
+        yield from left_out(run, max(in_time_ms(run), 10 * lag_ms))
+
+
+@check("9", timed=True)
+def a_flood_costs_no_ballot_begun_five_seconds_before_the_cutoff(run):
+    if run.floods:
+        yield from left_out(run, IN_TIME_UNDER_FLOOD_MS)
 
 
 def extend_commands(run):
@@ -131,6 +145,8 @@ def the_seal_follows_the_cutoff_soon(run):
 def receipts_come_soon(run):
     served = (line for line in ended(run, "receipt") if line["sent_ms"] < run.cutoff_ms)
     owed = (line for line in served if run.outages.tolerable(line["sent_ms"], line["done_ms"]))
+    # A flood may delay receipts. Promise 9 says only that it costs no ballot.
+    owed = (line for line in owed if not run.is_flooded(line["sent_ms"], line["done_ms"]))
     if waits := sorted(line["done_ms"] - line["sent_ms"] for line in owed):
         if (p99 := waits[ceil(0.99 * len(waits)) - 1]) >= RECEIPT_P99_MS:
             yield f"the slowest 1% of receipts took {p99:.0f} ms or more"

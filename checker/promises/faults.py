@@ -9,7 +9,7 @@ ONSET_MS = 250
 
 
 def describe(fault):
-    return f"{fault['do']} of node {fault['server']} after {fault['after']}"
+    return f"{fault['do']} of node {fault.get('server', 'any')} after {fault['after']}"
 
 
 @check("R")
@@ -40,6 +40,18 @@ def absent_nodes_signed_nothing(run):
             for spell in spells:
                 if spell.node in signers and spell.start + ONSET_MS < sent and line["done_ms"] < spell.end:
                     yield f"the {describe(spell.fault)} did not stop it voting for request {line['id']}"
+
+
+@check("R")
+def a_flood_sent_something(run):
+    if run.floods and not run.summary["flooded"]:
+        yield "the flood sent nothing"
+
+
+@check("R", timed=True)
+def the_browsers_kept_their_times(run):
+    if void := (run.summary.get("generator") or {}).get("void"):
+        yield f"the run is void: {void}"
 
 
 @check("R")

@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import os
+import ssl
 import tarfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ from http.client import HTTPException
 from math import inf
 from threading import Event, Thread
 from urllib.error import HTTPError
-from urllib.request import ProxyHandler, build_opener
+from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
 from blake3 import blake3
 
@@ -23,6 +24,15 @@ PATIENCE_S = 120
 STATUS_EVERY_S = 0.5
 STATUS_FIELDS = ("height", "phase", "inputs", "ready", "stalled", "clock_error_ms", "blamed", "forked_at", "waiting")
 OPENER = build_opener(ProxyHandler({}))
+
+
+def opener_for(out):
+    """A rehearsal with browsers has a certificate authority of its own."""
+    if not (out / "authority.pem").exists():
+        return OPENER
+    trust = ssl.create_default_context(cafile=out / "authority.pem")
+    trust.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    return build_opener(ProxyHandler({}), HTTPSHandler(context=trust))
 
 
 def comments(body):
@@ -38,7 +48,8 @@ READERS = {"answers": json.load, "result": json.load, "comments.csv": comments, 
 
 
 class Onlooker:
-    def __init__(self, manifest):
+    def __init__(self, manifest, opener=OPENER):
+        self.opener = opener
         self.urls = [node["url"] for node in manifest["servers"] + manifest["witnesses"]]
         self.times = manifest["times"]
         self.stop, self.lines, self.statuses = Event(), [], []
@@ -48,14 +59,14 @@ class Onlooker:
 
     def get(self, node, path, read=json.load, timeout=PATIENCE_S):
         try:
-            with OPENER.open(f"{self.urls[node]}/v1/{path}", timeout=timeout) as body:
+            with self.opener.open(f"{self.urls[node]}/v1/{path}", timeout=timeout) as body:
                 return read(body)
         except (OSError, HTTPException, tarfile.TarError):
             return None
 
     def readyz(self, node):
         try:
-            with OPENER.open(f"{self.urls[node]}/readyz", timeout=2) as answer:
+            with self.opener.open(f"{self.urls[node]}/readyz", timeout=2) as answer:
                 return answer.status
         except HTTPError as error:
             return error.code
@@ -125,7 +136,7 @@ def watch(rehearsal, out):
         if not (manifest := manifest_in(out)):
             time.sleep(0.1)
             continue
-        onlooker = Onlooker(manifest)
+        onlooker = Onlooker(manifest, opener_for(out))
         with onlooker.watching(onlooker.collect_results):
             # A rehearsal that is late for its own window starts again, with another manifest.
             while rehearsal.poll() is None and manifest_in(out) in (manifest, None):

@@ -27,7 +27,7 @@ class Outages:
         self.spells = [
             Spell(fault["server"], start, start + (inf if fault.get("for_ms") is None else fault["for_ms"]), fault)
             for fault in faults
-            if fault["do"] != "misbehave" and (start := fault.get("applied_ms")) is not None
+            if fault["do"] not in ("misbehave", "flood") and (start := fault.get("applied_ms")) is not None
         ]
         faulty = [spell._replace(end=spell.end + RECOVERY_MS) for spell in self.spells]
         faulty += [Spell(liar, -inf, inf, {}) for liar in liars]

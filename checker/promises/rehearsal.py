@@ -4,6 +4,7 @@ import base64
 import json
 from collections import defaultdict
 from functools import cached_property
+from math import inf
 
 from .board import Invalid, Record, quorum, read_receipt, tagged
 from .outages import Outages
@@ -67,6 +68,7 @@ class Rehearsal:
         self.record = None if self.summary["outcome"] == "waiting" else Record(out / "record")
 
         self.tolerate = self.round["tolerate"]
+        self.has_browsers = self.round.get("clients") == "browsers"
         self.steps = 2 * (self.tolerate + 1)
         self.nodes = self.round["servers"] + witnesses_of(self.round)
         # The manifest's cutoff and the one in force at the seal. Like all times here, they count from the opening.
@@ -136,6 +138,15 @@ class Rehearsal:
             if line["do"] == "misbehave":
                 lies[line["server"]][line["as"]] = line.get("from")
         return dict(lies)
+
+    @cached_property
+    def floods(self):
+        """When each flood began and ended."""
+        struck = (it for it in self.summary["faults"] if it["do"] == "flood" and it["applied_ms"] is not None)
+        return [(it["applied_ms"], it["applied_ms"] + it.get("for_ms", inf)) for it in struck]
+
+    def is_flooded(self, start, end):
+        return any(first < end and start < last for first, last in self.floods)
 
     @cached_property
     def outages(self):

@@ -143,6 +143,24 @@ def outputs_lost(_):
     return Scenario([], {"window_s": 60}, 200_000, wiped_after_result=list(range(9)))
 
 
+def flood(kind, before_s, for_s):
+    return {"after": "close", "at_ms": -1000 * before_s, "for_ms": 1000 * for_s, "do": "flood", "as": kind}
+
+
+@scenario
+def browsers_flooded(random):
+    """Members with browsers, under every flood through the last minute, with a server dead, one cut off and one lying."""
+    a, b, c = random.sample(range(9), 3)
+    faults = [flood("all", 60, 90), fault("kill", a, "open", 10), fault("cut", b, "open", 20), *liar(c, "censor")]
+    return Scenario(faults, {"window_s": 90, "clients": "browsers"}, 15_000)
+
+
+@scenario
+def small_browsers(_):
+    """The flood is brief, and ends well before the cutoff, so that two cores can play it."""
+    return Scenario([flood("all", 9, 1)], SMALL | {"window_s": 10, "clients": "browsers", "think_s": 1})
+
+
 @scenario
 def small_crashes(_):
     faults = [

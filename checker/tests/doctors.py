@@ -126,6 +126,21 @@ def a_ballot_sealed_out_with_250_ms_to_spare(run):
         run.requests[each["id"]] = run.requests[each["id"]] | {"at_ms": each["sent_ms"]}
 
 
+@caught_by(cutoff.a_flood_costs_no_ballot_begun_five_seconds_before_the_cutoff, "small-browsers")
+def a_ballot_kept_out_by_a_flood(run):
+    uncount(run, line(run, "receipt"))
+
+
+@caught_by(faults.a_flood_sent_something, "small-browsers")
+def a_flood_of_nothing(run):
+    run.summary["flooded"] = 0
+
+
+@caught_by(faults.the_browsers_kept_their_times, "small-browsers")
+def browsers_out_of_files(run):
+    run.summary["generator"]["void"] = "out of files"
+
+
 @caught_by(intake.nothing_late_is_counted)
 def a_late_ballot(run):
     for request in run.history:

@@ -131,9 +131,11 @@ impl Rehearsal {
             let proposed = organiser.assemble(&bodies, times)?;
             let approve = |node| organiser.approve(&bodies, node, &proposed, &options.nodes);
             (0..nodes).into_par_iter().try_for_each(approve)?;
-            fs::write(out.manifest(), proposed.round.manifest().to_bytes())?;
             let secrets = Secrets { seed: organiser.seed, authority: authority.clone() };
-            Self::new(workload, options, out, proposed.round, secrets, runtime, false)
+            let it = Self::new(workload, options, out, proposed.round, secrets, runtime, false)?;
+            // Written last, since onlookers wait for it.
+            fs::write(it.out.manifest(), it.round.manifest().to_bytes())?;
+            anyhow::Ok(it)
         };
         let mut rehearsal = propose(workload, &organiser, out, runtime)?;
         if let Some((workload, organiser)) = &other {

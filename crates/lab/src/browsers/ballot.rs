@@ -156,8 +156,10 @@ impl<'a> Sending<'a> {
             return None;
         }
         let end = self.latest_request + self.pause;
+        // With T+1 requests open, one is with an honest server, and there is no need to hurry.
+        let may_hurry = self.open.len() < self.threshold();
         for cutoff in self.cutoffs() {
-            if self.latest_request < cutoff && end > cutoff - HURRY {
+            if may_hurry && self.latest_request < cutoff && end > cutoff - HURRY {
                 return Some(self.latest_request.max(cutoff - HURRY) + self.pause / HURRY_DIVISOR);
             }
         }

@@ -84,9 +84,12 @@ pub fn play(mut dir: TempDir, options: &[&str]) -> Played {
         .output()
         .unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success(), "{said}\nsee {}", dir.path().display());
+    // A crowded host makes browsers late, which spoils only timings. Tests take none.
+    const VOID: i32 = 5;
+    assert!(matches!(output.status.code(), Some(0 | VOID)), "{said}\nsee {}", dir.path().display());
     let summary = fs::read(dir.path().join("out/summary.json")).unwrap();
     let played = Played { dir, summary: serde_json::from_slice(&summary).unwrap() };
+    assert!(!played.summary.requests.went_unanswered());
     assert_eq!(played.summary.crashes, [""; 0]);
     played
 }
