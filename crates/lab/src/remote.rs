@@ -68,6 +68,9 @@ pub fn prepare(
         }
     }
     fs::write(out.manifest(), proposed.round.manifest().to_bytes())?;
+    if workload.round.has_browsers() {
+        fs::write(out.authority(), seed.authority()?.root())?;
+    }
     jsonl::write_one(&out.seed(), &seed.0)
 }
 

@@ -83,7 +83,7 @@ impl Survey {
     /// How long before the opening all must be ready, since browsers open their links early.
     pub fn lead(&self, round: &workload::Round) -> Duration {
         /// For the browsers' processes to start.
-        const START_MS: i64 = 1000;
+        const START_MS: i64 = 2000;
         let lead_ms = (round.think_ms() + START_MS).saturating_sub(self.first_ms);
         Duration::from_millis(if round.has_browsers() { lead_ms.max(0) as u64 } else { 0 })
     }

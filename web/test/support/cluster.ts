@@ -19,7 +19,7 @@ import { type Round, readRound } from "../../src/protocol/round.ts";
 import { reservePorts } from "./ports.ts";
 import { FORM } from "./pretend.ts";
 
-const PROGRAMS = resolve(WEB, "..", process.env.CARGO_TARGET_DIR ?? "target", "debug");
+export const PROGRAMS = resolve(WEB, "..", process.env.CARGO_TARGET_DIR ?? "target", "debug");
 const HOUR_MS = 3_600_000;
 const [LATE_OPENING_HOURS, WINDOW_HOURS] = [1, 2];
 

@@ -155,12 +155,12 @@ impl<'a> Sending<'a> {
         if self.hedge_at.is_some() && self.asked.len() < self.threshold() {
             return None;
         }
-        let end = self.latest_request + self.pause;
+        let mut end = self.latest_request + self.pause;
         // With T+1 requests open, one is with an honest server, and there is no need to hurry.
         let may_hurry = self.open.len() < self.threshold();
         for cutoff in self.cutoffs() {
-            if may_hurry && self.latest_request < cutoff && end > cutoff - HURRY {
-                return Some(self.latest_request.max(cutoff - HURRY) + self.pause / HURRY_DIVISOR);
+            if may_hurry && self.latest_request < cutoff {
+                end = end.min(self.latest_request.max(cutoff - HURRY) + self.pause / HURRY_DIVISOR);
             }
         }
         Some(end)

@@ -60,7 +60,13 @@ impl Link {
         // A server accepts a connection when the third packet arrives, and the first bytes come right behind
         // that. So the real connection is made at that moment, and the first write has no further delay.
         sleep(route.round_trip * 3 / 2).await;
-        let socket = dial::connect(source, route.address).await?;
+        let socket = match dial::connect(source, route.address).await {
+            Ok(socket) => socket,
+            Err(error) => {
+                sleep(route.round_trip / 2).await;
+                return Err(error);
+            }
+        };
         Ok(Self(Some(Wire {
             route,
             socket,

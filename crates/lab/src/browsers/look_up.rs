@@ -76,6 +76,12 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) {
                     failures += 1;
                     continue;
                 }
+                // One server's word that is not plain calls for T+1, even if the next server has failed.
+                Ok(None) if !is_full && !heard.is_empty() => {
+                    (is_full, failures) = (true, failures.min(threshold - 1));
+                    wanted = asked + threshold - heard.len();
+                    continue;
+                }
                 Ok(None) | Err(_) => break None,
             };
         let Ok(found) = found else {
@@ -135,5 +141,6 @@ fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Found> {
 fn is_plain(page: &Page<'_>, standing: Standing) -> bool {
     let is_open = Instant::now() >= page.site.after_open(0);
     let voting = if is_open { Voting::Open } else { Voting::NotOpen };
-    standing == Standing { voting, cutoff_ms: page.cutoff_ms.get(), is_on_time: true }
+    Instant::now() < page.cutoff()
+        && standing == Standing { voting, cutoff_ms: page.cutoff_ms.get(), is_on_time: true }
 }

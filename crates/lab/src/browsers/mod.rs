@@ -10,6 +10,7 @@ mod link;
 mod look_up;
 mod network;
 mod page;
+mod tickets;
 pub mod worker;
 
 use std::{
@@ -23,6 +24,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parmix_protocol::Round;
 use rayon::prelude::*;
+use serde::Serialize;
 
 use self::worker::{Cut, Job, LINGER, Report, Visit};
 use crate::{
@@ -65,6 +67,12 @@ pub struct Browsers<'a> {
 struct Worker {
     process: Process,
     input: ChildStdin,
+}
+
+impl Worker {
+    fn tell(&mut self, message: &impl Serialize) -> Result<()> {
+        Ok(self.input.write_all((serde_json::to_string(message)? + "\n").as_bytes())?)
+    }
 }
 
 impl Browsers<'_> {
@@ -120,7 +128,7 @@ impl Browsers<'_> {
                 for worker in workers.iter_mut() {
                     ensure!(!worker.process.has_ended(), "a process of the browsers has died");
                     if cuts != *told {
-                        worker.input.write_all(&borsh::to_vec(&cuts)?)?;
+                        worker.tell(&cuts)?;
                     }
                 }
                 *told = cuts;
@@ -157,8 +165,8 @@ impl Browsers<'_> {
         let lines = self.lines.iter().enumerate().skip(index).step_by(count);
         let job = Job {
             manifest: self.round.manifest().to_bytes(),
-            servers: self.servers.iter().map(SocketAddr::to_string).collect(),
-            round_trip_us: (self.settings.round_trip_ms * 1000.0) as u64,
+            servers: self.servers.clone(),
+            round_trip_ms: self.settings.round_trip_ms,
             think_ms: self.settings.think_ms(),
             last_cutoff_ms: (self.settings.window_ms() + self.settings.auto_extend_ms()) as i64,
             keep_receipts: self.keep_receipts,
@@ -167,10 +175,11 @@ impl Browsers<'_> {
         let mut command = Command::new(programs::lab()?);
         command.arg("browsers");
         let on_line = move |line: &str| drop(reported.send(serde_json::from_str(line)));
-        let (process, mut input) =
+        let (process, input) =
             Process::start_with_input(command, on_line).context("cannot start the browsers")?;
-        input.write_all(&borsh::to_vec(&job)?).context("cannot start the browsers")?;
-        Ok(Worker { process, input })
+        let mut worker = Worker { process, input };
+        worker.tell(&job).context("cannot start the browsers")?;
+        Ok(worker)
     }
 
     fn visit(&self, number: usize, line: &Line) -> Visit {
@@ -182,8 +191,7 @@ impl Browsers<'_> {
             at_ms: line.at_ms,
             via: line.via,
             member: claimed.map_or(0, u32::from_le_bytes) % self.round.manifest().members.max(1),
-            source: has_own_address
-                .then(|| address(number, self.settings.shared_addresses).to_bits()),
+            source: has_own_address.then(|| address(number, self.settings.shared_addresses)),
             bytes: line.bytes.to_vec(),
         }
     }

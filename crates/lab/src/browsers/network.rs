@@ -24,17 +24,20 @@ use parking_lot::Mutex;
 use tokio::{task::JoinHandle, time::timeout};
 use tokio_rustls::{
     TlsConnector,
-    rustls::{
-        ClientConfig,
-        client::{ClientSessionMemoryCache, Resumption},
-    },
+    client::TlsStream,
+    rustls::{ClientConfig, client::Resumption},
 };
 
-use super::link::{Link, Route};
+use super::{
+    link::{Link, Route},
+    tickets::Tickets,
+};
 use crate::dial;
 
 /// Chromium gives up on a TLS handshake after this long.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How a handshake ends if the server hangs up on it.
+const HUNG_UP: [io::ErrorKind; 2] = [io::ErrorKind::ConnectionReset, io::ErrorKind::UnexpectedEof];
 const MAX_ANSWER_BYTES: usize = 4 << 20;
 /// What Chromium sends with each of the page's requests.
 const HEADERS: [(&str, &str); 13] = [
@@ -78,7 +81,7 @@ pub struct Network {
     internet: Arc<Internet>,
     source: Option<Ipv4Addr>,
     servers: Mutex<Vec<Pool>>,
-    opened: AtomicU32,
+    opened: Arc<AtomicU32>,
 }
 
 /// A browser's connections to one server that no request is using.
@@ -108,7 +111,7 @@ struct Awaited<'a> {
 impl Network {
     pub fn new(internet: Arc<Internet>, source: Option<Ipv4Addr>) -> Self {
         let servers = internet.routes.iter().map(|_| Pool::default()).collect();
-        Self { internet, source, servers: Mutex::new(servers), opened: AtomicU32::new(0) }
+        Self { internet, source, servers: Mutex::new(servers), opened: Arc::default() }
     }
 
     /// How many connections this browser has begun.
@@ -183,17 +186,23 @@ impl Network {
         self.opened.fetch_add(1, Relaxed);
         let tls = pool.tls.get_or_insert_with(|| {
             let mut tls = self.internet.tls.clone();
-            // The cache counts in tickets, at eight to a server, and keeps one server's room free.
-            tls.resumption = Resumption::store(Arc::new(ClientSessionMemoryCache::new(16)));
+            tls.resumption = Resumption::store(Arc::new(Tickets::default()));
             Arc::new(tls)
         });
         let (tls, internet, source) = (tls.clone(), self.internet.clone(), self.source);
         let route = self.route(server).cloned();
+        let opened = self.opened.clone();
         tokio::spawn(async move {
-            let (route, note) = (route?, |error: &io::Error| internet.note(error));
-            let link = Link::connect(source, route.clone()).await.inspect_err(note)?;
-            let handshake = TlsConnector::from(tls).connect(route.address.ip().into(), link);
-            let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+            let route = route?;
+            let stream = match internet.shake_hands(source, &route, &tls).await {
+                // Chromium suspects an old server, and tries once more at once. So a port that sheds a
+                // request has to reset two connections.
+                Err(error) if HUNG_UP.contains(&error.kind()) => {
+                    opened.fetch_add(1, Relaxed);
+                    internet.shake_hands(source, &route, &tls).await?
+                }
+                stream => stream?,
+            };
             if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
                 let (sender, driver) =
                     http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await?;
@@ -209,10 +218,19 @@ impl Network {
 }
 
 impl Internet {
-    fn note(&self, error: &io::Error) {
-        if dial::is_own_fault(error) {
-            self.shortage.lock().get_or_insert_with(|| error.to_string());
-        }
+    async fn shake_hands(
+        &self,
+        source: Option<Ipv4Addr>,
+        route: &Arc<Route>,
+        tls: &Arc<ClientConfig>,
+    ) -> io::Result<TlsStream<Link>> {
+        let link = Link::connect(source, route.clone()).await.inspect_err(|error| {
+            if dial::is_own_fault(error) {
+                self.shortage.lock().get_or_insert_with(|| error.to_string());
+            }
+        })?;
+        let handshake = TlsConnector::from(tls.clone()).connect(route.address.ip().into(), link);
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 }
 

@@ -1,10 +1,10 @@
 //! `parmix-lab browsers`: one process, with one thread, that plays its share of the browsers.
 //!
 //! Its standard input brings a [`Job`], and then the state of every route each time that a cut begins or
-//! ends. It prints one [`Report`] for each visit.
+//! ends. It prints one [`Report`] for each visit. Each is a line of JSON.
 
 use std::{
-    io::{self, BufReader, BufWriter, Write},
+    io::{self, BufWriter, Write},
     net::{Ipv4Addr, SocketAddr},
     rc::Rc,
     sync::{Arc, atomic::Ordering::Relaxed, mpsc},
@@ -12,9 +12,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use base64::{Engine, engine::general_purpose::STANDARD};
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parmix_protocol::Round;
 use serde::{Deserialize, Serialize};
@@ -44,11 +43,12 @@ pub const LINGER: Duration = Duration::from_secs(10);
 const PATIENCE_MS: i64 = 60_000;
 
 /// All that a worker needs.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Job {
+    #[serde(with = "hex")]
     pub manifest: Vec<u8>,
-    pub servers: Vec<String>,
-    pub round_trip_us: u64,
+    pub servers: Vec<SocketAddr>,
+    pub round_trip_ms: f64,
     pub think_ms: i64,
     /// The latest that the round may close by itself, from open.
     pub last_cutoff_ms: i64,
@@ -58,7 +58,7 @@ pub struct Job {
 }
 
 /// One member's visit.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Visit {
     /// Its place among all the rehearsal's requests.
     pub number: u64,
@@ -66,7 +66,8 @@ pub struct Visit {
     pub via: u16,
     pub member: u32,
     /// The browser's address, or none for the machine's own.
-    pub source: Option<u32>,
+    pub source: Option<Ipv4Addr>,
+    #[serde(with = "hex")]
     pub bytes: Vec<u8>,
 }
 
@@ -96,13 +97,11 @@ struct Worker {
 /// Plays the job on standard input, and then waits to be killed.
 pub fn run() -> Result<()> {
     parmix_server::make_room_for_files();
-    let mut input = BufReader::new(io::stdin());
-    let mut job = Job::deserialize_reader(&mut input)?;
+    let mut job: Job = serde_json::from_str(&io::stdin().lines().next().context("no job")??)?;
     let visits = std::mem::take(&mut job.visits);
     let mut routes = Vec::new();
-    for server in &job.servers {
-        let address: SocketAddr = server.parse()?;
-        let round_trip = Duration::from_micros(job.round_trip_us);
+    for &address in &job.servers {
+        let round_trip = Duration::try_from_secs_f64(job.round_trip_ms / 1000.0)?;
         let (is_cut_outward, is_cut_inward) = Default::default();
         routes.push(Arc::new(Route { address, round_trip, is_cut_outward, is_cut_inward }));
     }
@@ -114,7 +113,7 @@ pub fn run() -> Result<()> {
     // Pipes can block, so they have threads of their own.
     let (reports, finished) = mpsc::channel();
     let routes = internet.routes.clone();
-    thread::spawn(move || follow_cuts(input, &routes));
+    thread::spawn(move || follow_cuts(&routes));
     thread::spawn(move || print(&finished));
 
     let site = Site { round, clock, certified: Default::default() };
@@ -129,13 +128,15 @@ pub fn run() -> Result<()> {
     })
 }
 
-fn follow_cuts(mut input: impl io::Read, routes: &[Arc<Route>]) {
-    while let Ok(cuts) = Vec::<Cut>::deserialize_reader(&mut input) {
+fn follow_cuts(routes: &[Arc<Route>]) -> Result<()> {
+    for line in io::stdin().lines() {
+        let cuts: Vec<Cut> = serde_json::from_str(&line?)?;
         for (route, [outward, inward]) in routes.iter().zip(cuts) {
             route.is_cut_outward.store(outward, Relaxed);
             route.is_cut_inward.store(inward, Relaxed);
         }
     }
+    Ok(())
 }
 
 /// Prints in bursts, so that a report does not cost two threads a wake-up each.
@@ -155,7 +156,7 @@ fn print(reports: &mpsc::Receiver<Report>) -> Result<()> {
 impl Worker {
     async fn play(self: Rc<Self>, Visit { number, at_ms, via, member, source, bytes }: Visit) {
         let (site, clock, bytes) = (&self.site, self.site.clock, Bytes::from(bytes));
-        let network = Network::new(self.internet.clone(), source.map(Ipv4Addr::from_bits));
+        let network = Network::new(self.internet.clone(), source);
         let page = Page::open(site, network, member, via.into());
         let mut answer = Answer { sent_ms: at_ms as f64, ..Answer::default() };
         let mut lag_ms = 0.0;

@@ -1,0 +1,112 @@
+// A tap in front of a node's TLS port. It notes what each connection offers and asks, and can fall silent.
+
+import { once } from "node:events";
+import { type AddressInfo, type Socket, createConnection, createServer } from "node:net";
+import { type TLSSocket, type TlsOptions, connect, createServer as secure } from "node:tls";
+
+/** How a server fails: it never shakes hands, it sheds each connection, or it swallows the ballot. */
+export type Silence = "always" | "resets" | "at the ballot";
+
+export interface Connection {
+  atMs: number;
+  hello?: Hello;
+  isResumed?: boolean;
+  requests: { atMs: number; line: string; answeredAtMs?: number }[];
+}
+
+/** The parts of a ClientHello that decide what a server must do. */
+export interface Hello {
+  firstCipher: number;
+  keyShares: number[];
+  protocols: string[];
+}
+
+export interface Tap {
+  port: number;
+  connections: Connection[];
+  close(): void;
+}
+
+let taps = 0;
+
+export async function tap(nodePort: number, tls: TlsOptions, silence?: Silence): Promise<Tap> {
+  const [connections, sockets] = [new Map<number, Connection>(), new Set<Socket>()];
+  const hold = <T extends Socket>(socket: T) => (sockets.add(socket.on("error", () => {})), socket);
+  // A node treats an address by its past, so each tap has a new one.
+  const localAddress = `127.17.0.${++taps}`;
+  const handshakes = secure({ ...tls, ALPNProtocols: ["http/1.1"] }, (client) => {
+    const socket = createConnection({ port: nodePort, host: "127.0.0.1", localAddress });
+    const node = connect({ socket, rejectUnauthorized: false });
+    const connection = connections.get(client.remotePort!)!;
+    connection.isResumed = client.isSessionReused();
+    carry(hold(client), hold(node), connection, silence);
+  });
+  const door = createServer((socket) => {
+    const connection: Connection = { atMs: performance.now(), requests: [] };
+    connections.set(socket.remotePort!, connection);
+    hold(socket).once("data", (bytes) => {
+      connection.hello = readHello(bytes);
+      if (silence === "resets") socket.resetAndDestroy();
+      else if (silence !== "always")
+        handshakes.emit("connection", (socket.pause().unshift(bytes), socket));
+    });
+  });
+  await once(door.listen(0, "127.0.0.1"), "listening");
+  return {
+    port: (door.address() as AddressInfo).port,
+    get connections() {
+      return [...connections.values()];
+    },
+    close: () => [door.close(), sockets.forEach((socket) => socket.destroy())],
+  };
+}
+
+function carry(client: TLSSocket, node: TLSSocket, { requests }: Connection, silence?: Silence) {
+  client.on("data", (bytes: Buffer) => {
+    const head = /^([A-Z]+) \S*(\/v1\/\S+) HTTP/.exec(bytes.toString("latin1"));
+    if (head) requests.push({ atMs: performance.now(), line: `${head[1]} ${head[2]}` });
+    if (!silence || !requests.at(-1)?.line.startsWith("POST")) node.write(bytes);
+  });
+  node.on("data", () => (requests.at(-1)!.answeredAtMs ??= performance.now()));
+  node.pipe(client);
+  client.on("close", () => node.destroy());
+}
+
+const [ALPN, KEY_SHARE] = [16, 51];
+/** Chromium offers made-up values too, which a server skips (RFC 8701). */
+const isReal = (code: number) => (code & 0x0f0f) !== 0x0a0a;
+
+function readHello(record: Buffer): Hello {
+  // The record's head, the message's head, the version and the random bytes come first.
+  const hello = new Reader(record.subarray(5 + 4 + 2 + 32));
+  const [_session, ciphers, _compression] = [hello.vector(1), hello.vector(2), hello.vector(1)];
+  const extensions = new Map(hello.vector(2).items((it) => [it.number(2), it.vector(2)] as const));
+  const list = (code: number) => extensions.get(code)!.vector(2);
+  const shares = list(KEY_SHARE).items((it) => ({ group: it.number(2), key: it.vector(2) }));
+  return {
+    firstCipher: ciphers.items((it) => it.number(2)).find(isReal)!,
+    keyShares: shares.map(({ group }) => group).filter(isReal),
+    protocols: list(ALPN).items((it) => it.vector(1).rest.toString()),
+  };
+}
+
+/** Reads the numbers and vectors of TLS. */
+class Reader {
+  constructor(public rest: Buffer) {}
+
+  number = (bytes: number) => this.#take(bytes).readUIntBE(0, bytes);
+
+  vector = (lengthBytes: number) => new Reader(this.#take(this.number(lengthBytes)));
+
+  items<T>(read: (reader: Reader) => T): T[] {
+    const items = [];
+    while (this.rest.length > 0) items.push(read(this));
+    return items;
+  }
+
+  #take(bytes: number): Buffer {
+    const taken = this.rest.subarray(0, bytes);
+    this.rest = this.rest.subarray(bytes);
+    return taken;
+  }
+}
