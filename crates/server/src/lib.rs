@@ -13,6 +13,7 @@
 //! | `peers` | the core's failure detector and downloads, shared between tasks |
 //! | `net`, [`disk`], [`folder`], `clock`, `threads` | sockets, files, time and cores |
 
+pub mod capacity;
 pub mod disk;
 pub mod durable;
 pub mod folder;
@@ -33,7 +34,7 @@ mod transfer;
 
 pub use clock::unix_ms;
 pub use error::Error;
-pub use host::{Options, Wiring, serve, serve_with};
+pub use host::{MOST_IO_THREADS, Options, Wiring, serve, serve_with};
 pub use http::{gzip, static_page};
 pub use net::Access;
 pub use node::{Gossiper, Node};

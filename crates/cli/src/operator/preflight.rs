@@ -17,6 +17,8 @@ use parmix_crypto::{
 };
 use parmix_protocol::{Round, Submission};
 use parmix_server::{
+    MOST_IO_THREADS,
+    capacity::{self, Capacity},
     disk::free_bytes,
     durable::write_durably,
     folder::{Folder, FolderError, Joined, Listen, Membership, RoundFolder, RoundState, Settings},
@@ -37,6 +39,8 @@ const WAIT: Duration = Duration::from_secs(3);
 const SAMPLE_ROWS: usize = 4096;
 const SLOW_SYNC: Duration = Duration::from_millis(50);
 const SLOW_MIX_S: f64 = 600.0;
+/// 2.4 million members peak at about 500 a second, and one of nine servers should be able to take half of that.
+const ENOUGH_MEMBERS_PER_SECOND: f64 = 250.0;
 const ENOUGH_FILES: u64 = 16_384;
 
 #[derive(clap::Args)]
@@ -77,6 +81,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         ("peers", Ok(peers(&membership, &settings).await)),
         ("sync", sync(&folder)),
         ("files", Ok(open_files())),
+        ("members", members(&folder, &settings).await),
     ];
     for round in folder.rounds()? {
         if matches!(round.state(), RoundState::Proposed | RoundState::Approved) {
@@ -193,6 +198,11 @@ fn tls(folder: &Folder, settings: &Settings) -> Result<Finding> {
     Ok(match &settings.tls {
         Some(_) if !is_https => (Grade::Fail, "there is a certificate, but the URL is http".into()),
         Some(tls) => certificate(Certificate::load(folder.path(), tls)?.validity(), unix_ms()),
+        None if is_https && behind_proxy && settings.port.proxies.is_empty() => {
+            let advice =
+                "left to a proxy; name it in `port.proxies`, or all members count as one address";
+            (Grade::Warn, advice.into())
+        }
         None if is_https && behind_proxy => (Grade::Ok, "left to a proxy on this machine".into()),
         None => (Grade::Warn, "there is no certificate; see `parmix init --help`".into()),
     })
@@ -281,6 +291,22 @@ fn open_files() -> Finding {
     let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
     let fact = format!("up to {limit} may be open");
     grade(limit >= ENOUGH_FILES, Grade::Warn, fact, "raise the limit, as the systemd unit does")
+}
+
+/// How many browsers a second the public port can serve.
+async fn members(folder: &Folder, settings: &Settings) -> Result<Finding> {
+    let certificate =
+        settings.tls.as_ref().and_then(|tls| Certificate::load(folder.path(), tls).ok());
+    let cores = std::thread::available_parallelism()?.get();
+    let threads = settings.threads.unwrap_or(cores).clamp(1, cores.min(MOST_IO_THREADS));
+    let Capacity { per_member, members_per_second } =
+        tokio::task::spawn_blocking(move || capacity::measure(certificate, threads)).await??;
+    let fact = format!(
+        "this machine can take about {:.0} members a second; each costs it {per_member:.1?}",
+        (members_per_second / 10.0).round() * 10.0
+    );
+    let advice = "more cores would help, and so would a certificate with a P-256 key";
+    Ok(grade(members_per_second >= ENOUGH_MEMBERS_PER_SECOND, Grade::Warn, fact, advice))
 }
 
 /// Times a small shuffle under a throwaway key, and scales it to this server's part of the mix.

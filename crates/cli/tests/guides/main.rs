@@ -53,7 +53,7 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     assert!(bodies[1].answer(1, "restore", &mislaid).contains("another backup's key"));
     assert!(bodies[1].answer(1, "restore", "${PAPER%?}").contains("has a slip"));
     bodies[1].answer(0, "restore", "$PAPER");
-    bodies[1].follow("preflight");
+    assert!(bodies[1].follow("preflight").contains("members a second"));
     nodes[1] = Some(bodies[1].start("serve"));
     bodies[1].wait_for(r#"curl -f "$AT/readyz""#);
     organiser.wait_for("parmix status --manifest manifest.json --nodes");

@@ -37,7 +37,7 @@ use crate::{
 };
 
 /// Sockets, timers and checking submissions need few threads, however many cores there are.
-const MOST_IO_THREADS: usize = 4;
+pub const MOST_IO_THREADS: usize = 4;
 /// The limit on blocking threads for serving other nodes. On an overloaded host more threads only add to the load.
 const INNER_BLOCKING_THREADS: usize = 64;
 

@@ -79,6 +79,9 @@ impl Certifier {
 
     fn cell(&self, height: u64) -> Option<Arc<OnceCell<Certified>>> {
         let mut newest = self.newest.lock();
+        if let Some(cell) = newest.get(&height) {
+            return Some(cell.clone());
+        }
         newest.entry(height).or_default();
         let len = |cell: &OnceCell<Certified>| cell.get().map_or(0, |it| it.block.encoded_len());
         let mut bytes: usize = newest.values().map(|cell| len(cell)).sum();

@@ -79,6 +79,16 @@ impl Certificate {
         Ok(Arc::new(Self { source, current: RwLock::new(current), challenge: RwLock::default() }))
     }
 
+    /// A certificate like those that a node orders, which nobody trusts.
+    pub(crate) fn self_signed() -> Result<Arc<Self>, Box<dyn std::error::Error + Send + Sync>> {
+        let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let chain = rcgen::CertificateParams::default().self_signed(&pair)?.pem();
+        let current =
+            RwLock::new(Some(Issued::from_pem(chain.as_bytes(), pair.serialize_pem().as_bytes())?));
+        let source = Source::Files { certificate: PathBuf::new(), key: PathBuf::new() };
+        Ok(Arc::new(Self { source, current, challenge: RwLock::default() }))
+    }
+
     /// The dates of the certificate in use, if there is one yet.
     pub fn validity(&self) -> Option<Validity> {
         self.current.read().as_ref().map(|issued| issued.validity)

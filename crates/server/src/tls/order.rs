@@ -69,7 +69,12 @@ pub(super) async fn place(
         let mut order =
             account.new_order(&NewOrder::new(&[Identifier::Dns(domain.into())])).await?;
         prove_name(&mut order, domain, challenge).await?;
-        let key = Zeroizing::new(order.finalize().await?);
+        // The library's own choice is P-384, which would make every handshake far dearer.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(other)?;
+        let mut wanted = rcgen::CertificateParams::new([domain.to_owned()]).map_err(other)?;
+        wanted.distinguished_name = rcgen::DistinguishedName::new();
+        order.finalize_csr(wanted.serialize_request(&key).map_err(other)?.der()).await?;
+        let key = Zeroizing::new(key.serialize_pem());
         let chain = order.poll_certificate(&POLLING).await?;
         Ok(Zeroizing::new([key.as_str(), &chain].concat()))
     };
