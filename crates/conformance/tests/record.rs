@@ -7,7 +7,7 @@ use std::{fs, sync::Arc};
 use parmix_conformance::{Plan, Play};
 use parmix_crypto::{BatchId, Digest, MemberId};
 use parmix_protocol::{
-    Blob, State, anonymity,
+    Blob, anonymity,
     chain::{Block, Finality},
     layout::Layout,
 };
@@ -32,7 +32,7 @@ fn verified(dir: &TempDir) -> Verified {
 }
 
 fn writer(dir: &TempDir, play: &Play) -> Result<Writer, Error> {
-    Writer::open(dir.path(), play.round(), &play.parties.roll, || State::new(play.round().clone()))
+    Writer::open(dir.path(), play.round(), play.parties.roll.clone(), |state, _| state)
 }
 
 fn push(writer: &mut Writer, blocks: &[Block], finality: &Finality) -> Result<(), Error> {

@@ -5,11 +5,15 @@ use std::{
     fs::{self, File},
     io::{ErrorKind, Read},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use parmix_crypto::Digest;
-use parmix_protocol::{Blob, Progress, Roll, Round, WrongRoll, manifest::MAX_MANIFEST_BYTES};
+use parmix_protocol::{
+    Blob, Progress, Roll, Round, State, WrongRoll, manifest::MAX_MANIFEST_BYTES,
+};
+use parmix_store::{Alarm, DiskInputs, DiskRoll};
 
 use crate::{Error, Flaw, error::at, log::LogReader};
 
@@ -23,6 +27,9 @@ pub const BOARD: &str = "board.log";
 pub const RESULT: &str = "result.json";
 /// The blobs' folder.
 pub const BLOBS: &str = "blobs";
+
+/// Enough for the indexes of ten million inputs. A smaller round takes less.
+const INDEX_CACHE_BYTES: usize = 128 << 20;
 
 /// A blob's path within a record.
 pub fn blob_name(digest: Digest) -> String {
@@ -51,7 +58,16 @@ impl Folder {
         if self.len(ROLL)? != len {
             return Err(Flaw::Roll(WrongRoll).into());
         }
-        Ok(Roll::new(round, self.read(ROLL, len)?).map_err(Flaw::from)?)
+        let file = DiskRoll::open(&self.path(ROLL), Alarm::default())?;
+        Ok(Roll::new(round, file).map_err(Flaw::from)?)
+    }
+
+    /// A state before the first block. It keeps the inputs in nameless files beside the record, or among the
+    /// system's temporary files if the record's folder cannot be written.
+    pub fn new_state(&self, round: &Arc<Round>) -> Result<State, Error> {
+        let inputs = DiskInputs::scratch(&self.0, round, INDEX_CACHE_BYTES)
+            .or_else(|_| DiskInputs::scratch(&std::env::temp_dir(), round, INDEX_CACHE_BYTES))?;
+        Ok(State::with_store(round.clone(), inputs))
     }
 
     pub fn blob(&self, blob: Blob) -> Result<Bytes, Error> {

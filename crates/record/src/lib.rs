@@ -19,6 +19,7 @@ pub mod log;
 mod page;
 mod record;
 mod replay;
+mod size;
 mod verify;
 mod writer;
 
@@ -27,8 +28,9 @@ pub use known::{Known, KnownError, Recognized};
 pub use page::{Page, Tip};
 pub use record::{Input, Output, Record};
 pub use replay::Replay;
+pub use size::Size;
 pub use verify::{
-    Answers, Check, Checked, Mixed, NotMixed, Part, Verified, Verifier, check_result,
+    Answers, Check, Checked, Mixed, NotMixed, Part, Readers, Verified, Verifier, check_result,
     run_as_blobs_arrive, verify, verify_in_memory,
 };
 pub use writer::{Blobs, Writer, is_complete};

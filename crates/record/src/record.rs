@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
-    MixTrack, Progress, Round, State, Track, ballot::Ballot, chain::Block, result::RoundResult,
+    Progress, Round, State, Track, ballot::Ballot, chain::Block, result::RoundResult,
 };
 use rayon::prelude::*;
 use serde::Serialize;
@@ -58,11 +58,11 @@ impl Input {
             inputs.push(Input { submission, batch: None, comment_batch: None });
         }
         let Some(mix) = state.progress().mix() else { return Ok(inputs) };
-        for layout in mix.tracks().map(MixTrack::layout) {
-            for (batch, numbers) in layout.batch_ids().zip(layout.assign(&mix.coin())) {
-                for number in numbers {
+        for track in mix.tracks() {
+            for batch in track.layout().batch_ids() {
+                for &number in track.inputs_of(batch) {
                     match inputs.get_mut(number as usize) {
-                        Some(input) if layout.track() == Track::Comments => {
+                        Some(input) if track.name() == Track::Comments => {
                             input.comment_batch = Some(batch)
                         }
                         Some(input) => input.batch = Some(batch),
@@ -82,7 +82,7 @@ impl Record {
     pub fn open(dir: &Path) -> Result<Self, Error> {
         let folder = Folder::new(dir)?;
         let round = Arc::new(folder.round()?);
-        let mut state = State::new(round.clone()).record_from(u64::MAX);
+        let mut state = folder.new_state(&round)?.record_from(u64::MAX);
         state.replay(folder.board(&round)?)?;
         state.end_with_answers();
         require_ending(&state)?;

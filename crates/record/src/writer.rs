@@ -43,18 +43,20 @@ pub struct Writer<R = State> {
     folder: Folder,
     board: R,
     log: LogWriter<BufWriter<File>>,
+    keeps_record: bool,
     /// Held until the log is closed. A writer whose download was cancelled may still be finishing a page.
     _lock: Arc<File>,
 }
 
 impl<R: Replay> Writer<R> {
     /// Begins a record in `dir`, which must be new or empty, or goes on with an unfinished one of the same
-    /// round. What is there is checked like a download, by what `new_replay` makes.
+    /// round. What is there is checked like a download, by what `new_replay` makes of a new state and
+    /// the roll, which both stay on disk.
     pub fn open(
         dir: &Path,
-        round: &Round,
-        roll: &Roll,
-        new_replay: impl Fn() -> R,
+        round: &Arc<Round>,
+        roll: Roll,
+        new_replay: impl Fn(State, Roll) -> R,
     ) -> Result<Self, Error> {
         fs::create_dir_all(dir).map_err(at(dir))?;
         let folder = Folder::new(dir)?;
@@ -71,12 +73,20 @@ impl<R: Replay> Writer<R> {
         fs::create_dir_all(folder.path(BLOBS)).map_err(at(dir))?;
         write(&folder, MANIFEST, &round.manifest().to_bytes())?;
         write_roll(&folder, roll)?;
-        if let Some(writer) = Self::resume(&folder, round, new_replay(), lock.clone()) {
+        let roll = folder.roll(round)?;
+        let new_replay = || folder.new_state(round).map(|state| new_replay(state, roll.clone()));
+        if let Some(writer) = Self::resume(&folder, round, new_replay()?, lock.clone()) {
             return Ok(writer);
         }
         let file = File::create(folder.path(BOARD)).map(BufWriter::new);
         let log = file.and_then(LogWriter::new).map_err(at(folder.path(BOARD)))?;
-        Ok(Self { folder, board: new_replay(), log, _lock: lock })
+        Ok(Self { board: new_replay()?, folder, log, keeps_record: true, _lock: lock })
+    }
+
+    /// Makes it write no blocks and no result, and miss no blob at the end. The folder is then only scratch space.
+    #[must_use]
+    pub fn without_record(self) -> Self {
+        Self { keeps_record: false, ..self }
     }
 
     /// Reads back an unfinished record. Returns `None` if the board must be fetched from its start.
@@ -91,7 +101,8 @@ impl<R: Replay> Writer<R> {
         };
         cut_to_blocks()?.end(&finality).ok()?;
         board.replay(folder.board(round).ok()?).ok()?;
-        let mut writer = Self { folder: folder.clone(), board, log: cut_to_blocks()?, _lock: lock };
+        let (folder, log) = (folder.clone(), cut_to_blocks()?);
+        let mut writer = Self { folder, board, log, keeps_record: true, _lock: lock };
         if writer.ended() {
             writer.log.end(&finality).ok()?;
         }
@@ -122,6 +133,9 @@ impl<R: Replay> Writer<R> {
             Err(Error::Flaw(Flaw::Overlong(_))) => Ok(()),
             outcome => outcome,
         };
+        if !self.keeps_record {
+            return outcome;
+        }
         let end = self.board.state().record_end().unwrap_or(u64::MAX);
         let (kept, later): (Vec<&Block>, Vec<&Block>) =
             page.blocks.iter().partition(|block| block.header().height <= end);
@@ -168,7 +182,7 @@ impl Writer<Verifier> {
     pub fn finish(self, checked: &[Checked]) -> Result<Verified, Error> {
         let verdict = self.board.conclude(checked);
         let record = Record { folder: self.folder, state: self.board.into_state() };
-        let result = complete(&record);
+        let result = if self.keeps_record { complete(&record) } else { record.result() };
         verdict?;
         Ok(Verified { result: result?, record })
     }
@@ -209,13 +223,19 @@ impl Blobs {
         file.and_then(write).map_err(at(path))
     }
 
+    /// Throws a blob away.
+    pub fn remove(&self, blob: Blob) -> Result<(), Error> {
+        let path = self.0.path(&blob_name(blob.digest));
+        fs::remove_file(&path).map_err(at(path))
+    }
+
     /// The bytes that are stored for a blob, for [`Check::run`] to check.
     pub fn read(&self, blob: Blob) -> Result<Bytes, Error> {
         self.0.unchecked_blob(blob)
     }
 }
 
-fn write_roll(folder: &Folder, roll: &Roll) -> Result<(), Error> {
+fn write_roll(folder: &Folder, roll: Roll) -> Result<(), Error> {
     let path = folder.path(ROLL);
     // `roll` may be reading this very file, so it is never truncated to less.
     let file = File::options().write(true).create(true).truncate(false).open(&path);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use parmix_protocol::{Stage, chain::NodeId};
 use serde_json::json;
 
-use super::progress::ProgressDisplay;
+use super::progress::{ProgressDisplay, forecast};
 use crate::{exit::Exit, files, output::Output, source::NamedSource};
 
 #[derive(clap::Args)]
@@ -44,6 +44,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let unfinished =
         tempfile::tempdir_in(parent).with_context(|| files::cannot_write(&args.record))?;
     let folder = unfinished.path().join("record");
+    eprintln!("{}", forecast(client.round(), args.answers, true));
     let progress = ProgressDisplay::new(client.round().clone())?;
     client.fetch_record(args.from.map(NodeId), &folder, |news| progress.show(news)).await?;
     drop(progress);

@@ -3,12 +3,25 @@
 use std::{collections::HashSet, sync::Arc};
 
 use anyhow::Result;
-use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+use indicatif::{DecimalBytes, MultiProgress, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use parmix_client::{Fetched, NodeError, printable};
 use parmix_protocol::Round;
+use parmix_record::Size;
 
 use super::{result::Words, status::stage_name};
+
+/// What a download will take. It rests on the roll, since no node's word about the turnout can be checked yet.
+pub fn forecast(round: &Round, answers_only: bool, keeps_record: bool) -> String {
+    let members = round.manifest().members;
+    let Size { record, scratch, index } = Size::of(round, members, answers_only);
+    let what = if answers_only { "the record of the answers" } else { "the whole record" };
+    let disk = DecimalBytes(if keeps_record { record + index } else { scratch });
+    format!(
+        "Fetching {what}. If all {members} members take part, that is about {}, and needs {disk} of disk.",
+        DecimalBytes(record)
+    )
+}
 
 pub struct ProgressDisplay {
     round: Arc<Round>,

@@ -7,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use parmix_client::{Options, printable};
+use parmix_client::{Fetched, Options, printable};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Receipt, anonymity::Figures};
 use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, Verified};
@@ -17,7 +17,7 @@ use parmix_stv::Count;
 use serde_json::{Value, json};
 
 use super::{
-    progress::ProgressDisplay,
+    progress::{ProgressDisplay, forecast},
     result::{self, Words},
 };
 use crate::{
@@ -26,6 +26,9 @@ use crate::{
     output::Output,
     source::{Source, block_on},
 };
+
+/// With this, and the bounds on checks and downloads, a round with the default batches is verified in 1 GiB.
+const ROOT_CACHE_BYTES: usize = 224 << 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -36,7 +39,11 @@ Exit codes:
   5  the receipt's submission was not counted, because the round was aborted")]
 pub struct Args {
     /// A record from `parmix fetch`, or with --follow the folder to write it into
-    record: PathBuf,
+    ///
+    /// With --follow and no folder, each part is thrown away once it is checked. That needs far less disk, in
+    /// TMPDIR or else /var/tmp.
+    #[arg(required_unless_present = "follow")]
+    record: Option<PathBuf>,
     /// Follow the round to its end, and check each part as it appears
     ///
     /// Start it at any time, best before the cutoff. It needs --manifest or --url, and waits however long
@@ -61,7 +68,7 @@ pub struct Args {
     ///
     /// Each line is a JSON object with the digest of a "submission", and either its "comment", which
     /// no other output may have, or its "output_batch".
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "record")]
     known: Option<PathBuf>,
     /// Do all curve arithmetic with the curve25519-dalek library alone, which takes longer
     #[arg(long)]
@@ -81,8 +88,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let is_online =
         args.source.manifest.is_some() || !args.source.url.is_empty() || args.cache.is_some();
     ensure!(args.follow || !is_online, "--manifest, --url and --cache go with --follow");
-    let verdict =
-        if args.follow { block_on(follow(args))? } else { verify_offline(args, args.round)? };
+    parmix_crypto::set_root_cache_bytes(ROOT_CACHE_BYTES);
+    let verdict = match &args.record {
+        Some(dir) if !args.follow => verify_offline(dir, args.round)?,
+        _ => block_on(follow(args))?,
+    };
     let verified = match verdict {
         Ok(verified) => verified,
         Err(flaw) => {
@@ -90,7 +100,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 "valid": false, "check": flaw.check(), "error": flaw.to_string(),
                 "signers": flaw.signers(),
             });
-            let words = format!("The record is WRONG: {}.", printable(&flaw.to_string()));
+            let mut words = format!("The record is WRONG: {}.", printable(&flaw.to_string()));
+            if args.record.is_none() {
+                words += "\nTo keep the evidence, run this again with a folder for the record.";
+            }
             return args.output.print(json, words).map(|()| Exit::Wrong.into());
         }
     };
@@ -121,24 +134,35 @@ async fn follow(args: &Args) -> Result<Result<Verified, Flaw>> {
     let options =
         Options { patience: Duration::MAX, answers_only: args.answers, ..Options::default() };
     let client = args.source.connect(args.round, options).await?;
-    if parmix_record::is_complete(&args.record) {
-        return verify_offline(args, Some(client.round().id()));
+    if let Some(dir) = args.record.as_deref().filter(|dir| parmix_record::is_complete(dir)) {
+        return verify_offline(dir, Some(client.round().id()));
     }
+    eprintln!("{}", forecast(client.round(), args.answers, args.record.is_some()));
     let progress = ProgressDisplay::new(client.round().clone())?;
-    match client
-        .follow_record(args.cache.as_deref(), &args.record, |news| progress.show(news))
-        .await
-    {
+    let (cache, show) = (args.cache.as_deref(), |news: Fetched<'_>| progress.show(news));
+    let verdict = match &args.record {
+        Some(dir) => client.follow_record(cache, dir, show).await,
+        None => {
+            // Many systems keep /tmp in memory.
+            let scratch = std::env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from);
+            tokio::select! {
+                verdict = client.stream_record(cache, &scratch, show) => verdict,
+                // Unwinding removes the scratch files.
+                _ = tokio::signal::ctrl_c() => bail!("stopped before the end; nothing was decided"),
+            }
+        }
+    };
+    match verdict {
         Ok(verified) => Ok(Ok(verified)),
         Err(parmix_client::Error::Record(Error::Flaw(flaw))) => Ok(Err(flaw)),
         Err(error) => Err(error.into()),
     }
 }
 
-fn verify_offline(args: &Args, round: Option<RoundId>) -> Result<Result<Verified, Flaw>> {
+fn verify_offline(dir: &Path, round: Option<RoundId>) -> Result<Result<Verified, Flaw>> {
     let style = ProgressStyle::with_template("{msg:6} {wide_bar} {pos} of {len}")?;
     let bar = ProgressBar::new(0).with_style(style);
-    let verdict = parmix_record::verify(&args.record, round, |stage, done, all| {
+    let verdict = parmix_record::verify(dir, round, |stage, done, all| {
         bar.set_message(if stage == Part::Board { "blocks" } else { "proofs" });
         bar.set_length(all);
         bar.set_position(done);

@@ -4,6 +4,7 @@
 mod parts;
 mod remixes;
 mod sources;
+mod window;
 
 use std::{
     collections::HashSet,
@@ -15,11 +16,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use parmix_crypto::BatchId;
 use parmix_protocol::{
-    Blob, Progress, Stage, State,
+    Blob, Progress, Roll, Stage, State,
     chain::{Block, Finality, NodeId},
     result::{Outcome, RoundResult},
 };
@@ -30,6 +31,7 @@ use parmix_record::{
 use parts::{MAX_PAGE_BYTES, Parts, blocks_path, off_thread, parse_blocks};
 use sources::Sources;
 use tokio::{sync::mpsc, time::timeout};
+use window::{Keep, Window};
 
 use crate::{Client, Error, NodeError, http::Endpoint};
 
@@ -88,13 +90,8 @@ impl Client {
     ) -> Result<Record, Error> {
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(first, &[], &dropped);
-        let (round, count) = (self.round().clone(), Count::new(&tell));
-        let answers_only = self.0.options.answers_only;
-        let state = move |_: &_| {
-            let state = State::new(round.clone()).record_from(height);
-            if answers_only { state.answers_only() } else { state }
-        };
-        let writer = self.open(&parts, dir, state).await?;
+        let count = Count::new(&tell);
+        let writer = self.open(&parts, dir, height, |state, _| state).await?;
         let writer = parts.board(writer, |writer| count.board(writer)).await?;
         let (blobs, wanted) = (writer.blobs(), writer.progress().record_blobs());
         let fetch = |held| parts.blob(held, &blobs, |blob| count.stored(blob));
@@ -114,54 +111,76 @@ impl Client {
         dir: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
-        let follow = |height| self.follow_record_from(height, cache, dir, &tell);
-        let verified = self.through_remixes(follow).await?;
-        let served = timeout(RESULT_WAIT, self.check_served(verified.result())).await;
-        served.unwrap_or(Ok(())).map_err(parmix_record::Error::Flaw)?;
-        Ok(verified)
+        let follow = |height| self.follow_from(height, cache, dir, Keep::Record, &tell);
+        self.compare_with_served(self.through_remixes(follow).await?).await
     }
 
-    async fn follow_record_from(
+    /// As [`follow_record`](Self::follow_record), but throws each part away once it is checked. It needs only
+    /// [some space](parmix_record::Size::scratch) in the folder `scratch`, and leaves nothing there.
+    ///
+    /// So the outputs of what it returns cannot be read, and a wrong record leaves no evidence.
+    pub async fn stream_record(
+        &self,
+        cache: Option<&str>,
+        scratch: &Path,
+        tell: impl Fn(Fetched<'_>) + Sync,
+    ) -> Result<Verified, Error> {
+        let stream = async |height| {
+            let dir = tempfile::Builder::new().prefix("parmix-verify-").tempdir_in(scratch);
+            let dir =
+                dir.map_err(|error| parmix_record::Error::Io { path: scratch.into(), error })?;
+            self.follow_from(height, cache, dir.path(), Keep::Nothing, &tell).await
+        };
+        self.compare_with_served(self.through_remixes(stream).await?).await
+    }
+
+    async fn follow_from(
         &self,
         height: u64,
         cache: Option<&str>,
         dir: &Path,
+        keep: Keep,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
         let cache = Endpoint::all(&Vec::from_iter(cache.map(String::from)), &self.0.options)?;
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(None, &cache, &dropped);
-        let (round, count) = (self.round().clone(), Count::new(&tell));
-        let answers_only = self.0.options.answers_only;
-        let verifier = move |roll: &_| {
-            let verifier = Verifier::new(round.clone(), Clone::clone(roll)).record_from(height);
-            if answers_only { verifier.answers_only() } else { verifier }
-        };
-        let writer = self.open(&parts, dir, verifier).await?;
+        let writer = self.open(&parts, dir, height, Verifier::with_state).await?;
+        let writer = if keep == Keep::Record { writer } else { writer.without_record() };
 
-        let (blobs, count, (called_for, checks)) =
-            (writer.blobs(), &count, mpsc::unbounded_channel());
-        let early = &EarlyVerdict::default();
+        let (blobs, count, early) = (writer.blobs(), &Count::new(&tell), &EarlyVerdict::default());
+        let (called_for, checks) = mpsc::unbounded_channel();
         let board = parts.board(writer, move |writer| {
             count.board(writer);
-            early.expect(writer.answers().filter(|_| !answers_only));
+            early.expect(writer.answers().filter(|_| !self.0.options.answers_only));
             writer.new_checks().into_iter().for_each(|check| _ = called_for.send(check));
         });
+        let window = Window::new(keep);
+        let (admitted, admit) = window.admit(checks);
         let obtain = |held| parts.blob(held, &blobs, |blob| count.stored(blob));
-        let run = |check: Check| {
-            let blobs = blobs.clone();
-            async move {
-                let source = blobs.clone();
-                let checked = off_thread(move || check.run(|blob| source.read(blob))).await?;
-                count.checked(checked.refutation());
-                if let Some(answers) = early.after(&checked, &blobs) {
-                    (count.tell)(Fetched::Answers(&answers));
-                }
-                Ok::<_, Error>(checked)
+        let run = async |check: Check| {
+            let source = blobs.clone();
+            let (checked, check) =
+                off_thread(move || (check.run(|blob| source.read(blob)), check)).await;
+            let checked = checked?;
+            for spent in window.finish(&check) {
+                parts.discard(spent, &blobs)?;
             }
+            count.checked(checked.refutation());
+            if let Some(answers) = early.after(&checked, &blobs) {
+                (count.tell)(Fetched::Answers(&answers));
+            }
+            Ok::<_, Error>(checked)
         };
-        let (writer, checked) = tokio::try_join!(board, run_as_blobs_arrive(checks, obtain, run))?;
+        let check_all = run_as_blobs_arrive(admitted, obtain, run);
+        let (writer, checked, ()) = tokio::try_join!(board, check_all, admit.map(Ok))?;
         Ok(off_thread(move || writer.finish(&checked)).await?)
+    }
+
+    async fn compare_with_served(&self, verified: Verified) -> Result<Verified, Error> {
+        let served = timeout(RESULT_WAIT, self.check_served(verified.result())).await;
+        served.unwrap_or(Ok(())).map_err(parmix_record::Error::Flaw)?;
+        Ok(verified)
     }
 
     /// Fails if more than T nodes serve a result other than the `right` one.
@@ -203,10 +222,16 @@ impl Client {
         &self,
         parts: &Parts<'_>,
         dir: &Path,
-        new_replay: impl Fn(&parmix_protocol::Roll) -> R + Send + 'static,
+        height: u64,
+        new_replay: fn(State, Roll) -> R,
     ) -> Result<Writer<R>, Error> {
         let (dir, round, roll) = (dir.to_owned(), self.round().clone(), parts.roll().await?);
-        Ok(off_thread(move || Writer::open(&dir, &round, &roll, || new_replay(&roll))).await?)
+        let answers_only = self.0.options.answers_only;
+        let new_replay = move |state: State, roll| {
+            let state = state.record_from(height);
+            new_replay(if answers_only { state.answers_only() } else { state }, roll)
+        };
+        Ok(off_thread(move || Writer::open(&dir, &round, roll, new_replay)).await?)
     }
 }
 

@@ -25,7 +25,7 @@ const PAGES_AHEAD: usize = 4;
 const POLL: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(500));
 /// Enough downloads at once to fill a link from several nodes, and the memory that they may take.
 const BLOBS_AT_ONCE: u64 = 12;
-const BLOB_BYTES_AT_ONCE: u64 = 384 << 20;
+const BLOB_BYTES_AT_ONCE: u64 = 192 << 20;
 
 pub(super) struct Parts<'a> {
     round: &'a Round,
@@ -151,6 +151,12 @@ impl<'a> Parts<'a> {
         let once = self.stored.lock().entry(held.blob).or_default().clone();
         let store = || async { self.store(&held, blobs).await.map(|()| stored(held.blob)) };
         once.get_or_try_init(store).await.copied()
+    }
+
+    /// Throws a blob away. If it is wanted again, it is fetched again.
+    pub fn discard(&self, blob: Blob, blobs: &Blobs) -> Result<(), Error> {
+        self.stored.lock().remove(&blob);
+        Ok(blobs.remove(blob)?)
     }
 
     async fn store(

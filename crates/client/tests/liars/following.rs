@@ -251,3 +251,58 @@ async fn the_answers_get_a_verdict_of_their_own_but_never_with_a_false_shuffle()
     let lie = cheated.shuffle(0, 1, 1).marked();
     assert_eq!(early_verdict(cheated.accept(&lie).finish()).await, None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn streaming_accepts_every_valid_record_and_names_the_signer_of_every_false_proof() {
+    let disagreement = async |case: Case| {
+        let client = client_of(case.files.clone(), case.name.contains("alone")).await;
+        let scratch = tempdir().unwrap();
+        let verdict = client.unwrap().stream_record(None, scratch.path(), |_| ()).await;
+        let agrees = match &verdict {
+            Ok(_) => case.check.is_none(),
+            Err(Error::Record(parmix_record::Error::Flaw(flaw))) => {
+                case.check == Some(flaw.check()) && case.signer.as_ref() == flaw.signers().first()
+            }
+            Err(_) => false,
+        };
+        (!agrees).then(|| format!("{}: {:?}", case.name, verdict.map(drop)))
+    };
+    // Only these checks read blobs, which is where streaming differs from following.
+    let cases = [corpus::honest, corpus::forged].into_iter().flat_map(|it| it());
+    let cases = cases.filter(|case| matches!(case.check, None | Some("proof" | "blame")));
+    let verdicts = stream::iter(cases).map(disagreement).buffer_unordered(8);
+    let wrong: Vec<_> = verdicts.filter_map(std::future::ready).collect().await;
+    assert!(wrong.is_empty(), "unexpected verdicts:\n{}", wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn streaming_fetches_each_blob_once_and_ends_with_only_the_tallies_on_disk() {
+    let (client, scratch) = (client_of(PLAY.files(), false).await.unwrap(), tempdir().unwrap());
+    let (left, fetched) = (AtomicUsize::new(usize::MAX), Mutex::new((0, 1)));
+    let tell = |news: Fetched<'_>| match news {
+        Fetched::Blobs { done, total } => *fetched.lock().unwrap() = (done, total),
+        Fetched::Proofs { .. } => {
+            let dir = fs::read_dir(scratch.path()).unwrap().next().unwrap().unwrap().path();
+            left.store(fs::read_dir(dir.join("blobs")).unwrap().count(), SeqCst);
+        }
+        _ => {}
+    };
+    let verified = client.stream_record(None, scratch.path(), tell).await.unwrap();
+    assert_eq!(*verified.result(), PLAY.result());
+    let batches = verified.record().progress().mix().unwrap().outputs().count();
+    assert_eq!(left.load(SeqCst), batches);
+    assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
+    let (done, total) = *fetched.lock().unwrap();
+    assert_eq!(done, total);
+}
+
+#[test]
+fn the_forecast_of_a_records_size_is_within_a_fiftieth() {
+    let round = PLAY.round();
+    let (width, inputs) = (round.width() as u64, 2_400_000);
+    // The specification's sizes: an entry, each step's rows and 20 bytes a row of proof, and the plaintexts.
+    let steps = 2 * round.threshold() as u64;
+    let each = 4 + 32 * width + 165 + steps * (32 * (width + 1) + 20) + 32 * width;
+    let forecast = parmix_record::Size::of(round, inputs, false).record;
+    assert!(forecast.abs_diff(each * u64::from(inputs)) < forecast / 50);
+}

@@ -35,6 +35,24 @@ impl Check {
         [self.source().blobs(), &self.offered().held()].concat()
     }
 
+    pub(super) fn id(&self) -> OfferId {
+        self.id
+    }
+
+    /// For an accepted offer, the blobs of its input, and those of its own that outlast the check: a shuffle's
+    /// ciphertexts, or an output's tally.
+    pub(super) fn inputs_and_lasting_outputs(&self) -> Option<(Vec<Blob>, Vec<Blob>)> {
+        if !is_accepted(&self.mix, self.offered()) {
+            return None;
+        }
+        let (&last, others) = self.offered().offer().blobs.split_last()?;
+        let lasting = match self.id.task {
+            Task::Output { .. } => vec![last],
+            _ => others.to_vec(),
+        };
+        Some((self.source().blobs().iter().map(|held| held.blob).collect(), lasting))
+    }
+
     /// The memory that it takes: an input, an output, and as much again for the proof and the work on it.
     pub fn memory_bytes(&self) -> usize {
         let (batch, track) = (self.id.task.batch(), self.mix.track_of(self.id.task.batch()));

@@ -8,6 +8,7 @@ mod check;
 mod incremental;
 mod result;
 mod run;
+mod spent;
 
 use std::{path::Path, sync::Arc};
 
@@ -22,6 +23,7 @@ pub use result::check_result;
 pub use run::run_as_blobs_arrive;
 use run::run_in_order;
 use serde::Serialize;
+pub use spent::Readers;
 
 use crate::{
     Error, Flaw, Record,
@@ -61,8 +63,8 @@ pub fn verify(
         return Err(Flaw::OtherRound { found: round.id(), expected }.into());
     }
     let (roll, blocks) = (folder.roll(&round)?, folder.board(&round)?);
-    let (mut verifier, height) =
-        (Verifier::new(round, roll).record_from(u64::MAX), blocks.size_hint().0 as u64);
+    let mut verifier = Verifier::with_state(folder.new_state(&round)?.record_from(u64::MAX), roll);
+    let height = blocks.size_hint().0 as u64;
     verifier.extend(blocks, |reached| progress(Part::Board, reached, height))?;
     verifier.end_with_answers();
     require_ending(verifier.state())?;
@@ -143,9 +145,11 @@ impl Verified {
         let submission = receipt.submission(self.record.round())?;
         let found = self.record.state.inputs().find(&submission).map_err(Error::from)?;
         let (input, _) = found.ok_or(NotMixed::Dropped)?;
-        let published = self.record.progress().stage() == Stage::Published;
-        let batch = self.record.inputs()?.get(input as usize).and_then(|input| input.batch);
-        let batch = batch.filter(|_| published).ok_or(NotMixed::Aborted)?;
+        let progress = self.record.progress();
+        let mix = progress.mix().filter(|_| progress.stage() == Stage::Published);
+        let track = mix.and_then(|mix| mix.tracks().next()).ok_or(NotMixed::Aborted)?;
+        let batch = track.layout().batch_ids().find(|&id| track.inputs_of(id).contains(&input));
+        let batch = batch.ok_or(NotMixed::Aborted)?;
         Ok(Mixed { member: submission.member(), submission: submission.digest(), input, batch })
     }
 }

@@ -1,21 +1,24 @@
 //! Running many checks in bounded memory: over blobs that are all at hand, or as blobs arrive.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
-use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use parmix_protocol::{Blob, Held};
 use rayon::prelude::*;
-use tokio::sync::{Semaphore, mpsc::UnboundedReceiver};
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::check::{Check, Checked};
 use crate::Error;
 
-/// What the checks that run at one time may take together.
-const MEMORY_BUDGET: usize = 3 << 29;
+/// What the checks that run at one time may take together. One that needs more runs alone.
+const MEMORY_BUDGET: usize = 320 << 20;
 /// Each check uses every core. A few at once fill the gaps that one leaves while it reads and hashes.
-const MOST_LIVE_CHECKS: usize = 4;
+const MAX_LIVE_CHECKS: usize = 4;
 
 /// Runs `checks` in order on the current rayon pool, and starts no more once one has failed.
 /// `done` hears how many have finished.
@@ -58,18 +61,35 @@ where
     Obtained: Future<Output = Result<(), E>>,
     Ran: Future<Output = Result<Checked, E>>,
 {
-    let memory = Semaphore::new(MEMORY_BUDGET);
-    let (memory, obtain, run) = (&memory, &obtain, &run);
-    let (mut under_way, mut checked) = (FuturesUnordered::new(), Vec::new());
+    let obtain = &obtain;
+    let (mut fetching, mut running) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let (mut ready, mut checked) = (BTreeMap::<_, Check>::new(), Vec::new());
+    let mut free_bytes = MEMORY_BUDGET;
     loop {
+        // The lowest batch goes first. A verifier that has fallen behind thus follows one batch from step to
+        // step, and finds the square roots of each input still in the cache.
+        while let Some(first) = ready.first_entry() {
+            let bytes = first.get().memory_bytes();
+            let bytes = bytes.clamp(MEMORY_BUDGET / MAX_LIVE_CHECKS, MEMORY_BUDGET);
+            if bytes > free_bytes {
+                break;
+            }
+            free_bytes -= bytes;
+            running.push(run(first.remove()).map_ok(move |outcome| (outcome, bytes)));
+        }
         tokio::select! {
-            Some(check) = checks.recv() => under_way.push(async move {
-                try_join_all(check.needs().into_iter().map(obtain)).await?;
-                let bytes = check.memory_bytes().clamp(MEMORY_BUDGET / MOST_LIVE_CHECKS, MEMORY_BUDGET);
-                let _reserved = memory.acquire_many(bytes as u32).await;
-                run(check).await
+            Some(check) = checks.recv() => fetching.push(async move {
+                try_join_all(check.needs().into_iter().map(obtain)).await.map(|_| check)
             }),
-            outcome = under_way.try_next(), if !under_way.is_empty() => checked.extend(outcome?),
+            Some(check) = fetching.next() => {
+                let check = check?;
+                ready.insert((check.id().task.batch(), check.id()), check);
+            }
+            Some(outcome) = running.next() => {
+                let (outcome, bytes) = outcome?;
+                free_bytes += bytes;
+                checked.push(outcome);
+            }
             else => return Ok(checked),
         }
     }
