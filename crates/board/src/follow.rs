@@ -16,6 +16,9 @@ const NEAR: u64 = 8;
 /// A node takes no part while its app is more final blocks behind than this, which slows the
 /// board to the pace of a quorum's apps.
 const MOST_UNAPPLIED: u64 = 8;
+/// The most blocks that are read in one go, and the bytes after which no more are.
+const DELIVERED_TOGETHER: usize = 128;
+const DELIVERED_BYTES: usize = 4 << 20;
 
 /// Stores the final blocks in order, and gives them to the app.
 pub(crate) struct BlockFollower {
@@ -123,25 +126,53 @@ impl BlockFollower {
     }
 
     /// Gives the app each stored final block, from height 1.
+    ///
+    /// Reading and checking a block takes about as long as applying it. So in a replay, the next blocks are read while
+    /// the app takes these.
     pub async fn deliver(self: Arc<Self>) -> Result<(), Error> {
+        let mut read = Vec::new();
         loop {
             self.applied.until_true(|applied| self.stored_height() > applied.height).await;
-            let follower = self.clone();
-            self.tasks.blocking(move || follower.deliver_some()).await?;
+            let next = self.applied().height + 1;
+            if read.is_empty() {
+                read = self.read_some(next).await?;
+            }
+            let (follower, after) = (self.clone(), next + read.len() as u64);
+            let apply = self.tasks.blocking(move || {
+                follower.apply(read);
+                Ok(())
+            });
+            let (applied, ahead) = tokio::join!(biased; apply, self.read_some(after));
+            read = applied.and(ahead)?;
         }
     }
 
-    /// Delivers a bounded number of blocks, so that a long replay does not hold up a stop.
-    fn deliver_some(&self) -> Result<(), Error> {
-        let next = self.applied().height + 1;
-        for height in next..next + 32 {
-            let Some((block, _)) = self.blocks.store.final_block(height)? else { break };
-            let view = block.header().view;
+    /// A few final blocks from `first` on: few, so that a long replay takes little memory and does not hold up a stop.
+    async fn read_some(&self, first: u64) -> Result<Vec<Arc<Block>>, Error> {
+        if self.stored_height() < first {
+            return Ok(Vec::new());
+        }
+        let read = move |blocks: &Blocks| {
+            let (mut read, mut bytes) = (Vec::new(), 0);
+            while read.len() < DELIVERED_TOGETHER && bytes < DELIVERED_BYTES {
+                let Some((block, _)) = blocks.store.final_block(first + read.len() as u64)? else {
+                    break;
+                };
+                bytes += block.encoded_len();
+                read.push(block);
+            }
+            Ok(read)
+        };
+        self.blocks.blocking(read).await
+    }
+
+    fn apply(&self, blocks: Vec<Arc<Block>>) {
+        for block in blocks {
+            let (height, view) = (block.header().height, block.header().view);
             self.app.finalize(block);
             self.applied.update(|applied| *applied = Applied { height, view });
         }
         self.work.notify_one();
-        Ok(())
     }
 
     /// The blocks above `tip` up to the final block `digest`, newest first, or the first one missing.

@@ -2,7 +2,17 @@
 //!
 //! Each level pairs its digests from the left; one that is left over moves up unchanged.
 
+use std::sync::LazyLock;
+
+use blake3::{
+    Hasher,
+    hazmat::{ContextKey, HasherExt, hash_derive_key_context},
+};
 use parmix_crypto::Digest;
+
+// Leaves and branches are hashed as by `Digest::tagged`, but each tag is hashed only once.
+static LEAF: LazyLock<ContextKey> = LazyLock::new(|| hash_derive_key_context("parmix v3 leaf"));
+static BRANCH: LazyLock<ContextKey> = LazyLock::new(|| hash_derive_key_context("parmix v3 branch"));
 
 /// Every level of one block's tree, from which any entry's path can be read.
 #[derive(Clone, Debug)]
@@ -68,9 +78,9 @@ pub(super) fn root_of_path(
 }
 
 fn leaf(entry: &[u8]) -> Digest {
-    Digest::tagged("parmix v3 leaf", &[entry])
+    Digest(Hasher::new_from_context_key(&LEAF).update(entry).finalize().into())
 }
 
 fn branch(left: &Digest, right: &Digest) -> Digest {
-    Digest::tagged("parmix v3 branch", &[&left.0, &right.0])
+    Digest(Hasher::new_from_context_key(&BRANCH).update(&left.0).update(&right.0).finalize().into())
 }
