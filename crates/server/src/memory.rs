@@ -6,11 +6,22 @@
 
 use std::{fs, path::Path};
 
+use parmix_protocol::{
+    Round,
+    layout::Layout,
+    manifest::{Manifest, batch_bytes},
+};
+use parmix_store::DiskInputs;
+
 const MIB: u64 = 1 << 20;
 /// What is assumed where the system does not say.
 const REFERENCE_BYTES: u64 = 1024 * MIB;
 /// What is set aside before the caches get their shares.
 const NEEDED_BYTES: u64 = 768 * MIB;
+/// What the program, the board and the pools were measured to take under load, with some slack.
+const FIXED_BYTES: u64 = 160 * MIB;
+/// What a server's two jobs were measured to take, in units of [`batch_bytes`], with some slack.
+const BATCHES_IN_JOBS: u64 = 8;
 /// With less than this, the allocator is told to save memory rather than time.
 const AMPLE_BYTES: u64 = 4096 * MIB;
 
@@ -40,10 +51,19 @@ impl Budget {
         }
     }
 
-    /// All the caches and buffers of one round together, when they are full.
-    pub fn caches(self) -> u64 {
+    /// The most that a server with this budget is expected to hold in a round, at any turnout. Members' connections
+    /// come on top of it during intake, when no job runs.
+    pub fn expected_peak(self, round: &Round) -> u64 {
+        let manifest = round.manifest();
+        let batch = batch_bytes(&manifest.form, largest_batch(manifest).into());
         // Blobs that are being stored take as much again as those that are arriving.
-        (self.roots() + self.blobs() + 2 * self.downloads() + self.receipts()) as u64
+        let caches = (self.roots() + self.blobs() + 2 * self.downloads() + self.receipts()) as u64;
+        let all_batches = batch * u64::from(manifest.batches);
+        let indexes = DiskInputs::index_bytes(round).min(self.indexes() as u64);
+        let assignment = 4 * u64::from(slots(manifest)) * manifest.form.tracks().len() as u64;
+        // The node's own verifier has indexes and an assignment too.
+        let growing = 2 * (indexes + assignment);
+        FIXED_BYTES + BATCHES_IN_JOBS * batch + caches.min(4 * all_batches) + growing
     }
 
     /// For the pages of the indexes of inputs. A round uses no more of it than 12 bytes a member.
@@ -80,6 +100,29 @@ impl Budget {
         let spare = self.bytes.saturating_sub(NEEDED_BYTES).max(self.bytes / 4);
         (spare / divisor).min(most) as usize
     }
+}
+
+fn slots(manifest: &Manifest) -> u32 {
+    manifest.members + manifest.issuing.late_members
+}
+
+/// The most rows that a batch can have. That need not be at a full turnout: with few more inputs than
+/// `assumed_known`, a round has few batches.
+fn largest_batch(manifest: &Manifest) -> u32 {
+    let &Manifest { assumed_known, batches, min_cell, min_inputs, .. } = manifest;
+    let mut largest = 0;
+    for count in 1..=u32::from(batches) {
+        // One more input than this would allow one more batch.
+        let unknown = min_cell.saturating_mul((count + 1).pow(2)) - 1;
+        for inputs in [assumed_known.saturating_add(unknown).min(slots(manifest)), slots(manifest)]
+        {
+            if inputs >= min_inputs {
+                let used = Layout::batches_for(inputs, assumed_known, batches, min_cell);
+                largest = largest.max(inputs.div_ceil(used.into()));
+            }
+        }
+    }
+    largest
 }
 
 /// By default glibc keeps up to eight heaps for each core, and learns to put buffers of up to 32 MiB in them. Each
@@ -126,7 +169,30 @@ fn available(root: &Path) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use parmix_conformance::{Parties, Plan};
+    use parmix_protocol::manifest::default_batches;
+
     use super::*;
+
+    fn federation(members: u32, comment_bytes: u16, min_inputs: u32) -> Round {
+        let plan = Plan { comment_bytes, ..Plan::nine(1) };
+        let mut manifest = Parties::new(plan).round.manifest().clone();
+        manifest.batches = default_batches(&manifest.form, members, 9);
+        let assumed_known = members / 4;
+        Round::new(Manifest { members, min_inputs, assumed_known, min_cell: 100, ..manifest })
+            .unwrap()
+    }
+
+    #[test]
+    fn the_default_batches_fit_a_small_server_unless_the_turnout_may_leave_too_few_of_them() {
+        let fits = |round| Budget::new(Some(1024)).expected_peak(&round) <= 1024 * MIB;
+        let batches = |members| federation(members, 140, members).manifest().batches;
+        assert_eq!([1000, 1_000_000, 2_400_000].map(batches), [9, 9, 18]);
+        assert!(fits(federation(2_400_000, 140, 1_000_000)));
+        assert!(fits(federation(10_000_000, 0, 4_000_000)));
+        assert_eq!(largest_batch(federation(2_400_000, 140, 600_001).manifest()), 600_399);
+        assert!(!fits(federation(2_400_000, 140, 600_001)));
+    }
 
     fn available_with(files: &[(&str, &str)]) -> u64 {
         let root = tempfile::tempdir().unwrap();

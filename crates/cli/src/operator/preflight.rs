@@ -15,16 +15,18 @@ use parmix_client::{Client, FederationClient, Options, printable};
 use parmix_crypto::{
     BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, ciphertext_len, shuffle, submission,
 };
-use parmix_protocol::{Round, Submission};
+use parmix_protocol::{Roll, Round, Submission};
 use parmix_server::{
     MOST_IO_THREADS,
     capacity::{self, Capacity},
     disk::free_bytes,
     durable::write_durably,
     folder::{Folder, FolderError, Joined, Listen, Membership, RoundFolder, RoundState, Settings},
+    memory::Budget,
     tls::{Certificate, Validity},
     unix_ms,
 };
+use parmix_store::DiskInputs;
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
 use tokio::{net::TcpStream, time::timeout};
@@ -108,7 +110,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(code)
 }
 
-async fn of_round(folder: &RoundFolder) -> Result<[(&'static str, Result<Finding>); 6]> {
+async fn of_round(folder: &RoundFolder) -> Result<[(&'static str, Result<Finding>); 8]> {
     let node = folder.read()?;
     let client = Client::new(node.round.clone(), vec![], Options::default())?;
     Ok([
@@ -117,6 +119,8 @@ async fn of_round(folder: &RoundFolder) -> Result<[(&'static str, Result<Finding
         ("journal", journal(folder, &node, &client).await),
         ("clock", Ok(clock(&node, &client).await)),
         ("space", space(folder, &node)),
+        ("memory", Ok(memory(&node))),
+        ("link", Ok(link(&node.round))),
         ("speed", speed(&node)),
     ])
 }
@@ -269,13 +273,48 @@ fn space(folder: &RoundFolder, node: &Joined) -> Result<Finding> {
 fn disk_needed(round: &Round) -> u64 {
     let (members, threshold) = (round.manifest().members as usize, round.threshold());
     let form = &round.manifest().form;
-    let shuffled = |width| members * ciphertext_len(width) + shuffle::proof_len(members, width);
-    let shuffled: usize = form.tracks().iter().map(|&it| shuffled(form.columns(it).len())).sum();
+    let shuffled = step_bytes(round);
     let decrypted = (threshold + 1) * members * form.row_len();
     let all = 2 * members * Submission::len(round) + 2 * threshold * shuffled + decrypted;
     // An idle board still makes a block or two a second, each under a kilobyte with its certificate.
     let idle = 2 * round.manifest().times.cutoff_ms.saturating_sub(unix_ms());
-    all as u64 * 3 / 2 + idle + (1 << 30)
+    // The node's own verifier keeps a second store of the inputs while it runs.
+    let stores = Roll::file_len(round) + 2 * DiskInputs::disk_bytes(round);
+    all as u64 * 3 / 2 + stores + idle + (1 << 30)
+}
+
+/// The bytes of one step's shuffles, of all tracks, at a full turnout.
+fn step_bytes(round: &Round) -> usize {
+    let (members, form) = (round.manifest().members as usize, &round.manifest().form);
+    let shuffled = |width| members * ciphertext_len(width) + shuffle::proof_len(members, width);
+    form.tracks().iter().map(|&track| shuffled(form.columns(track).len())).sum()
+}
+
+fn memory(node: &Joined) -> Finding {
+    let budget = Budget::new(node.settings.memory_mib);
+    let (has, needs) = (budget.bytes(), budget.expected_peak(&node.round));
+    let fact = format!(
+        "the node may use {}; the round needs up to {}",
+        HumanBytes(has),
+        HumanBytes(needs)
+    );
+    let advice = "add memory, or ask the organiser for smaller batches";
+    grade(has >= needs, Grade::Fail, fact, advice)
+}
+
+/// What a server receives for the mix: T shuffles to check for each one that it makes, the second phase's inputs for
+/// all of those, and T shares and T outputs for each batch that it decrypts.
+fn link(round: &Round) -> Finding {
+    let (threshold, manifest) = (round.threshold(), round.manifest());
+    let shuffles = (2 * threshold * (threshold - 1) + threshold) * step_bytes(round);
+    let decrypted = 2 * (threshold - 1) * manifest.members as usize * manifest.form.row_len();
+    let bytes = ((shuffles + decrypted) / round.server_count()) as u64;
+    let fact = format!(
+        "at a full turnout a server receives about {} in the mix, which takes {} s at 100 Mbit/s",
+        HumanBytes(bytes),
+        bytes.div_ceil(100_000_000 / 8)
+    );
+    (Grade::Ok, fact)
 }
 
 fn sync(folder: &Folder) -> Result<Finding> {
@@ -326,20 +365,22 @@ fn speed(node: &Joined) -> Result<Finding> {
 
     let pool =
         rayon::ThreadPoolBuilder::new().num_threads(node.settings.threads.unwrap_or(0)).build()?;
-    let each_step = pool.install(|| -> Result<_> {
+    let (proving, checking) = pool.install(|| -> Result<_> {
         shuffle::prepare(key, SAMPLE_ROWS);
         let start = Instant::now();
         let shuffled = shuffle::shuffle(&slot, key, &secret, &input)?;
         let (proved, start) = (start.elapsed(), Instant::now());
         shuffle::verify(&slot, key, &input, &shuffled.output, &shuffled.proof)?;
-        Ok(proved + start.elapsed() * round.manifest().tolerate.into())
+        Ok((proved, start.elapsed()))
     })?;
-    let rows = f64::from(round.manifest().members) / round.server_count() as f64;
-    let seconds =
-        each_step.as_secs_f64() * (2 * round.threshold()) as f64 * rows / SAMPLE_ROWS as f64;
-    let threads = pool.current_num_threads();
+    let samples =
+        (2 * round.threshold()) as f64 * f64::from(round.manifest().members) / SAMPLE_ROWS as f64;
+    let own_work = proving + checking * round.manifest().tolerate.into();
+    let seconds = own_work.as_secs_f64() * samples / round.server_count() as f64;
+    let (verifying, threads) = (checking.as_secs_f64() * samples, pool.current_num_threads());
     let fact = format!(
-        "its shuffles and checks of a full turnout take about {seconds:.1} s on {threads} threads"
+        "its shuffles and checks of a full turnout take about {seconds:.1} s on {threads} threads, \
+         and checking everyone's afterwards {verifying:.0} s"
     );
     Ok(grade(seconds < SLOW_MIX_S, Grade::Warn, fact, "more cores would bring the result sooner"))
 }

@@ -11,6 +11,7 @@ use parmix_protocol::{
     chain::overlap_for,
     manifest::{DEFAULT_MIN_CELL, IssuerInfo, Issuing, witnesses_fit},
 };
+use parmix_server::memory::Budget;
 use serde::Serialize;
 
 use super::wording::{self, Wording};
@@ -24,6 +25,8 @@ use crate::{
 const SMALL_CROWD: u32 = 100;
 /// A result may be about no fewer than one member in this many, or there is a warning.
 const SMALL_SHARE: u32 = 100;
+/// The memory that the operator's guide asks for.
+const SMALL_SERVER_MIB: u64 = 1024;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -145,6 +148,13 @@ impl<'a> Explanation<'a> {
             (
                 manifest.min_inputs > manifest.members,
                 "min_inputs exceeds the roll, so the round is sure to abort. Lower it.".into(),
+            ),
+            (
+                Budget::new(Some(SMALL_SERVER_MIB)).expected_peak(self.of) > SMALL_SERVER_MIB << 20,
+                format!(
+                    "Servers need more than {SMALL_SERVER_MIB} MiB of memory. If some have no more, leave \
+                     batches out, or raise min_inputs well above assumed_known."
+                ),
             ),
             (
                 manifest.min_cell < DEFAULT_MIN_CELL && manifest.batches > 1,

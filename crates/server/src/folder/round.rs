@@ -35,6 +35,7 @@ const CONSENT: &str = "consent.json";
 /// | `secrets/round.secret` | the one-time key that the round took, and the source of all its secrets | restore a backup |
 /// | `journal/` | votes and released shuffles | the node stays silent until it is safe to vote |
 /// | `data/` | blocks and blobs | fetched again |
+/// | `data/inputs/` | the inputs' indexes and ciphertexts | built anew at every start |
 /// | `proposal.json`, `manifest.json`, `roll.bin` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | empty files that mark those steps | take the step again |
 /// | `moderation.json` | which comments its page shows | it shows none |
