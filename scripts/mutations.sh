@@ -4,7 +4,7 @@
 # usage: scripts/mutations.sh [PATCH...]        (default: tests/mutations/*.patch)
 #        scripts/mutations.sh --only-apply      checks only that each patch still fits the code
 #
-# A patch begins with "# caught by: cargo test ...". That command must pass without the patch. With it,
+# A patch begins with "# caught by: cargo test ..." or "... scripts/test-page.sh FILE". That command must pass without it. With it,
 # the code must still compile and the command must fail. Logs stay in target/mutations.
 set -euo pipefail
 
@@ -50,6 +50,8 @@ for patch in "${patches[@]}"; do
         failed=1
     elif grep -q '^test result: FAILED' "$log"; then
         echo "$name: caught: $(grep -m 1 -A 1 'panicked at' "$log" | tail -n 1 | cut -c 1-120)"
+    elif grep -q '^✖ failing tests' "$log"; then
+        echo "$name: caught: $(grep -m 1 '^✖' "$log" | cut -c 1-120)"
     else
         echo "$name: DOES NOT COMPILE; see $log"
         failed=1

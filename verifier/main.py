@@ -42,7 +42,7 @@ def summary(result, round_was_given):
     if result["outcome"] == "published":
         tally = result["tally"]
         lines.append(f"Published: {result['inputs']} inputs, {tally['ballots']} ballots, {tally['spoiled']} spoiled.")
-        lines += [f"Question {i}: {q['counts']}, {q['blank']} blank" for i, q in enumerate(tally["questions"])]
+        lines += [f"Question {i}: {q['counts']}, {q['blank']} blank" for i, q in enumerate(tally["questions"], 1)]
         if "comments" in result:
             comments = result["comments"]["tally"]
             lines.append(f"Mixed apart: {comments['comments']} comments, {comments['spoiled']} spoiled.")

@@ -39,7 +39,7 @@ class Member:
         ranking = self.random.sample(party, len(party)) + [option for option in range(OPTIONS) if option not in party]
         comment = f"ballot {next(BALLOTS)}"
         words = ["submit", first, *(word for code in second for word in ("--and", code)), "--manifest", "manifest.json"]
-        words += ["--answer", ",".join(map(str, ranking)), "--comment", comment, "--receipt", f"receipts/{comment}"]
+        words += ["--answer", ",".join(str(option + 1) for option in ranking), "--comment", comment, "--receipt", f"receipts/{comment}"]
         line = self.round.federation.run(self.round.folder, *words)
         self.note("submit", line, codes=codes, ranking=ranking, comment=comment)
         return self.round.folder / "receipts" / comment if line["code"] == 0 else None

@@ -14,6 +14,23 @@ pub struct CsvFile {
     pub text: Vec<u8>,
 }
 
+/// A comma or a semicolon: whichever the line of headings has more of, outside quotes. Spreadsheets
+/// write semicolons wherever a comma is the decimal sign.
+pub fn delimiter_of(start: &[u8]) -> u8 {
+    let (mut commas, mut semicolons, mut is_quoted) = (0, 0, false);
+    for byte in start.trim_ascii_start() {
+        match byte {
+            b'"' => is_quoted = !is_quoted,
+            _ if is_quoted => {}
+            b',' => commas += 1,
+            b';' => semicolons += 1,
+            b'\r' | b'\n' => break,
+            _ => {}
+        }
+    }
+    if semicolons > commas { b';' } else { b',' }
+}
+
 impl CsvFile {
     pub fn read(path: &Path) -> Result<Self> {
         Ok(Self { path: path.to_owned(), text: files::read(path)? })
@@ -21,7 +38,11 @@ impl CsvFile {
 
     /// It takes the first row as headings, and allows rows of any length.
     pub fn reader(&self) -> Reader<&[u8]> {
-        ReaderBuilder::new().flexible(true).from_reader(&self.text)
+        ReaderBuilder::new().delimiter(self.delimiter()).flexible(true).from_reader(&self.text)
+    }
+
+    pub fn delimiter(&self) -> u8 {
+        delimiter_of(&self.text)
     }
 
     /// Where a row starts, as an editor counts. The reader's own position is before any line ends

@@ -135,6 +135,23 @@ fn a_members_name_can_run_neither_in_a_spreadsheet_nor_in_the_letters() {
     assert!(desk.read("letters/letters-00001.html").contains("&lt;script&gt;"));
 }
 
+#[test]
+fn a_list_with_semicolons_is_read_and_the_mail_merge_file_keeps_them() {
+    let desk = Desk::with_manifest();
+    desk.run(PAGES).unwrap();
+    let list =
+        "\u{feff}id;\"name, as printed\";name\r\n7;;Dara\r\n3;;Ada\r\n12;;Chen\r\n5;;Berg, Bo\r\n";
+    desk.write("list.csv", &list.replace(", Bo", ",=C3"));
+    let complaint = desk.run("credentials list.csv").unwrap_err();
+    assert!(complaint.contains("line 5: a spreadsheet would run"), "{complaint}");
+
+    desk.write("list.csv", list);
+    desk.run("credentials list.csv").unwrap();
+    assert!(desk.read("credentials.csv").contains("5;;Berg, Bo;https://vote.example/#"));
+    desk.run("letters").unwrap();
+    assert!(desk.read("letters/letters-00001.html").contains("<address>Berg, Bo"));
+}
+
 /// Only a code's check digits depend on the round, and anyone can compute those.
 #[test]
 fn a_roll_gives_letters_for_one_round_only() {
@@ -255,22 +272,22 @@ fn a_body_is_shown_every_language_side_by_side_with_nothing_hidden() {
     desk.run("manifest translated.toml --out translated.json").unwrap();
     let shown = desk.run("explain translated.json").unwrap();
     let expected = format!(
-        "  Question 0 (rank up to 2, to elect 1)
+        "  Question 1 (rank up to 2, to elect 1)
     [nb] Hvem?
     [en] Who?
     | [nb] {long}
     | [en] Read this.
     | [en]\x20
     | [en] 2 Nobody
-      0  [nb] Bo
+      1  [nb] Bo
          [en] Ada
-      1  [nb] A<U+200B>da
+      2  [nb] A<U+200B>da
          [en] Bo
          | [CV](javascript:alert(1))
 "
     );
     assert!(shown.contains(&expected) && shown.contains("| hjelp@example.org"), "{shown}");
-    assert!(shown.contains("Options 0 and 1 of question 0 are both called \"Bo\""), "{shown}");
+    assert!(shown.contains("Options 1 and 2 of question 1 are both called \"Bo\""), "{shown}");
     assert!(shown.contains("links to a node"), "{shown}");
     assert!(shown.contains("a link that will show as plain text"), "{shown}");
 

@@ -9,9 +9,9 @@ pub const COMMENTS_HEADING: &str = "comment\r\n";
 /// For a ranked question the counts are first preferences.
 pub fn counts_csv(form: &Form, tally: &Tally) -> String {
     let mut csv = String::from("question,title,option,text,count\r\n");
-    for (number, (question, tally)) in form.questions.iter().zip(&tally.questions).enumerate() {
+    for (number, (question, tally)) in (1..).zip(form.questions.iter().zip(&tally.questions)) {
         let title = cell(&question.title);
-        for (option, (text, count)) in question.options.iter().zip(&tally.counts).enumerate() {
+        for (option, (text, count)) in (1..).zip(question.options.iter().zip(&tally.counts)) {
             csv += &format!("{number},{title},{option},{},{count}\r\n", cell(&text.title));
         }
         csv += &format!("{number},{title},,\"(blank)\",{}\r\n", tally.blank);
@@ -78,10 +78,10 @@ mod tests {
         let csv = counts_csv(&form, &tally);
         let expected = [
             "question,title,option,text,count",
-            r#"0,"Chair, 2030",0,"Ann ""A""",0"#,
-            r#"0,"Chair, 2030",1,"'=Bo",2"#,
-            r#"0,"Chair, 2030",,"(blank)",1"#,
-            r#"1,"Chair, 2030",0,"Ann ""A""",1"#,
+            r#"1,"Chair, 2030",1,"Ann ""A""",0"#,
+            r#"1,"Chair, 2030",2,"'=Bo",2"#,
+            r#"1,"Chair, 2030",,"(blank)",1"#,
+            r#"2,"Chair, 2030",1,"Ann ""A""",1"#,
         ];
         assert_eq!(csv.lines().take(5).collect::<Vec<_>>(), expected);
     }

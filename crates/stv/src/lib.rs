@@ -41,7 +41,7 @@ pub struct Count {
 
 /// The library gave up on these ballots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("question {0} could not be counted; give its BLT file to another program")]
+#[error("question {number} could not be counted; give its BLT file to another program", number = .0 + 1)]
 pub struct Uncountable(usize);
 
 /// Counts every question that has seats.

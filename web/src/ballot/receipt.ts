@@ -31,8 +31,8 @@ export function showReceipt(servers: Servers, receipt: Receipt, from: Source, fo
         t("receipt.codeHint"),
         actions(button("primary", t("receipt.save"), save)),
       ),
-      // A member who has just cast asks nothing more, since the servers may be at their busiest.
-      newsCard(servers, from !== "now"),
+      // Before the cutoff there is no result to ask for, and the servers may be at their busiest.
+      newsCard(servers, from !== "now" && servers.clock.nowMs() > servers.cutoff.atMs),
       actions(button("plain", t("receipt.forget"), forget)),
     ],
   }));

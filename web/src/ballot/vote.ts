@@ -1,6 +1,7 @@
 // A member's way through the page: choose, review, then cast or test.
 
 import type { PublicKey } from "../crypto/encryption.ts";
+import { newsCard } from "../member/news.ts";
 import { actions, obtainKey, show, showWaiting } from "../member/screen.ts";
 import { answers, codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
@@ -68,7 +69,7 @@ class Visit {
     show(() => ({
       standing: "unused",
       title: t("refused.closed.title"),
-      body: h("p", {}, t("closed.text")),
+      body: [h("p", {}, t("closed.text")), newsCard(this.#servers, true)],
     }));
     return false;
   }

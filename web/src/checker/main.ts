@@ -3,6 +3,7 @@
 // It never takes a credential, so its host cannot vote for anyone.
 
 import { entryForm } from "../member/entry.ts";
+import { newsCard } from "../member/news.ts";
 import { builtInRound } from "../member/round.ts";
 import { actions, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
@@ -20,12 +21,16 @@ const servers = new Servers(round, Math.floor(Math.random() * round.manifest.ser
 const report = async (verdict: Promise<Verdict>) => showVerdict(await verdict, showStart);
 
 function showStart(): void {
+  // The letter sends members here for the result, so it comes first once there may be one.
+  const isOver = servers.clock.nowMs() > servers.cutoff.atMs;
   show(() => ({
     title: t("checker.title"),
     body: [
       h("p", { class: "lead" }, t("checker.lead", { title: words(round.manifest.title) })),
+      isOver && newsCard(servers, true),
       testCard(),
       receiptCard(),
+      !isOver && newsCard(servers, false),
     ],
   }));
 }

@@ -17,7 +17,7 @@ import { type Reply, Walk, orderOf } from "./walk.ts";
 
 export const MOST_RECEIPT_BYTES = 1 << 20;
 const MOST_STATUS_BYTES = 4 << 20;
-const REFUSED = 422;
+const [OK, REFUSED] = [200, 422];
 
 export type Outcome = { kind: "receipt"; receipt: Receipt } | { kind: "refused"; reason: Reason };
 
@@ -110,6 +110,33 @@ export class Servers {
     const statuses = await Promise.all(this.round.manifest.servers.map(ask));
     this.cutoff.follow(statuses.map((status) => this.cutoff.shownBy(status?.extension)));
     return statuses;
+  }
+
+  /**
+   * Reads `path` from T+1 servers, and from all if those fail, differ or are slow. It stops when T+1
+   * answers have the same `gist`, and one of those is then `agreed`.
+   */
+  async survey<T>(path: string, gist: (answer: T) => string) {
+    const { round, timing } = this;
+    const walk = this.#walk(path);
+    const heard: { answer: T; gist: string }[] = [];
+    const endMs = performance.now() + timing.lookUpMs;
+    let agreed: T | undefined;
+    walk.askNew(round.threshold);
+    while (agreed === undefined && walk.open > 0 && performance.now() < endMs) {
+      const reply = await walk.next(timing.silenceMs);
+      const read = attempt(() => {
+        ensure(reply?.answer?.status === OK, "no answer");
+        const answer = json<T>(reply.answer);
+        return { answer, gist: gist(answer) };
+      });
+      if (read?.gist) heard.push(read);
+      const alike = heard.filter((other) => other.gist === read?.gist).length;
+      if (alike >= round.threshold) agreed = read!.answer;
+      else if (alike === 0 || alike < heard.length) walk.askNew(Infinity);
+    }
+    walk.end();
+    return { agreed, said: heard.map(({ answer }) => answer) };
   }
 
   #walk(path: string, body?: Uint8Array): Walk {

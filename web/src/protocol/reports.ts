@@ -11,16 +11,19 @@ const NEWS = ["refuted", "verified", "published", "aborted", "running", "unclear
 
 export type News = (typeof NEWS)[number];
 
-/** The most important thing that T+1 servers say of the round's result. */
+/** All that one server says of the round's result. */
+export function newsFrom({ caught_up, phase, mirror }: Status): News[] {
+  if (!caught_up) return [];
+  if (phase === "aborted") return ["aborted"];
+  if (phase !== "published" && phase !== "answers-published") return ["running"];
+  const checked = mirror.state === "verified" || mirror.state === "refuted" ? [mirror.state] : [];
+  return ["published", ...checked];
+}
+
+/** The most important thing that T+1 servers say of it. */
 export function newsIn(round: Round, statuses: Statuses): News {
-  const claims = ({ phase, mirror }: Status): News[] => {
-    if (phase === "aborted") return ["aborted"];
-    if (phase !== "published" && phase !== "answers-published") return ["running"];
-    const checked = mirror.state === "verified" || mirror.state === "refuted" ? [mirror.state] : [];
-    return ["published", ...checked];
-  };
   const isSaid = (news: News) =>
-    agreed(round, statuses, (status) => status.caught_up && claims(status).includes(news));
+    agreed(round, statuses, (status) => newsFrom(status).includes(news));
   return NEWS.find(isSaid) ?? "unclear";
 }
 

@@ -1,17 +1,17 @@
 // The anonymity report, as crowds of people in place of bits.
 
 import type { BatchFigures, Manifest, Published, Scenario, Track } from "../protocol/api.ts";
-import { h, note } from "../ui/dom.ts";
+import { type Child, h, note } from "../ui/dom.ts";
 import { number, percent, share } from "../ui/language.ts";
-import { scroller, section } from "./parts.ts";
+import { fold, scroller } from "./parts.ts";
 import { t } from "./text.ts";
 
 /** Below this, a member would not feel hidden. */
 const SMALL_CROWD = 20;
 
-export function anonymity(manifest: Manifest, result: Published): HTMLElement {
+export function anonymity(manifest: Manifest, result: Published): Child {
   const { inputs, tracks, comments } = result;
-  return section(
+  const folded = fold(
     "anonymity",
     t("anonymity.title"),
     h("p", { class: "hint" }, t("anonymity.lead")),
@@ -19,12 +19,22 @@ export function anonymity(manifest: Manifest, result: Published): HTMLElement {
     comments && report("comments", inputs, comments.anonymity),
     h("p", { class: "hint" }, t("anonymity.limits", { tolerate: manifest.tolerate })),
   );
+  // A small crowd is news, so it is said outside the fold too.
+  const assumed = [...result.anonymity, ...(comments?.anonymity ?? [])]
+    .filter((scenario) => scenario.known_percent === null)
+    .sort((a, b) => crowd(inputs, a) - crowd(inputs, b))[0];
+  return [assumed && crowd(inputs, assumed) < SMALL_CROWD && headline(inputs, assumed), folded];
+}
+
+function headline(inputs: number, assumed: Scenario): HTMLElement {
+  const least = crowd(inputs, assumed);
+  const text = t("anonymity.headline", { known: assumed.known_inputs, crowd: least });
+  return note(least < SMALL_CROWD ? "warn" : "calm", text);
 }
 
 function report(track: Track, inputs: number, unsorted: Scenario[]): HTMLElement {
   const scenarios = [...unsorted].sort((a, b) => a.known_inputs - b.known_inputs);
   const assumed = scenarios.find((scenario) => scenario.known_percent === null);
-  const least = assumed ? crowd(inputs, assumed) : 0;
   const key = (look: string, text: string) =>
     h("li", {}, h("span", { class: `key ${look}` }), text);
   const ticks = [0, inputs].map((tick) => h("span", {}, number(tick)));
@@ -32,11 +42,7 @@ function report(track: Track, inputs: number, unsorted: Scenario[]): HTMLElement
     "div",
     { class: "card" },
     track !== "ballots" && h("h3", {}, t(`track.${track}`)),
-    assumed &&
-      note(
-        least < SMALL_CROWD ? "warn" : "calm",
-        t("anonymity.headline", { known: assumed.known_inputs, crowd: least }),
-      ),
+    assumed && headline(inputs, assumed),
     h(
       "ul",
       { class: "legend" },

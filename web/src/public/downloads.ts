@@ -4,7 +4,7 @@ import { type Manifest, type Result, awaitsComments, isRanked } from "../protoco
 import { type Child, h } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
 import { apiUrl } from "./node.ts";
-import { section } from "./parts.ts";
+import { fold } from "./parts.ts";
 import { t } from "./text.ts";
 
 export function downloads({ form }: Manifest, round: string, result: Result) {
@@ -16,14 +16,14 @@ export function downloads({ form }: Manifest, round: string, result: Result) {
       link(
         `result/${n}.blt`,
         t("files.blt", { title: words(question.title) }),
-        `question-${n}.blt`,
+        `question-${n + 1}.blt`,
       ),
   );
   const hasCounts = result.outcome === "published" && form.questions.length > 0;
   const exports = hasCounts && [link("result.csv", t("files.csv")), rankings];
   const whole = !awaitsComments(result);
   const json = link(whole ? "result" : "answers", t("files.json"), "result.json");
-  return section(
+  return fold(
     "files",
     t("files.title"),
     h("p", { class: "hint" }, t("files.lead")),

@@ -1,9 +1,10 @@
 // Where the round stands: its phase, the turnout, and anything that holds it up.
 
 import type { Manifest, Phase, Status, TurnedAway } from "../protocol/api.ts";
+import { bar } from "../ui/counts.ts";
 import { type Child, foreign, h, note } from "../ui/dom.ts";
 import { moment, number, percent, period, share } from "../ui/language.ts";
-import { bar, figure, nameOf } from "./parts.ts";
+import { figure, nameOf } from "./parts.ts";
 import { t } from "./text.ts";
 
 const STAGES = ["keys", "voting", "mixing", "opening", "result"] as const;
@@ -23,7 +24,7 @@ export function stages({ times }: Manifest, status: Status): Child {
   const { phase } = status;
   const values = { open: moment(times.open_ms), cutoff: moment(status.cutoff_ms) };
   const sentence = h("p", { class: "lead" }, t(`phase.${headline(status)}`, values));
-  if (phase === "aborted") return sentence;
+  if (phase === "aborted" || STAGE_OF[phase] === "result") return sentence;
   const now = STAGES.indexOf(STAGE_OF[phase]);
   const stage = (name: (typeof STAGES)[number], index: number) =>
     h(
@@ -58,6 +59,16 @@ export function turnout({ servers, tolerate }: Manifest, { inputs, electorate }:
   );
 }
 
+/** What a reader must know before they read a result. */
+export function alarms(status: Status): Child {
+  return [
+    status.forked_at !== null && note("bad", t("trouble.forked")),
+    !status.caught_up && note("warn", t("trouble.behind")),
+    status.mirror.state === "refuted" &&
+      note("bad", t("trouble.refuted"), " ", foreign(status.mirror.error ?? "")),
+  ];
+}
+
 export function troubles(manifest: Manifest, status: Status): Child {
   const names = (nodes: number[]) => nodes.map((node) => nameOf(manifest, node)).join(", ");
   const going = status.phase !== "published" && status.phase !== "aborted";
@@ -73,8 +84,6 @@ export function troubles(manifest: Manifest, status: Status): Child {
   const planned = manifest.times.cutoff_ms;
   const asked = status.abort_requests;
   return [
-    status.forked_at !== null && note("bad", t("trouble.forked")),
-    !status.caught_up && note("warn", t("trouble.behind")),
     status.cutoff_ms > planned && note("calm", t("trouble.extended", { cutoff: moment(planned) })),
     status.clock_error_ms !== null && note("warn", t("trouble.clock")),
     status.lost_secret && note("warn", t("trouble.lostSecret")),
@@ -86,8 +95,6 @@ export function troubles(manifest: Manifest, status: Status): Child {
     going && asked.length > 0 && note("warn", t("trouble.abort", { names: names(asked) })),
     going && status.gave_up.map(gaveUp),
     liars.length > 0 && note("warn", t("trouble.blamed", { names: names(liars) })),
-    status.mirror.state === "refuted" &&
-      note("bad", t("trouble.refuted"), " ", foreign(status.mirror.error ?? "")),
   ];
 }
 

@@ -9,8 +9,8 @@ import { comments } from "./comments.ts";
 import { downloads } from "./downloads.ts";
 import { type Mix, grid, legend } from "./grid.ts";
 import { type Presence, nodeList } from "./nodes.ts";
-import { stages, troubles, turnout } from "./overview.ts";
-import { Live, nameOf, scroller, section } from "./parts.ts";
+import { alarms, stages, troubles, turnout } from "./overview.ts";
+import { Live, fold, nameOf, scroller, section } from "./parts.ts";
 import { abortNotice, counts, verdict } from "./result.ts";
 import { secrecy } from "./secrecy.ts";
 import { t } from "./text.ts";
@@ -23,6 +23,7 @@ export interface Page {
 export function page(manifest: Manifest, { round, node }: Status): Page {
   const announced = () => h("div", { role: "status" });
   const phase = new Live((status: Status) => stages(manifest, status), announced());
+  const alarm = new Live(alarms, announced());
   const trouble = new Live((data: Status) => troubles(manifest, data), announced());
   const inputs = new Live((status: Status) => turnout(manifest, status));
   const mix = new Live((data: Mix) => grid(manifest, data), scroller(t("grid.title")));
@@ -30,65 +31,65 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
   const checked = new Live(verdict, announced());
   const outcome = new Live(
     ({ result, elected }: { result: Result | undefined; elected: Count[] | undefined }) =>
-      result && outcomeSections(manifest, result, elected ?? [], checked.element),
+      result &&
+      (result.outcome === "aborted"
+        ? abortNotice(manifest, result)
+        : counts(manifest, result.tally, elected ?? [], checked.element)),
   );
+  const background = new Live((result?: Result) => result && afterOutcome(manifest, result));
   const files = new Live((result?: Result) => result && downloads(manifest, round, result));
-  const mixing = section(
+  const mixing = fold(
     "mixing",
     t("grid.title"),
     h("p", { class: "hint" }, t("grid.lead", { servers: manifest.tolerate + 1 })),
     manifest.form.comments === "apart" && h("p", { class: "hint" }, t("grid.apart")),
     h("div", { class: "card" }, mix.element, legend()),
   );
+  let hadResult: boolean | undefined;
   const vote = h("p", { class: "hint" }, t("vote"));
 
   return {
     content: [
       h("h1", spoken(), words(manifest.title)),
+      [phase, alarm, outcome, trouble, inputs].map((live) => live.element),
       prose(manifest.description),
-      [phase, trouble, inputs].map((live) => live.element),
       vote,
-      outcome.element,
+      background.element,
       mixing,
-      section(
+      fold(
         "nodes",
         t("nodes.title"),
         h("p", { class: "hint" }, t("nodes.lead", { name: nameOf(manifest, node) })),
         nodes.element,
+        h("p", { class: "hint round" }, t("round"), " ", h("code", {}, round)),
       ),
       secrecy(manifest),
       files.element,
       manifest.help !== undefined && section("help", t("help"), prose(manifest.help)),
-      h("p", { class: "hint round" }, t("round"), " ", h("code", {}, round)),
     ],
     update(status, result, elected) {
       const { batches, blamed, absent, mirror } = status;
       phase.update(status);
+      alarm.update(status);
       trouble.update(status);
       inputs.update(status);
       mixing.hidden = batches.length === 0;
+      // The shuffle is worth watching until there is a result. In between, the reader decides.
+      if (hadResult !== Boolean(result)) mixing.open = !result;
+      hadResult = Boolean(result);
       mix.update({ batches, blamed });
       nodes.update({ node, absent, blamed });
       checked.update(mirror.state);
       outcome.update({ result, elected });
+      background.update(result);
       files.update(result);
     },
   };
 }
 
-function outcomeSections(
-  manifest: Manifest,
-  result: Result,
-  elected: Count[],
-  checked: Child,
-): Child {
+function afterOutcome(manifest: Manifest, result: Result): Child {
   const changed = result.changes && changes(manifest, result.changes);
-  if (result.outcome === "aborted") return [abortNotice(manifest, result), changed];
+  if (result.outcome === "aborted") return changed;
   const written = (result.comments ?? result).tally.comments;
-  return [
-    counts(manifest, result.tally, elected, checked),
-    changed,
-    written > 0 && comments(written),
-    anonymity(manifest, result),
-  ];
+  return [changed, written > 0 && comments(written), anonymity(manifest, result)];
 }

@@ -26,16 +26,16 @@ export class Live<Data> {
 export const section = (id: string, title: string, ...children: Child[]) =>
   h("section", { id, class: "part" }, h("h2", {}, title), children);
 
+/** A section that few readers need, folded away. */
+export const fold = (id: string, title: string, ...children: Child[]) =>
+  h("details", { id, class: "fold" }, h("summary", {}, h("h2", {}, title)), children);
+
 /** A table may be wider than a phone, and must then scroll from the keyboard too. */
 export const scroller = (label: string, ...children: Child[]) =>
   h("div", { class: "scroller", tabindex: 0, role: "group", "aria-label": label }, children);
 
 export const figure = (label: string, value: string, ...more: Child[]) =>
   h("div", {}, h("dt", {}, label), h("dd", {}, h("strong", {}, value), more));
-
-/** Every bar starts at zero. Its number is always written beside it. */
-export const bar = (fraction: number) =>
-  h("div", { class: "track" }, h("div", { class: "fill", "--share": fraction }));
 
 export const nameOf = (manifest: Manifest, node: number) =>
   nodesOf(manifest)[node]?.name ?? String(node);

@@ -3,7 +3,7 @@
 import type { Manifest } from "../protocol/api.ts";
 import { quorumOf } from "../protocol/round.ts";
 import { h } from "../ui/dom.ts";
-import { section } from "./parts.ts";
+import { fold } from "./parts.ts";
 import { t } from "./text.ts";
 
 export function secrecy({
@@ -22,5 +22,5 @@ export function secrecy({
   const points = parties.map((party) => h("p", {}, t(`secrecy.${party}`, numbers)));
   const hasBoth = form.comment_bytes > 0 && form.questions.length > 0;
   const comment = hasBoth && h("p", {}, t(`secrecy.${form.comments}`));
-  return section("secrecy", t("secrecy.title"), h("div", { class: "card" }, points, comment));
+  return fold("secrecy", t("secrecy.title"), h("div", { class: "card" }, points, comment));
 }

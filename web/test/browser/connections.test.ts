@@ -21,6 +21,8 @@ let browser: Browser;
 let connections: number[];
 /** The servers that reset every connection before its handshake. */
 let shedding: number[];
+/** Each member has an address of their own: a node keeps no connection open for one that has made many. */
+let members = 0;
 
 before(async () => {
   const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: 16 };
@@ -37,7 +39,11 @@ async function countAt(url: string, server: number): Promise<string> {
   const relay = createServer((client: Socket) => {
     connections.push(server);
     if (shedding.includes(server)) return client.resetAndDestroy();
-    const node = connect(Number(port), "127.0.0.1");
+    const node = connect({
+      port: Number(port),
+      host: "127.0.0.1",
+      localAddress: `127.16.0.${members}`,
+    });
     for (const [from, to] of [
       [client, node],
       [node, client],
@@ -51,6 +57,7 @@ async function countAt(url: string, server: number): Promise<string> {
 
 /** A member who asks the servers in the order of their numbers. The page's clock stands still, so a slow host sets off no hedge. */
 async function member(t: TestContext) {
+  members++;
   const { page, sent } = await device(t, browser, cluster.origins, PHONE);
   await page.clock.install();
   await page.clock.pauseAt(Date.now() + 1_000);
@@ -66,10 +73,9 @@ test("a member costs two connections, and the ballot takes the one that the revi
   await fillIn(page, BALLOT);
   assert.deepEqual(connections, [first]);
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
-  const beforeCast = [...connections];
+  assert.deepEqual(connections, [first, first]);
   await cast(page);
-  assert.deepEqual(connections, beforeCast);
-  assert.ok(connections.length <= 2, `${connections}`);
+  assert.deepEqual(connections, [first, first]);
   const paths = sent
     .slice(1)
     .map(({ url }) => url.replace(cluster.urls[first]!, "").replace(/s\/\d+/, "s/N"));
@@ -88,7 +94,11 @@ test("a member whose first server sheds load asks it once, and then keeps to the
     .slice(1)
     .map(({ url }) => cluster.urls.findIndex((it) => url.startsWith(it)));
   assert.deepEqual(servers, [first, next, next, next]);
-  t.diagnostic(`connections: ${connections}`);
+  // Chromium itself may try once more after a reset.
+  assert.deepEqual(
+    connections.filter((server) => server !== first),
+    [next, next],
+  );
 });
 
 test("a page that can open no connection says so, asks for no status, and gets in later", async (t) => {
@@ -116,5 +126,5 @@ test("a page that was built before the key costs one connection more", async (t)
   await fillIn(page, BALLOT);
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
   await cast(page);
-  assert.ok(connections.length <= 3, `${connections}`);
+  assert.equal(connections.length, 3);
 });

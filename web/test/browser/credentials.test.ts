@@ -203,7 +203,7 @@ test("the public page counts the changes", async (t) => {
   const text = (await page.locator("#changes").innerText()).replace(/\s+/g, " ");
   assert.match(text, /used: 2.*Secretariat 0.*Scrutineers 1.*added 1.*revoked 2/);
   // Eight on the roll, one added and two revoked.
-  await page.getByText("Members entitled: 7").waitFor();
+  await page.getByText("Entitled: 7").waitFor();
   assert.match(cluster.parmix("result"), /Turnout 5 of 7 entitled members \(71\.4%\)/);
   await inspect(page, "public-changes");
 });

@@ -6,7 +6,7 @@ import { type TestContext, after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { WEB } from "../../scripts/pages.ts";
 import type { BatchStatus, Published, Result, Status } from "../../src/protocol/api.ts";
-import { PHONE, device, inspect, launch } from "../support/browser.ts";
+import { PHONE, device, inspect, launch, unfold } from "../support/browser.ts";
 import { FORM, manifest } from "../support/pretend.ts";
 
 const NODE = "https://node0.example";
@@ -117,6 +117,7 @@ test("an aborted round gives its reason and its record, and no counts", async (t
   );
   await page.getByText("12, alors que le règlement en exige 100").waitFor();
   assert.equal(await page.locator(".chart").count(), 0);
+  await unfold(page);
   await page.getByRole("link", { name: "Télécharger le registre" }).waitFor();
   await inspect(page, "public-aborted-fr");
 });
@@ -174,6 +175,7 @@ test("the answers are shown while the comments are mixed, and the comments follo
   const page = await visit(t, says);
   await page.getByText("The comments are still being shuffled").waitFor();
   await page.locator("#result .chart").first().waitFor();
+  await unfold(page);
   const numbers = page.getByRole("table", { name: "Comments" }).getByRole("rowheader");
   assert.deepEqual(await numbers.allInnerTexts(), ["2", "3"]);
   assert.equal(await page.getByRole("link", { name: "Download the record" }).count(), 0);
@@ -183,6 +185,7 @@ test("the answers are shown while the comments are mixed, and the comments follo
   says.status = { ...status, phase: "published" };
   says.summary = { ...summary, tracks: ["answers", "comments"], comments };
   await page.getByText("Comments written: 31.").waitFor();
+  await unfold(page);
   await page.getByRole("link", { name: "Download the record" }).waitFor();
 });
 
@@ -191,7 +194,8 @@ test("a weak mix and a refuted record are shown as what they are", async (t) => 
   const status: Status = { ...STATUS, phase: "published", inputs: 80, mirror };
   const page = await visit(t, { status, summary: weakResult() });
   await page.getByText("Do not rely on this result").waitFor();
-  await page.locator(".note.warn").getByText("in a crowd of about 10.").waitFor();
+  await page.locator(".note.warn").getByText("in a crowd of about 10.").first().waitFor();
+  await unfold(page);
 
   const lengths = await page
     .locator(".fill.crowd")

@@ -9,7 +9,7 @@ import { type Published, isRanked } from "../../src/protocol/api.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
 import type { Ballot } from "../../src/protocol/form.ts";
 import { checkKey } from "../../src/protocol/receipt.ts";
-import { DESKTOP, PHONE, device, heading, inspect, launch } from "../support/browser.ts";
+import { DESKTOP, PHONE, device, heading, inspect, launch, unfold } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
 import { crowdVotes } from "../support/crowd.ts";
 import { cast, review } from "../support/member.ts";
@@ -97,19 +97,23 @@ test("the public page follows the round from the turnout to the result", async (
   ballots.push(...(await crowdVotes(cluster, HONEST, CROWD)));
   const turnout = ballots.length.toLocaleString("en");
   await page.locator(".figures").getByText(turnout, { exact: true }).waitFor();
+  await unfold(page);
   await page.locator(".nodes li", { hasText: REGIONS[DEAD] }).getByText("Not heard from").waitFor();
   await inspect(page, "public-voting");
 
   cluster.close();
   await page.getByText("This server has checked every proof").waitFor();
   await page.getByText(`Caught cheating: ${REGIONS[CHEAT]}.`).waitFor();
+  await page.getByText("Comments written:").waitFor();
+  assert.equal(await page.locator("main h2").first().innerText(), "Result");
+  assert.equal(await page.locator("#mixing table").first().isVisible(), false);
+  await unfold(page);
   for (const name of [
     `${REGIONS[CHEAT]} was caught cheating`,
     `standing in for ${REGIONS[DEAD]}`,
   ]) {
     await page.getByRole("cell", { name }).first().waitFor();
   }
-  await page.getByText("Comments written:").waitFor();
   for (const headings of ["#mixing caption", "#anonymity h3"]) {
     assert.deepEqual(await page.locator(headings).allInnerTexts(), ["Answers", "Comments"]);
   }
@@ -129,6 +133,7 @@ test("the public page shows no comment until its operator allows it", async (t) 
 test("the public page's record verifies, and holds exactly the ballots that were cast", async (t) => {
   const { page } = await device(t, browser, hosts, DESKTOP);
   await page.goto(`${cluster.urls[HONEST]}/`);
+  await page.getByText("Check it yourself").click();
   const save = (name: string) => download(page, page.getByRole("link", { name }));
   await save("Download the record");
   const commands = (await page.locator("pre").allInnerTexts()).join("\n").split("\n");
@@ -161,7 +166,7 @@ test("the public page's record verifies, and holds exactly the ballots that were
   assert.equal(await exported("(JSON)"), readFileSync(cluster.path("record/result.json"), "utf8"));
   assert.equal(await exported("The counts (CSV)"), cluster.parmix("result record --csv"));
   assert.equal(await exported("these comments (CSV)"), comments);
-  assert.equal(await exported("(BLT)"), cluster.parmix("result record --blt 1"));
+  assert.equal(await exported("(BLT)"), cluster.parmix("result record --blt 2"));
 });
 
 test("comments can be paged and searched, and hostile ones stay text", async (t) => {
@@ -177,8 +182,10 @@ test("comments can be paged and searched, and hostile ones stay text", async (t)
     assert.equal(await page.locator(".comments li *").count(), 0);
   }
   assert.equal(await page.title(), cluster.round.manifest.title);
-  await page.getByText("The figures for each batch").first().click();
   await inspect(page, "public-result-phone");
+  await unfold(page);
+  await page.getByText("The figures for each batch").first().click();
+  await inspect(page, "public-unfolded-phone");
 });
 
 test("hidden comments are counted, and cannot be found", async (t) => {
@@ -204,13 +211,30 @@ test("a saved receipt is checked again after the result, on another device", asy
   await heading(page, "This ballot is in the box");
   const { member } = readCredential(new URL(receipts[0]!.url).hash.slice(1));
   assert.equal(await page.locator(".voter").innerText(), String(member));
-  await page.getByText("Yes. At least 4 servers report that the result is out").waitFor();
+  await page.getByText("At least 4 servers report that the result is out").waitFor();
   await inspect(page, "receipt-checked");
 });
 
 test("after the result, a second device says that the member has voted", async (t) => {
   const { page } = await device(t, browser, hosts, PHONE);
+  await page.clock.setFixedTime(cluster.round.manifest.times.cutoff_ms + 1);
   await page.goto(receipts[0]!.url);
   await heading(page, "Your link has already been used");
-  await page.getByText("Yes. At least 4 servers report that the result is out").waitFor();
+  await page.getByText("At least 4 servers report that the result is out").waitFor();
+});
+
+test("the checker's address shows the result, whatever T servers say that it is", async (t) => {
+  const { tally }: Published = JSON.parse(cluster.parmix("result record --json"));
+  const { page } = await device(t, browser, hosts, PHONE);
+  await page.clock.setFixedTime(cluster.round.manifest.times.cutoff_ms + 1);
+  const forged = structuredClone(tally);
+  forged.questions[0]!.counts = [0, 0, tally.ballots];
+  // The first three servers to be asked all lie alike.
+  const lie = { headers: { "access-control-allow-origin": "*" }, json: { tally: forged } };
+  await page.route("**/v1/summary", (route) => route.fulfill(lie), { times: 3 });
+  await page.goto(cluster.checkerUrl);
+  await page.getByText("At least 4 servers report that the result is out").waitFor();
+  const drawn = await page.locator(".chart").first().locator("strong").allInnerTexts();
+  assert.deepEqual(drawn.map(Number), tally.questions[0]!.counts);
+  await inspect(page, "checker-result");
 });

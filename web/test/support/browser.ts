@@ -103,3 +103,9 @@ export async function inspect(page: Page, state: string): Promise<void> {
 export const heading = (page: Page, name: string) => page.getByRole("heading", { name }).waitFor();
 
 export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
+
+/** Opens every section of the public page that is folded away. */
+export async function unfold(page: Page): Promise<void> {
+  const folded = page.locator(".fold:not([open]):not([hidden]) > summary");
+  while ((await folded.count()) > 0) await folded.first().click();
+}

@@ -157,6 +157,18 @@ test("news of the result takes T+1 servers", async (t) => {
   assert.equal(newsIn(round, await servers.statuses()), "verified");
 });
 
+test("a survey believes only what T+1 servers say alike, and asks no more if they do", async (t) => {
+  let honest: () => Reply = () => Response.json("true");
+  let liars = 0;
+  const asked = serve(t, (server) => (server < liars ? Response.json("false") : honest()));
+  const survey = async () => (await new Servers(round, 0, UNHEDGED).survey("", String)).agreed;
+  assert.deepEqual([await survey(), asked], ["true", [0, 1, 2, 3]]);
+  liars = 3;
+  assert.equal(await survey(), "true");
+  honest = () => "down";
+  assert.equal(await survey(), undefined);
+});
+
 test("T servers can neither announce a stall, nor hide one, nor blame a node for it", async (t) => {
   let [liars, honest]: unknown[] = [];
   serve(t, (server) => {

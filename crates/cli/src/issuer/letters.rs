@@ -2,7 +2,8 @@
 
 use std::{
     collections::BTreeMap,
-    fs::DirBuilder,
+    fs::{DirBuilder, File},
+    io::{BufRead, BufReader},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -20,6 +21,7 @@ use rayon::prelude::*;
 use serde_json::json;
 
 use crate::{
+    csv_file::delimiter_of,
     files,
     output::{Output, count},
 };
@@ -67,7 +69,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
     templates.add_template_owned("letter.html", String::from_utf8(template)?)?;
     let cannot_use = || format!("cannot use {}", args.credentials.display());
-    let mut reader = csv::Reader::from_path(&args.credentials).with_context(cannot_use)?;
+    let mut file = BufReader::new(File::open(&args.credentials).with_context(cannot_use)?);
+    let delimiter = delimiter_of(file.fill_buf().with_context(cannot_use)?);
+    let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(file);
     let printer = Printer {
         headings: reader.headers().with_context(cannot_use)?.clone(),
         round,

@@ -65,7 +65,7 @@ impl List {
         let headings = reader.byte_headers()?.clone();
         let column = find_column(&file.path, &headings, id_column)?;
         let (mut members, mut problems) = (vec![], vec![]);
-        let mut row = ByteRecord::new();
+        let (mut row, delimiter) = (ByteRecord::new(), file.delimiter());
         while reader.read_byte_record(&mut row)? {
             let (line, id) = (file.line_of(&row), normalised(row.get(column).unwrap_or_default()));
             if row.len() != headings.len() {
@@ -73,7 +73,7 @@ impl List {
                 problems.push((line, format!("it has {found} cells, under {wanted} headings")));
             } else if id.is_empty() {
                 problems.push((line, format!("its {id_column} is empty")));
-            } else if let Some(at) = row.iter().position(could_run) {
+            } else if let Some(at) = row.iter().position(|cell| could_run(cell, delimiter)) {
                 let problem = format!(
                     "a spreadsheet would run cell {} as a formula, which could copy other members' codes",
                     at + 1
@@ -99,9 +99,11 @@ impl List {
 }
 
 /// Members write their own names and addresses, which end up beside everyone's codes. A spreadsheet may also
-/// begin a cell after a semicolon, a tab or a line's end. A phone number can name no other cell, and passes.
-fn could_run(cell: &[u8]) -> bool {
-    String::from_utf8_lossy(cell).split([';', '\t', '\n', '\r']).any(|part| {
+/// begin a cell after a semicolon, a tab or a line's end, or after a comma that we would not quote. A phone
+/// number can name no other cell, and passes.
+fn could_run(cell: &[u8], delimiter: u8) -> bool {
+    let ends_cell = |it: char| ";\t\n\r".contains(it) || (it == ',' && delimiter != b',');
+    String::from_utf8_lossy(cell).split(ends_cell).any(|part| {
         let part = part.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
         part.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
             && !part.chars().all(|it| it.is_ascii_digit() || " +-()./".contains(it))

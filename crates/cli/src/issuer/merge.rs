@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use csv::Writer;
+use csv::WriterBuilder;
 use parmix_client::Credential;
 use parmix_pages::Hosts;
 use rayon::prelude::*;
@@ -31,7 +31,9 @@ pub fn write(
     // The file can take 500 MB, so it is streamed. As a temporary file, only its owner can read it.
     let write = || -> Result<()> {
         let file = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
-        let (mut csv, mut reader) = (Writer::from_writer(file.as_file()), list.file().reader());
+        let mut csv =
+            WriterBuilder::new().delimiter(list.file().delimiter()).from_writer(file.as_file());
+        let mut reader = list.file().reader();
         csv.write_record(reader.byte_headers()?.iter().chain(ADDED_COLUMNS.map(str::as_bytes)))?;
         let (mut rows, count) = (reader.byte_records(), list.members().len());
         for start in (0..count).step_by(ROWS_AT_ONCE) {

@@ -33,7 +33,7 @@ pub struct Args {
     /// In a round with two issuers: the link or the code from the other one, or - for the next line
     #[arg(long, value_name = "LINK", allow_hyphen_values = true)]
     and: Option<String>,
-    /// Once for each question, in order: an option's text, or option numbers such as 2,0 (see
+    /// Once for each question, in order: an option's text, or option numbers such as 3,1 (see
     /// `parmix explain`); "" leaves it blank
     #[arg(long, value_name = "CHOICES")]
     answer: Vec<String>,
@@ -198,9 +198,12 @@ fn choices(question: &Question, answer: &str) -> Result<Vec<u16>> {
         return Ok(vec![option]);
     }
     let parts = answer.split(',').map(str::trim).filter(|part| !part.is_empty());
-    let option = |part| {
-        let found = named(part).or_else(|| part.parse().ok());
-        found.with_context(|| format!("{part:?} is none of the options {titles:?}"))
+    let option = |part: &str| {
+        let numbered = || part.parse::<u16>().ok()?.checked_sub(1);
+        let found = named(part).or_else(numbered);
+        found.with_context(|| {
+            format!("{part:?} is none of the options {titles:?}, which count from 1")
+        })
     };
     let mut choices = parts.map(option).collect::<Result<Vec<_>>>()?;
     if !matches!(question.kind, Kind::Ranked { .. }) {
@@ -226,6 +229,7 @@ mod tests {
         assert!(choices(&question, "").unwrap().is_empty());
         assert!(choices(&question, "Maybe").is_err());
         question.kind = Kind::Ranked { max: 3, seats: None };
-        assert_eq!(choices(&question, "2,1").unwrap(), [2, 1]);
+        assert_eq!(choices(&question, "3,1").unwrap(), [2, 0]);
+        assert!(choices(&Question::new("", ["Yes", "No"], Kind::One), "0").is_err());
     }
 }

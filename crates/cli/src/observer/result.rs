@@ -3,6 +3,7 @@
 use std::{
     fmt,
     io::{self, BufWriter, Write},
+    num::NonZeroUsize,
     path::PathBuf,
     process::ExitCode,
 };
@@ -43,9 +44,9 @@ pub struct Args {
     /// Print the comments, or the messages, as CSV. They are read from a record
     #[arg(long, visible_alias = "messages")]
     comments: bool,
-    /// Print the ballots of this ranked question as BLT, for a counting program
+    /// Print the ballots of this ranked question as BLT, for a counting program. The first is 1
     #[arg(long, value_name = "QUESTION")]
-    blt: Option<usize>,
+    blt: Option<NonZeroUsize>,
     /// The seats to fill, for the BLT file [default: the question's own, or 1]
     #[arg(long, requires = "blt")]
     seats: Option<usize>,
@@ -95,7 +96,7 @@ fn show(args: &Args, round: &Round, result: &RoundResult) -> Result<ExitCode> {
         return Ok(Exit::Aborted.into());
     };
     let file = match args.blt {
-        Some(question) => export::blt(form, tally, question, args.seats)
+        Some(question) => export::blt(form, tally, question.get() - 1, args.seats)
             .with_context(|| format!("question {question} is not a ranked question"))?,
         None if args.csv => export::counts_csv(form, tally),
         None => {

@@ -18,7 +18,7 @@ impl fmt::Display for Wording<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Manifest { title, description, help, form, .. } = self.0;
         write_titled(f, "  ", title, description.as_ref())?;
-        for (number, question) in form.questions.iter().enumerate() {
+        for (number, question) in (1..).zip(&form.questions) {
             let how = match question.kind {
                 Kind::One => "choose one".into(),
                 Kind::UpTo { max } => format!("choose up to {max}"),
@@ -29,7 +29,7 @@ impl fmt::Display for Wording<'_> {
             };
             writeln!(f, "  Question {number} ({how})")?;
             write_titled(f, "    ", &question.title, question.description.as_ref())?;
-            for (number, option) in question.options.iter().enumerate() {
+            for (number, option) in (1..).zip(&question.options) {
                 let label = format!("    {number:>3}  ");
                 write_titled(f, &label, &option.title, option.description.as_ref())?;
             }
@@ -94,7 +94,7 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
     }
     let untranslated = parmix_pages::untranslated(manifest, &Default::default());
     warnings.extend(untranslated.into_iter().map(super::pages::lacks_words));
-    for (number, question) in manifest.form.questions.iter().enumerate() {
+    for (number, question) in (1..).zip(&manifest.form.questions) {
         warnings.extend(confusable(question).map(|(first, second, title)| {
             format!(
                 "Options {first} and {second} of question {number} are both called \"{title}\". \
@@ -124,10 +124,10 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
     warnings
 }
 
-/// Two options that share a title, in the same language or in two.
+/// Two options that share a title, in the same language or in two. They are numbered from 1.
 fn confusable(question: &Question) -> Option<(usize, usize, String)> {
     let mut owners = BTreeMap::new();
-    question.options.iter().enumerate().find_map(|(number, option)| {
+    (1..).zip(&question.options).find_map(|(number, option)| {
         option.title.wordings().into_iter().find_map(|(_, title)| {
             let first = *owners.entry(visible(title).to_lowercase()).or_insert(number);
             (first != number).then(|| (first, number, visible(title)))

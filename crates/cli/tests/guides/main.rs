@@ -41,7 +41,7 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     members[0].follow("vote");
     members[1].follow("vote");
     members[2]
-        .expect(0, r#"parmix submit "$LINK" --manifest manifest.json --answer No --answer "" --answer 1 --comment =1+1"#);
+        .expect(0, r#"parmix submit "$LINK" --manifest manifest.json --answer No --answer "" --answer 2 --comment =1+1"#);
     let second = r#"parmix submit "$LINK" --manifest manifest.json --answer No --answer "" --answer "" --receipt other.bin"#;
     assert!(members[0].expect(3, second).contains("already submitted"));
 
@@ -61,7 +61,7 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     assert_alerts_use_only(&bodies[0].follow("watch"));
 
     organiser.follow("result");
-    assert!(organiser.read("counts.csv").contains(",0,\"Yes\",2\r\n"));
+    assert!(organiser.read("counts.csv").contains(",1,\"Yes\",2\r\n"));
     assert!(organiser.read("comments.csv").contains("\"'=1+1\"\r\n"));
     assert!(organiser.read("chair.blt").starts_with("3 1\n1 2 0\n2 3 1 0\n0\n"));
     bodies[1].wait_for(r#"curl -f "$AT/v1/result""#);

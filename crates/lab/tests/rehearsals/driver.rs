@@ -130,7 +130,7 @@ fn a_person_can_vote_in_the_demo_with_the_link_that_it_prints() {
     let mut after = |words| lines.find_map(|line| Some(line.split_once(words)?.1.to_owned()));
     let (node, link) = (after("Follow it at ").unwrap(), after(": vote at ").unwrap());
 
-    let answers = ["--answer", "0", "--answer", "", "--answer", "4,2", "--comment", "I was here"];
+    let answers = ["--answer", "1", "--answer", "", "--answer", "5,3", "--comment", "I was here"];
     let cast = parmix()
         .current_dir(&dir)
         .args(["submit", &link, "--url", &node])

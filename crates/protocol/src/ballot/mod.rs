@@ -112,11 +112,11 @@ pub enum FormError {
     Empty,
     #[error("comments can be apart only if the form has both a question and room for a comment")]
     NothingApart,
-    #[error("question {question} has {options} options; give it from 1 to {MAX_OPTIONS}")]
+    #[error("question {number} has {options} options; give it from 1 to {MAX_OPTIONS}", number = .question + 1)]
     Options { question: usize, options: usize },
-    #[error("question {question} allows {max} choices; allow from 1 to its {options} options")]
+    #[error("question {number} allows {max} choices; allow from 1 to its {options} options", number = .question + 1)]
     Max { question: usize, max: usize, options: usize },
-    #[error("question {question} has {seats} seats; give it at least 1 and fewer than its options")]
+    #[error("question {number} has {seats} seats; give it at least 1 and fewer than its options", number = .question + 1)]
     Seats { question: usize, seats: usize },
     #[error(
         "a ballot takes {0} points, and the limit is {MAX_WIDTH}; shorten the comment or ask less"
@@ -132,13 +132,13 @@ pub enum BallotError {
         "the ballot has {answers} answers for {questions} questions; give one each, blank if need be"
     )]
     Answers { answers: usize, questions: usize },
-    #[error("question {question} allows at most {max} choices")]
+    #[error("question {number} allows at most {max} choices", number = .question + 1)]
     TooMany { question: usize, max: usize },
-    #[error("question {question} has no option {option}")]
+    #[error("question {number} has no option {nth}", number = .question + 1, nth = u32::from(*.option) + 1)]
     NoSuchOption { question: usize, option: u16 },
-    #[error("option {option} of question {question} is chosen twice")]
+    #[error("option {nth} of question {number} is chosen twice", number = .question + 1, nth = u32::from(*.option) + 1)]
     Repeated { question: usize, option: u16 },
-    #[error("the choices for question {question} must be listed in ascending order")]
+    #[error("the choices for question {number} must be listed in ascending order", number = .question + 1)]
     Unsorted { question: usize },
     #[error("the text takes {bytes} bytes; shorten it to {limit}")]
     Comment { bytes: usize, limit: u16 },
