@@ -7,6 +7,8 @@ import { Cluster } from "../test/support/cluster.ts";
 import { review } from "../test/support/member.ts";
 
 const MEMBERS = 4;
+/** One member in this many asks servers 0, 1 and 2 first. */
+const IN_ORDER = 54;
 const BEFORE_MS = 250;
 const WARNING_MS = 20_000;
 
@@ -18,7 +20,7 @@ const pressAt = (ms: number) => `new Promise((pressed) => setTimeout(() => {
 const [cluster, browser] = [new Cluster(), await launch()];
 try {
   const nodes = { servers: [..."ABCDEFGHI"], witnesses: [..."JK"], tolerate: 3 };
-  await cluster.start({ ...nodes, members: 9 * MEMBERS, comments: "apart" });
+  await cluster.start({ ...nodes, members: IN_ORDER * MEMBERS, comments: "apart" });
   // The nodes' clocks jump ahead, so each browser's is nearly two hours slow.
   const cutoffMs = Date.now() + WARNING_MS;
   cluster.moveClocks(cluster.round.manifest.times.cutoff_ms - cutoffMs);
@@ -26,7 +28,9 @@ try {
 
   const vote = async () => {
     const page = await browser.newPage(PHONE);
-    await page.goto(cluster.link(cluster.credential((it) => readCredential(it).member % 9 === 0)));
+    await page.goto(
+      cluster.link(cluster.credential((it) => readCredential(it).member % IN_ORDER === 0)),
+    );
     await review(page, { choices: [[0]], comment: "" });
     const pressedMs = await page.evaluate<number>(pressAt(cutoffMs - BEFORE_MS));
     const outcome = await page.getByRole("heading", { name: /is cast|has closed/ }).innerText();

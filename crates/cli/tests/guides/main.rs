@@ -122,7 +122,7 @@ fn hold_a_vote_without_west(federation: &mut Federation) {
     }
     federation.skip_an_hour();
     organiser.follow("result");
-    assert!(organiser.read("counts.csv").contains(",0,\"Yes\",3\r\n"));
+    assert!(organiser.read("counts.csv").contains(",1,\"Yes\",3\r\n"));
     issuers::count_and_destroy(&organiser);
     assert_eq!(
         federation.bodies[1].expect(0, r#"curl -fsS "$URL/" | grep -o '<li>' | wc -l"#),
@@ -204,7 +204,7 @@ fn of_two_votes_at_once_one_is_extended_and_aborted_after_an_outage_and_the_othe
     others_members[1].follow("vote");
     federation.skip_an_hour();
     other.follow("result");
-    assert!(other.read("counts.csv").contains(",0,\"Yes\",2\r\n"));
+    assert!(other.read("counts.csv").contains(",1,\"Yes\",2\r\n"));
 
     let Federation { nodes, bodies, .. } = &federation;
     certify(&bodies[0]);
