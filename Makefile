@@ -23,7 +23,7 @@ check: lint structure licences test-quick
 
 # Tools are installed first, one at a time. Tests that run clusters never share the cores with a compiler.
 SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 7) / 8 )))
-test: $(addprefix need-,rust lints curl pebble debhelper python deny tlc node z3 valgrind chromium firefox)
+test: $(addprefix need-,rust lints curl nginx pebble debhelper python deny tlc node z3 valgrind chromium firefox)
 	$(MAKE) $(SIDE_BY_SIDE) test-release test-taint lint structure licences test-backends test-models
 	$(MAKE) --no-print-directory test-rust
 	$(MAKE) $(SIDE_BY_SIDE) test-promises test-web test-verifier
@@ -52,7 +52,7 @@ test-release: release bins need-python need-debhelper
 	scripts/check-release.sh $(TARGET)/release/parmix $(TARGET)/debug/parmix-liar
 	scripts/test-package.sh $(TARGET)/release/parmix
 
-test-rust: need-rust need-z3 need-curl need-pebble
+test-rust: need-rust need-z3 need-curl need-nginx need-pebble
 	cargo test --workspace --locked
 
 # The arithmetic that this processor would not choose by itself.

@@ -15,6 +15,7 @@ has_curl() { has curl; }
 has_pebble() { has pebble && has pebble-challtestsrv; }
 has_debhelper() { has dh && has dpkg-buildpackage && has git && has man; }
 has_debootstrap() { has debootstrap && has systemd-nspawn; }
+has_nginx() { has nginx || [ -x /usr/sbin/nginx ]; }
 has_lintian() { has lintian; }
 has_z3() { has z3; }
 has_valgrind() { has valgrind; }
@@ -99,6 +100,7 @@ case $1 in
     pebble) need pebble "Pebble, the ACME server for tests" packages pebble ;;
     debhelper) need debhelper "debhelper, git and man" packages build-essential debhelper git man-db ;;
     debootstrap) need debootstrap "debootstrap and systemd-nspawn" packages debootstrap systemd-container ;;
+    nginx) need nginx "nginx" packages nginx ;;
     lintian) need lintian "lintian" packages lintian ;;
     z3) need z3 "the z3 prover" packages z3 ;;
     valgrind) need valgrind "valgrind" packages valgrind ;;

@@ -37,7 +37,7 @@ mkdir -p "$tree/share/man/man1"
 "$program" manual-pages "$tree/share/man/man1"
 doc=share/doc/parmix
 git ls-files docs | while read -r file; do put "$file" "$doc/${file#docs/}"; done
-for file in deploy/alerts.yml CHANGELOG.md SECURITY.md LICENSE-*; do put "$file" "$doc/${file##*/}"; done
+for file in deploy/alerts.yml deploy/nginx.conf CHANGELOG.md SECURITY.md LICENSE-*; do put "$file" "$doc/${file##*/}"; done
 # Those files now lie side by side. A link to the source code becomes plain text.
 sed -i -E 's#\]\((docs/|\.\./deploy/)#](#g; s#\]\(\.\./(CHANGELOG|SECURITY)#](\1#g;
     s#\[([^]]*)\]\((\.\./|journal/)[^)]*\)#\1#g' "$tree/$doc"/*.md

@@ -50,6 +50,7 @@ pub fn measure(certificate: Option<Arc<Certificate>>, threads: usize) -> io::Res
             intake: Handle::current(),
             reading: Handle::current(),
             busy: Router::new(),
+            has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
         };
         Door::open(([127, 0, 0, 1], 0).into(), 64, service)?

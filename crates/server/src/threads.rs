@@ -12,6 +12,7 @@ const INTAKE_NICENESS: i32 = 2;
 const CHECKING_NICENESS: i32 = 4;
 const BULK_NICENESS: i32 = 10;
 const VERIFYING_NICENESS: i32 = 19;
+const SPARE_NICENESS: i32 = 19;
 /// The same as the mix, so that an auditor keeps up with it, and a flood of readers counts as one more of its threads.
 const READING_NICENESS: i32 = BULK_NICENESS;
 /// Each download that waits for the disk takes one.
@@ -25,6 +26,8 @@ pub(crate) struct Threads {
     pub(crate) checking: ThreadPool,
     /// For the node's own verification of the record, which nobody waits for.
     pub(crate) verifying: ThreadPool,
+    /// For what only the public waits for, such as a search of the comments. It gets what the mix leaves.
+    pub(crate) spare: ThreadPool,
 }
 
 impl Threads {
@@ -33,6 +36,7 @@ impl Threads {
             bulk: pool("mixing", cores, BULK_NICENESS)?,
             checking: pool("checking", cores, CHECKING_NICENESS)?,
             verifying: pool("verifying", cores, VERIFYING_NICENESS)?,
+            spare: pool("spare", cores.max(2), SPARE_NICENESS)?,
         })
     }
 }

@@ -111,6 +111,7 @@ export interface TaskStatus {
 export type Track = "ballots" | "answers" | "comments";
 
 export interface BatchStatus {
+  batch: number;
   track: Track;
   size: number;
   steps: TaskStatus[];
@@ -138,6 +139,10 @@ export interface Status {
   clock_error_ms: number | null;
   lost_blobs: { blob: string } | null;
   lost_secret: boolean;
+  missing: string[];
+  remixes: unknown[];
+  remixing: boolean;
+  tallies_differ: unknown[];
   phase: Phase;
   inputs: number;
   electorate: number;

@@ -2,6 +2,7 @@
 
 import { button, fill, h, note } from "../ui/dom.ts";
 import { apiUrl, fetchJson } from "./node.ts";
+import { Pace } from "./pace.ts";
 import { section } from "./parts.ts";
 import { t } from "./text.ts";
 
@@ -23,6 +24,8 @@ export function comments(count: number): HTMLElement {
   const more = button("plain", t("comments.more"), () => void load(query, list.children.length));
   let query = "";
   let latest = 0;
+  let hasLoaded = false;
+  const pace = new Pace();
 
   async function load(q: string, offset: number) {
     const mine = ++latest;
@@ -30,8 +33,13 @@ export function comments(count: number): HTMLElement {
     const page = await fetchJson<Page>(`comments?${parameters}`);
     if (mine !== latest) return;
     if (page === WITHHELD) return fill(card, note("calm", t("comments.withheld")));
-    if (typeof page === "number") return fill(status, t("comments.failed"));
-    query = q;
+    if (typeof page === "number") {
+      // The first page is asked for by no button, so the reader has nothing to press again.
+      const retry = () => mine === latest && card.isConnected && void load(q, offset);
+      if (!hasLoaded) setTimeout(retry, pace.next("failure"));
+      return fill(status, t("comments.failed"));
+    }
+    [query, hasLoaded] = [q, true];
     const { total, hidden } = page;
     const items = page.comments.map((text) => h("li", { class: "comment", dir: "auto" }, text));
     fill(list, [...list.children].slice(0, offset), items);

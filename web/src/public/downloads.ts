@@ -22,7 +22,7 @@ export function downloads({ form }: Manifest, round: string, result: Result) {
   const hasCounts = result.outcome === "published" && form.questions.length > 0;
   const exports = hasCounts && [link("result.csv", t("files.csv")), rankings];
   const whole = !awaitsComments(result);
-  const json = link(whole ? "result" : "answers", t("files.json"), "result.json");
+  const json = link("result.json", t("files.json"));
   return fold(
     "files",
     t("files.title"),

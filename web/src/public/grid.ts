@@ -26,7 +26,7 @@ export function grid(manifest: Manifest, mix: Mix): Child {
 
 function table(manifest: Manifest, { batches, blamed }: Mix, track: Track): HTMLElement {
   const perPhase = manifest.tolerate + 1;
-  const row = ({ steps, output }: BatchStatus, batch: number) => {
+  const row = ({ batch, steps, output }: BatchStatus) => {
     const liars = (step?: number) =>
       blamed
         .filter(({ evidence: { task } }) => task?.batch === batch && task.step === step)
@@ -59,7 +59,7 @@ function table(manifest: Manifest, { batches, blamed }: Mix, track: Track): HTML
     h(
       "tbody",
       {},
-      batches.map((batch, n) => batch.track === track && row(batch, n)),
+      batches.map((batch) => batch.track === track && row(batch)),
     ),
   );
 }

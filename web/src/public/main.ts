@@ -3,7 +3,6 @@
 import {
   type Count,
   type Manifest,
-  type Phase,
   type Result,
   type Status,
   awaitsComments,
@@ -14,23 +13,10 @@ import { speakOf } from "../ui/language.ts";
 import { masthead } from "../ui/masthead.ts";
 import { words } from "../ui/wording.ts";
 import { ask } from "./node.ts";
+import { type Heard, Pace } from "./pace.ts";
 import { type Page, page } from "./page.ts";
 import { Live } from "./parts.ts";
 import { t } from "./text.ts";
-
-const RETRY_MS = 3_000;
-/** Quick only while the grid moves: every member may be watching. */
-const POLL_MS: Record<Phase, number> = {
-  "key-generation": 3_000,
-  ready: 3_000,
-  intake: 3_000,
-  sealed: 1_000,
-  mixing: 1_000,
-  decrypting: 1_000,
-  "answers-published": 1_000,
-  published: 10_000,
-  aborted: 10_000,
-};
 
 const header = h("header");
 const main = h("main", { class: "column" });
@@ -55,16 +41,18 @@ function redraw() {
   if (status) shown?.update(status, result, elected);
 }
 
-/** Returns how long to wait before the next. */
-async function poll(): Promise<number> {
+async function poll(): Promise<Heard> {
   manifest ??= await ask<Manifest>("manifest");
-  const latest = await ask<Status>("status");
+  const latest = manifest && (await ask<Status>("overview"));
   contact.update(latest ? "" : t("trouble.lost"));
-  if (!manifest || !latest) return RETRY_MS;
+  if (!manifest || !latest) return "failure";
+  const isNews = JSON.stringify(latest) !== JSON.stringify(status);
   status = latest;
   const ended = status.phase === "published" || status.phase === "aborted";
-  const isStale = () => (ended ? !result || awaitsComments(result) : !result);
-  if ((ended || status.phase === "answers-published") && isStale()) {
+  const hasVerdict = status.mirror.state === "verified" || status.mirror.state === "refuted";
+  const isStale = () => !result || (ended && awaitsComments(result));
+  // With each verdict it asks again, since a round that was mixed again has another result.
+  if ((ended || status.phase === "answers-published") && (isStale() || hasVerdict)) {
     result = (await ask<Result>("summary")) ?? result;
   }
   const lacksWinners = () =>
@@ -72,13 +60,14 @@ async function poll(): Promise<number> {
   if (lacksWinners()) elected = await ask<Count[]>("winners");
   if (shown) shown.update(status, result, elected);
   else redraw();
-  const isChecking = status.mirror.state !== "verified" && status.mirror.state !== "refuted";
-  return ended && (isStale() || lacksWinners() || isChecking) ? RETRY_MS : POLL_MS[status.phase];
+  if (ended && hasVerdict && !isStale() && !lacksWinners()) return "settled";
+  return isNews ? "news" : "no-news";
 }
 
 async function follow() {
+  const pace = new Pace();
   for (;;) {
-    const wait = await poll();
+    const wait = pace.next(await poll(), status?.phase);
     await new Promise((resolve) => setTimeout(resolve, wait));
     // A hidden tab gets no frames, and so asks nothing.
     await new Promise(requestAnimationFrame);

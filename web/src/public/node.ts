@@ -7,7 +7,9 @@ export const apiUrl = (path: string) => `v1/${path}`;
 /** The node's JSON, or the HTTP status in its place, which is 0 if there was no answer. */
 export async function fetchJson<T extends object>(path: string): Promise<T | number> {
   try {
-    const response = await fetch(apiUrl(path), { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    // The browser then always asks whether its copy is still good, which costs the node little.
+    const options = { cache: "no-cache", signal: AbortSignal.timeout(TIMEOUT_MS) } as const;
+    const response = await fetch(apiUrl(path), options);
     return response.ok ? await response.json() : response.status;
   } catch {
     return 0;

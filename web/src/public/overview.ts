@@ -89,6 +89,10 @@ export function troubles(manifest: Manifest, status: Status): Child {
     status.lost_secret && note("warn", t("trouble.lostSecret")),
     status.lost_blobs &&
       note("warn", t("trouble.lostBlobs"), " ", h("code", {}, status.lost_blobs.blob.slice(0, 12))),
+    status.tallies_differ.length > 0 && note("bad", t("trouble.talliesDiffer")),
+    status.missing.length > 0 && note("warn", t("trouble.missing")),
+    status.remixing && note("warn", t("trouble.remixing")),
+    !status.remixing && status.remixes.length > 0 && note("calm", t("trouble.remixed")),
     status.stalled && note("bad", t("trouble.stalled")),
     status.turned_away.length > 0 && turnedAway(status.turned_away),
     awaited.length > 0 && note("warn", t("trouble.waiting", { names: names(awaited) })),

@@ -23,6 +23,10 @@ const STATUS: Status = {
   clock_error_ms: null,
   lost_blobs: null,
   lost_secret: false,
+  missing: [],
+  remixes: [],
+  remixing: false,
+  tallies_differ: [],
   phase: "mixing",
   inputs: 1_534_210,
   electorate: manifest.members,
@@ -50,7 +54,7 @@ async function visit(
   const { page } = await device(t, browser, [NODE], { ...PHONE, locale });
   await page.route(`${NODE}/`, (route) => route.fulfill({ path: join(WEB, "dist/public.html") }));
   await page.route(`${NODE}/v1/*`, (route) => {
-    const answers: Record<string, unknown> = { manifest, ...says };
+    const answers: Record<string, unknown> = { manifest, overview: says.status, ...says };
     const json = answers[route.request().url().replace(/.*\//, "")];
     return json ? route.fulfill({ json }) : route.abort();
   });
@@ -70,6 +74,7 @@ function batch(number: number, done: number): BatchStatus {
     };
   };
   return {
+    batch: number,
     track: "ballots",
     size: 170_468,
     steps: [0, 1, 2, 3, 4, 5, 6, 7].map(task),
@@ -228,4 +233,12 @@ test("the page says that ballots were turned away, and when", async (t) => {
   await page.getByText("Each time that it happened").click();
   await page.getByText("Ballots turned away: 812. Connections dropped unread: 40,000.").waitFor();
   await inspect(page, "public-turned-away");
+});
+
+test("the page says that a track is being mixed again, and numbers its new batches", async (t) => {
+  const status = { ...STATUS, remixes: [{}], remixing: true, batches: [batch(9, 2), batch(10, 3)] };
+  const page = await visit(t, { status });
+  await page.getByText("is being mixed again").waitFor();
+  assert.deepEqual(await page.getByRole("rowheader").allInnerTexts(), ["9", "10"]);
+  await inspect(page, "public-remixing");
 });

@@ -34,6 +34,7 @@ pub use encrypted::{Backup, BackupKey, Label};
 pub use error::FolderError;
 pub use files::Lock;
 pub use moderation::Moderation;
+pub(crate) use moderation::ModerationStamp;
 pub use parmix_api::RoundState;
 use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{

@@ -1,6 +1,8 @@
 //! `moderation.json`: which comments this node's page and search show. The record is not affected.
 
-use std::{collections::BTreeSet, io, path::PathBuf};
+use std::{
+    collections::BTreeSet, fs, io, os::unix::fs::MetadataExt, path::PathBuf, time::SystemTime,
+};
 
 use parmix_crypto::Digest;
 use parmix_record::export;
@@ -22,6 +24,10 @@ pub struct Moderation {
     pub hidden: BTreeSet<Digest>,
 }
 
+/// Tells one version of the file from another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ModerationStamp(Option<(u64, u64, Option<SystemTime>)>);
+
 impl Moderation {
     /// Names a comment without repeating it. Its exact text and its form in a CSV export get the
     /// same name, so an operator can copy lines from that.
@@ -41,6 +47,12 @@ impl RoundFolder {
         let path = self.moderation_file();
         let Some(bytes) = read_if_there(&path)? else { return Ok(Moderation::default()) };
         serde_json::from_slice(&bytes).map_err(io::Error::from).at(&path)
+    }
+
+    /// Changes whenever the operator's choice is written, and is far cheaper to read.
+    pub(crate) fn moderation_stamp(&self) -> ModerationStamp {
+        let file = fs::metadata(self.moderation_file()).ok();
+        ModerationStamp(file.map(|file| (file.ino(), file.len(), file.modified().ok())))
     }
 
     /// A running node follows it from its next request.

@@ -2,9 +2,11 @@
 
 mod archive;
 mod bundles;
+mod cached;
 mod certified;
 mod changes;
 mod comments;
+mod crowd;
 mod extension;
 mod host;
 mod intake;
@@ -28,11 +30,14 @@ use axum::{
     http::{StatusCode, header},
     middleware,
     response::{IntoResponse, Response},
+    routing::get,
 };
 use bytes::Bytes;
+pub use cached::gzip;
+use cached::{File, Kept, Lifetime, Reader};
 use certified::Certifier;
 use openapi::Binary;
-pub use pages::{gzip, static_page};
+pub use pages::static_page;
 use parmix_api::{Problem, Status};
 use parmix_core::ledger::{Admission, Decision};
 use parmix_protocol::{Entry, GiveUp, Signed, Statement};
@@ -66,8 +71,10 @@ struct Api {
     port: Arc<PortLimits>,
     /// Issuers' changes that wait for a block.
     changing: Quota<Origin>,
-    /// Parts of the record that are being sent.
-    downloads: Quota<Origin>,
+    record: record::Downloads,
+    crowd: crowd::Crowd,
+    /// The status for the public page, by the second in which it was made.
+    overview: Kept<u64, File>,
     archives: archive::Archives,
     results: results::Results,
     traffic: monitoring::Traffic,
@@ -81,6 +88,7 @@ struct PortLimits {
     reading: Handle,
     submitting: Quota<Origin>,
     turns: bundles::Turns,
+    visitors: crowd::Visitors,
 }
 
 impl PortLimits {
@@ -96,6 +104,7 @@ impl PortLimits {
             reading: threads.reading.handle().clone(),
             submitting: Quota::new(submitting, submitting),
             turns: bundles::Turns::new(connections),
+            visitors: crowd::Visitors::new(),
         }
     }
 }
@@ -103,6 +112,7 @@ impl PortLimits {
 type Shared = State<Arc<Api>>;
 
 /// "Not now": the client should try again, or try another node.
+#[derive(Clone)]
 struct Unavailable(&'static str);
 
 const BUSY: Unavailable = Unavailable("this node is busy; retry, or try another");
@@ -138,17 +148,20 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
         port: site.limits.clone(),
         changing: Quota::new(changes::MOST_AT_ONCE, changes::MOST_AN_ORIGIN),
-        downloads: Quota::new(record::MOST_AT_ONCE, record::MOST_AN_ORIGIN),
+        record: record::Downloads::new(node.round()),
+        crowd: crowd::Crowd::new(site.access.readers_mbit_s),
+        overview: Kept::default(),
         archives: archive::Archives::new(),
         results: results::Results::new(folder),
         traffic: monitoring::Traffic::new(),
     };
     let api = Arc::new(api);
     Router::from(routes())
+        .route("/", get(pages::public))
+        .route_layer(middleware::from_fn_with_state(api.clone(), crowd::pace))
         .route_layer(middleware::from_fn_with_state(api.clone(), monitoring::count))
         .layer(any_origin())
         .with_state(api)
-        .merge(pages::router())
 }
 
 /// Each handler's annotation gives both its route and its description, so the two cannot differ.
@@ -165,6 +178,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(give_up))
         .routes(routes!(extension::extend))
         .routes(routes!(status))
+        .routes(routes!(overview))
         .routes(routes!(record::result))
         .routes(routes!(record::answers))
         .routes(routes!(record::blocks))
@@ -174,6 +188,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(archive::record))
         .routes(routes!(results::summary))
         .routes(routes!(results::winners))
+        .routes(routes!(results::result_json))
         .routes(routes!(results::counts_csv))
         .routes(routes!(results::blt))
         .routes(routes!(results::search_comments))
@@ -228,6 +243,27 @@ impl Api {
 )]
 async fn status(State(api): Shared) -> Json<Status> {
     Json(api.node.status())
+}
+
+/// The status for the public page, which is made once a second.
+///
+/// It lacks `now_ms`, `height` and `usage`, and its `stalled.for_ms` is 0, so it changes only when there is news.
+#[utoipa::path(get, path = "/v1/overview", tag = "round",
+    responses((status = OK, body = Object), Unavailable),
+)]
+async fn overview(State(api): Shared, reader: Reader) -> Response {
+    let make = || {
+        let mut status = api.node.status();
+        if let Some(stalled) = &mut status.stalled {
+            stalled.for_ms = 0;
+        }
+        let mut fields = serde_json::json!(status);
+        if let Some(fields) = fields.as_object_mut() {
+            fields.retain(|name, _| !["now_ms", "height", "usage"].contains(&name.as_str()));
+        }
+        File::json(Lifetime::Moment, &fields)
+    };
+    api.overview.get(api.node.clock.steady_ms() / 1000, make).send(&reader)
 }
 
 /// Takes a server's signed request to abort, as an entry for the board.

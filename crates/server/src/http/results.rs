@@ -1,11 +1,10 @@
 //! The result in other formats, and its comments.
+//!
+//! Each file is made once for each result. Only a search or an export is made for its reader, and those take turns.
 
-use std::{
-    convert::Infallible,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
+use async_stream::try_stream;
 use axum::{
     Extension, Json,
     body::Body,
@@ -15,56 +14,99 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{
-    FutureExt,
+    FutureExt, Stream, StreamExt,
     future::{self, BoxFuture},
     stream,
 };
-use parking_lot::Mutex;
 use parmix_api::Problem;
 use parmix_core::disk::Disk;
-use parmix_protocol::{Changes, Track, result::Outcome, tally::Tally};
+use parmix_crypto::Digest;
+use parmix_protocol::{
+    Changes, Progress, Track,
+    result::{Outcome, RoundResult},
+    tally::Tally,
+};
 use parmix_record::export;
 use parmix_stv::Count;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, oneshot},
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout},
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    Api, BUSY, Origin, Shared, Unavailable,
-    comments::{Comments, Found, MAX_PAGE, MAX_QUERY_BYTES},
-    record::{FETCH_WAIT, NO_RESULT, NOT_HERE, Sending, unrefuted},
+    Api, BUSY, Origin, Permit, Quota, Shared, Unavailable,
+    cached::{File, Kept, Lifetime, Reader, Version},
+    comments::{self, Comments, Found, MAX_PAGE},
+    openapi::JSON,
+    record::{FETCH_WAIT, NO_RESULT, NOT_HERE, unrefuted},
 };
 use crate::{
     Node,
-    folder::{Moderation, RoundFolder},
+    folder::{Moderation, ModerationStamp, RoundFolder},
+    node::Published,
 };
 
-/// How long a request waits for the one before it.
+/// How long a request waits for its turn, or for a file that is being made.
 const QUEUE_WAIT: Duration = Duration::from_secs(5);
-const COMMENTS_A_CHUNK: usize = 512;
+/// So many requests may wait for a file. The others are told to come again.
+const MAX_WAITING: usize = 16;
+const MAX_SEARCHES: usize = 8;
+const MAX_SEARCHES_PER_ADDRESS: usize = 2;
+/// A search is followed by a rest of this many times its length, so that searches take a quarter of a core.
+const REST_FACTOR: u32 = 3;
+const MAX_EXPORTS: usize = 8;
+const MAX_EXPORTS_PER_ADDRESS: usize = 2;
+const EXPORT_CHUNK_BYTES: usize = 64 << 10;
 const CSV: &str = "text/csv; charset=utf-8";
 
-/// What these requests share. Their work grows with the turnout, so they run one at a time.
+/// A file that takes long to make. It is begun when first asked for, and made even if that reader hangs up.
+type Slow<T> = future::Shared<BoxFuture<'static, Result<Arc<T>, NoAnswer>>>;
+
+/// What these requests share. A file is kept under the digest of the result that it is made from.
 pub(super) struct Results {
-    permit: Arc<Semaphore>,
     folder: RoundFolder,
-    comments: Mutex<Option<Arc<Comments>>>,
-    /// The count of the ranked questions. It starts when first asked for, and can take minutes.
-    winners: OnceLock<future::Shared<BoxFuture<'static, Option<Vec<Count>>>>>,
+    summary: Kept<Digest, File>,
+    counts: Kept<Digest, File>,
+    winners: Kept<Digest, Slow<File>>,
+    moderation: Kept<ModerationStamp, Moderation>,
+    comments: Kept<(Digest, ModerationStamp), Slow<Comments>>,
+    waiting: Semaphore,
+    searches: Quota<Origin>,
+    turn: Arc<Semaphore>,
+    /// Large files that are being sent.
+    exports: Quota<Origin>,
 }
 
 impl Results {
     pub(super) fn new(folder: RoundFolder) -> Self {
-        let permit = Arc::new(Semaphore::new(1));
-        Self { permit, folder, comments: Mutex::default(), winners: OnceLock::new() }
+        Self {
+            folder,
+            summary: Kept::default(),
+            counts: Kept::default(),
+            winners: Kept::default(),
+            moderation: Kept::default(),
+            comments: Kept::default(),
+            waiting: Semaphore::new(MAX_WAITING),
+            searches: Quota::new(MAX_SEARCHES, MAX_SEARCHES_PER_ADDRESS),
+            turn: Arc::new(Semaphore::new(1)),
+            exports: Quota::new(MAX_EXPORTS, MAX_EXPORTS_PER_ADDRESS),
+        }
     }
 }
 
+#[derive(Clone)]
 pub(super) enum NoAnswer {
-    NotNow(Unavailable),
+    /// For this reader only, so no cache may keep it.
+    Busy,
+    NotYet(Unavailable),
     Never(StatusCode, &'static str),
 }
 
+const BEING_MADE: Unavailable = Unavailable("this node is still working that out; retry");
 const ABORTED: NoAnswer = NoAnswer::Never(StatusCode::NOT_FOUND, "the round was aborted");
 const NOT_RANKED: NoAnswer = NoAnswer::Never(StatusCode::NOT_FOUND, "no such ranked question");
 const UNCOUNTABLE: NoAnswer = NoAnswer::Never(
@@ -92,14 +134,36 @@ pub(super) struct Summary {
 /// The result without its rankings, which can run to many megabytes. With comments apart, it covers the
 /// answers as soon as they are published, and later both tracks.
 #[utoipa::path(get, path = "/v1/summary", tag = "result", responses((status = OK, body = Summary), Unavailable))]
-pub(super) async fn summary(State(api): Shared) -> Result<Json<Summary>, Unavailable> {
-    let outcome = api.node.results.latest().ok_or(NO_RESULT)?.outcome.without_rankings();
-    let progress = api.node.ledger.snapshot().progress;
-    Ok(Json(Summary {
-        inputs: progress.inputs(),
-        outcome,
-        changes: progress.credentials().changes(),
-    }))
+pub(super) async fn summary(State(api): Shared, reader: Reader) -> Result<Response, NoAnswer> {
+    let result = api.node.results.latest().ok_or(NO_RESULT)?;
+    let make = || {
+        let progress = &result.progress;
+        let summary = Summary {
+            inputs: progress.inputs(),
+            outcome: result.outcome.without_rankings(),
+            changes: progress.credentials().changes(),
+        };
+        File::json(Lifetime::Revocable, &summary)
+    };
+    Ok(api.results.summary.get(result.digest, make).send(&reader))
+}
+
+/// The latest `result.json`, of the round or else of its answers, at the pace of the public's downloads.
+#[utoipa::path(get, path = "/v1/result.json", tag = "result",
+    responses((status = OK, body = RoundResult), Unavailable),
+)]
+pub(super) async fn result_json(
+    State(api): Shared,
+    Extension(origin): Extension<Origin>,
+    reader: Reader,
+) -> Result<Response, NoAnswer> {
+    let result = latest(&api.node)?;
+    let version = Version(result.digest, Lifetime::Revocable);
+    if let Some(unchanged) = version.unchanged(&reader) {
+        return Ok(unchanged);
+    }
+    let permit = api.results.exports.take(origin).ok_or(NoAnswer::Busy)?;
+    Ok(version.label((JSON, export_body(in_chunks(result.json.clone()), permit))))
 }
 
 /// The winners of each ranked question that has seats, by Meek's single transferable vote.
@@ -108,18 +172,18 @@ pub(super) async fn summary(State(api): Shared) -> Result<Json<Summary>, Unavail
     (status = NOT_FOUND, description = "The round was aborted, or the count failed.", body = Problem),
     Unavailable,
 ))]
-pub(super) async fn winners(State(api): Shared) -> Result<Json<Vec<Count>>, NoAnswer> {
+pub(super) async fn winners(State(api): Shared, reader: Reader) -> Result<Response, NoAnswer> {
     tally(&api.node)?;
-    let counting = api.results.winners.get_or_init(|| {
-        let node = api.node.clone();
-        let count = move || {
-            let (round, tally) = (node.round(), tally(&node).ok()?);
-            let count = || parmix_stv::count(round.id(), &round.manifest().form, tally);
-            node.results.threads.bulk.install(count).ok()
-        };
-        spawn_blocking(count).map(|counted| counted.ok().flatten()).boxed().shared()
-    });
-    timeout(QUEUE_WAIT, counting.clone()).await.map_err(|_| BUSY)?.map(Json).ok_or(UNCOUNTABLE)
+    // The count can take minutes, and the comments' result changes nothing in it.
+    let results = &api.node.results;
+    let digest = results.answers.get().or(results.published.get()).ok_or(NO_RESULT)?.digest;
+    let node = api.node.clone();
+    let count = move || {
+        let round = node.round();
+        let counts = parmix_stv::count(round.id(), &round.manifest().form, tally(&node)?);
+        Ok(File::json(Lifetime::Revocable, &counts.map_err(|_| UNCOUNTABLE)?))
+    };
+    Ok(made_once(&api, &api.results.winners, digest, count).await?.send(&reader))
 }
 
 /// The counts, a line for each option.
@@ -128,9 +192,11 @@ pub(super) async fn winners(State(api): Shared) -> Result<Json<Vec<Count>>, NoAn
     (status = NOT_FOUND, description = "The round was aborted.", body = Problem),
     Unavailable,
 ))]
-pub(super) async fn counts_csv(State(api): Shared) -> Result<Response, NoAnswer> {
-    let csv = export::counts_csv(&api.node.round().manifest().form, tally(&api.node)?);
-    Ok(([(CONTENT_TYPE, CSV)], csv).into_response())
+pub(super) async fn counts_csv(State(api): Shared, reader: Reader) -> Result<Response, NoAnswer> {
+    let (digest, tally) = (latest(&api.node)?.digest, tally(&api.node)?);
+    let form = &api.node.round().manifest().form;
+    let make = || File::new(CSV, Lifetime::Revocable, export::counts_csv(form, tally));
+    Ok(api.results.counts.get(digest, make).send(&reader))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -156,13 +222,16 @@ pub(super) async fn blt(
     Query(Election { seats }): Query<Election>,
 ) -> Result<Response, NoAnswer> {
     let question = file.strip_suffix(".blt").and_then(|it| it.parse().ok()).ok_or(NOT_RANKED)?;
-    let download = api.downloads.take(origin).ok_or(BUSY)?;
-    let blt = one_at_a_time(api, move |Api { node, .. }| {
+    tally(&api.node)?;
+    let permit = api.results.exports.take(origin).ok_or(NoAnswer::Busy)?;
+    let node = api.node.clone();
+    let blt = in_turn(&api, origin, move || {
         let form = &node.round().manifest().form;
-        export::blt(form, tally(node)?, question, seats).ok_or(NOT_RANKED)
+        export::blt(form, tally(&node)?, question, seats).ok_or(NOT_RANKED)
     });
-    let body = Bytes::from_owner(Sending(blt.await?.into_bytes(), download));
-    Ok(([(CONTENT_TYPE, "text/plain; charset=utf-8")], body).into_response())
+    let body = export_body(in_chunks(blt.await?.into()), permit);
+    let kind = [(CONTENT_TYPE, "text/plain; charset=utf-8")];
+    Ok((kind, Lifetime::Revocable.header(), body).into_response())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -187,19 +256,29 @@ pub(super) struct Search {
 pub(super) async fn search_comments(
     State(api): Shared,
     Extension(origin): Extension<Origin>,
+    reader: Reader,
     Query(search): Query<Search>,
-) -> Result<Json<Found>, NoAnswer> {
-    let _download = api.downloads.take(origin).ok_or(BUSY)?;
-    let (text, limit) = (search.q.unwrap_or_default(), search.limit.unwrap_or(50).min(MAX_PAGE));
-    if text.len() > MAX_QUERY_BYTES {
+) -> Result<Response, NoAnswer> {
+    let (offset, limit) = (search.offset.unwrap_or(0), search.limit.unwrap_or(50).min(MAX_PAGE));
+    let text = search.q.unwrap_or_default();
+    if text.len() > comments::MAX_QUERY_BYTES {
         return Err(TOO_LONG);
     }
-    let moderation = moderation(&api).await?;
-    await_plaintexts(&api).await?;
-    let offset = search.offset.unwrap_or(0);
-    let search =
-        move |api: &Api| comments(api, moderation)?.search(&text, offset, limit).ok_or(TOO_LONG);
-    one_at_a_time(api, search).await.map(Json)
+    let comments = shown_comments(&api).await?;
+    let found = if text.is_empty() {
+        // Every visitor asks for this, and it reads a few kilobytes that the kernel has cached.
+        comments.page(offset, limit)
+    } else {
+        let search = move || {
+            let pattern = comments::pattern(&text).ok_or(TOO_LONG)?;
+            Ok(comments.search(&pattern, offset, limit))
+        };
+        in_turn(&api, origin, search).await?
+    };
+    let found = found.map_err(|error| comments_failed(&api, &error))?;
+    let json = serde_json::to_vec(&found).unwrap_or_default();
+    let version = Version(Digest::of(&json), Lifetime::Revocable);
+    Ok(version.unchanged(&reader).unwrap_or_else(|| version.label((JSON, json))))
 }
 
 /// Every comment that the operator has not hidden, a line each.
@@ -213,91 +292,161 @@ pub(super) async fn comments_csv(
     State(api): Shared,
     Extension(origin): Extension<Origin>,
 ) -> Result<Response, NoAnswer> {
-    let download = api.downloads.take(origin).ok_or(BUSY)?;
-    let moderation = moderation(&api).await?;
-    await_plaintexts(&api).await?;
-    let comments = one_at_a_time(api, |api| comments(api, moderation)).await?;
-    let starts = (0..comments.all().len()).step_by(COMMENTS_A_CHUNK);
-    let chunks = starts.map(move |start| {
-        let _held_to_the_end = &download;
-        let chunk = comments.all().iter().skip(start).take(COMMENTS_A_CHUNK);
-        chunk.map(|comment| export::comment_csv(comment)).collect::<String>()
-    });
-    let lines = [export::COMMENTS_HEADING.to_owned()].into_iter().chain(chunks);
-    let body = Body::from_stream(stream::iter(lines.map(Ok::<_, Infallible>)));
-    Ok(([(CONTENT_TYPE, CSV)], body).into_response())
+    let comments = shown_comments(&api).await?;
+    let permit = api.results.exports.take(origin).ok_or(NoAnswer::Busy)?;
+    let lines = try_stream! {
+        yield Bytes::from(export::COMMENTS_HEADING);
+        for number in 0..comments.chunk_count() {
+            let comments = comments.clone();
+            let chunk = spawn_blocking(move || comments.chunk(number)).await?;
+            let chunk = chunk.inspect_err(|error| _ = comments_failed(&api, error))?;
+            yield String::from_iter(chunk.iter().map(|comment| export::comment_csv(comment))).into();
+        }
+    };
+    Ok(([(CONTENT_TYPE, CSV)], export_body(lines, permit)).into_response())
+}
+
+fn latest(node: &Node) -> Result<&Published, Unavailable> {
+    unrefuted(node, node.results.latest())
 }
 
 fn tally(node: &Node) -> Result<&Tally, NoAnswer> {
-    match &unrefuted(node, node.results.latest())?.outcome {
+    match &latest(node)?.outcome {
         Outcome::Published { tally, .. } => Ok(tally),
         Outcome::Aborted { .. } => Err(ABORTED),
     }
 }
 
-/// A node fetches the plaintexts once it has the result, so an early request may have to wait for them.
-async fn await_plaintexts(api: &Api) -> Result<(), NoAnswer> {
-    tally(&api.node)?;
-    api.node.results.published.get().ok_or(NO_RESULT)?;
-    let fetched = timeout(FETCH_WAIT, api.node.results.fetch_outputs()).await;
-    Ok(fetched.ok().and_then(Result::ok).ok_or(NOT_HERE)?)
-}
-
-/// The operator's choice, if it is to show comments. It is read for each request, so that a comment
-/// can be hidden without a restart. A file that cannot be read shows none.
-async fn moderation(api: &Api) -> Result<Moderation, NoAnswer> {
-    let folder = api.results.folder.clone();
-    let read = spawn_blocking(move || folder.moderation()).await.map_err(|_| BUSY)?;
-    read.ok().filter(|moderation| moderation.show).ok_or(WITHHELD)
-}
-
-/// Decodes the outputs when first asked, so that the result does not wait for it, and again whenever
-/// the operator's choice has changed.
-fn comments(
-    Api { node, results, .. }: &Api,
-    moderation: Moderation,
-) -> Result<Arc<Comments>, NoAnswer> {
-    tally(node)?;
-    if let Some(comments) = results.comments.lock().clone().filter(|it| it.moderation == moderation)
-    {
-        return Ok(comments);
+/// The comments, if the operator shows them. They are written when first asked for, so that the result does not
+/// wait for it, and again whenever the operator's choice has changed.
+async fn shown_comments(api: &Arc<Api>) -> Result<Arc<Comments>, NoAnswer> {
+    let Results { folder, moderation, .. } = &api.results;
+    let stamp = folder.moderation_stamp();
+    let mut is_unreadable = false;
+    let read = || folder.moderation().inspect_err(|_| is_unreadable = true).unwrap_or_default();
+    let choice = moderation.get(stamp, read);
+    // A file that cannot be read shows none, until a later request can read it.
+    if is_unreadable {
+        moderation.forget();
     }
-    let (progress, mut comments) = (node.ledger.snapshot().progress, Comments::new(moderation));
-    let mix = progress.mix().ok_or(NO_RESULT)?;
-    for (batch, blob) in mix.outputs().filter(|it| mix.track_of(it.0).name() != Track::Answers) {
-        comments.add(mix.track_of(batch).form(), &node.files.read(blob).ok_or(BUSY)?);
+    if !choice.show {
+        return Err(WITHHELD);
     }
-    Ok(results.comments.lock().insert(Arc::new(comments)).clone())
-}
-
-/// Runs `work` when no other such request is running. It keeps its permit even if the client hangs up, or a
-/// client could start any number by hanging up.
-async fn one_at_a_time<T: Send + 'static>(
-    api: Arc<Api>,
-    work: impl FnOnce(&Api) -> Result<T, NoAnswer> + Send + 'static,
-) -> Result<T, NoAnswer> {
     tally(&api.node)?;
-    let permit = timeout(QUEUE_WAIT, api.results.permit.clone().acquire_owned()).await;
-    let permit = permit.ok().and_then(Result::ok).ok_or(BUSY)?;
-    let work = move || {
-        let _permit = permit;
-        api.node.results.threads.bulk.install(|| work(&api))
+    let result = api.node.results.published.get().ok_or(NO_RESULT)?;
+    let (digest, progress) = (result.digest, result.progress.clone());
+    let (node, scratch, runtime) = (api.node.clone(), folder.data_dir(), Handle::current());
+    let write = move || {
+        // A node fetches the plaintexts once it has the result, so an early request may have to wait for them.
+        let fetched =
+            runtime.block_on(async { timeout(FETCH_WAIT, node.results.fetch_outputs()).await });
+        fetched.ok().and_then(Result::ok).ok_or(NOT_HERE)?;
+        write_comments(&node, &progress, &scratch, &choice).map_err(|error| {
+            tracing::warn!(%error, "cannot write the comments for the public page");
+            BEING_MADE.into()
+        })
     };
-    spawn_blocking(work).await.map_err(|_| BUSY)?
+    made_once(api, &api.results.comments, (digest, stamp), write).await
+}
+
+fn write_comments(
+    node: &Node,
+    progress: &Progress,
+    scratch: &std::path::Path,
+    moderation: &Moderation,
+) -> io::Result<Comments> {
+    let mut writer = comments::Writer::new(tempfile::tempfile_in(scratch)?, moderation);
+    let mix = progress.mix().ok_or(io::ErrorKind::NotFound)?;
+    for (batch, blob) in mix.outputs().filter(|it| mix.track_of(it.0).name() != Track::Answers) {
+        let plaintexts = node.files.read(blob).ok_or(io::ErrorKind::NotFound)?;
+        writer.add_batch(mix.track_of(batch).form(), &plaintexts)?;
+    }
+    writer.finish()
+}
+
+/// Has the file of comments written again.
+fn comments_failed(api: &Api, error: &io::Error) -> NoAnswer {
+    tracing::warn!(%error, "cannot read the comments for the public page");
+    api.results.comments.forget();
+    BEING_MADE.into()
+}
+
+/// Waits a while for the file that is kept under `key`, and begins it if nobody has.
+async fn made_once<K: PartialEq, T: Send + Sync + 'static>(
+    api: &Api,
+    kept: &Kept<K, Slow<T>>,
+    key: K,
+    make: impl FnOnce() -> Result<T, NoAnswer> + Send + 'static,
+) -> Result<Arc<T>, NoAnswer> {
+    let threads = api.node.results.threads.clone();
+    let begin = || {
+        let making = spawn_blocking(move || threads.spare.install(make).map(Arc::new));
+        making.map(|made| made.unwrap_or(Err(BEING_MADE.into()))).boxed().shared()
+    };
+    let making = Slow::clone(&kept.get(key, begin));
+    let made = match making.clone().now_or_never() {
+        Some(made) => made,
+        None => {
+            let _waiting = api.results.waiting.try_acquire().map_err(|_| BEING_MADE)?;
+            timeout(QUEUE_WAIT, making).await.map_err(|_| BEING_MADE)?
+        }
+    };
+    if matches!(made, Err(NoAnswer::NotYet(_))) {
+        kept.forget();
+    }
+    made
+}
+
+/// Runs `work` that grows with the turnout, when no other such work is running. It keeps its turn even if the
+/// client hangs up, or a client could start any number by hanging up.
+async fn in_turn<T: Send + 'static>(
+    api: &Api,
+    origin: Origin,
+    work: impl FnOnce() -> Result<T, NoAnswer> + Send + 'static,
+) -> Result<T, NoAnswer> {
+    let _place = api.results.searches.take(origin).ok_or(NoAnswer::Busy)?;
+    let turn = timeout(QUEUE_WAIT, api.results.turn.clone().acquire_owned()).await;
+    let turn = turn.ok().and_then(Result::ok).ok_or(NoAnswer::Busy)?;
+    let (threads, (answer, answered)) = (api.node.results.threads.clone(), oneshot::channel());
+    tokio::spawn(async move {
+        let began = Instant::now();
+        let _ = spawn_blocking(move || answer.send(threads.spare.install(work)).is_ok()).await;
+        sleep(began.elapsed() * REST_FACTOR).await;
+        drop(turn);
+    });
+    answered.await.map_err(|_| NoAnswer::Busy)?
+}
+
+fn in_chunks(mut bytes: Bytes) -> impl Stream<Item = io::Result<Bytes>> {
+    stream::iter(std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| Ok(bytes.split_to(bytes.len().min(EXPORT_CHUNK_BYTES))))
+    }))
+}
+
+fn export_body(
+    chunks: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+    permit: Permit<Origin>,
+) -> Body {
+    Body::from_stream(chunks.inspect(move |_| {
+        let _held_to_the_end = &permit;
+    }))
 }
 
 impl From<Unavailable> for NoAnswer {
     fn from(unavailable: Unavailable) -> Self {
-        Self::NotNow(unavailable)
+        Self::NotYet(unavailable)
     }
 }
 
+/// A cache keeps a refusal too, or the crowd would pass through it for as long as there is no result.
 impl IntoResponse for NoAnswer {
     fn into_response(self) -> Response {
         match self {
-            Self::NotNow(unavailable) => unavailable.into_response(),
+            Self::Busy => BUSY.into_response(),
+            Self::NotYet(unavailable) => (Lifetime::Moment.header(), unavailable).into_response(),
             Self::Never(status, why) => {
-                (status, Json(Problem { error: why.into() })).into_response()
+                let problem = Json(Problem { error: why.into() });
+                (status, Lifetime::Revocable.header(), problem).into_response()
             }
         }
     }

@@ -20,7 +20,7 @@ use crate::{
     exchange::Exchange,
     folder::Settings,
     memory::Budget,
-    net::{Access, Accounts, Lane, RequestBody, Rights, Route, Service},
+    net::{Access, Accounts, Lane, Origin, RequestBody, Rights, Route, Service},
     node::Node,
     threads::PortThreads,
     tls::Certificate,
@@ -33,6 +33,8 @@ const NO_BUNDLES: &str = "this node takes bundles only from the addresses in its
 const NO_METRICS: &str = "this node shows metrics only to its own machine, and to the addresses in its `port.metrics_from`";
 /// Room for an operator's statement, and for a submission that is a little too long to get its refusal.
 const SPARE_BODY_BYTES: usize = 4096;
+/// Members begin to come this long before a round opens.
+const EARLY_MS: u64 = 3_600_000;
 /// Room for one server's consent to an extension, in JSON.
 const CONSENT_BYTES: usize = 256;
 
@@ -41,7 +43,7 @@ pub(crate) struct Site {
     pub(super) exchange: Arc<Exchange>,
     pub(crate) certificate: Option<Arc<Certificate>>,
     pub(super) limits: Arc<PortLimits>,
-    access: Access,
+    pub(super) access: Access,
     /// Whether requests from this machine may be the public's, through a proxy that the operator has not named.
     has_unnamed_proxy: bool,
     running: RwLock<BTreeMap<String, Arc<Served>>>,
@@ -166,7 +168,7 @@ impl Site {
                 _ => route(Lane::Reading, RequestBody::Ignored(bundle::MOST_BYTES)),
             }
         };
-        let site = self.clone();
+        let (site, doorman) = (self.clone(), self.clone());
         Service {
             routes: Arc::new(routes),
             tls: self.certificate.clone().map(Certificate::acceptor),
@@ -175,6 +177,7 @@ impl Site {
             intake: self.limits.intake.clone(),
             reading: self.limits.reading.clone(),
             busy: Router::new().fallback(async || BUSY).layer(any_origin()),
+            has_room_for: Box::new(move |origin| doorman.has_room_for(origin)),
             on_shed: Box::new(move |connections| site.note_shed(connections)),
         }
     }
@@ -194,8 +197,22 @@ impl Site {
             intake: Handle::current(),
             reading: Handle::current(),
             busy: Router::new(),
+            has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
         }
+    }
+
+    /// While members vote, each connection may be a ballot. After the seal it is most likely a reader's, and
+    /// handshakes without a bound would take the processor from the mix and from auditors.
+    fn has_room_for(&self, origin: Origin) -> bool {
+        let (mut any_is_closed, mut any_is_open) = (false, false);
+        for Served { node, round, .. } in self.running.read().values().map(Arc::as_ref) {
+            let is_closed = node.ledger.snapshot().progress.closed();
+            let has_members = node.clock.now_ms() + EARLY_MS >= round.manifest().times.open_ms;
+            any_is_closed |= is_closed;
+            any_is_open |= has_members && !is_closed;
+        }
+        any_is_open || !any_is_closed || origin.is_listed() || self.limits.visitors.admit(origin)
     }
 
     /// A connection that is dropped before its handshake has named no round, so it counts in each that is open.

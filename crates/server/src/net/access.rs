@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::accounts::Origin;
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
+/// A third of a link of 100 Mbit/s, or about a hundred new visitors a second.
+const READERS_MBIT_S: NonZeroU32 = NonZeroU32::new(32).unwrap();
 
 /// `[port]` in `node.toml`: who may do more on the public port than a member may.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub struct Access {
     pub proxies: Vec<IpNet>,
     /// Each address counts as this many, for load tests from a few machines.
     pub address_scale: NonZeroU32,
+    /// The most that a round's public page may send, in Mbit/s. It gets a quarter of that during the mix.
+    pub readers_mbit_s: NonZeroU32,
 }
 
 /// What the sender of one request may do.
@@ -45,7 +49,13 @@ pub(super) struct Sender {
 impl Default for Access {
     fn default() -> Self {
         let (bundles_from, metrics_from, proxies) = Default::default();
-        Self { bundles_from, metrics_from, proxies, address_scale: NonZeroU32::MIN }
+        Self {
+            bundles_from,
+            metrics_from,
+            proxies,
+            address_scale: NonZeroU32::MIN,
+            readers_mbit_s: READERS_MBIT_S,
+        }
     }
 }
 

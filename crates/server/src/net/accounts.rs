@@ -103,7 +103,7 @@ impl Origin {
         Self { address, is_listed: true }
     }
 
-    pub(super) fn is_listed(self) -> bool {
+    pub(crate) fn is_listed(self) -> bool {
         self.is_listed
     }
 }

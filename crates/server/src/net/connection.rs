@@ -60,6 +60,8 @@ pub(crate) struct Service {
     pub(crate) reading: Handle,
     /// The answer to a debtor behind a proxy, for whom there is no time now.
     pub(crate) busy: Router,
+    /// Is asked before a caller in good standing joins the queue. One that it refuses is dropped.
+    pub(crate) has_room_for: Box<dyn Fn(Origin) -> bool + Send + Sync>,
     /// Is told how many connections were dropped that may have been members'.
     pub(crate) on_shed: Box<dyn Fn(u64) + Send + Sync>,
 }
@@ -301,6 +303,7 @@ mod tests {
             intake: Handle::current(),
             reading,
             busy: Router::new(),
+            has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
         };
         let place = Table::new(1).take(Standing::Fresh, Instant::now()).unwrap();

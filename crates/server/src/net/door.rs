@@ -166,6 +166,13 @@ impl Door {
             let Some(Ok(address)) = address.map(SocketAddr::try_from) else { continue };
             let peer = address.ip().to_canonical();
             let origin = self.service.access.origin(peer);
+            // Debtors have a budget of their own, and must not use up the others'.
+            if !self.service.accounts.standing(origin, now).is_debtor()
+                && !(self.service.has_room_for)(origin)
+            {
+                debtors += 1;
+                continue;
+            }
             let caller = Caller { socket: socket.into(), peer, origin, is_back: false };
             if self.enqueue(caller, now).is_debtor() { debtors += 1 } else { members += 1 }
         }

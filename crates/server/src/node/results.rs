@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use parmix_api::{Happened, Records, Usage};
 use parmix_core::{disk::Disk, job::JobError, ledger::Ledger};
+use parmix_crypto::Digest;
 use parmix_protocol::{
     Held, Mix, Progress, Task,
     result::{Outcome, RoundResult, TalliesDiffer},
@@ -25,6 +26,8 @@ const FETCHES_AT_ONCE: usize = 6;
 /// The result of the round, ready to serve.
 pub(crate) struct Published {
     pub(crate) json: Bytes,
+    /// The hash of `json`. All that is made from this result is kept under it.
+    pub(crate) digest: Digest,
     pub(crate) outcome: Outcome,
     /// What the node used from the seal until it had this.
     pub(super) cost: Usage,
@@ -182,8 +185,10 @@ impl Results {
             let read = move |blob| files.read(blob).ok_or(JobError::Missing);
             let tally = move || threads.bulk.install(|| RoundResult::of(&ended, read));
             if let Ok(Some(result)) = spawn_blocking(tally).await? {
-                let (json, cost) = (result.to_bytes().into(), self.meters.usage().since(at_seal));
+                let (json, cost) =
+                    (Bytes::from(result.to_bytes()), self.meters.usage().since(at_seal));
                 return Ok(Published {
+                    digest: Digest::of(&json),
                     json,
                     outcome: result.outcome,
                     cost,

@@ -9,6 +9,7 @@ mod outage;
 mod overload;
 mod peers;
 mod public;
+mod readers;
 mod secrets;
 mod status;
 mod stores;

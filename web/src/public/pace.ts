@@ -1,0 +1,44 @@
+// How long the public page waits before it asks again. Every member may be watching.
+
+import type { Phase } from "../protocol/api.ts";
+
+/** The wait after news. It is short only while the result is on its way. */
+const USUAL_MS: Record<Phase, number> = {
+  "key-generation": 10_000,
+  ready: 10_000,
+  intake: 10_000,
+  sealed: 3_000,
+  mixing: 3_000,
+  decrypting: 3_000,
+  "answers-published": 3_000,
+  published: 3_000,
+  aborted: 3_000,
+};
+const RETRY_MS = 3_000;
+const LONGEST_RETRY_MS = 60_000;
+/** With no news, the wait grows by half each time, up to this many times the usual. */
+const QUIET_FACTOR = 4;
+/** A result that the node has verified changes only if it is mixed again. */
+const SETTLED_MS = 300_000;
+
+/** What came of asking. */
+export type Heard = "news" | "no-news" | "settled" | "failure";
+
+export class Pace {
+  #waitMs = 0;
+
+  next(heard: Heard, phase: Phase = "ready"): number {
+    const [lastMs, usualMs] = [this.#waitMs, USUAL_MS[phase]];
+    const grown = (factor: number, leastMs: number, mostMs: number) =>
+      Math.min(Math.max(lastMs * factor, leastMs), mostMs);
+    this.#waitMs = {
+      // A node that has just been too busy is not rushed at its first answer.
+      news: Math.max(lastMs / 2, usualMs),
+      "no-news": grown(1.5, usualMs, Math.max(QUIET_FACTOR * usualMs, lastMs)),
+      settled: SETTLED_MS,
+      failure: grown(2, RETRY_MS, LONGEST_RETRY_MS),
+    }[heard];
+    // Jitter, since all pages see the same news at once.
+    return this.#waitMs * (0.75 + Math.random() / 2);
+  }
+}
