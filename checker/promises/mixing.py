@@ -7,6 +7,8 @@ from .board import Task
 from .checks import check
 from .tracks import attempts, published_tracks
 
+# Time enough for a remix of each track.
+REMIX_S = 1800
 FALSE_SHUFFLES = ("drop", "duplicate", "replace", "tag")
 # Nobody can prove that a blob is false without having it.
 HIDING = {"withhold", "silent", "ration"}
@@ -95,10 +97,12 @@ def accepted_shuffles_are_never_redone(run):
             if slot(line) in accepted:
                 yield f"two shuffles are accepted for batch and step {slot(line)}"
             accepted.add(slot(line))
-    knew = set()
+    # A server that has lost its shuffle computes it again if no other holder serves it. The bytes must be the same.
+    wiped = {spell.node for spell in run.outages.spells if spell.fault.get("disk", "kept") != "kept"}
+    knew, excused = set(), run.lies.keys() | (wiped if run.outages.may_lose_a_blob else set())
     for event in run.events:
         task = event.get("task") or event.get("work", {}).get("task")
-        if not task or task["kind"] != "shuffle" or event["node"] in run.lies:
+        if not task or task["kind"] != "shuffle" or event["node"] in excused:
             continue
         if event["event"] == "accepted":
             knew.add((event["node"], slot(task)))
@@ -110,7 +114,7 @@ def accepted_shuffles_are_never_redone(run):
 def the_round_ends_as_it_should(run):
     outcome = run.summary["outcome"]
     if outcome == "waiting":
-        if run.outages.result_owed:
+        if run.outages.result_owed or (run.outages.remix_owed and run.round.get("give_up_s", inf) > REMIX_S):
             yield "the round was still waiting, with few enough faults to finish"
         elif not run.summary.get("waited_for"):
             yield "the round was waiting and did not say for whom"

@@ -48,6 +48,13 @@ class Outages:
             self.can_recover |= len(restored) < quorum(nodes) - tolerate
         gone_servers = {spell.node for spell in lasting() if spell.node < servers}
         self.result_owed = self.can_recover and servers - len(gone_servers) >= confirmers
+        # After the seal a remix outlasts one lost disk more, if the nodes that are left can let it rejoin.
+        lost = {spell.node for spell in lasting("restored", "empty", "old") if cutoff_ms < spell.start < spell.end < inf}
+        others = {spell.node for spell in faulty} - lost | {spell.node for spell in lasting()}
+        can_rejoin = 2 * quorum(nodes) >= nodes + max(tolerate, nodes // 3) + 2
+        self.remix_owed = len(lost) == 1 and len(others) <= min(spare, servers - confirmers) and can_rejoin
+        # A recorded blob has T + 1 holders.
+        self.may_lose_a_blob = len({spell.node for spell in faulty if spell.node < servers}) > tolerate
         # A client may meet T useless servers in a row, and then needs a block or two.
         self.patience_ms = HEDGE_MS * (tolerate + 2)
 

@@ -56,7 +56,7 @@ def play(parmix, folder, scenario, flags=(), timed=True):
         else:
             if not keeps_witness_rule(scenario.round(), witnesses_of(scenario.round())):
                 flags = ["--any-witnesses", *flags]
-            command = [parmix.with_name("parmix-lab"), "rehearse", workload, "--out", out, *flags]
+            command = [parmix.with_name("parmix-lab"), "rehearse", workload, "--out", out, *scenario.flags, *flags]
             command += ["--beside", workload / "beside"] if scenario.beside else []
             with subprocess.Popen(command, stdout=log, stderr=log) as rehearsal, ThreadPoolExecutor() as pool:
                 code, *_ = pool.map(partial(watch, rehearsal), [out, out / "beside"])

@@ -1,7 +1,5 @@
 """When a track may be mixed again, and what the record must then say (docs/spec.md, 3.17)."""
 
-from math import inf
-
 from .checks import check
 from .mixing import offers
 from .tracks import attempts
@@ -38,10 +36,8 @@ def a_remix_has_a_majority_for_one_recorded_blob(run):
 
 @check("4")
 def t_faults_never_bring_about_a_remix(run):
-    """Each recorded blob has T + 1 holders, so one of them must be a fault too many."""
-    faulty = {node for node in run.outages.faulty_nodes(-inf, inf) if node < run.round["servers"]}
-    if (remixes(run) or run.summary.get("remixes")) and len(faulty) <= run.tolerate:
-        yield f"a track was mixed again, though only servers {sorted(faulty)} ever failed or lied"
+    if (remixes(run) or run.summary.get("remixes")) and not run.outages.may_lose_a_blob:
+        yield "a track was mixed again, though no more than T servers ever failed or lied"
 
 
 @check("3")

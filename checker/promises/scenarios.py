@@ -18,6 +18,8 @@ class Scenario:
     operate: object = None
     # A second round on the same nodes. It gets the first one's faults, so it must last as long as they do.
     beside: object = None
+    # More for `parmix-lab rehearse`.
+    flags: tuple = ()
 
     def round(self):
         usual = {"window_s": 16, "servers": 9, "tolerate": 3, "comment_bytes": 140, "give_up_s": 300}
@@ -159,6 +161,25 @@ def browsers_flooded(random):
 def small_browsers(_):
     """The flood is brief, and ends well before the cutoff, so that two cores can play it."""
     return Scenario([flood("all", 9, 1)], SMALL | {"window_s": 10, "clients": "browsers", "think_s": 1})
+
+
+def lost_blobs(liars, holder, moment):
+    """The liars serve their blobs only to the next server. It loses its machine, and they fall silent."""
+    faults = [line for server in liars for line in [*liar(server, "ration"), fault("pause", server, moment)]]
+    return [*faults, fault("kill", holder, moment, 0, 0.5, disk="restored")]
+
+
+@scenario
+def remix(random):
+    """Three liars and a lost disk, in decryption. Servers wait their full ten minutes before they mix again."""
+    liars = neighbours(random)
+    return Scenario(lost_blobs(liars, (liars[-1] + 1) % 9, "decrypt"), {"window_s": 60, "give_up_s": 2400}, 200_000)
+
+
+@scenario
+def small_remix(_):
+    flags = ("--remix-after-ms", "2000", "--wait-for-mirrors")
+    return Scenario(lost_blobs([1], 2, "decrypt"), SMALL | {"window_s": 4, "comments": "apart"}, flags=flags)
 
 
 @scenario

@@ -16,18 +16,29 @@ def answers(run, path):
     return [(line["node"], line["answer"]) for line in honest if run.record and line["answer"] is not None]
 
 
+def is_from_before_a_remix(run, result):
+    return len(result.get("remixes", [])) < len(run.record.remixes)
+
+
+def totals(result):
+    """What a remix must leave as it was."""
+    return result.get("round"), result.get("inputs"), result.get("tally"), result.get("comments", {}).get("tally")
+
+
 @check("2")
 def every_node_serves_the_records_result(run):
     """A node adds up the batches' tallies without their plaintexts, so it could err where the record does not."""
     for node, result in answers(run, "result"):
-        if result != run.record.result:
+        is_earlier = is_from_before_a_remix(run, result)
+        if totals(result) != totals(run.record.result) or (result != run.record.result and not is_earlier):
             yield f"node {node} served another result than the record has"
 
 
 @check("2")
 def the_answers_served_first_are_the_records(run):
     for node, result in answers(run, "answers"):
-        if any(result.get(name) != run.record.result.get(name) for name in ("round", "inputs", "tally", "anonymity")):
+        names = ("round", "inputs", "tally") + (() if is_from_before_a_remix(run, result) else ("anonymity",))
+        if any(result.get(name) != run.record.result.get(name) for name in names):
             yield f"node {node} served other answers than the record has"
 
 
@@ -55,6 +66,10 @@ def every_node_serves_the_same_record(run):
     for node, files in answers(run, "record.tar"):
         folder = run.record.folder
         wanted = {f"record/blobs/{blob.name}": blob.name for blob in folder.glob("blobs/*")}
+        if run.record.remixes and not files.keys() >= wanted.keys():
+            # It may be an earlier record, which holds the blobs of a replaced attempt.
+            offered = {f"record/blobs/{blob}": blob for offer in run.record.offers for blob in offer.blobs}
+            wanted = {name: blob for name, blob in offered.items() if name in files}
         for name in ("manifest.json", "roll.bin"):
             wanted[f"record/{name}"] = blake3((folder / name).read_bytes()).hexdigest()
         # Honest copies may differ in these two (docs/spec.md, 4.1).
@@ -66,5 +81,6 @@ def every_node_serves_the_same_record(run):
 @check("4")
 def no_node_keeps_the_public_waiting(run):
     for line in run.served:
-        if line["answer"] is None:
+        # Whatever needs a lost blob waits for the remix, which takes longer than the onlooker's patience.
+        if line["answer"] is None and not (run.record and run.record.remixes):
             yield f"node {line['node']} had not served {line['path']} after {line['ms'] - line['asked_ms']} ms"

@@ -587,10 +587,45 @@ def an_honest_servers_second_shuffle_after_the_ending(run):
     a_second_shuffle_seen(run, 3, 60_000)
 
 
+def with_consents(run, change):
+    first = run.record.remixes[0]
+    run.record.remixes[0] = first._replace(consents=change(first.consents))
+
+
+@caught_by(remixes.a_remix_has_a_majority_for_one_recorded_blob, "small-remix")
+def a_forged_consent_to_a_remix(run):
+    with_consents(run, lambda consents: [one._replace(is_signed=False) for one in consents[:2]] + consents[2:])
+
+
+@caught_by(remixes.a_remix_has_a_majority_for_one_recorded_blob, "small-remix")
+def a_consent_from_another_outage(run):
+    with_consents(run, lambda consents: [consents[0]._replace(time_ms=0), *consents[1:]])
+
+
+@caught_by(remixes.a_remix_has_a_majority_for_one_recorded_blob, "small-remix")
+def a_remix_for_a_made_up_blob(run):
+    with_consents(run, lambda consents: [one._replace(blob="00" * 32) for one in consents])
+
+
+@caught_by(remixes.a_remix_uses_no_slot_again, "small-remix")
+def work_on_a_replaced_attempt(run):
+    position, (consent, *_) = run.record.remixes[0]
+    next(offer for offer in run.record.offers if offer.task.batch == consent.batch).position = position + 1
+
+
+@caught_by(remixes.the_result_and_the_summary_tell_of_each_remix, "small-remix")
+def a_remix_kept_quiet(run):
+    del run.record.result["remixes"]
+
+
+@caught_by(serving.every_node_serves_the_records_result, "small-remix")
+def other_totals_before_the_remix(run):
+    earlier = run.record.result | {"remixes": [], "tally": {}}
+    run.served.append({"node": 0, "path": "result", "answer": earlier})
+
+
 @caught_by(remixes.a_remix_has_a_majority_for_one_recorded_blob)
 @caught_by(remixes.t_faults_never_bring_about_a_remix)
-@caught_by(remixes.a_remix_uses_no_slot_again)
-@caught_by(remixes.the_result_and_the_summary_tell_of_each_remix)
 def a_remix_by_the_liars_alone(run):
     lost = run.record.accepted("shuffle")[0]
     consents = [Consent(server, lost.task.batch, lost.blobs[0], 0, True) for server in run.lies]

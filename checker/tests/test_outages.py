@@ -45,6 +45,14 @@ class WhatIsOwed(unittest.TestCase):
         self.assertTrue(outages(*[(node, 3000 * node, 1000) for node in range(11)], disk="empty").result_owed)
         self.assertFalse(outages(*[(node, 0, 1000) for node in range(4)], disk="empty").result_owed)
 
+    def test_three_gone_and_one_disk_lost_after_the_seal_owe_a_remix(self):
+        def owed(*lost):
+            return outages(*THREE_GONE, *lost, disk="restored", servers=9, cutoff_ms=60_000).remix_owed
+
+        self.assertTrue(owed((3, 61_000, 500)))
+        self.assertFalse(owed((3, 59_000, 500)))
+        self.assertFalse(owed((3, 61_000, 500), (4, 61_000, 500)))
+
     def test_four_of_eleven_restored_in_the_window_must_rejoin_if_all_the_others_answer(self):
         def owed(count, *more, nodes=11):
             restored = [(node, 0, 1000) for node in range(count)]

@@ -12,7 +12,7 @@ pub enum RunState {
     /// The round is under way.
     #[default]
     Playing,
-    /// The round has its outcome: no new fault starts, and those in force run their course.
+    /// The round has its outcome: no new fault starts unless it is timed from the result, and those in force run their course.
     Decided,
     /// The nodes are about to be stopped.
     Over,
@@ -53,7 +53,8 @@ impl Cues {
         self.changed.notify_all();
     }
 
-    /// Blocks until `offset_ms` after `moment`. False if the round is decided first.
+    /// Blocks until `offset_ms` after `moment`. False if the round is decided first, unless that
+    /// moment is the result.
     pub fn wait_for(&self, moment: Moment, server: usize, offset_ms: i64) -> bool {
         let cue = cue(moment, server);
         let mut state = self.state.lock();
@@ -63,7 +64,8 @@ impl Cues {
         self.changed.wait_while(&mut state, awaited);
         let Some(&at) = state.0.get(&cue) else { return false };
         drop(state);
-        self.sleep_until(shifted(at, offset_ms), RunState::Decided)
+        let too_late = if moment == Moment::Result { RunState::Over } else { RunState::Decided };
+        self.sleep_until(shifted(at, offset_ms), too_late)
     }
 
     /// Blocks until `deadline`. False if the rehearsal reaches `run_state` first.

@@ -93,6 +93,11 @@ impl Events {
                     has_ended.insert(*node);
                     return None;
                 }
+                // A remix opens the board again.
+                Happened::Stage { .. } => {
+                    has_ended.remove(node);
+                    return None;
+                }
                 Happened::Offer { id, digest } => (id, digest, false),
                 Happened::Accepted { id, digest } => (id, digest, !liars.contains(node)),
                 _ => return None,
@@ -102,10 +107,12 @@ impl Events {
         self.heard.lock().iter().filter_map(sighting).collect()
     }
 
-    /// A sentence for each time that an honest server began a shuffle that it had seen accepted.
-    pub fn redone(&self, liars: &[usize]) -> Vec<String> {
+    /// A sentence for each time that a server, other than those `excused`, began a shuffle that it had seen
+    /// accepted.
+    pub fn redone(&self, excused: &[usize]) -> Vec<String> {
         let (mut known, mut redone) = (HashSet::new(), Vec::new());
-        for (node, _, what) in self.heard.lock().iter().filter(|(node, ..)| !liars.contains(node)) {
+        for (node, _, what) in self.heard.lock().iter().filter(|(node, ..)| !excused.contains(node))
+        {
             match *what {
                 Happened::Accepted { id, .. } => drop(known.insert((*node, id.task))),
                 Happened::Started { task: task @ Task::Shuffle { .. }, checking: None }

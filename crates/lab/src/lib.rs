@@ -68,6 +68,9 @@ pub struct NodeOptions {
     /// The memory budget of each node, in MiB [default: what the machine has]
     #[arg(long, value_name = "MIB")]
     pub memory_mib: Option<u64>,
+    /// Have servers consent to a remix after this long, and not after ten minutes. They then run `parmix-liar`
+    #[arg(long, value_name = "MS")]
+    pub remix_after_ms: Option<u64>,
 }
 
 /// How a rehearsal is run.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
     net::{SocketAddr, ToSocketAddrs},
     sync::mpsc::{self, RecvTimeoutError},
     thread::{self, ScopedJoinHandle},
@@ -15,25 +16,29 @@ use parmix_client::Fetched;
 use parmix_protocol::{
     Stage, State,
     chain::{Block, NodeId},
+    result::RoundResult,
 };
-use parmix_record::Input;
+use parmix_record::{Input, folder::RESULT};
 
 use crate::{
     Rehearsal,
     auditor::{Audit, Auditor},
     browsers::Browsers,
     clients::{Answer, Clients, History},
+    clock::shifted,
     cluster,
     cues::RunState,
     meter::Readings,
     progress,
     summary::{Applied, Breach, Costs, Generator, RoundOutcome},
     watch::{Ending, View, Watch},
-    workload::{FaultLine, Harm, Moment},
+    workload::{Fault, FaultLine, Harm, Moment},
 };
 
 /// A node that is down for longer than this is not expected back.
 const GONE_MS: u64 = 60_000;
+const FAULT_POLL: Duration = Duration::from_millis(50);
+const REFETCH_PAUSE: Duration = Duration::from_secs(1);
 /// How often new threads of the ports, as of a node that has restarted, are moved to their core.
 const PINNING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -141,7 +146,10 @@ impl Rehearsal {
             drop(voting);
             let ending = runtime.block_on(self.await_ending(&watch, give_up));
             let at_result = self.usage(&watch);
+            let result = ending.filter(|ending| ending.outcome == RoundOutcome::Published);
+            result.inspect(|ending| self.events.cues.give(Moment::Result, 0, ending.at));
             self.events.cues.reach(RunState::Decided);
+            result.inspect(|ending| self.await_faults_after(ending.at));
 
             let (mut broken, mut unfinished) = (Vec::new(), None);
             let deadline = Instant::now() + self.workload.round.give_up();
@@ -151,7 +159,7 @@ impl Rehearsal {
                 cluster::remove(&self.out.record())?;
                 match ending {
                     Some(ending) => {
-                        broken.extend(runtime.block_on(self.fetch_record(ending.node))?)
+                        broken.extend(runtime.block_on(self.fetch_record(ending.node, deadline))?)
                     }
                     None => unfinished = runtime.block_on(self.sealed_board(&watch)),
                 }
@@ -159,6 +167,12 @@ impl Rehearsal {
             let (answers, generator) = join(clients)?;
             if self.options.wait_for_mirrors && ending.is_some() {
                 runtime.block_on(self.await_mirrors(&watch));
+                // The mirrors may have needed a remix, although the first record got out whole.
+                let remixes = watch.view.borrow().remixes();
+                if let Some(ending) = ending.filter(|_| remixes > self.remixes_in_record()) {
+                    cluster::remove(&self.out.record())?;
+                    broken.extend(runtime.block_on(self.fetch_record(ending.node, deadline))?);
+                }
             }
             let readings = Readings([at_open, at_cutoff, at_result, self.usage(&watch)]);
             let view = watch.view.borrow();
@@ -222,8 +236,39 @@ impl Rehearsal {
         watch.view.borrow().ending
     }
 
-    /// Fetches the record, from the node that first had the result for as long as it serves it.
-    async fn fetch_record(&self, first: NodeId) -> Result<Option<Breach>> {
+    /// Lets the faults that are timed from the result strike, and those that soon end run their course.
+    fn await_faults_after(&self, result: Instant) {
+        let Some(cluster) = &self.cluster else { return };
+        for (number, line) in self.workload.faults.iter().enumerate() {
+            let FaultLine::Timed(fault @ Fault { after: Moment::Result, .. }) = line else {
+                continue;
+            };
+            thread::sleep(shifted(result, fault.at_ms) + FAULT_POLL - Instant::now());
+            while fault.for_ms.is_some_and(|ms| ms <= GONE_MS) && !cluster.is_over(number) {
+                thread::sleep(FAULT_POLL);
+            }
+        }
+    }
+
+    /// How many remixes the record that has been fetched tells of.
+    fn remixes_in_record(&self) -> usize {
+        let json = fs::read(self.out.record().join(RESULT)).unwrap_or_default();
+        serde_json::from_slice::<RoundResult>(&json).map_or(0, |result| result.remixes.len())
+    }
+
+    /// Fetches the record, from the node that first had the result for as long as it serves it. If the faults can
+    /// cost a blob, it tries until the `deadline`, since a remix takes minutes to begin.
+    async fn fetch_record(&self, first: NodeId, deadline: Instant) -> Result<Option<Breach>> {
+        loop {
+            let breach = self.fetch_record_once(first).await?;
+            if breach.is_none() || !self.workload.may_lose_a_blob() || Instant::now() > deadline {
+                return Ok(breach);
+            }
+            tokio::time::sleep(REFETCH_PAUSE).await;
+        }
+    }
+
+    async fn fetch_record_once(&self, first: NodeId) -> Result<Option<Breach>> {
         let bar = progress::stage("Fetching", 1);
         let show = |fetched: Fetched<'_>| {
             if let Fetched::Blobs { done, total } = fetched {
@@ -273,10 +318,13 @@ impl Rehearsal {
         };
         let expected: Vec<_> =
             (0..self.workload.round.nodes()).filter(|&node| !is_gone(node)).collect();
-        let bar = progress::stage("Mirroring", expected.len());
+        let (bar, since) = (progress::stage("Mirroring", expected.len()), Instant::now());
         let all_done = |view: &View| {
             let is_done = |node: &&usize| {
-                matches!(view.mirror(**node), Some(Mirror::Verified | Mirror::Refuted(_)))
+                view.status_since(**node, since).is_some_and(|status| {
+                    let is_latest = !status.remixing && status.remixes.len() == view.remixes();
+                    is_latest && matches!(status.mirror, Mirror::Verified | Mirror::Refuted(_))
+                })
             };
             let done = expected.iter().filter(is_done).count();
             bar.set_position(done as u64);

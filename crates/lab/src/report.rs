@@ -92,7 +92,9 @@ impl Rehearsal {
         // A block that cannot be read has already failed the record's verification.
         let recorded = record.iter().flat_map(Record::blocks).flatten().map_while(Result::ok);
         let mut judge = self.judge(&played, recorded.chain(unfinished_blocks.unwrap_or_default()));
-        let shuffles = self.shuffles(progress, judge.shuffles().batches());
+        let mut shuffles = self.shuffles(progress, judge.shuffles().batches());
+        // The record may end before a remix that the nodes went on to.
+        shuffles.retain(|shuffle| !judge.shuffles().is_of_later_attempt(shuffle.batch.0));
         jsonl::write(&self.out.shuffles(), &shuffles)?;
         for offered in progress.and_then(Progress::mix).iter().flat_map(|mix| mix.accepted_offers())
         {
@@ -110,6 +112,7 @@ impl Rehearsal {
         let is_duplicate =
             |shuffle: &&Shuffle| !shuffle.accepted && !liars.contains(&shuffle.server.index());
         let after_cutoff_s = |at| rounded((self.clock.ms(at) - self.window_ms() as f64) / 1000.0);
+        let remixes = remixes(progress, &played);
         let summary = Summary {
             outcome,
             round: self.round.id(),
@@ -134,6 +137,7 @@ impl Rehearsal {
             inputs: inputs.map_or(0, |inputs| inputs.len()),
             duplicated_shuffles: shuffles.iter().filter(is_duplicate).count(),
             mirrors_verified: mirrors().filter(|mirror| **mirror == Mirror::Verified).count(),
+            remixes,
             blamed: blamed.iter().map(|server| server.index()).collect(),
             costs: played.costs,
             faults: played.faults,
@@ -244,8 +248,11 @@ impl Rehearsal {
             note(it.id, it.digest, it.is_accepted, it.is_after_ending);
         }
         if let Some(mix) = progress.and_then(Progress::mix) {
-            mix.offers().for_each(|it| note(it.id(), it.digest(), false, false));
-            mix.accepted_offers().for_each(|it| note(it.id(), it.digest(), true, false));
+            let replaced = mix.remixes().iter().map(|remix| remix.replaced.as_ref());
+            for attempt in replaced.chain(mix.attempts()) {
+                attempt.offers().for_each(|it| note(it.id(), it.digest(), false, false));
+                attempt.accepted_offers().for_each(|it| note(it.id(), it.digest(), true, false));
+            }
         }
         let track_of = |batch: BatchId| {
             let is_first = batch.0.checked_div(batches).is_some_and(|track| track % 2 == 0);
@@ -276,6 +283,14 @@ fn blamed(progress: Option<&Progress>, played: &Played) -> Vec<ServerId> {
         None => said.map(|blame| blame.server).collect(),
     };
     servers.into_iter().collect()
+}
+
+fn remixes(progress: Option<&Progress>, played: &Played) -> usize {
+    let said = played.statuses.iter().flatten().map(|status| status.remixes.len());
+    match progress {
+        Some(progress) => progress.mix().map_or(0, |mix| mix.remixes().len()),
+        None => said.max().unwrap_or(0),
+    }
 }
 
 fn size(path: &Path) -> io::Result<u64> {

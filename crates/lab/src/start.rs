@@ -147,6 +147,7 @@ impl Rehearsal {
         cluster.start(
             workload,
             &rehearsal.round,
+            &rehearsal.options.nodes,
             &rehearsal.out.logs(),
             &rehearsal.events,
             also,

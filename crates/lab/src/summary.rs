@@ -57,6 +57,8 @@ pub struct Summary {
     pub inputs: usize,
     /// Shuffles that honest servers offered and that were not accepted: work done twice.
     pub duplicated_shuffles: usize,
+    /// How many times a track was mixed again, because a blob was lost.
+    pub remixes: usize,
     /// Servers with signed evidence against them.
     pub blamed: Vec<usize>,
     /// Each line of `faults.jsonl`.
@@ -266,6 +268,9 @@ impl fmt::Display for Summary {
                  before the cutoff were not counted. This host was overloaded or too many nodes failed, \
                  so the exit code excuses that."
             )?;
+        }
+        if self.remixes > 0 {
+            writeln!(f, "Remixes, each for a lost blob: {}.", self.remixes)?;
         }
         if !self.blamed.is_empty() {
             writeln!(f, "Blamed: servers {:?}.", self.blamed)?;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use parmix_api::Mirror;
+use parmix_core::tuning::remix::PATIENCE_MS;
 use parmix_crypto::ServerId;
 use parmix_protocol::{
     Reason, Stage, Submission,
@@ -19,7 +20,7 @@ use crate::{
     },
     script::Line,
     summary::{Applied, Requests, Spread},
-    workload::{Disk, FaultLine, Harm},
+    workload::{Disk, FaultLine, Harm, Moment},
 };
 
 /// With less than this waiting in all, no server's queue is full, so none may say "busy".
@@ -51,10 +52,12 @@ impl Rehearsal {
         }
         for Sighting { id, digest, is_accepted, is_after_ending } in self.events.offers(&liars) {
             // Nothing can name a liar after the last block. An honest server is held to its rule for ever.
-            if !(is_after_ending && liars.contains(&id.author.index())) {
+            let is_beyond = judge.shuffles().is_of_later_attempt(id.task.batch().0);
+            if !((is_after_ending || is_beyond) && liars.contains(&id.author.index())) {
                 judge.signed(id, digest);
             }
-            if is_accepted {
+            // The record may end before a remix that the nodes went on to.
+            if is_accepted && !is_beyond {
                 judge.reported_accepted(id, digest);
             }
         }
@@ -164,12 +167,24 @@ impl Rehearsal {
         });
         add(2, "an honest node refutes its record", refuted.collect());
         add(4, "a node crashed", played.crashes.clone());
-        let redone = self.events.redone(&self.workload.liars());
+        let mut excused = self.workload.liars();
+        if self.workload.may_lose_a_blob() {
+            // A server computes its shuffle again if no holder serves it. It must give the same bytes.
+            let wiped = self.workload.timed_faults().filter(|fault| fault.loses_data());
+            excused.extend(wiped.map(|fault| fault.server));
+        } else if let Some(remix) =
+            played.statuses.iter().flatten().find_map(|it| it.remixes.first())
+        {
+            add(4, "T faults brought about a remix", vec![format!("for blob {}", remix.blob)]);
+        }
+        let redone = self.events.redone(&excused);
         add(4, "a server began a shuffle that it had seen accepted", redone);
 
         let waited_for = played.waited_for.last().cloned();
         match played.outcome() {
-            RoundOutcome::Waiting if self.outages(played).owes_result() => {
+            RoundOutcome::Waiting
+                if self.outages(played).owes_result() || self.owes_remix(played) =>
+            {
                 let case = waited_for.unwrap_or_default();
                 add(4, "the round did not end, with few enough faults to finish", vec![case]);
             }
@@ -248,6 +263,32 @@ impl Rehearsal {
         };
         let outages: Vec<_> = played.faults.iter().filter_map(outage).collect();
         Outages::new(&outages, self.nodes_to_spare(), self.workload.round.tolerate)
+    }
+
+    /// Whether the round had to end although one server lost its disk, beside as many faults as it can spare.
+    fn owes_remix(&self, played: &Played) -> bool {
+        let wait_ms = self.options.nodes.remix_after_ms.unwrap_or(PATIENCE_MS);
+        // Each of two tracks may need one, and a blob is named only after a while.
+        let has_time = self.workload.round.give_up().as_millis() > (3 * wait_ms).into();
+        let (nodes, quorum) = (self.round.manifest().node_count(), self.round.committee().quorum());
+        let tolerate = usize::from(self.workload.round.tolerate);
+        // A server without its journal needs the word of the others that are left, and of all before the seal.
+        let can_rejoin = 2 * quorum >= nodes + tolerate.max(nodes / 3) + 2;
+        let (mut lost, mut others) = (BTreeSet::new(), BTreeSet::from_iter(self.workload.liars()));
+        for fault in self.workload.timed_faults() {
+            let is_back = fault.for_ms.is_some_and(|ms| ms < wait_ms);
+            let is_sealed = !matches!(fault.after, Moment::Setup | Moment::Open | Moment::Close);
+            let lost_journal = matches!(fault.harm, Harm::Kill { disk: Disk::Restored, .. });
+            if fault.loses_data() && is_back && (!lost_journal || (is_sealed && can_rejoin)) {
+                lost.insert(fault.server);
+            } else {
+                others.insert(fault.server);
+            }
+        }
+        has_time
+            && played.sealed.is_some()
+            && lost.len() <= 1
+            && others.len() <= self.nodes_to_spare()
     }
 
     /// How many nodes can fail or lie at once, with the round still bound to go on.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use parmix_api::{Mirror, Status, Usage};
+use parmix_api::{Status, Usage};
 use parmix_client::Client;
 use parmix_protocol::{Stage, ballot::Comments, chain::NodeId};
 use tokio::{sync::watch, task::JoinSet, time};
@@ -20,6 +20,8 @@ const CALM_INTERVAL: Duration = Duration::from_secs(1);
 pub struct View {
     /// The latest status of each honest node.
     pub statuses: Vec<Option<Status>>,
+    /// When each of those was asked for.
+    asked: Vec<Option<Instant>>,
     totals: Vec<UsageTotal>,
     /// When an honest node first said that the inputs were sealed.
     pub sealed: Option<Instant>,
@@ -57,6 +59,7 @@ impl Watch {
     ) -> Self {
         let (sender, view) = watch::channel(View {
             statuses: vec![None; nodes],
+            asked: vec![None; nodes],
             totals: vec![UsageTotal::default(); nodes],
             ..View::default()
         });
@@ -87,6 +90,7 @@ impl Watch {
 }
 
 async fn ask(client: &Client, node: NodeId, honest: bool, view: &watch::Sender<View>) {
+    let asked = Instant::now();
     let Ok(status) = client.status(node).await else { return };
     let is_news = honest && view.borrow().ending.is_none();
     let has_answers = client.round().manifest().form.comments == Comments::Apart
@@ -112,6 +116,7 @@ async fn ask(client: &Client, node: NodeId, honest: bool, view: &watch::Sender<V
             let new = said.filter(|said| !view.waited_for.contains(said));
             view.waited_for.extend(new);
             *latest = Some(status);
+            view.asked.get_mut(node.index()).into_iter().for_each(|at| *at = Some(asked));
         }
     });
 }
@@ -127,8 +132,15 @@ impl View {
         self.totals.iter().map(|usage_total| usage_total.total()).collect()
     }
 
-    /// The state of an honest node's copy of the record.
-    pub fn mirror(&self, node: usize) -> Option<&Mirror> {
-        Some(&self.statuses.get(node)?.as_ref()?.mirror)
+    /// An honest node's status, if it was asked for after `since`. One from before may be of a process that has
+    /// since lost its disk.
+    pub fn status_since(&self, node: usize, since: Instant) -> Option<&Status> {
+        self.asked.get(node)?.filter(|&asked| asked >= since)?;
+        self.statuses.get(node)?.as_ref()
+    }
+
+    /// The most remixes that an honest node has told of.
+    pub fn remixes(&self) -> usize {
+        self.statuses.iter().flatten().map(|status| status.remixes.len()).max().unwrap_or(0)
     }
 }

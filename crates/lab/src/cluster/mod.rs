@@ -39,6 +39,7 @@ use self::{
     network::{End, Network},
 };
 use crate::{
+    NodeOptions,
     cues::RunState,
     events::Events,
     flood::Orders,
@@ -115,6 +116,7 @@ impl Cluster {
         &mut self,
         workload: &Workload,
         round: &Round,
+        options: &NodeOptions,
         logs: &Path,
         events: &Arc<Events>,
         also: Option<&Arc<Events>>,
@@ -122,7 +124,7 @@ impl Cluster {
         fs::create_dir_all(logs).with_context(|| format!("cannot create {}", logs.display()))?;
         for node in 0..self.sites.len() {
             let dir = setup::folder(&self.dir, node).path().to_owned();
-            let (program, args) = command(workload, node, &dir)?;
+            let (program, args) = command(workload, options, node, &dir)?;
             let rounds = Vec::from_iter([events].into_iter().chain(also).cloned());
             let on_line =
                 Arc::new(move |line: &str| rounds.iter().for_each(|it| it.hear(node, line)));
@@ -196,6 +198,11 @@ impl Cluster {
         running.map(|node| pinning::pin_port(node, core)).sum()
     }
 
+    /// Whether the fault on this line of the workload is over.
+    pub fn is_over(&self, line: usize) -> bool {
+        self.strikes.lock().get(&line).is_none_or(JoinHandle::is_finished)
+    }
+
     /// Ends every fault. Returns when each began that did, by its line in the workload.
     pub fn end_faults(&self) -> Result<BTreeMap<usize, Instant>> {
         self.events.iter().for_each(|events| events.cues.reach(RunState::Over));
@@ -229,12 +236,20 @@ impl Drop for Cluster {
     }
 }
 
-fn command(workload: &Workload, node: usize, dir: &Path) -> Result<(PathBuf, Vec<OsString>)> {
+fn command(
+    workload: &Workload,
+    options: &NodeOptions,
+    node: usize,
+    dir: &Path,
+) -> Result<(PathBuf, Vec<OsString>)> {
     let lies: Vec<_> = workload.lies().filter(|lie| lie.server == node).collect();
-    if lies.is_empty() && workload.round.keeps_witness_rule() {
+    if lies.is_empty() && workload.round.keeps_witness_rule() && options.remix_after_ms.is_none() {
         return Ok((programs::parmix()?, vec!["serve".into(), dir.into(), "--events".into()]));
     }
     let mut args: Vec<OsString> = vec![dir.into(), "--events".into()];
+    if let Some(after_ms) = options.remix_after_ms {
+        args.extend(["--remix-after-ms".into(), after_ms.to_string().into()]);
+    }
     for lie in lies {
         let from = lie.from.map(|moment| format!("@{moment}")).unwrap_or_default();
         args.extend(["--as".into(), format!("{}{from}", lie.lie).into()]);

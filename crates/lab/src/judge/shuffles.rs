@@ -89,6 +89,13 @@ impl Shuffles {
         batch.checked_div(self.batches).is_some_and(|track| self.tracks.contains(&track))
     }
 
+    /// Whether `batch` is of an attempt that the board has not begun.
+    pub fn is_of_later_attempt(&self, batch: u32) -> bool {
+        let Some(attempt) = batch.checked_div(self.batches) else { return false };
+        let count = self.tracks.len() as u32;
+        self.tracks.iter().any(|&latest| latest % count == attempt % count && latest < attempt)
+    }
+
     /// Notes a remix of the track of `batch`.
     pub(super) fn remix(&mut self, batch: u32, found: &mut Findings) {
         found.note_if(!self.is_current(batch), 3, "one attempt was replaced twice", batch);

@@ -63,6 +63,8 @@ pub(super) struct Stash {
     pub(super) late: Vec<Submission>,
     /// Its clock when it last gossiped.
     pub(super) now_ms: u64,
+    /// Its clock when it last said that a blob was lost.
+    pub(super) appealed_ms: u64,
 }
 
 /// A dishonest server.
@@ -170,7 +172,7 @@ impl Liar {
         self.first(&self.progress(), lies).unwrap_or(honest)
     }
 
-    /// The gossip that it sends besides an honest node's. Call it every few milliseconds until the seal.
+    /// The gossip that it sends besides an honest node's. Call it every few milliseconds.
     pub fn gossip(&self, now_ms: u64) -> Vec<Outgoing> {
         self.stash.lock().now_ms = now_ms;
         self.first(&self.progress(), |lie| lie.gossips(self)).unwrap_or_default()

@@ -14,6 +14,7 @@ mod equivocate;
 mod false_accuse;
 mod false_attest;
 mod false_key;
+mod false_loss;
 mod false_refuse;
 mod false_tally;
 mod forge;
@@ -77,6 +78,7 @@ pub enum Name {
     SlowLeader,
     AdmitLate,
     LastMoment,
+    FalseLoss,
 }
 
 impl Name {
@@ -97,6 +99,7 @@ impl Name {
             Self::FalseAccuse => &false_accuse::FalseAccuse,
             Self::FalseAttest => &false_attest::FalseAttest,
             Self::FalseKey => &false_key::FalseKey,
+            Self::FalseLoss => &false_loss::FalseLoss,
             Self::FalseRefuse => &false_refuse::FalseRefuse,
             Self::FalseTally => &false_tally::FalseTally,
             Self::Forge => &forge::Forge,
@@ -146,6 +149,7 @@ impl TimedLie {
             }
             Some(Moment::Decrypt) => progress.stage() >= Stage::Decrypting,
             Some(Moment::Comments) => progress.answers().is_some(),
+            Some(Moment::Result) => progress.ended().is_some(),
         }
     }
 }

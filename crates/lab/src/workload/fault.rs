@@ -167,9 +167,16 @@ pub enum Moment {
     Decrypt,
     /// With comments apart: the answers are published, and the comments' mix begins.
     Comments,
+    /// An honest node first serves the result.
+    Result,
 }
 
 impl Fault {
+    /// Whether the node comes back without some of its blobs.
+    pub fn loses_data(&self) -> bool {
+        matches!(self.harm, Harm::Kill { disk, .. } if disk != Disk::Kept)
+    }
+
     /// The moment at which this fault needs a copy of the node's disk, if it needs one.
     pub fn snapshot(&self) -> Option<Moment> {
         let Harm::Kill { disk: Disk::Old | Disk::Restored, snapshot } = self.harm else {
@@ -235,6 +242,7 @@ impl fmt::Display for Moment {
             Self::Offer(step) => write!(f, "offer:{step}"),
             Self::Decrypt => f.write_str("decrypt"),
             Self::Comments => f.write_str("comments"),
+            Self::Result => f.write_str("result"),
         }
     }
 }
@@ -249,10 +257,11 @@ impl FromStr for Moment {
             ("close", _) => Self::Close,
             ("decrypt", _) => Self::Decrypt,
             ("comments", _) => Self::Comments,
+            ("result", _) => Self::Result,
             (_, Some(("step", Ok(step)))) => Self::Step(step),
             (_, Some(("offer", Ok(step)))) => Self::Offer(step),
             _ => bail!(
-                "{text:?} is no moment: use setup, open, close, step:K, offer:K, decrypt or comments"
+                "{text:?} is no moment: use setup, open, close, step:K, offer:K, decrypt, comments or result"
             ),
         })
     }

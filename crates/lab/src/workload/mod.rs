@@ -123,6 +123,14 @@ impl Workload {
         let failing = self.timed_faults().map(|fault| fault.server);
         failing.chain(self.liars()).collect::<BTreeSet<_>>().len()
     }
+
+    /// Whether a blob of the record can be left with no holder that serves it. It has T+1, so that takes more
+    /// than T servers that fail or lie.
+    pub fn may_lose_a_blob(&self) -> bool {
+        let troubled = self.timed_faults().map(|fault| fault.server).chain(self.liars());
+        let servers = BTreeSet::from_iter(troubled.filter(|&it| it < self.round.servers.into()));
+        servers.len() > self.round.tolerate.into()
+    }
 }
 
 /// Reads a time that may have a fraction, rounding up so that nothing happens before it.

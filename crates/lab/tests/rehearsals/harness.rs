@@ -19,6 +19,7 @@ use tempfile::TempDir;
 /// A rehearsal that has ended with no promise broken and no node crashed.
 pub struct Played {
     dir: TempDir,
+    has_auditor: bool,
     pub summary: Summary,
 }
 
@@ -68,18 +69,31 @@ pub fn folder() -> TempDir {
 
 /// Rehearses `shape` with `faults`, each a line of `faults.jsonl`.
 pub fn rehearse(shape: &Shape, faults: impl IntoIterator<Item = Value>) -> Played {
+    rehearse_with(shape, faults, &["--wait-for-mirrors"])
+}
+
+/// As [`rehearse`], with these options in place of `--wait-for-mirrors`.
+pub fn rehearse_with(
+    shape: &Shape,
+    faults: impl IntoIterator<Item = Value>,
+    options: &[&str],
+) -> Played {
     let dir = folder();
     let faults = faults.into_iter().map(|fault| serde_json::from_value(fault).unwrap()).collect();
     shape.write_with(&dir.path().join("workload"), faults).unwrap();
     let _permit = cluster_permit();
-    play(dir, &[])
+    run(dir, options)
 }
 
 /// Rehearses the workload in `dir`'s folder `workload`, into its folder `out`.
-pub fn play(mut dir: TempDir, options: &[&str]) -> Played {
+pub fn play(dir: TempDir, options: &[&str]) -> Played {
+    run(dir, &[options, &["--wait-for-mirrors"]].concat())
+}
+
+fn run(mut dir: TempDir, options: &[&str]) -> Played {
     dir.disable_cleanup(true);
     let output = (lab().current_dir(&dir))
-        .args(["rehearse", "workload", "--out", "out", "--threads", "2", "--wait-for-mirrors"])
+        .args(["rehearse", "workload", "--out", "out", "--threads", "2"])
         .args(options)
         .output()
         .unwrap();
@@ -88,7 +102,8 @@ pub fn play(mut dir: TempDir, options: &[&str]) -> Played {
     const VOID: i32 = 5;
     assert!(matches!(output.status.code(), Some(0 | VOID)), "{said}\nsee {}", dir.path().display());
     let summary = fs::read(dir.path().join("out/summary.json")).unwrap();
-    let played = Played { dir, summary: serde_json::from_slice(&summary).unwrap() };
+    let has_auditor = !options.contains(&"--no-auditor");
+    let played = Played { dir, has_auditor, summary: serde_json::from_slice(&summary).unwrap() };
     assert!(!played.summary.requests.went_unanswered());
     assert_eq!(played.summary.crashes, [""; 0]);
     played
@@ -132,7 +147,7 @@ impl Played {
     pub fn published(self) -> Self {
         assert_eq!(self.summary.outcome, RoundOutcome::Published, "{:?}", self.summary.waited_for);
         assert_eq!(self.summary.requests.unknown, 0);
-        assert!(self.summary.close_to_verified_s.is_some());
+        assert_eq!(self.summary.close_to_verified_s.is_some(), self.has_auditor);
         for fault in &self.summary.faults {
             assert!(fault.applied_ms.is_some(), "the round ended before {:?}", fault.fault);
         }

@@ -10,5 +10,6 @@ mod faults;
 mod harness;
 mod lies;
 mod opening;
+mod remixes;
 mod rounds;
 mod tracks;
