@@ -71,14 +71,18 @@ impl Rehearsal {
         let drained_ms = cutoff_ms + self.round.manifest().times.tolerance_ms as f64;
         let requests = || self.lines.iter().zip(&played.answers);
         // Servers turn browsers away by delay, and not by the length of a queue.
-        let queue_len = if self.workload.round.has_browsers() {
-            self.pace(played).excusing_backlog(cutoff_ms)
-        } else {
-            QUEUE_BYTES / Submission::len(&self.round)
-        };
+        let pace = self.workload.round.has_browsers().then(|| self.pace(played));
+        let is_excused =
+            |sent_ms| pace.as_ref().is_some_and(|pace| pace.excuses(sent_ms, cutoff_ms));
+        let queue_len =
+            if pace.is_some() { usize::MAX } else { QUEUE_BYTES / Submission::len(&self.round) };
         let times = requests().map(|(_, it)| [it.sent_ms - it.lag_ms, it.sent_ms, it.done_ms]);
         let load = Load::new(times, cutoff_ms, queue_len).allowing(self.in_time_ms(played));
-        let is_owed = |sent_ms| load.owes_input(sent_ms) && outages.owes_drain(sent_ms, drained_ms);
+        let is_owed = |sent_ms| {
+            load.owes_input(sent_ms)
+                && !is_excused(sent_ms)
+                && outages.owes_drain(sent_ms, drained_ms)
+        };
         requests().filter(|(_, answer)| is_owed(answer.sent_ms)).map(|(line, _)| line).collect()
     }
 

@@ -140,7 +140,7 @@ impl Browsers<'_> {
         }
     }
 
-    /// Enough for the busiest second, and for every member to hold T+1 connections while servers are silent.
+    /// Enough for the busiest second, and for every member to hold a connection to each server while all are silent.
     fn workers_needed(&self) -> usize {
         let most_within = |span_ms: i64| {
             let within = |(place, line): (usize, &Line)| {
@@ -149,7 +149,7 @@ impl Browsers<'_> {
             self.lines.iter().enumerate().map(within).max().unwrap_or(0)
         };
         let visit_ms = self.settings.think_ms() + SILENCE_MS + LINGER.as_millis() as i64;
-        let connections = most_within(visit_ms) * self.round.threshold();
+        let connections = most_within(visit_ms) * self.round.server_count();
         let for_files = connections.div_ceil(parmix_server::make_room_for_files());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         most_within(1000).div_ceil(VISITS_PER_S).clamp(1, cores).max(for_files)

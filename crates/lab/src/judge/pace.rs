@@ -3,6 +3,8 @@
 //! A rehearsal is not told the round's capacity. It knows a lower bound, which is the best rate that the
 //! same run served well, and it holds the round to that.
 
+use std::collections::BTreeSet;
+
 /// The floods of a workload cost no ballot that was begun this long before the cutoff.
 pub const IN_TIME_UNDER_FLOOD_MS: f64 = 5000.0;
 /// Rates are taken over this long.
@@ -27,17 +29,20 @@ pub struct Pace {
     counted_ms: Vec<f64>,
     /// The round can count at least this many a second.
     capacity: f64,
+    /// The spans whose ballots were served well.
+    well_served: BTreeSet<i64>,
 }
 
 impl Pace {
     /// Takes each ballot that had to be counted if it could.
     pub fn new(mut waits: Vec<Wait>) -> Self {
         waits.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let mut capacity: f64 = 0.0;
-        for span in waits.chunk_by(|a, b| (a.0 / SPAN_MS).floor() == (b.0 / SPAN_MS).floor()) {
+        let (mut capacity, mut well_served) = (0.0_f64, BTreeSet::new());
+        for span in waits.chunk_by(|a, b| span_of(a.0) == span_of(b.0)) {
             let is_good = |&&(cast, done, counted): &&Wait| counted && done - cast < GOOD_WAIT_MS;
             if 100 * span.iter().filter(is_good).count() >= 99 * span.len() {
                 capacity = capacity.max(span.len() as f64 * 1000.0 / SPAN_MS);
+                well_served.extend(span.first().map(|wait| span_of(wait.0)));
             }
         }
         let ends = |only_counted: bool| {
@@ -47,30 +52,33 @@ impl Pace {
             ends
         };
         let cast_ms = waits.iter().map(|wait| wait.0).collect();
-        Self { cast_ms, done_ms: ends(false), counted_ms: ends(true), capacity }
+        Self { cast_ms, done_ms: ends(false), counted_ms: ends(true), capacity, well_served }
     }
 
-    /// How many ballots must be waiting for overload to excuse one that misses the cutoff. A round that had
-    /// stalled has no such excuse, however many were waiting.
-    pub fn excusing_backlog(&self, cutoff_ms: f64) -> usize {
+    /// Whether overload excuses a ballot that was cast at this time and missed the cutoff. Others must have waited
+    /// too when it was cast, and a backlog must have lasted to the cutoff. A round that had stalled by then has
+    /// no excuse, however many were waiting.
+    pub fn excuses(&self, cast_ms: f64, cutoff_ms: f64) -> bool {
         let counted = rate(&self.counted_ms, cutoff_ms - SPAN_MS, cutoff_ms);
-        if counted > 0.0 && counted >= KEPT_SHARE * self.capacity {
-            (BACKLOG_S * counted.max(self.capacity)) as usize
-        } else {
-            usize::MAX
-        }
+        let is_working = counted > 0.0 && counted >= KEPT_SHARE * self.capacity;
+        let has_backlog = self.waiting(cutoff_ms) > BACKLOG_S * counted.max(self.capacity);
+        is_working && has_backlog && !self.well_served.contains(&span_of(cast_ms))
+    }
+
+    fn waiting(&self, at_ms: f64) -> f64 {
+        so_far(&self.cast_ms, at_ms) - so_far(&self.done_ms, at_ms)
     }
 
     /// The stretches of ten seconds in which the round had work enough, was not offered more than promise 9
     /// covers, and yet counted too little. Each is given by its start and end, and the rate that it counted.
     pub fn slumps(&self, cutoff_ms: f64) -> Vec<[f64; 3]> {
-        let waiting = |at_ms| so_far(&self.cast_ms, at_ms) - so_far(&self.done_ms, at_ms);
         let mut slumps = Vec::new();
         let (mut from_ms, mut until_ms) = (0.0, 2.0 * SPAN_MS);
         while until_ms <= cutoff_ms
             && rate(&self.cast_ms, from_ms, until_ms) <= OVERLOAD * self.capacity
         {
-            let is_busy = waiting(from_ms).min(waiting(until_ms)) > BUSY_BACKLOG_S * self.capacity;
+            let is_busy =
+                self.waiting(from_ms).min(self.waiting(until_ms)) > BUSY_BACKLOG_S * self.capacity;
             let counted = rate(&self.counted_ms, from_ms, until_ms);
             if is_busy && counted < KEPT_SHARE * self.capacity {
                 slumps.push([from_ms, until_ms, counted]);
@@ -79,6 +87,10 @@ impl Pace {
         }
         slumps
     }
+}
+
+fn span_of(at_ms: f64) -> i64 {
+    (at_ms / SPAN_MS).floor() as i64
 }
 
 fn so_far(times_ms: &[f64], at_ms: f64) -> f64 {
@@ -112,7 +124,9 @@ mod tests {
 
     #[test]
     fn a_backlog_excuses_a_round_that_is_working_and_not_one_that_has_stalled() {
-        assert_eq!(burst(900, 90.0).excusing_backlog(20_000.0), 200);
-        assert_eq!(burst(900, 30.0).excusing_backlog(20_000.0), usize::MAX);
+        assert!(burst(900, 90.0).excuses(11_000.0, 20_000.0));
+        assert!(!burst(900, 90.0).excuses(9000.0, 20_000.0), "it was cast in a calm");
+        assert!(!burst(900, 30.0).excuses(11_000.0, 20_000.0));
+        assert!(!burst(105, 100.0).excuses(19_000.0, 20_000.0), "few were waiting");
     }
 }
