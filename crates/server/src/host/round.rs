@@ -34,6 +34,9 @@ use crate::{
     transfer::{self, Arriving, Fetcher},
 };
 
+/// A smaller machine has no idle cores in the answers' mix, or no memory for a batch of comments beside it.
+const SIDE_BY_SIDE_CORES: usize = 4;
+const SIDE_BY_SIDE_BYTES: u64 = 2 << 30;
 const CALM_BEFORE_RETIRING_S: u32 = 3;
 const ALONE_MS: u64 = 60_000;
 
@@ -176,15 +179,13 @@ impl RunningRound {
         tasks.spawn(node.fetcher.clone().run());
         tasks.spawn(node.results.clone().run(settings.mirror, settings.verify));
         if let Some((me, worker)) = worker {
-            start_mixing(
-                &node,
-                me,
-                worker,
-                threads.clone(),
-                events,
-                wiring.remix_after_ms(),
-                &mut tasks,
-            );
+            let losses = Losses::new(me, node.key.clone(), wiring.remix_after_ms());
+            let mut mixer = Mixer::new(me, node.files.clone(), losses);
+            let cores = threads.bulk.current_num_threads();
+            if cores >= SIDE_BY_SIDE_CORES && resources.budget.bytes() >= SIDE_BY_SIDE_BYTES {
+                mixer.allow_side_by_side();
+            }
+            start_mixing(&node, me, (mixer, worker), threads.clone(), events, &mut tasks);
         }
         tracing::info!(node = %me, "running");
         Ok(Self { node, folder: folder.clone(), tasks, failures })
@@ -288,10 +289,9 @@ async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error
 fn start_mixing(
     node: &Arc<Node>,
     me: ServerId,
-    worker: Arc<dyn Worker>,
+    (mixer, worker): (Mixer, Arc<dyn Worker>),
     threads: Arc<Threads>,
     events: Arc<Events>,
-    remix_after_ms: u64,
     tasks: &mut JoinSet<Result<(), Error>>,
 ) {
     let mixing = Arc::new(Mixing {
@@ -303,8 +303,7 @@ fn start_mixing(
         events,
     });
     tasks.spawn(mixing.clone().prepare());
-    let losses = Losses::new(me, node.key.clone(), remix_after_ms);
-    let (mixer, node) = (Mixer::new(me, node.files.clone(), losses), node.clone());
+    let node = node.clone();
     tasks.spawn(async move {
         let send = |plan: &mut Plan| {
             for statement in plan.post.drain(..) {

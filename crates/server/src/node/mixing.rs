@@ -6,9 +6,9 @@ use parmix_api::Happened;
 use parmix_core::{
     job::{Job, JobError, Worker},
     ledger::Ledger,
-    mixer::{Mixer, Plan},
+    mixer::{self, Mixer, Plan},
     peers::Contact,
-    scheduler::{Duty, Queue},
+    scheduler::Duty,
 };
 use parmix_crypto::shuffle;
 use parmix_protocol::{Progress, Stage, Statement};
@@ -44,9 +44,9 @@ impl Mixing {
             mixer.expect(self.ledger.expected_mix());
             let mut plan = mixer.poll(&progress, &contact(), self.peers.now_ms());
             send(&mut plan);
-            for (job, queue) in plan.start {
+            for (job, threads) in plan.start {
                 let (mixing, progress) = (self.clone(), progress.clone());
-                jobs.spawn_blocking(move || (mixing.do_job(&job, queue, &progress), job));
+                jobs.spawn_blocking(move || (mixing.do_job(&job, threads, &progress), job));
             }
             self.fetcher.want(plan.fetch);
             tokio::select! {
@@ -64,7 +64,7 @@ impl Mixing {
     fn do_job(
         &self,
         job: &Job,
-        queue: Option<Queue>,
+        threads: Option<mixer::Threads>,
         progress: &Progress,
     ) -> Result<Vec<Statement>, JobError> {
         let run = || self.worker.run(job, progress);
@@ -84,10 +84,9 @@ impl Mixing {
         if !self.events.emit_unless(is_overtaken, Happened::Started { task, checking }) {
             return Err(JobError::Overtaken);
         }
-        let outcome = match queue {
+        let outcome = match threads {
             None => run(),
-            Some(Queue::Making) => self.threads.bulk.install(run),
-            Some(Queue::Checking) => self.threads.checking.install(run),
+            Some(threads) => self.threads.for_job(threads).install(run),
         };
         self.events.emit(Happened::Finished { task, checking });
         outcome
