@@ -85,6 +85,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [late-lies](late-lies.md): naming a server whose two offers, or false offer, come too late to matter
 - [breaking-the-rules](breaking-the-rules.md): breaking each safety rule on purpose, to see that a test notices
 - [faults-without-root](faults-without-root.md): cuts, pauses and lost disks among real processes, and how far to believe them
+- [measuring-with-browsers](measuring-with-browsers.md): members as browsers in a rehearsal, and what a comparison with Chromium found
 - [rehearsal-opening-time](rehearsal-opening-time.md): fixing the opening before anything can be encrypted
 - [read-errors-and-lost-blobs](read-errors-and-lost-blobs.md): a failed read deletes nothing, and a server that lacks a blob still votes
 - [bad-disks-and-floods](bad-disks-and-floods.md): failed writes, floods and overload

@@ -6,16 +6,16 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED;
 use http_body_util::{BodyExt, Full};
-use hyper::{Method, Request, client::conn::http1, header::HOST};
+use hyper::{Method, Request, StatusCode, client::conn::http1, header::HOST};
 use hyper_util::rt::TokioIo;
 use parmix_crypto::{MemberId, PublicKey, sign::SigningKey, submission};
 use parmix_protocol::{Receipt, Round, Submission};
@@ -80,6 +80,8 @@ struct Attacker {
     /// Made once, so that a handshake costs the attacker nothing.
     hello: Vec<u8>,
     sent: AtomicU64,
+    /// A flood that misses the servers' intake would pass for harmless.
+    is_misdirected: AtomicBool,
 }
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -96,8 +98,9 @@ pub fn run() -> Result<()> {
     let (tls, mut hello) = (Arc::new(tls), Vec::new());
     ClientConnection::new(tls.clone(), Ipv4Addr::LOCALHOST.into())?.write_tls(&mut hello)?;
     let round = Round::parse(&orders.manifest)?;
+    let (sent, is_misdirected) = Default::default();
     let path = dial::round_path(&round)?;
-    let attacker = Arc::new(Attacker { orders, round, path, tls, hello, sent: AtomicU64::new(0) });
+    let attacker = Arc::new(Attacker { orders, round, path, tls, hello, sent, is_misdirected });
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
@@ -117,6 +120,7 @@ pub fn run() -> Result<()> {
         }
         loop {
             sleep(Duration::from_millis(100)).await;
+            ensure!(!attacker.is_misdirected.load(Relaxed), "forgeries are answered with 404");
             writeln!(io::stdout(), "{}", attacker.sent.swap(0, Relaxed))?;
         }
     })
@@ -196,7 +200,12 @@ impl Attacker {
             loop {
                 sender.ready().await?;
                 self.sent.fetch_add(1, Relaxed);
-                let mut body = timeout(PATIENCE, sender.send_request(next()?)).await??.into_body();
+                let answer = timeout(PATIENCE, sender.send_request(next()?)).await??;
+                let is_forger = self.orders.kind == FloodKind::Forgeries;
+                if is_forger && answer.status() == StatusCode::NOT_FOUND {
+                    self.is_misdirected.store(true, Relaxed);
+                }
+                let mut body = answer.into_body();
                 while timeout(PATIENCE, body.frame()).await?.transpose()?.is_some() {}
             }
         };
