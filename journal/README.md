@@ -70,6 +70,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [changing-the-roll](changing-the-roll.md): lost letters, late members, two issuers and codes to type
 - [client-failover](client-failover.md): when to believe a server, and when to ask the next
 - [web-pages](web-pages.md): one committed file for each page
+- [the-page-on-the-network](the-page-on-the-network.md): two connections a member, and retries that do not deepen an overload
+- [a-shared-phone](a-shared-phone.md): whose ballot the page shows, what a share is of, and how members reach the result
 - [hosting-the-pages](hosting-the-pages.md): no server serves the ballot page; the checker; credentials that follow an id
 - [wording](wording.md): languages and links in a manifest, the time left, rounds of messages, compression and Firefox
 - [hiding-comments](hiding-comments.md): each operator chooses what their page shows, and the record stays exact

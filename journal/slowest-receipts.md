@@ -1,5 +1,7 @@
 # The slowest receipts, when three nodes fail or lie
 
+For the ballot page, [the-page-on-the-network](the-page-on-the-network.md) replaces the timing given here.
+
 **The problem.** With three servers paused or censoring, the slowest 1% of receipts took 2 to 4 s. Two waits added up. A client gave each
 silent server 2 s. And the board gave each failed leader 1 s, or 1, 1.5 and 2.25 s for three in a row who kept voting, in every rotation.
 

@@ -9,6 +9,7 @@ import { codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import type { SealedBallot } from "../protocol/sealed.ts";
 import { button, h, note, svg } from "../ui/dom.ts";
+import { forgetDraft } from "./storage.ts";
 
 export interface Exits {
   /** Back to the questions, with the answers as they were. */
@@ -35,6 +36,8 @@ export function offerTest(sealed: SealedBallot, { change, restart }: Exits): voi
 
 function showOpening(sealed: SealedBallot, restart: () => void): void {
   const opening = sealed.open();
+  // Made-up answers must not come back after a reload, and be cast by mistake.
+  forgetDraft();
   show(() => ({
     standing: "uncast",
     title: t("open.title"),
