@@ -133,7 +133,7 @@ test("the public page shows no comment until its operator allows it", async (t) 
 test("the public page's record verifies, and holds exactly the ballots that were cast", async (t) => {
   const { page } = await device(t, browser, hosts, DESKTOP);
   await page.goto(`${cluster.urls[HONEST]}/`);
-  await page.getByText("Check it yourself").click();
+  await page.getByRole("heading", { name: "Check it yourself" }).click();
   const save = (name: string) => download(page, page.getByRole("link", { name }));
   await save("Download the record");
   const commands = (await page.locator("pre").allInnerTexts()).join("\n").split("\n");

@@ -141,7 +141,7 @@ async fn key_receipt(round: &Arc<Round>) -> Result<Vec<u8>> {
     }
     eprintln!(
         "Warning: no node has the round's key yet. These pages will work, but each member must fetch \
-         it, so the servers can take a third fewer at the peak. To avoid that, run `parmix status \
+         it, in a third connection, which costs at the peak. To avoid that, run `parmix status \
          --until ready`, and build them again."
     );
     Ok(Vec::new())
