@@ -27,6 +27,7 @@ fn a_remix_leaves_aborts_as_they_were() {
     let mut play = small();
     assert_eq!(judge(play.mix_until(5).remix(0), 3, abort()), Ok(()));
     assert_eq!(judge(play.mix().remix(3), 3, abort()), Err(Invalid::TooLateToAbort));
+    assert_eq!(judge(play.mix_until(1), 3, abort()), Err(Invalid::TooLateToAbort));
     assert_eq!(stage(&play), Stage::Decrypting);
 }
 

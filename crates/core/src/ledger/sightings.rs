@@ -52,7 +52,10 @@ impl Sightings {
     pub(super) fn due(&mut self, progress: &Progress, is_server: bool, now_ms: u64) -> Due {
         let mut due = Due::default();
         let Some(mix) = progress.mix() else { return due };
-        self.0.retain(|id, _| !progress.blamed().contains_key(&id.author));
+        // Offers of an attempt that a remix has replaced are no evidence any more.
+        self.0.retain(|id, _| {
+            !progress.blamed().contains_key(&id.author) && mix.attempt_of(id.task.batch()).is_some()
+        });
         let mut exposed = BTreeSet::new();
         for (&id, sighting) in self.0.iter_mut().filter(|(_, it)| it.next_ms <= now_ms) {
             let pair = <&[_; 2]>::try_from(sighting.offers.as_slice()).ok();
