@@ -173,7 +173,9 @@ def lost_blobs(liars, holder, moment):
 def remix(random):
     """Three liars and a lost disk, in decryption. Servers wait their full ten minutes before they mix again."""
     liars = neighbours(random)
-    return Scenario(lost_blobs(liars, (liars[-1] + 1) % 9, "decrypt"), {"window_s": 60, "give_up_s": 2400}, 200_000)
+    faults = lost_blobs(liars, (liars[-1] + 1) % 9, "decrypt")
+    # The auditor may have had each blob before it was lost. The mirrors have not.
+    return Scenario(faults, {"window_s": 60, "give_up_s": 2400}, 200_000, flags=("--wait-for-mirrors",))
 
 
 @scenario

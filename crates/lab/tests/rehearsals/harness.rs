@@ -97,7 +97,7 @@ fn run(mut dir: TempDir, options: &[&str]) -> Played {
         .args(options)
         .output()
         .unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
+    let said = String::from_utf8_lossy(&output.stderr) + String::from_utf8_lossy(&output.stdout);
     // A crowded host makes browsers late, which spoils only timings. Tests take none.
     const VOID: i32 = 5;
     assert!(matches!(output.status.code(), Some(0 | VOID)), "{said}\nsee {}", dir.path().display());
