@@ -90,6 +90,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [measuring-with-browsers](measuring-with-browsers.md): members as browsers in a rehearsal, and what a comparison with Chromium found
 - [rehearsal-opening-time](rehearsal-opening-time.md): fixing the opening before anything can be encrypted
 - [read-errors-and-lost-blobs](read-errors-and-lost-blobs.md): a failed read deletes nothing, and a server that lacks a blob still votes
+- [rehearsing-the-remix](rehearsing-the-remix.md): losing a blob on purpose among real processes, and what the judges had wrong
 - [bad-disks-and-floods](bad-disks-and-floods.md): failed writes, floods and overload
 
 ## Independent checks
