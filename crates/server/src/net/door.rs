@@ -147,7 +147,8 @@ impl Door {
     /// Moves some connections from the kernel's backlog to the queue. Returns false if it has emptied the backlog.
     async fn accept(&mut self) -> bool {
         let (mut members, mut debtors, now) = (0, 0, Instant::now());
-        while members < ACCEPTED_PER_TURN && debtors < DEBTORS_PER_TURN && !self.queue.is_full() {
+        let per_turn = if super::is_tried("accept-all") { 128 } else { ACCEPTED_PER_TURN };
+        while members < per_turn && debtors < DEBTORS_PER_TURN && !self.queue.is_full() {
             let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
             let accept = |listener: &_| Ok(acceptfrom_with(listener, flags)?);
             let (socket, address) = match self.listener.try_io(Interest::READABLE, accept) {
