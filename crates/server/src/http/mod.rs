@@ -93,7 +93,8 @@ struct PortLimits {
 
 impl PortLimits {
     fn new(address_scale: NonZeroU32, budget: Budget, threads: &PortThreads) -> Self {
-        let by_memory = (budget.bytes() / 4 / CONNECTION_BYTES) as usize;
+        // With the readers' connections, that comes to a quarter of the memory.
+        let by_memory = (budget.bytes() / 5 / CONNECTION_BYTES) as usize;
         let connections = connection_limit(CONNECTIONS.min(by_memory), 3);
         // This is more than one round may take, so that a stalled one leaves some for the others.
         let submitting = connections * 7 / 8;

@@ -37,7 +37,7 @@ use super::{
     access::{Access, Rights, Sender},
     accounts::{Accounts, Cost, Origin, Standing},
     socket::{Meter, Metered},
-    table::Place,
+    table::{Place, Table},
 };
 
 /// How long a client may take over its handshake, again over the head of a request, again over its body, and again
@@ -95,8 +95,17 @@ pub(crate) enum RequestBody {
     Streamed,
 }
 
+/// Readers have a table of their own. Their threads can be slow to close an evicted connection, and a member must
+/// not wait for that.
+#[derive(Clone)]
+pub(super) struct Tables {
+    pub(super) intake: Arc<Table>,
+    pub(super) readers: Arc<Table>,
+}
+
 pub(super) struct Connection {
     service: Arc<Service>,
+    tables: Tables,
     peer: IpAddr,
     /// The address of this machine that the client called.
     own: IpAddr,
@@ -110,13 +119,14 @@ impl Connection {
     /// Serves `socket`, which has bytes waiting. `turn` is given back when the work on them begins.
     pub(super) fn start(
         service: Arc<Service>,
+        tables: Tables,
         socket: TcpStream,
         peer: IpAddr,
         place: Place,
         turn: OwnedSemaphorePermit,
     ) {
         let Ok(own) = socket.local_addr() else { return };
-        let connection = Self::new(service, peer, own.ip().to_canonical(), place);
+        let connection = Self::new(service, tables, peer, own.ip().to_canonical(), place);
         let this = connection.clone();
         let serving = async move {
             let _ = socket.readable().await;
@@ -136,10 +146,25 @@ impl Connection {
         connection.spawn(serving.boxed());
     }
 
-    fn new(service: Arc<Service>, peer: IpAddr, own: IpAddr, place: Place) -> Arc<Self> {
+    fn new(
+        service: Arc<Service>,
+        tables: Tables,
+        peer: IpAddr,
+        own: IpAddr,
+        place: Place,
+    ) -> Arc<Self> {
         let (has_had_request, is_reading, changed_lane) = Default::default();
         let meter = Meter::new(place);
-        Arc::new(Self { service, peer, own, meter, has_had_request, is_reading, changed_lane })
+        Arc::new(Self {
+            service,
+            tables,
+            peer,
+            own,
+            meter,
+            has_had_request,
+            is_reading,
+            changed_lane,
+        })
     }
 
     /// Polls `serving` on the threads of the connection's lane. Only a request shows which lane that is, so the whole
@@ -148,9 +173,10 @@ impl Connection {
         let service = self.service.clone();
         let threads = if *self.is_reading.lock() { &service.reading } else { &service.intake };
         threads.spawn(async move {
+            let place = self.meter.place();
             tokio::select! {
                 biased;
-                () = self.meter.place.evicted() => {}
+                () = place.evicted() => {}
                 () = self.changed_lane.notified() => self.clone().spawn(serving),
                 () = &mut serving => {}
             }
@@ -198,10 +224,18 @@ impl Connection {
         if !self.charge(&sender, route.lane) {
             route.router = busy.clone();
         }
-        self.move_to(route.lane).await;
+        let has_place = self.move_to(route.lane).await;
+        if !has_place {
+            route.router = busy.clone();
+        }
         head.extensions.insert(sender.origin);
+        // A download may wait long for its turn, and so could be used to fill the readers' table.
+        let is_protected =
+            route.lane != Lane::Reading || matches!(route.body, RequestBody::Streamed);
         let mut response = match self.read(body, route.body).await {
-            Ok(body) => self.handle(route.router, Request::from_parts(head, body)).await,
+            Ok(body) => {
+                self.handle(route.router, Request::from_parts(head, body), is_protected).await
+            }
             Err(status) => status.into_response(),
         };
 
@@ -209,28 +243,33 @@ impl Connection {
         if route.lane == Lane::Peer && response.status().is_success() {
             accounts.credit(caller, now);
         }
-        let mut standing = accounts.standing(caller, now);
-        match route.lane {
-            // A debtor's next request must pass the door again.
-            Lane::Intake { has_sequel }
-                if !caller.is_listed()
-                    && (!(has_sequel || super::is_tried("keep")) || standing.is_debtor()) =>
-            {
-                response
-                    .headers_mut()
-                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+        // A debtor's next request must pass the door again.
+        let standing = self.standing(route.lane, now);
+        let is_kept = match route.lane {
+            Lane::Intake { has_sequel } => {
+                caller.is_listed()
+                    || (has_sequel && !standing.is_debtor())
+                    || (super::is_tried("keep") && !standing.is_debtor())
             }
-            Lane::Peer if standing.is_debtor() => {
-                response
-                    .headers_mut()
-                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
-            }
-            // Readers' idle connections make room before members' do.
-            Lane::Reading if !caller.is_listed() => standing = standing.max(Standing::Doubtful),
-            _ => {}
+            Lane::Peer => !standing.is_debtor(),
+            Lane::Reading => true,
+        };
+        if !(is_kept && has_place) {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
-        self.meter.place.waits_for_client(standing, now);
+        self.meter.place().waits_for_client(standing, now);
         response
+    }
+
+    /// How the connection stands in the table of `lane`.
+    fn standing(&self, lane: Lane, now: Instant) -> Standing {
+        let caller = self.service.access.origin(self.peer);
+        match lane {
+            Lane::Reading if caller.is_listed() => Standing::Fresh,
+            // An auditor's account looks no better than a flood's, so among readers the longest idle goes.
+            Lane::Reading => Standing::Doubtful,
+            Lane::Intake { .. } | Lane::Peer => self.service.accounts.standing(caller, now),
+        }
     }
 
     /// Charges for a request that the door has not charged for. Returns false if it must be told "busy".
@@ -256,13 +295,20 @@ impl Connection {
         accounts.standing(origin, now).is_debtor() && !accounts.debtors_wait(now).is_zero()
     }
 
-    async fn move_to(&self, lane: Lane) {
-        let is_reading = lane == Lane::Reading;
-        if std::mem::replace(&mut *self.is_reading.lock(), is_reading) != is_reading {
-            self.changed_lane.notify_one();
-            // The task that polls this next is on the other threads.
-            yield_now().await;
+    /// Moves to the table and the threads of `lane`. Returns false if that table has no room.
+    async fn move_to(&self, lane: Lane) -> bool {
+        let (is_reading, now) = (lane == Lane::Reading, Instant::now());
+        if *self.is_reading.lock() == is_reading {
+            return true;
         }
+        let table = if is_reading { &self.tables.readers } else { &self.tables.intake };
+        let Some(place) = table.take(self.standing(lane, now), now) else { return false };
+        self.meter.change_place(place);
+        *self.is_reading.lock() = is_reading;
+        self.changed_lane.notify_one();
+        // The task that polls this next is on the other threads.
+        yield_now().await;
+        true
     }
 
     /// Handlers see only whole requests, so a client that sends slowly holds nothing but its connection.
@@ -291,10 +337,13 @@ impl Connection {
         }
     }
 
-    async fn handle(&self, router: Router, request: Request<Body>) -> Response {
-        self.meter.place.waits_for_node();
+    /// If `is_protected`, the connection cannot be evicted while its handler waits.
+    async fn handle(&self, router: Router, request: Request<Body>, is_protected: bool) -> Response {
         let mut handler = pin!(router.oneshot(request));
         let Some(Ok(response)) = handler.as_mut().now_or_never() else {
+            if is_protected {
+                self.meter.place().waits_for_node();
+            }
             let Ok(response) = handler.await;
             return response;
         };
@@ -314,7 +363,6 @@ mod tests {
     };
 
     use super::*;
-    use crate::net::table::Table;
 
     fn connection(router: Router, lane: fn(&Parts) -> Lane, reading: Handle) -> Arc<Connection> {
         let route = move |head: &mut Parts, _| Route {
@@ -333,8 +381,15 @@ mod tests {
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
         };
-        let place = Table::new(1).take(Standing::Fresh, Instant::now()).unwrap();
-        Connection::new(Arc::new(service), [10, 0, 0, 1].into(), [10, 0, 0, 2].into(), place)
+        let tables = Tables { intake: Table::new(1), readers: Table::new(1) };
+        let place = tables.intake.take(Standing::Fresh, Instant::now()).unwrap();
+        Connection::new(
+            Arc::new(service),
+            tables,
+            [10, 0, 0, 1].into(),
+            [10, 0, 0, 2].into(),
+            place,
+        )
     }
 
     #[tokio::test]
@@ -352,6 +407,25 @@ mod tests {
             assert!(HANDLED.load(Relaxed) <= polls, "{HANDLED:?} in {polls} polls");
         }
         assert!(HANDLED.load(Relaxed) > 1);
+    }
+
+    #[tokio::test]
+    async fn a_reader_that_waits_for_the_node_takes_no_members_place_and_can_be_evicted() {
+        static HAS_BEGUN: Notify = Notify::const_new();
+        let router = Router::new().fallback(async || {
+            HAS_BEGUN.notify_one();
+            std::future::pending::<()>().await
+        });
+        let connection = connection(router, |_| Lane::Reading, Handle::current());
+        let (tables, this) = (connection.tables.clone(), connection.clone());
+        let (mut client, stream) = duplex(BUFFER_BYTES);
+        client.write_all(b"GET / HTTP/1.1\r\nhost: x\r\n\r\n").await.unwrap();
+        connection.spawn(async move { this.serve(stream).await }.boxed());
+        timeout(PATIENCE, HAS_BEGUN.notified()).await.unwrap();
+
+        assert!(tables.intake.take(Standing::Bad, Instant::now()).is_some());
+        let _newcomer = tables.readers.take(Standing::Doubtful, Instant::now()).unwrap();
+        assert_eq!(timeout(PATIENCE, client.read(&mut [0])).await.unwrap().unwrap(), 0);
     }
 
     #[tokio::test]

@@ -24,7 +24,7 @@ use tokio::{
 
 use super::{
     accounts::{Cost, Origin, Standing},
-    connection::{Connection, PATIENCE, Service},
+    connection::{Connection, PATIENCE, Service, Tables},
     queue::Queue,
     table::{Place, Table},
 };
@@ -32,6 +32,8 @@ use super::{
 const BACKLOG: u32 = 4096;
 /// The queue holds one connection for every so many in the table.
 const QUEUE_SHARE: usize = 4;
+/// The same for the readers' table.
+const READERS_SHARE: usize = 4;
 /// Handshakes that may have been let in and not yet begun, for each thread.
 const TURNS_PER_THREAD: usize = 2;
 /// The most connections in good standing that are accepted for each that is served. It keeps shedding to a small
@@ -42,8 +44,8 @@ const DEBTORS_PER_TURN: usize = 128;
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 const BETWEEN_FLOOD_WARNINGS: Duration = Duration::from_secs(60);
 
-/// At most `connections`, and at most one in `share` of the files that the process may open. With its queue and the
-/// connections that are leaving, a port holds three eighths more. The rest is for the board and the disk.
+/// At most `connections`, and at most one in `share` of the files that the process may open. With its queue, its
+/// readers and the connections that are leaving, a port holds two thirds more. The rest is for the board and the disk.
 pub(crate) fn connection_limit(connections: usize, share: u64) -> usize {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     connections.min(usize::try_from(files / share).unwrap_or(usize::MAX))
@@ -63,7 +65,7 @@ pub(crate) struct Door {
     listener: AsyncFd<net::TcpListener>,
     service: Arc<Service>,
     queue: Queue<Caller>,
-    table: Arc<Table>,
+    tables: Tables,
     /// Callers that were silent at their turn come back through this once they have spoken. Their places in the table
     /// bound it.
     send_back: mpsc::UnboundedSender<(Caller, Place)>,
@@ -97,7 +99,10 @@ impl Door {
             listener,
             service: Arc::new(service),
             queue: Queue::new(connections / QUEUE_SHARE, now),
-            table: Table::new(connections),
+            tables: Tables {
+                intake: Table::new(connections),
+                readers: Table::new(connections / READERS_SHARE),
+            },
             send_back,
             come_back,
             members_shed: 0,
@@ -119,7 +124,7 @@ impl Door {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let turns = Arc::new(Semaphore::new(TURNS_PER_THREAD * threads));
         loop {
-            self.table.vacated().await;
+            self.tables.intake.vacated().await;
             let Ok(turn) = turns.clone().acquire_owned().await else { continue };
             let may_have_more = self.accept().await;
             let now = Instant::now();
@@ -200,7 +205,7 @@ impl Door {
                 self.queue.push(standing, caller, now);
                 continue;
             }
-            match self.table.take(standing, now) {
+            match self.tables.intake.take(standing, now) {
                 Some(place) => return Some((caller, place)),
                 None => self.reset(caller, now),
             }
@@ -214,7 +219,14 @@ impl Door {
         match caller.socket.peek(&mut [0]) {
             Ok(1..) => {
                 let Ok(socket) = TcpStream::from_std(caller.socket) else { return };
-                Connection::start(self.service.clone(), socket, caller.peer, place, turn);
+                Connection::start(
+                    self.service.clone(),
+                    self.tables.clone(),
+                    socket,
+                    caller.peer,
+                    place,
+                    turn,
+                );
             }
             // Its handshake would begin whenever it chose, so it must wait for another turn then.
             Err(error) if error.kind() == io::ErrorKind::WouldBlock && !caller.is_back => {
@@ -247,7 +259,7 @@ impl Door {
     }
 
     fn report(&mut self, now: Instant) {
-        let members = std::mem::take(&mut self.members_shed) + self.table.take_cut_short();
+        let members = std::mem::take(&mut self.members_shed) + self.tables.intake.take_cut_short();
         if members > 0 {
             (self.service.on_shed)(members);
         }

@@ -7,7 +7,7 @@
 //! 2. The connection waits in the [`queue`], behind those of better standing, until the threads have nothing older
 //!    to do. If that takes too long it is reset, which costs a fiftieth of serving it.
 //! 3. It takes a place in the [`table`], from the connection that has been idle longest if need be.
-//! 4. The [`connection`] reads each request whole, and moves to the threads of that request's [`Lane`].
+//! 4. The [`connection`] reads each request whole, and moves to the table and threads of that request's [`Lane`].
 
 mod access;
 mod accounts;

@@ -11,6 +11,7 @@ use std::{
     time::Instant,
 };
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::table::Place;
@@ -22,7 +23,8 @@ const LEAST_READ: usize = 512;
 
 /// What a connection's socket and its requests share.
 pub(super) struct Meter {
-    pub(super) place: Place,
+    /// Its place in the table of its present lane.
+    place: Mutex<Arc<Place>>,
     /// How much more the client may send before it has made a whole request.
     allowance: AtomicUsize,
 }
@@ -34,7 +36,15 @@ pub(super) struct Metered<S> {
 
 impl Meter {
     pub(super) fn new(place: Place) -> Arc<Self> {
-        Arc::new(Self { place, allowance: HEAD_BYTES.into() })
+        Arc::new(Self { place: Arc::new(place).into(), allowance: HEAD_BYTES.into() })
+    }
+
+    pub(super) fn place(&self) -> Arc<Place> {
+        self.place.lock().clone()
+    }
+
+    pub(super) fn change_place(&self, place: Place) {
+        *self.place.lock() = Arc::new(place);
     }
 
     /// Lets the client send a body of this length, with its framing, and then another head.
@@ -44,7 +54,7 @@ impl Meter {
 
     fn wrote(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if written.is_ready() {
-            self.place.has_progressed(Instant::now());
+            self.place.lock().has_progressed(Instant::now());
         }
         written
     }

@@ -72,9 +72,13 @@ impl Table {
 
     /// Waits until enough evicted connections have closed.
     pub(super) async fn vacated(&self) {
-        while self.places.lock().leaving > self.capacity / LEAVING_SHARE {
+        while self.has_many_leaving(&self.places.lock()) {
             self.freed.notified().await;
         }
+    }
+
+    fn has_many_leaving(&self, places: &Places) -> bool {
+        places.leaving > self.capacity / LEAVING_SHARE
     }
 
     /// Admits a connection, unless the table is full of others that have a better claim.
@@ -82,6 +86,9 @@ impl Table {
         {
             let mut places = self.places.lock();
             if places.open - places.leaving >= self.capacity {
+                if self.has_many_leaving(&places) {
+                    return None;
+                }
                 let oldest = places.idle.first_entry()?;
                 let (grace_ends, _) = *oldest.key();
                 if grace_ends > now + grace(standing) {
