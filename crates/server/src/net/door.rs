@@ -11,7 +11,7 @@ use std::{
 use parmix_api::shortage::warn_if_short;
 use rustix::{
     io::Errno,
-    net::{SocketFlags, acceptfrom_with},
+    net::{SocketFlags, acceptfrom_with, listen},
     process::{Resource, getrlimit},
 };
 use tokio::{
@@ -29,18 +29,23 @@ use super::{
     table::{Place, Table},
 };
 
-const BACKLOG: u32 = 4096;
+/// The kernel's backlog, which absorbs bursts and stalls.
+const BACKLOG: u16 = 4096;
+/// The same in an overload. The kernel then drops most new callers' first packet, for far less than a reset costs,
+/// and those that it lets through have not been waiting in it.
+const SHORT_BACKLOG: u16 = 128;
 /// The queue holds one connection for every so many in the table.
 const QUEUE_SHARE: usize = 4;
 /// The same for the readers' table.
 const READERS_SHARE: usize = 4;
 /// Handshakes that may have been let in and not yet begun, for each thread.
 const TURNS_PER_THREAD: usize = 2;
-/// The most connections in good standing that are accepted for each that is served. It keeps shedding to a small
-/// part of the threads' time. What is left over overflows the kernel's backlog, which costs nothing.
-const ACCEPTED_PER_TURN: usize = 8;
-/// The same for debtors' connections. It is far more, since they must not fill that backlog ahead of members.
-const DEBTORS_PER_TURN: usize = 128;
+/// While fresh callers wait, so many more are accepted for each handshake. That keeps resetting them to a small part
+/// of the threads' time.
+const FRESH_PER_HANDSHAKE: usize = 3;
+/// The most other callers that are accepted for each turn. It is far more, since they must not fill the kernel's
+/// backlog ahead of members.
+const OTHERS_PER_TURN: usize = 128;
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 const BETWEEN_FLOOD_WARNINGS: Duration = Duration::from_secs(60);
 
@@ -70,6 +75,9 @@ pub(crate) struct Door {
     /// bound it.
     send_back: mpsc::UnboundedSender<(Caller, Place)>,
     come_back: mpsc::UnboundedReceiver<(Caller, Place)>,
+    /// How many fresh callers may be accepted before the next handshake.
+    fresh_allowance: usize,
+    is_overloaded: bool,
     members_shed: u64,
     debtors_shed: u64,
     next_flood_warning: Instant,
@@ -93,7 +101,7 @@ impl Door {
             reason = "it is unsound only for a type that does not own its descriptor"
         )]
         let listener =
-            AsyncFd::with_interest(socket.listen(BACKLOG)?.into_std()?, Interest::READABLE)?;
+            AsyncFd::with_interest(socket.listen(BACKLOG.into())?.into_std()?, Interest::READABLE)?;
         let ((send_back, come_back), now) = (mpsc::unbounded_channel(), Instant::now());
         Ok(Self {
             listener,
@@ -105,6 +113,8 @@ impl Door {
             },
             send_back,
             come_back,
+            fresh_allowance: FRESH_PER_HANDSHAKE,
+            is_overloaded: false,
             members_shed: 0,
             debtors_shed: 0,
             next_flood_warning: now,
@@ -140,6 +150,7 @@ impl Door {
                 self.reset(caller, now);
             }
             let next = self.next(now);
+            self.adjust_backlog(now);
             self.report(now);
             match next {
                 Some((caller, place)) => self.begin(caller, place, turn, now),
@@ -151,9 +162,11 @@ impl Door {
 
     /// Moves some connections from the kernel's backlog to the queue. Returns false if it has emptied the backlog.
     async fn accept(&mut self) -> bool {
-        let (mut members, mut debtors, now) = (0, 0, Instant::now());
-        let per_turn = if super::is_tried("accept-all") { 128 } else { ACCEPTED_PER_TURN };
-        while members < per_turn && debtors < DEBTORS_PER_TURN && !self.queue.is_full() {
+        let (mut others, now) = (0, Instant::now());
+        if self.queue.best() != Some(Standing::Fresh) {
+            self.fresh_allowance = per_handshake();
+        }
+        while self.fresh_allowance > 0 && others < OTHERS_PER_TURN && !self.queue.is_full() {
             let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
             let accept = |listener: &_| Ok(acceptfrom_with(listener, flags)?);
             let (socket, address) = match self.listener.try_io(Interest::READABLE, accept) {
@@ -172,23 +185,36 @@ impl Door {
             let Some(Ok(address)) = address.map(SocketAddr::try_from) else { continue };
             let peer = address.ip().to_canonical();
             let origin = self.service.access.origin(peer);
+            let standing = self.service.accounts.standing(origin, now);
             // Debtors have a budget of their own, and must not use up the others'.
-            if !self.service.accounts.standing(origin, now).is_debtor()
-                && !(self.service.has_room_for)(origin)
-            {
-                debtors += 1;
-                continue;
+            let has_room = standing.is_debtor() || (self.service.has_room_for)(origin);
+            if has_room {
+                self.queue.push(
+                    standing,
+                    Caller { socket: socket.into(), peer, origin, is_back: false },
+                    now,
+                );
             }
-            let caller = Caller { socket: socket.into(), peer, origin, is_back: false };
-            if self.enqueue(caller, now).is_debtor() { debtors += 1 } else { members += 1 }
+            if has_room && standing == Standing::Fresh {
+                self.fresh_allowance -= 1
+            } else {
+                others += 1
+            }
         }
         true
     }
 
-    fn enqueue(&mut self, caller: Caller, now: Instant) -> Standing {
-        let standing = self.service.accounts.standing(caller.origin, now);
-        self.queue.push(standing, caller, now);
-        standing
+    fn enqueue(&mut self, caller: Caller, now: Instant) {
+        self.queue.push(self.service.accounts.standing(caller.origin, now), caller, now);
+    }
+
+    fn adjust_backlog(&mut self, now: Instant) {
+        let is_overloaded = self.queue.is_overloaded(now) && !super::is_tried("long-backlog");
+        if std::mem::replace(&mut self.is_overloaded, is_overloaded) != is_overloaded {
+            let backlog = if is_overloaded { SHORT_BACKLOG } else { BACKLOG };
+            // On a socket that listens already, this changes only the backlog.
+            let _ = listen(self.listener.get_ref(), backlog.into());
+        }
     }
 
     /// The caller whose turn it is, with its place in the table.
@@ -212,12 +238,13 @@ impl Door {
         }
     }
 
-    fn begin(&self, caller: Caller, place: Place, turn: OwnedSemaphorePermit, now: Instant) {
+    fn begin(&mut self, caller: Caller, place: Place, turn: OwnedSemaphorePermit, now: Instant) {
         if !caller.is_back {
             self.service.accounts.charge(caller.origin, Cost::Connection, now);
         }
         match caller.socket.peek(&mut [0]) {
             Ok(1..) => {
+                self.fresh_allowance = per_handshake();
                 let Ok(socket) = TcpStream::from_std(caller.socket) else { return };
                 Connection::start(
                     self.service.clone(),
@@ -292,4 +319,14 @@ async fn wait_until_it_speaks(
     place.waits_for_node();
     let caller = Caller { socket: socket.into_std().ok()?, is_back: true, ..caller };
     send_back.send((caller, place)).ok()
+}
+
+fn per_handshake() -> usize {
+    if super::is_tried("accept-all") {
+        128
+    } else if super::is_tried("accept-8") {
+        8
+    } else {
+        FRESH_PER_HANDSHAKE
+    }
 }

@@ -29,6 +29,12 @@ struct Line<T> {
     last_empty: Instant,
 }
 
+impl<T> Line<T> {
+    fn is_overloaded(&self, now: Instant) -> bool {
+        !self.waiting.is_empty() && now >= self.last_empty + INTERVAL
+    }
+}
+
 impl<T> Queue<T> {
     pub(super) fn new(capacity: usize, now: Instant) -> Self {
         let line = |_| Line { waiting: VecDeque::new(), last_empty: now };
@@ -51,6 +57,12 @@ impl<T> Queue<T> {
         fresh.waiting.len() >= self.capacity
     }
 
+    /// Whether more come than can be served, even of those who stand best.
+    pub(super) fn is_overloaded(&self, now: Instant) -> bool {
+        let [fresh, ..] = &self.lines;
+        fresh.is_overloaded(now)
+    }
+
     /// The best standing that anyone waits with.
     pub(super) fn best(&self) -> Option<Standing> {
         let mut lines = Standing::ALL.into_iter().zip(&self.lines);
@@ -70,9 +82,8 @@ impl<T> Queue<T> {
         let len: usize = self.lines.iter().map(|line| line.waiting.len()).sum();
         for (standing, line) in Standing::ALL.into_iter().zip(&mut self.lines).rev() {
             let Some(&(joined, _)) = line.waiting.front() else { continue };
-            let is_overloaded = now >= line.last_empty + INTERVAL;
             let must_make_room = len > self.capacity && standing != Standing::Fresh;
-            if must_make_room || (is_overloaded && now >= joined + TARGET) {
+            if must_make_room || (line.is_overloaded(now) && now >= joined + TARGET) {
                 return line.waiting.pop_front().map(|(_, item)| item);
             }
         }
