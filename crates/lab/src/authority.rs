@@ -47,11 +47,7 @@ impl Authority {
     /// Writes a key and a chain for `host` into a node's folder, and returns the setting that names them.
     pub fn certify(&self, host: &str, folder: &Path) -> Result<Tls> {
         // The kind of key that a node makes for its own certificate.
-        let pair = if parmix_server::is_tried("p384") {
-            KeyPair::generate()?
-        } else {
-            KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?
-        };
+        let pair = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let leaf = params(host, vec![host.to_owned()])?.signed_by(&pair, &self.intermediate)?;
         let (certificate, key) = (Path::new("chain.pem"), Path::new("chain.key"));
         fs::write(folder.join(certificate), leaf.pem() + &self.intermediate.pem())?;

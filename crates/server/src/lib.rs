@@ -36,7 +36,7 @@ pub use clock::unix_ms;
 pub use error::Error;
 pub use host::{MOST_IO_THREADS, Options, Wiring, serve, serve_with};
 pub use http::{gzip, static_page};
-pub use net::{Access, is_tried};
+pub use net::Access;
 pub use node::{Gossiper, Node};
 pub use open_files::make_room_for_files;
 pub use transfer::PASS_HEADER;

@@ -137,9 +137,6 @@ impl Connection {
             // The boxes keep a connection from holding memory for the stages that it is not in.
             let Some(tls) = &this.service.tls else { return Box::pin(this.serve(socket)).await };
             if let Ok(Ok(stream)) = Box::pin(timeout(PATIENCE, tls.accept(socket))).await {
-                if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                    return Box::pin(this.serve_h2(stream)).await;
-                }
                 Box::pin(this.serve(stream)).await;
             }
         };
@@ -193,29 +190,6 @@ impl Connection {
         let _ = http.serve_connection(TokioIo::new(stream), service).await;
     }
 
-    async fn serve_h2(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        let answered = Arc::new(Notify::new());
-        let service = service_fn(|request| {
-            let (connection, answered) = (self.clone(), answered.clone());
-            async move {
-                let mut response = connection.answer(request).await;
-                if response.headers_mut().remove(header::CONNECTION).is_some() {
-                    answered.notify_one();
-                }
-                Ok::<_, Infallible>(response)
-            }
-        });
-        let mut http =
-            hyper::server::conn::http2::Builder::new(hyper_util::rt::TokioExecutor::new());
-        http.timer(TokioTimer::new()).max_concurrent_streams(4);
-        let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service));
-        tokio::select! {
-            _ = &mut serving => return,
-            () = answered.notified() => serving.as_mut().graceful_shutdown(),
-        }
-        let _ = serving.await;
-    }
-
     async fn answer(&self, request: Request<Incoming>) -> Response {
         let Service { access, accounts, routes, busy, .. } = &*self.service;
         let (mut head, body) = request.into_parts();
@@ -247,9 +221,7 @@ impl Connection {
         let standing = self.standing(route.lane, now);
         let is_kept = match route.lane {
             Lane::Intake { has_sequel } => {
-                caller.is_listed()
-                    || (has_sequel && !standing.is_debtor())
-                    || (super::is_tried("keep") && !standing.is_debtor())
+                caller.is_listed() || (has_sequel && !standing.is_debtor())
             }
             Lane::Peer => !standing.is_debtor(),
             Lane::Reading => true,

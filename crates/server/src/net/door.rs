@@ -164,7 +164,7 @@ impl Door {
     async fn accept(&mut self) -> bool {
         let (mut others, now) = (0, Instant::now());
         if self.queue.best() != Some(Standing::Fresh) {
-            self.fresh_allowance = per_handshake();
+            self.fresh_allowance = FRESH_PER_HANDSHAKE;
         }
         while self.fresh_allowance > 0 && others < OTHERS_PER_TURN && !self.queue.is_full() {
             let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
@@ -209,7 +209,7 @@ impl Door {
     }
 
     fn adjust_backlog(&mut self, now: Instant) {
-        let is_overloaded = self.queue.is_overloaded(now) && !super::is_tried("long-backlog");
+        let is_overloaded = self.queue.is_overloaded(now);
         if std::mem::replace(&mut self.is_overloaded, is_overloaded) != is_overloaded {
             let backlog = if is_overloaded { SHORT_BACKLOG } else { BACKLOG };
             // On a socket that listens already, this changes only the backlog.
@@ -244,7 +244,7 @@ impl Door {
         }
         match caller.socket.peek(&mut [0]) {
             Ok(1..) => {
-                self.fresh_allowance = per_handshake();
+                self.fresh_allowance = FRESH_PER_HANDSHAKE;
                 let Ok(socket) = TcpStream::from_std(caller.socket) else { return };
                 Connection::start(
                     self.service.clone(),
@@ -319,14 +319,4 @@ async fn wait_until_it_speaks(
     place.waits_for_node();
     let caller = Caller { socket: socket.into_std().ok()?, is_back: true, ..caller };
     send_back.send((caller, place)).ok()
-}
-
-fn per_handshake() -> usize {
-    if super::is_tried("accept-all") {
-        128
-    } else if super::is_tried("accept-8") {
-        8
-    } else {
-        FRESH_PER_HANDSHAKE
-    }
 }

@@ -24,10 +24,3 @@ pub(crate) use accounts::{Accounts, Cost, Origin};
 pub(crate) use connection::{Lane, RequestBody, Route, Service};
 pub(crate) use door::{Door, connection_limit};
 pub(crate) use quota::{Permit, Quota};
-
-/// Whether `PARMIX_PORT_TRY` names this alternative: `keep`, `h2`, `pq`, `tickets`, `p384`, `long-backlog`, `accept-8` or `accept-all`.
-pub fn is_tried(name: &str) -> bool {
-    static TRIED: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("PARMIX_PORT_TRY").unwrap_or_default());
-    TRIED.split('+').any(|it| it == name)
-}

@@ -98,10 +98,7 @@ impl Certificate {
     pub fn acceptor(self: Arc<Self>) -> TlsAcceptor {
         // A client chooses the group, so an attacker would choose the dearest. What travels here is published
         // anyway, so a post-quantum exchange would protect no ballot.
-        let mut kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
-        if crate::is_tried("pq") {
-            kx_groups = aws_lc_rs::default_provider().kx_groups;
-        }
+        let kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
         let provider = CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
         let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
@@ -109,17 +106,10 @@ impl Certificate {
             .with_no_client_auth()
             .with_cert_resolver(self);
         // Few members come back to the same server, and a resumed handshake saves only the signature.
-        if crate::is_tried("tickets") {
-            config.ticketer = aws_lc_rs::Ticketer::new().expect("there is randomness");
-        } else {
-            config.send_tls13_tickets = 0;
-            config.session_storage = Arc::new(NoServerSessionStorage {});
-        }
+        config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
         config.alpn_protocols =
             [b"http/1.1", b"http/1.0", CHALLENGE_PROTOCOL].map(Vec::from).into();
-        if crate::is_tried("h2") {
-            config.alpn_protocols.insert(0, b"h2".into());
-        }
         Arc::new(config).into()
     }
 
