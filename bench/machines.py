@@ -81,13 +81,13 @@ def plan(args):
                 setattr(it, {"b": "batches", "m": "servers"}[word[0]], int(word[1:]))
             else:
                 sys.exit(f"{name}: `{word}` is not bN, mN, lean, alone, apart, browsers, a build that was given, or one of {', '.join(FAULTS)}")
-        it.batches = it.batches or it.servers
         yield it
 
 
 def prepare(it, args, scratch, submissions, nodes):
     shape = f"-n {submissions} --members {args.n + args.n // 24} --window-s {it.cutoff_s - it.open_s} --last-ms 0"
-    shape += f" --full-comments --servers {it.servers} --batches {it.batches} --seed {it.seed}"
+    shape += f" --full-comments --servers {it.servers} --seed {it.seed}"
+    shape += f" --batches {it.batches}" if it.batches else ""
     shape += f" --give-up-s {(it.end_s - it.cutoff_s) * 0.8}" + ("" if args.surge else " --steady")
     shape += " --apart" if it.apart else ""
     shape += f" --browsers --think-s {THINK_S} --round-trip-ms {args.round_trip_ms}" if it.browsers else ""
@@ -133,9 +133,10 @@ def own_accounts(servers):
 class Node:
     """A node's process, with its own faults, until the `with` block ends."""
 
-    def __init__(self, it, number, folder, log):
+    def __init__(self, it, number, folder, log, cgroup):
         self.it, self.log, self.clock_file = it, log, folder.with_suffix(".clock")
         self.accepted, self.is_over, self.changed = 0, False, threading.Condition()
+        self.batches = json.loads(next(folder.glob("rounds/*/manifest.json")).read_text())["batches"]
         own = [fault for fault in it.faults if fault["server"] == number]
         liars = {fault["server"] for fault in it.faults if fault["do"] == "misbehave"}
         command = [it.build.parmix, "serve"]
@@ -144,6 +145,9 @@ class Node:
             command += [f"--accomplices={other}" for other in liars - {number}]
         self.clock_file.write_text("0")
         command += [folder, "--events", "--clock-offset-file", self.clock_file]
+        if cgroup:
+            # The node reads its memory limit as it starts, so it must be in the group by then.
+            command = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', cgroup, *command]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
         self.threads = [threading.Thread(target=self.log_events)]
         self.threads += [threading.Thread(target=self.strike, args=[fault]) for fault in own if "after" in fault]
@@ -176,7 +180,7 @@ class Node:
     def strike(self, fault):
         if step := fault["after"].partition("step:")[2]:
             with self.changed:
-                self.changed.wait_for(lambda: self.is_over or self.accepted >= int(step) * self.it.batches)
+                self.changed.wait_for(lambda: self.is_over or self.accepted >= int(step) * self.batches)
         moment_s = {"open": self.it.open_s, "close": self.it.cutoff_s}.get(fault["after"], time.time())
         if fault["do"] == "cut" or not self.sleep(moment_s + fault["at_ms"] / 1000 - time.time()):
             return
@@ -199,7 +203,7 @@ def play_nodes(it, args, scratch):
     with ExitStack() as running:
         for number, path in zip(numbers, logs):
             log = running.enter_context(path.open("a", buffering=1))
-            running.enter_context(Node(it, number, scratch / f"out/nodes/{number}", log))
+            running.enter_context(Node(it, number, scratch / f"out/nodes/{number}", log, args.cgroup))
         time.sleep(max(0, it.end_s - time.time()))
     print(f"{it.name}: timeline={timeline(logs[0], it.cutoff_s)}", flush=True)
 
@@ -234,6 +238,7 @@ def main():
     add("--surge", action="store_true", help="an opening rush, and a closing surge that peaks at --rate")
     add("--round-trip-ms", type=float, default=50, help="added between browsers and servers")
     add("--threads", type=int, help="for each node, where several share a machine")
+    add("--cgroup", type=Path, help="the folder of a control group for the nodes, such as one with a memory limit")
     add("--runs", type=int, default=1)
     add("--lead-s", type=int, help="the time for keys and encryption; the default suits 8 cores")
     add("--after-s", type=int, help="from the cutoff until the nodes are stopped; thin links need more")
