@@ -13,6 +13,7 @@ use parmix_client::{Fetched, Options, printable};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Receipt, anonymity::Figures};
 use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, Verified};
+use parmix_server::memory::Budget;
 use parmix_stv::Count;
 use serde_json::{Value, json};
 
@@ -27,7 +28,8 @@ use crate::{
     source::{Source, block_on},
 };
 
-/// With this, and the bounds on checks and downloads, a round with the default batches is verified in 1 GiB.
+/// A round with the default batches is verified in this much memory: its checks, its downloads and these roots.
+const MEMORY_MIB: u64 = 1024;
 const ROOT_CACHE_BYTES: usize = 224 << 20;
 
 #[derive(clap::Args)]
@@ -88,6 +90,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let is_online =
         args.source.manifest.is_some() || !args.source.url.is_empty() || args.cache.is_some();
     ensure!(args.follow || !is_online, "--manifest, --url and --cache go with --follow");
+    // Left to itself, the allocator would keep half as much again. No blob cache competes with the roots here.
+    Budget::new(Some(MEMORY_MIB)).apply();
     parmix_crypto::set_root_cache_bytes(ROOT_CACHE_BYTES);
     let verdict = match &args.record {
         Some(dir) if !args.follow => verify_offline(dir, args.round)?,
