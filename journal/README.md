@@ -43,6 +43,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [following-the-bottleneck](following-the-bottleneck.md): wider tables, shuffling in advance and thin links, at full size
 - [intake-for-less](intake-for-less.md): SIMD checks, compact blocks and fewer views; two targets missed without IFMA
 - [the-drain](the-drain.md): counting every ballot accepted before the cutoff, when to seal, and extensions
+- [a-million-readers](a-million-readers.md): files made once, a bounded rate for the public, and nginx in front
 - [an-outage-at-the-cutoff](an-outage-at-the-cutoff.md): servers extend the cutoff by themselves, and signers hold back the seal
 - [one-scheduler](one-scheduler.md): the simulator drives the node's own downloads; what that found, and liars who are just in time
 - [bundles](bundles.md): many submissions in one request, so that one client can keep promise 7 at 10,000 a second; and hedges that fed each other
