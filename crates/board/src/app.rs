@@ -6,11 +6,11 @@ use bytes::Bytes;
 use parmix_crypto::Digest;
 use parmix_protocol::chain::{Block, Fork, NodeId};
 
-pub use parmix_protocol::chain::{Proposal, Verdict};
+pub use parmix_protocol::chain::{Proposal, Verdict, Work};
 
 /// The meaning of the board's entries.
 ///
-/// `propose`, `gossiped`, `verify` and `finalize` may be slow, and run on threads that consensus does not
+/// `work`, `propose`, `gossiped`, `verify` and `finalize` may be slow, and run on threads that consensus does not
 /// need. The other methods must return at once.
 ///
 /// `pending` is the new block's ancestors, oldest first. It covers at least everything above an
@@ -20,9 +20,9 @@ pub trait App: Send + Sync + 'static {
     /// because the board replays its stored blocks at each start.
     fn height(&self) -> u64;
 
-    /// Whether a block is worth proposing now. If not, the leader waits for work, and in the end proposes an
-    /// empty block.
-    fn has_work(&self, pending: &[Arc<Block>], now_ms: u64) -> bool;
+    /// Whether a block is needed after `pending`. If no node needs one, none is made. A node that needs one
+    /// soon votes to skip a leader who makes none, so whatever waits here must be gossiped to all.
+    fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work;
 
     /// The content of this node's next block, within the size limits.
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal;

@@ -1,7 +1,8 @@
 //! Exponential backoff for the view timeout.
 //!
 //! A short timeout skips a dead leader soon, but would skip every leader on a loaded machine or a
-//! thin link. The engine's timeouts are fixed, so its clock runs slow while views are slow.
+//! thin link. So it grows while views are slow. The engine's own intervals are fixed, and its clock
+//! runs slow to match.
 
 use std::time::{Duration, SystemTime};
 
@@ -21,15 +22,13 @@ struct Inner {
     stretch: f64,
     real_time: SystemTime,
     engine_time: SystemTime,
-    /// The last view that ended, and the engine's time then.
-    view: u64,
-    view_ended: SystemTime,
+    /// The view that is being timed, and the engine's time when its block became due.
+    timed: Option<(u64, SystemTime)>,
 }
 
 impl Backoff {
     pub fn new(base: Duration, now: SystemTime) -> Self {
-        let inner =
-            Inner { stretch: 1.0, real_time: now, engine_time: now, view: 0, view_ended: now };
+        let inner = Inner { stretch: 1.0, real_time: now, engine_time: now, timed: None };
         Self { base, inner: Mutex::new(inner) }
     }
 
@@ -53,21 +52,18 @@ impl Backoff {
         self.inner.lock().tick(now)
     }
 
-    /// Starts to time the engine's first view.
-    pub fn begin(&self, now: SystemTime) {
+    /// Starts to time `view`, whose block has become due.
+    pub fn begin(&self, view: u64, now: SystemTime) {
         let mut inner = self.inner.lock();
-        inner.view_ended = inner.tick(now);
+        inner.timed = Some((view, inner.tick(now)));
     }
 
     /// Notes that `view` has ended, with a block or without.
     pub fn view_ended(&self, view: u64, with_block: bool, now: SystemTime) {
         let mut inner = self.inner.lock();
-        if view <= inner.view {
-            return;
-        }
-        let now = inner.tick(now);
+        let Some((_, began)) = inner.timed.take_if(|(timed, _)| *timed == view) else { return };
         let used =
-            now.duration_since(inner.view_ended).unwrap_or_default().div_duration_f64(self.base);
+            inner.tick(now).duration_since(began).unwrap_or_default().div_duration_f64(self.base);
         let factor = match used {
             0.95.. => GROWTH,
             // Aims at twice the time that views need.
@@ -75,7 +71,6 @@ impl Backoff {
             _ => 1.0,
         };
         inner.stretch = (inner.stretch * factor).clamp(1.0, MOST_STRETCH);
-        (inner.view, inner.view_ended) = (view, now);
     }
 }
 
@@ -103,6 +98,7 @@ mod tests {
         let backoff = Backoff::new(base, now);
         let mut play = |view, needed: Duration| {
             let limit = backoff.current();
+            backoff.begin(view, now);
             now += needed.min(limit);
             backoff.view_ended(view, needed < limit, now);
             needed < limit

@@ -85,7 +85,7 @@ impl Board {
         Ok(Self(Arc::new(Handle { replica, ended, running: Mutex::new(Some((stop, thread))) })))
     }
 
-    /// Tells the board that [`App::has_work`] may have become true.
+    /// Tells the board that [`App::work`] may have a new answer.
     pub fn wake(&self) {
         if let Some(replica) = self.replica() {
             replica.work.notify_one();

@@ -48,14 +48,21 @@ pub struct Config {
 pub struct Timeouts {
     /// The least time between blocks.
     pub block_gap: Duration,
-    /// How long a view may take before its leader is skipped. A node waits longer while views prove
-    /// slow, and less while the board is busy and views are quick. A leader with no work proposes an empty block after 70% of this.
+    /// The time between blocks while the entries that wait [can gather](crate::Work::Gather). A block costs every
+    /// node some milliseconds of processor time whatever it carries, and members wait up to this much longer.
+    pub gather: Duration,
+    /// How long a view may take, once its block is due, before its leader is skipped. A node waits longer
+    /// while views prove slow, and less while they are quick.
     pub view: Duration,
 }
 
 impl Default for Timeouts {
     fn default() -> Self {
-        Self { block_gap: Duration::from_millis(20), view: Duration::from_secs(1) }
+        Self {
+            block_gap: Duration::from_millis(20),
+            gather: Duration::from_millis(250),
+            view: Duration::from_secs(1),
+        }
     }
 }
 
@@ -65,6 +72,7 @@ impl Timeouts {
         let times = |usual: f64| (nodes as f64 / usual).max(1.0);
         Self {
             block_gap: self.block_gap.mul_f64(times(11.0)),
+            gather: self.gather,
             view: self.view.mul_f64(times(25.0)),
         }
     }
@@ -75,19 +83,14 @@ impl Timeouts {
         if entries >= LOADED_ENTRIES { self.block_gap * 5 / 2 } else { self.block_gap }
     }
 
-    /// How long a leader waits for work in an urgent view.
-    pub(crate) fn urgent_proposal(&self) -> Duration {
-        self.block_gap * 2
-    }
-
     /// The least that the pacemaker's short timeout can be. It covers the scheduling delays and slow
     /// syncs of a host that is otherwise quick.
     pub(crate) fn shortest(&self) -> Duration {
-        self.view / 8 + self.urgent_proposal() * 2
+        self.view / 8 + self.block_gap * 4
     }
 
-    /// How long a leader waits for work in a view that is not urgent, before it proposes an empty block.
-    pub(crate) fn idle_proposal(&self) -> Duration {
-        self.view.mul_f64(0.7)
+    /// The short timeout until enough views have been timed.
+    pub(crate) fn unmeasured(&self) -> Duration {
+        self.view / 4
     }
 }

@@ -46,6 +46,13 @@ impl Applied {
     }
 }
 
+/// What a new block builds on.
+pub(crate) struct Ancestry {
+    pub height: u64,
+    /// The ancestors that the app may not have applied, oldest first.
+    pub pending: Arc<[Arc<Block>]>,
+}
+
 /// How the last request for history went.
 #[derive(Default)]
 struct Download {
@@ -71,8 +78,27 @@ impl BlockFollower {
         self.tasks.blocking(move || Ok(app.may_vote())).await
     }
 
+    /// Waits until the node has caught up, and holds all ancestors of a block that builds on `parent`.
+    pub async fn ancestry(&self, parent: Digest) -> Result<Ancestry, Error> {
+        let Self { app, blocks, .. } = self;
+        self.catch_up().await;
+        let (genesis, applied) = (blocks.committee.genesis(), app.height());
+        let is_applied =
+            |name: &Digest| blocks.store.header(name).is_some_and(|h| h.height <= applied);
+        let mut pending = Vec::new();
+        let mut next = parent;
+        while next != genesis && !is_applied(&next) {
+            let block = blocks.fetch(next).await?;
+            next = block.header().parent;
+            pending.push(block);
+        }
+        pending.reverse();
+        let height = blocks.store.header(&parent).map_or(0, |header| header.height) + 1;
+        Ok(Ancestry { height, pending: pending.into() })
+    }
+
     /// Waits until every block now known to be final is stored, and the app is not far behind.
-    pub async fn catch_up(&self) {
+    async fn catch_up(&self) {
         let final_view = self.certificates.final_view();
         let is_close = |applied: &mut Applied| {
             let tip = self.blocks.store.tip();

@@ -66,6 +66,10 @@ impl Guard {
         self.sealed_by.get_or_init(|| view);
     }
 
+    pub fn bound(&self) -> u64 {
+        self.bound
+    }
+
     /// Whether the node has forgotten no vote in `view`.
     pub fn may_vote(&self, view: u64) -> bool {
         view > self.bound

@@ -1,5 +1,7 @@
 //! How a node's board is doing.
 
+use std::time::Duration;
+
 use parmix_api::traffic::Received;
 use parmix_protocol::chain::NodeId;
 
@@ -29,12 +31,14 @@ pub struct Health {
     pub view: u64,
     /// The height of the last block given to the app.
     pub height: u64,
+    /// If the board makes no block because none is needed: how long ago a quorum's heartbeats showed that.
+    pub last_seen_resting: Option<Duration>,
     /// The bytes received from other nodes since the start, but for the app's own gossip.
     pub received: Received,
     /// The other nodes that have sent nothing for some seconds.
     pub unheard: Vec<NodeId>,
     /// The other nodes that have sent no vote for some seconds. A node that takes part repeats its
-    /// last vote while the board stands still.
+    /// last vote while the board is stuck, and says that it has nothing to vote on while the board rests.
     pub not_voting: Vec<NodeId>,
     /// The nodes that have lost their journals, if they are so many that none of them can vote again.
     pub stranded: Vec<NodeId>,

@@ -24,7 +24,7 @@ use crate::{
     follow::BlockFollower,
     guard::{EMPTY_VIEWS, Guard, Mark, peers_needed},
     health::Mode,
-    links::{Channel, Links},
+    links::Links,
     message::{Control, Status},
     tasks::Tasks,
     votes::{Certificates, Keys, Vote},
@@ -153,20 +153,14 @@ impl Joiner {
         Ok(guard)
     }
 
-    /// While the guard keeps the node silent, shows the others its latest certificates.
-    ///
-    /// The engine repeats a certificate only along with a vote. A silent node may be the only one to
-    /// hold the last certificate, and those who missed it would never leave the view before.
-    pub async fn show_certificates(self: Arc<Self>, guard: Arc<Guard>) -> Result<(), Error> {
+    /// While the guard keeps the node silent, tells it of the seal. Then writes the mark, if that was put off.
+    pub async fn wait_out_silence(self: Arc<Self>, guard: Arc<Guard>) -> Result<(), Error> {
         while !self.may_vote_after(self.certificates.view()) {
             if self.follower.app.is_sealed() {
                 // This is read second, so it is at least the seal's view.
                 guard.note_seal(self.follower.stored_view());
             }
             self.tasks.sleep(self.backoff.base()).await;
-            for certificate in self.certificates.encoded().into_iter().flatten() {
-                self.links.send(self.links.others(), Channel::Certificates, certificate.into());
-            }
         }
         let unwritten = self.state.lock().unwritten_bound.take();
         if unwritten.is_some() { self.set_mark(unwritten).await } else { Ok(()) }

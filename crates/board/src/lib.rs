@@ -18,6 +18,8 @@
 //! skipped, and all later blocks descend from it. This safety does not depend on timing. Progress
 //! does: it needs a view with an honest leader, in which a quorum's messages beat the timeout.
 //!
+//! A view's timer starts only when a block is due, so a board with nothing to say stays in one view.
+//!
 //! # The modules
 //!
 //! Each uses only those below it.
@@ -28,16 +30,18 @@
 //! | `port` | shares one TCP port between the boards of several rounds |
 //! | `replica` | puts the parts together, and routes messages to them |
 //! | `join` | decides when a node that has just started may vote |
+//! | `demand` | decides when this node has work for a block |
+//! | `heartbeat` | shows that a quiet board is well, and carries along nodes that are behind |
 //! | `engine` | runs Simplex, and answers its requests to build and check blocks |
 //! | `follow` | turns finalizations into stored blocks, and gives those to the [`App`] |
 //! | `compact` | sends a large block as the digests of entries that gossip has already spread |
 //! | `blocks` | fetches blocks from peers, and serves them |
-//! | `pacemaker`, `reputation` | give up early on a view whose leader is slow, or has failed before |
+//! | `pacemaker`, `reputation` | let a view rest until a block is due, and give up on a leader that is slow or has failed before |
 //! | `votes` | keys, votes and certificates |
 //! | `guard` | keeps a node that lost its vote journal from contradicting itself |
 //! | `store` | keeps each block once, in one file |
 //! | `links` | bounds what each peer can cost |
-//! | `backoff` | lengthens the engine's own timeout while views are slow |
+//! | `backoff` | lengthens the timeout while views are slow |
 
 mod app;
 mod backoff;
@@ -48,11 +52,13 @@ mod config;
 #[cfg(test)]
 #[path = "../tests/support/counter.rs"]
 mod counter;
+mod demand;
 mod engine;
 mod error;
 mod follow;
 mod guard;
 mod health;
+mod heartbeat;
 mod join;
 #[cfg(feature = "lab")]
 pub mod lab;
@@ -74,7 +80,7 @@ mod watched;
 #[cfg(test)]
 extern crate self as parmix_board;
 
-pub use app::{App, Proposal, Verdict};
+pub use app::{App, Proposal, Verdict, Work};
 pub use board::{Board, has_journal, init_journal};
 pub use config::{Config, Timeouts};
 pub use error::Error;

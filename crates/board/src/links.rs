@@ -213,6 +213,13 @@ impl Links {
         }
     }
 
+    /// Notes that a peer is ready to vote and has nothing to vote on, which counts as voting.
+    pub fn note_no_vote_owed(&self, node: NodeId) {
+        if let Some(peer) = self.peers.get(node.index()) {
+            *peer.voted.lock() = self.tasks.now();
+        }
+    }
+
     pub fn heard_within(&self, node: NodeId, limit: Duration) -> bool {
         let heard = self.peers.get(node.index()).and_then(|peer| *peer.heard.lock());
         heard.is_some_and(|then| self.tasks.since(then) < limit)

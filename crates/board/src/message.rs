@@ -19,6 +19,20 @@ pub(crate) enum Control {
     WantBlock(Digest),
     /// Asks for a [`History`] from this height on.
     WantHistory(u64),
+    Heartbeat(Heartbeat),
+}
+
+/// Where a node stands whose engine runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Heartbeat {
+    /// The view that it is in.
+    pub view: u64,
+    /// The view of the latest block that it knows to be final.
+    pub final_view: u64,
+    /// Whether it waits for a block in its view.
+    pub is_due: bool,
+    /// It cannot vote up to this view, in which it may have forgotten a vote.
+    pub silent_through: u64,
 }
 
 /// What a node knows, for one that has just started.

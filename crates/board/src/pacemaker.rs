@@ -1,43 +1,41 @@
-//! The pacemaker: when to give up on a view sooner than the engine's own timeout would.
+//! The pacemaker: when a view's timer starts, and when it runs out.
 //!
-//! An idle leader waits most of a second for work, so that timeout cannot be short. But members wait
-//! while it runs. So a view is *urgent* if it closely follows a block with several entries or a
-//! leader's failure, if its leader is on trial, or around the opening. Its leader then proposes at once,
-//! with or without work, and the others vote to nullify it:
+//! A view *rests* until a block is due in it. No timer runs meanwhile, so a board with nothing to say
+//! casts no vote and makes no block. PBFT times its views the same way. A block becomes due when:
+//!
+//! - this node has work for one ([`crate::demand`]). Gossip brings the leader the same work;
+//! - the leader proposes one; or
+//! - more peers are busy with the view than can be faulty.
+//!
+//! Liars can therefore end only the views that they lead, and cannot put off a block by saying nothing.
+//! Once a block is due, the node votes to nullify the view after:
 //!
 //! | when | after |
 //! |---|---|
-//! | the leader's reputation says to skip it (in any view) | no wait |
-//! | the view is urgent, and the leader has not voted in it or in the one before | a third of the short timeout |
-//! | the view is urgent | the short timeout: three times what views have lately taken |
-//! | the leader has proposed, in a view that is not urgent | the short timeout, from the proposal |
-//! | the view is not urgent, and the leader has not voted for the last block or since | the short timeout |
+//! | the leader's reputation says to skip it | no wait |
+//! | the leader has given no sign of life in this view or the one before | a third of the timeout |
+//! | otherwise | the timeout: three times what views have lately taken |
 //!
-//! Voting to nullify is always safe. For liveness, the short timeout doubles whenever more leaders
-//! fail than can be faulty, and once it reaches the engine's timeout only that one applies.
+//! Voting to nullify is always safe. For liveness, the timeout doubles whenever more leaders fail than
+//! can be faulty. Once it reaches [`Timeouts::view`], [`Backoff`] lengthens it further.
 
 use std::{
-    future::pending,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use parking_lot::Mutex;
+use parmix_crypto::Digest;
 use parmix_protocol::chain::NodeId;
 
 use crate::{
+    backoff::Backoff,
     config::Timeouts,
-    guard::EMPTY_VIEWS,
     reputation::{Reputation, Treatment},
     tasks::Tasks,
     votes::Keys,
+    watched::Watched,
 };
 
-/// A block with this many entries shows that more are likely to be waiting. A lone entry does not, so
-/// a trickle of ballots is not followed by empty blocks.
-const BUSY_ENTRIES: u32 = 2;
-/// This close to the opening, every block makes the next views urgent, since a rush may begin at any moment.
-const OPENING: Duration = Duration::from_secs(1);
 /// The short timeout is this many times the measured length of a view.
 const MARGIN: u32 = 3;
 const MOST_GROWTH: f64 = 16.0;
@@ -47,189 +45,311 @@ const DECAY: f64 = 0.98;
 pub(crate) struct Pacemaker {
     keys: Arc<Keys>,
     timeouts: Timeouts,
+    backoff: Arc<Backoff>,
     tasks: Tasks,
-    state: Mutex<State>,
+    state: Watched<State>,
+}
+
+/// Why a view no longer rests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cause {
+    /// This node has work for a block.
+    Work,
+    /// The leader has proposed a block.
+    Proposal,
+    /// More peers are busy with the view than can be faulty.
+    Peers,
+    /// The view is to be nullified at once, which is not its leader's fault.
+    Skip,
+}
+
+/// Where the engine stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Position {
+    pub view: u64,
+    pub entered: SystemTime,
+    /// The latest block that has a certificate, which the next one will build on.
+    pub tip: Option<Tip>,
+    /// Since when, and why, the view no longer rests.
+    pub due: Option<(SystemTime, Cause)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Tip {
+    pub view: u64,
+    pub digest: Digest,
+    pub entries: u32,
+    /// When this node made it or first heard of it.
+    pub proposed: SystemTime,
 }
 
 struct State {
-    /// The view that the engine is in, and since when.
-    view: u64,
-    entered: SystemTime,
-    /// Whether the engine has been told to give up on it.
-    expired: bool,
-    /// The views up to this one are urgent.
-    urgent_through: u64,
-    /// The latest view that ended with a block.
-    last_block: u64,
+    position: Position,
+    /// When the engine was last told to give up on the view.
+    expired: Option<SystemTime>,
+    /// When the view's block was proposed.
+    proposed: Option<SystemTime>,
+    /// The latest view that ended with a block that has entries.
+    last_entries: u64,
     /// What the short timeout is multiplied by, at least 1.
     growth: f64,
     reputation: Reputation,
     peers: Vec<Peer>,
 }
 
-#[derive(Clone, Copy)]
+/// What a peer has said. None of it is checked.
+#[derive(Clone, Copy, Default)]
 struct Peer {
-    /// The view of its latest vote, unchecked.
-    voted_in: u64,
-    /// When its first vote in that view came. A leader's first vote is its proposal.
-    voted_at: SystemTime,
-    /// How long the last view took in which this peer led and got a block, but for waiting for work.
+    /// The latest view that it has been seen in.
+    alive_in: u64,
+    /// The latest view in which it has voted, or has said that a block is due.
+    busy_in: u64,
+    /// The latest view in which it has voted to notarize a block. A leader's such vote is its proposal.
+    notarized_in: u64,
+    /// How long the last view in which it led and got a block took, from when that block was due.
     view_took: Option<Duration>,
 }
 
 impl Pacemaker {
-    pub fn new(keys: Arc<Keys>, me: NodeId, timeouts: Timeouts, tasks: Tasks) -> Self {
+    pub fn new(
+        keys: Arc<Keys>,
+        me: NodeId,
+        timeouts: Timeouts,
+        backoff: Arc<Backoff>,
+        tasks: Tasks,
+    ) -> Self {
         let nodes = keys.in_order().len();
         // A node does not receive its own votes, and is never absent to itself.
         let peer = |node| Peer {
-            voted_in: if node == me.index() { u64::MAX } else { 0 },
-            voted_at: tasks.now(),
-            view_took: None,
+            alive_in: if node == me.index() { u64::MAX } else { 0 },
+            ..Peer::default()
         };
         let state = State {
-            view: 1,
-            entered: tasks.now(),
-            expired: false,
-            urgent_through: 0,
-            last_block: 0,
+            position: Position { view: 1, entered: tasks.now(), tip: None, due: None },
+            expired: None,
+            proposed: None,
+            last_entries: 0,
             growth: 1.0,
             reputation: Reputation::new(nodes),
             peers: (0..nodes).map(peer).collect(),
         };
-        Self { keys, timeouts, tasks, state: Mutex::new(state) }
+        Self { keys, timeouts, backoff, tasks, state: Watched::new(state) }
     }
 
-    /// How long this node may wait for work before it proposes in `view`.
-    pub fn proposal_delay(&self, view: u64, from_opening: Duration) -> Duration {
-        let state = self.state.lock();
-        // The leader hurries for one view more than it knows to be urgent, in case the voters have seen a later
-        // cause of urgency.
-        let is_urgent = view <= state.urgent_through + 1
-            || from_opening < OPENING + self.timeouts.idle_proposal()
-            || self.treatment(&state, view) != Treatment::Usual;
-        if is_urgent { self.timeouts.urgent_proposal() } else { self.timeouts.idle_proposal() }
+    pub fn position(&self) -> Position {
+        self.state.with(|state| state.position)
     }
 
-    pub fn note_vote(&self, from: NodeId, view: u64) {
-        if let Some(peer) = self.state.lock().peers.get_mut(from.index())
-            && view > peer.voted_in
-        {
-            (peer.voted_in, peer.voted_at) = (view, self.tasks.now());
-        }
+    /// How many nodes may be faulty.
+    pub fn tolerated(&self) -> usize {
+        self.state.with(|state| state.reputation.tolerated())
+    }
+
+    /// Waits until the engine is in a view that rests.
+    pub async fn resting(&self) -> Position {
+        self.state.until(|state| state.position.due.is_none().then_some(state.position)).await
+    }
+
+    pub async fn moved_from(&self, position: Position) {
+        self.state.until_true(|state| state.position != position).await;
+    }
+
+    /// Waits until this node should propose in `view`, which it leads. That may be never.
+    pub async fn time_to_propose(&self, view: u64) {
+        let is_time = |state: &mut State| {
+            let Position { view: current, due, .. } = state.position;
+            let is_due = current == view && due.is_some_and(|(_, cause)| cause != Cause::Skip);
+            is_due || current > view
+        };
+        self.state.until_true(is_time).await;
+    }
+
+    /// Whether the leader of `view` has failed lately, and gets no chance in it.
+    pub fn is_skipped(&self, view: u64) -> bool {
+        self.state.with(|state| self.treatment(state, view) == Treatment::Skip)
+    }
+
+    /// Whether so few views have passed since a block with entries that they may all have had faulty leaders.
+    pub fn follows_entries(&self, view: u64) -> bool {
+        self.state.with(|state| view <= state.last_entries + state.reputation.tolerated() as u64)
+    }
+
+    /// Ends the rest of `view`, if the engine is still in it.
+    pub fn make_due(&self, view: u64, cause: Cause) {
+        self.state.update(|state| {
+            if state.position.view == view {
+                self.start_timer(state, cause);
+            }
+        });
+    }
+
+    /// Notes that this node is making the block of `view`.
+    pub fn note_own_proposal(&self, view: u64) {
+        self.state.with(|state| {
+            if state.position.view == view {
+                state.proposed = Some(self.tasks.now());
+            }
+        });
+    }
+
+    pub fn note_vote(&self, from: NodeId, view: u64, notarizes: bool) {
+        self.note_peer(from, |peer| {
+            peer.alive_in = peer.alive_in.max(view);
+            peer.busy_in = peer.busy_in.max(view);
+            if notarizes {
+                peer.notarized_in = peer.notarized_in.max(view);
+            }
+        });
+    }
+
+    pub fn note_heartbeat(&self, from: NodeId, view: u64, is_due: bool) {
+        self.note_peer(from, |peer| {
+            peer.alive_in = peer.alive_in.max(view);
+            if is_due {
+                peer.busy_in = peer.busy_in.max(view);
+            }
+        });
     }
 
     /// Notes that the engine has left `view` with a block of so many entries.
-    pub fn note_block(&self, view: u64, entries: u32, from_opening: Duration) {
-        let state = &mut *self.state.lock();
-        if view < state.view {
-            return;
-        }
-        let leader = self.keys.leader(view);
-        let (is_urgent, took) = (self.is_urgent(state), self.tasks.since(state.entered));
-        if view == state.view
-            && let Some(peer) = state.peers.get_mut(leader.index())
-        {
-            // Where the leader may have waited for work, only the half after its proposal can be timed.
-            let timed_half = (peer.voted_in == view).then(|| self.tasks.since(peer.voted_at));
-            let estimate = timed_half.map(|half| half.saturating_mul(2).min(took));
-            peer.view_took = if is_urgent { Some(took) } else { estimate.or(peer.view_took) };
-        }
-        state.reputation.note_success(leader);
-        state.last_block = view;
-        state.growth = (state.growth * DECAY).max(1.0);
-        if entries >= BUSY_ENTRIES || from_opening < OPENING {
-            state.make_urgent_after(view);
-        }
-        state.enter(view + 1, self.tasks.now());
-    }
-
-    /// Notes that `view` was nullified. That counts against its leader even if it also has a block.
-    pub fn note_nullified(&self, view: u64) {
-        let state = &mut *self.state.lock();
-        let (leader, skipped) =
-            (self.keys.leader(view), self.treatment(state, view) == Treatment::Skip);
-        if !skipped {
-            tracing::debug!(view, %leader, "a leader failed");
-            state.make_urgent_after(view);
-            if state.reputation.note_failure(leader, view) {
-                state.growth = (state.growth * 2.0).min(MOST_GROWTH);
+    pub fn note_block(&self, view: u64, digest: Digest, entries: u32) {
+        self.state.update(|state| {
+            let Position { view: current, tip, due, .. } = state.position;
+            if tip.is_some_and(|tip| tip.view >= view) {
+                return;
             }
-        }
-        state.enter(view + 1, self.tasks.now());
+            let proposed = state.proposed.filter(|_| view == current);
+            let proposed = proposed.unwrap_or(self.tasks.now());
+            state.position.tip = Some(Tip { view, digest, entries, proposed });
+            if entries > 0 {
+                state.last_entries = view;
+            }
+            if view < current {
+                return;
+            }
+            let leader = self.keys.leader(view);
+            if let Some((since, _)) = due.filter(|_| view == current)
+                && let Some(peer) = state.peers.get_mut(leader.index())
+            {
+                peer.view_took = Some(self.tasks.since(since));
+            }
+            state.reputation.note_success(leader);
+            state.growth = (state.growth * DECAY).max(1.0);
+            self.enter(state, view + 1);
+        });
     }
 
-    /// Returns when the engine should give up on its view, at most once for each view.
+    /// Notes that `view` was nullified.
+    pub fn note_nullified(&self, view: u64) {
+        self.state.update(|state| {
+            let Position { view: current, tip, due, .. } = state.position;
+            // A leader has failed only if it owed a block. One that came too late counts against it too.
+            let was_owed =
+                view == current && matches!(due, Some((_, Cause::Work | Cause::Proposal)));
+            let was_late = tip.is_some_and(|tip| tip.view == view);
+            if (was_owed || was_late) && self.treatment(state, view) != Treatment::Skip {
+                let leader = self.keys.leader(view);
+                tracing::debug!(view, %leader, "a leader failed");
+                if state.reputation.note_failure(leader, view) {
+                    state.growth = (state.growth * 2.0).min(MOST_GROWTH);
+                }
+            }
+            self.enter(state, view + 1);
+        });
+    }
+
+    /// Returns when the engine should give up on its view.
     pub async fn expired(self: Arc<Self>) {
         loop {
-            let left = {
-                let mut state = self.state.lock();
-                let limit = self.limit(&state).filter(|_| !state.expired);
-                let left = limit.map(|limit| limit.saturating_sub(self.tasks.since(state.entered)));
-                state.expired |= left == Some(Duration::ZERO);
-                left
-            };
-            match left {
-                Some(Duration::ZERO) => return,
-                // A vote from the leader may lengthen the limit meanwhile.
-                Some(left) => self.tasks.sleep(left).await,
-                // The engine asks again after each message, such as the leader's proposal.
-                None => pending().await,
+            let left = self.state.until(|state| self.time_left(state)).await;
+            if left.is_zero() {
+                self.state.with(|state| state.expired = Some(self.tasks.now()));
+                return;
             }
+            // A sign of life from the leader may lengthen the limit meanwhile. If the view ends, the
+            // engine asks anew.
+            self.tasks.sleep(left).await;
         }
     }
 
-    /// How long the current view may take, unless that is left to the engine.
-    fn limit(&self, state: &State) -> Option<Duration> {
-        if self.treatment(state, state.view) == Treatment::Skip {
-            return Some(Duration::ZERO);
-        }
-        let leader = state.peers.get(self.keys.leader(state.view).index())?;
-        let Some(short) = self.short_timeout(state) else {
-            let is_gone = self.is_urgent(state) && leader.voted_in < state.view - 1;
-            return is_gone.then(|| self.timeouts.shortest().mul_f64(state.growth) / MARGIN);
+    /// `None` while the view rests.
+    fn time_left(&self, state: &State) -> Option<Duration> {
+        let (due, cause) = state.position.due?;
+        let (since, limit) = match state.expired {
+            // The engine has no timer of its own, so it is told again in case it was in another view.
+            Some(expired) => (expired, self.backoff.current()),
+            None if cause == Cause::Skip => (due, Duration::ZERO),
+            None => (due, self.limit(state)),
         };
-        if !self.is_urgent(state) {
-            if leader.voted_in < state.last_block {
-                return Some(short);
-            }
-            let waited = leader.voted_at.duration_since(state.entered).unwrap_or_default();
-            return (leader.voted_in == state.view).then_some(waited + short);
+        Some(limit.saturating_sub(self.tasks.since(since)))
+    }
+
+    /// How long the current view may take once its block is due.
+    fn limit(&self, state: &State) -> Duration {
+        let view = state.position.view;
+        if self.treatment(state, view) == Treatment::Skip {
+            return Duration::ZERO;
         }
-        Some(if leader.voted_in < state.view - 1 { short / MARGIN } else { short })
+        let timeout = self.short_timeout(state).unwrap_or_else(|| self.backoff.current());
+        let leader = state.peers.get(self.keys.leader(view).index());
+        let is_absent = leader.is_some_and(|leader| leader.alive_in < view - 1);
+        if is_absent { timeout / MARGIN } else { timeout }
     }
 
     fn short_timeout(&self, state: &State) -> Option<Duration> {
         // Faulty leaders can stretch their own views, so the longest are left out.
         let mut times: Vec<_> = state.peers.iter().filter_map(|peer| peer.view_took).collect();
         times.sort_unstable();
-        let usual = self.timeouts.view.min(*times.iter().nth_back(state.reputation.tolerated())?);
-        let short = (usual * MARGIN).max(self.timeouts.shortest()).mul_f64(state.growth);
-        (short < self.timeouts.view).then_some(short)
-    }
-
-    fn is_urgent(&self, state: &State) -> bool {
-        state.view <= state.urgent_through || self.treatment(state, state.view) == Treatment::Trial
+        let usual = times.iter().nth_back(state.reputation.tolerated());
+        let measured = usual.map(|usual| self.timeouts.view.min(*usual) * MARGIN);
+        let short = measured.unwrap_or(self.timeouts.unmeasured()).max(self.timeouts.shortest());
+        Some(short.mul_f64(state.growth)).filter(|short| *short < self.timeouts.view)
     }
 
     fn treatment(&self, state: &State, view: u64) -> Treatment {
-        if view <= EMPTY_VIEWS {
-            return Treatment::Skip;
-        }
         state.reputation.treatment(self.keys.leader(view), view)
     }
-}
 
-impl State {
-    fn enter(&mut self, view: u64, now: SystemTime) {
-        if view > self.view {
-            (self.view, self.entered, self.expired) = (view, now, false);
+    fn note_peer(&self, from: NodeId, change: impl FnOnce(&mut Peer)) {
+        let has_woken = self.state.with(|state| {
+            let rested = state.position.due.is_none();
+            state.peers.get_mut(from.index()).map(change);
+            self.follow_peers(state);
+            rested && state.position.due.is_some()
+        });
+        if has_woken {
+            self.state.wake();
         }
     }
 
-    /// Makes the views after `view` urgent, up to one that must have an honest leader. Faulty leaders could
-    /// otherwise end the urgency with empty blocks.
-    fn make_urgent_after(&mut self, view: u64) {
-        let through = view + self.reputation.tolerated() as u64 + 1;
-        self.urgent_through = self.urgent_through.max(through);
+    /// Ends the view's rest if what peers have said calls for that.
+    fn follow_peers(&self, state: &mut State) {
+        let view = state.position.view;
+        let leader = state.peers.get(self.keys.leader(view).index());
+        if leader.is_some_and(|leader| leader.notarized_in >= view) {
+            state.proposed.get_or_insert_with(|| self.tasks.now());
+            self.start_timer(state, Cause::Proposal);
+        }
+        // At least one of so many peers is honest, and knows of work that has not reached this node.
+        let busy = state.peers.iter().filter(|peer| peer.busy_in >= view).count();
+        if busy > state.reputation.tolerated() {
+            self.start_timer(state, Cause::Peers);
+        }
+    }
+
+    fn start_timer(&self, state: &mut State, cause: Cause) {
+        if state.position.due.is_none() {
+            state.position.due = Some((self.tasks.now(), cause));
+            self.backoff.begin(state.position.view, self.tasks.now());
+        }
+    }
+
+    fn enter(&self, state: &mut State, view: u64) {
+        if view > state.position.view {
+            let tip = state.position.tip;
+            state.position = Position { view, entered: self.tasks.now(), tip, due: None };
+            (state.expired, state.proposed) = (None, None);
+            self.follow_peers(state);
+        }
     }
 }

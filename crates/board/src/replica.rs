@@ -19,11 +19,13 @@ use crate::{
     blocks::Blocks,
     compact::CompactBlocks,
     config::Config,
+    demand::Demand,
     engine::{self, AppCalls, Automaton, Context, Environment, Network},
     error::Error,
     follow::BlockFollower,
     guard::{Mark, fewest_peers},
     health::{Health, Mode},
+    heartbeat::Heartbeats,
     join::Joiner,
     links::{Channel, Links, Transport},
     message::Control,
@@ -62,6 +64,8 @@ pub(crate) struct Replica {
     network: Arc<Network>,
     compact: Arc<CompactBlocks>,
     pacemaker: Arc<Pacemaker>,
+    heartbeats: Arc<Heartbeats>,
+    demand: Arc<Demand>,
 }
 
 impl Replica {
@@ -103,7 +107,20 @@ impl Replica {
             guard: Default::default(),
             state: Default::default(),
         });
-        let pacemaker = Arc::new(Pacemaker::new(keys.clone(), config.me, timeouts, tasks.clone()));
+        let pacemaker = Arc::new(Pacemaker::new(
+            keys.clone(),
+            config.me,
+            timeouts,
+            backoff.clone(),
+            tasks.clone(),
+        ));
+        let heartbeats = Arc::new(Heartbeats::new(
+            links.clone(),
+            certificates.clone(),
+            pacemaker.clone(),
+            work.clone(),
+            tasks.clone(),
+        ));
         let compact = Arc::new(CompactBlocks::new(
             app.clone(),
             keys.clone(),
@@ -112,6 +129,13 @@ impl Replica {
         ));
         let network = Arc::new(Network::new(keys, links.clone()));
         let calls = AppCalls::new(app.clone(), config, tasks.clone());
+        let demand = Arc::new(Demand {
+            app: calls.clone(),
+            follower: follower.clone(),
+            pacemaker: pacemaker.clone(),
+            heartbeats: heartbeats.clone(),
+            timeouts,
+        });
         let automaton = Automaton::new(
             calls,
             follower.clone(),
@@ -134,6 +158,8 @@ impl Replica {
             network,
             compact,
             pacemaker,
+            heartbeats,
+            demand,
         })
     }
 
@@ -145,7 +171,9 @@ impl Replica {
             Context::new(context, journal, self.backoff.clone(), self.pacemaker.clone());
         let take_part = async {
             let guard = self.joiner.join(&mut context).await?;
-            self.tasks.spawn(self.joiner.clone().show_certificates(guard.clone()));
+            self.tasks.spawn(self.joiner.clone().wait_out_silence(guard.clone()));
+            self.tasks.spawn(self.heartbeats.clone().send(guard.clone()));
+            self.tasks.spawn(self.demand.clone().watch());
             Err::<Infallible, _>(engine::run(context, self.automaton.clone(), guard).await)
         };
         tokio::select! {
@@ -163,7 +191,11 @@ impl Replica {
             Channel::Votes => {
                 self.joiner.note_vote(from, &bytes);
                 if let Ok(vote) = Vote::decode(bytes.clone()) {
-                    self.pacemaker.note_vote(from, vote.view().get());
+                    self.pacemaker.note_vote(
+                        from,
+                        vote.view().get(),
+                        matches!(vote, Vote::Notarize(_)),
+                    );
                 }
                 self.network.deliver(from, channel, bytes);
             }
@@ -175,6 +207,7 @@ impl Replica {
                 Ok(Control::Status(status)) => self.joiner.note_status(from, status),
                 Ok(Control::WantBlock(digest)) => self.blocks.serve_block(from, digest),
                 Ok(Control::WantHistory(height)) => self.blocks.serve_history(from, height),
+                Ok(Control::Heartbeat(heartbeat)) => self.heartbeats.hear(from, heartbeat),
                 Err(error) => tracing::debug!(%from, %error, "ignoring a malformed message"),
             },
             Channel::Blocks => self.blocks.receive_block(from, bytes),
@@ -203,6 +236,7 @@ impl Replica {
             mode,
             view,
             height: applied.height,
+            last_seen_resting: self.heartbeats.last_seen_resting(),
             received: self.links.received(),
             unheard,
             not_voting,

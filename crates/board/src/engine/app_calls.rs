@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use tokio::sync::Mutex;
@@ -16,7 +16,6 @@ use crate::{app::App, config::Config, error::Error, tasks::Tasks};
 pub(crate) struct AppCalls {
     app: Arc<dyn App>,
     clock_offset_ms: Arc<AtomicI64>,
-    opens_ms: u64,
     tasks: Tasks,
     /// Keeps the work of abandoned views from piling up in the app.
     one_at_a_time: Arc<Mutex<()>>,
@@ -24,19 +23,14 @@ pub(crate) struct AppCalls {
 
 impl AppCalls {
     pub fn new(app: Arc<dyn App>, config: &Config, tasks: Tasks) -> Self {
-        let (clock_offset_ms, opens_ms) = (config.clock_offset_ms.clone(), config.opens_ms);
-        Self { app, clock_offset_ms, opens_ms, tasks, one_at_a_time: Arc::default() }
+        let clock_offset_ms = config.clock_offset_ms.clone();
+        Self { app, clock_offset_ms, tasks, one_at_a_time: Arc::default() }
     }
 
     /// The time that the app is told.
     pub fn now_ms(&self) -> u64 {
         let now = self.tasks.now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         (now.as_millis() as u64).saturating_add_signed(self.clock_offset_ms.load(Relaxed))
-    }
-
-    /// How far that time is from the opening, before or after.
-    pub fn time_from_opening(&self) -> Duration {
-        Duration::from_millis(self.now_ms().abs_diff(self.opens_ms))
     }
 
     /// Runs `call` with the app and the time.

@@ -3,10 +3,7 @@
 //! A block is on this node's disk before any vote for it leaves, so a block with a quorum's votes
 //! outlives the loss of any minority of disks.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -19,7 +16,6 @@ use commonware_consensus::{
 };
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::channel::oneshot;
-use parking_lot::Mutex;
 use parmix_crypto::Digest;
 use parmix_protocol::chain::{Block, Verdict};
 
@@ -28,15 +24,12 @@ use crate::{
     compact::CompactBlocks,
     config::Timeouts,
     error::Error,
-    follow::BlockFollower,
+    follow::{Ancestry, BlockFollower},
     pacemaker::Pacemaker,
     votes::{AnyCertificate, Payload, Scheme, digest, payload},
 };
 
 type Request = types::Context<Payload, PublicKey>;
-
-/// How often a leader looks for work that nobody woke it for, such as a deadline that has passed.
-const WORK_POLL: Duration = Duration::from_millis(50);
 
 /// The engine's name for the application whose blocks it orders.
 #[derive(Clone)]
@@ -47,15 +40,6 @@ pub(crate) struct Automaton {
     compact: Arc<CompactBlocks>,
     pacemaker: Arc<Pacemaker>,
     timeouts: Timeouts,
-    /// When the latest block was built or arrived.
-    last_block: Arc<Mutex<SystemTime>>,
-}
-
-/// What a new block builds on.
-struct Ancestry {
-    height: u64,
-    /// The ancestors that the app may not have applied, oldest first.
-    pending: Arc<[Arc<Block>]>,
 }
 
 impl Automaton {
@@ -67,26 +51,14 @@ impl Automaton {
         pacemaker: Arc<Pacemaker>,
         timeouts: Timeouts,
     ) -> Self {
-        let last_block = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
-        Self { app, follower, network, compact, pacemaker, timeouts, last_block }
+        Self { app, follower, network, compact, pacemaker, timeouts }
     }
 
     async fn build(self, view: u64, parent: Digest) -> Result<Option<Payload>, Error> {
-        let BlockFollower { blocks, tasks, work, .. } = &*self.follower;
-        let began = tasks.now();
-        let Ancestry { height, pending } = self.ancestry(parent).await?;
-        let since_last = tasks.since(*self.last_block.lock());
-        let parent_entries = blocks.store.header(&parent).map_or(0, |header| header.count);
-        tasks.sleep(self.timeouts.gap_after(parent_entries).saturating_sub(since_last)).await;
-        let longest_wait = self.pacemaker.proposal_delay(view, self.app.time_from_opening());
-        while let Some(left) = longest_wait.checked_sub(tasks.since(began)) {
-            let pending = pending.clone();
-            if self.app.call(move |app, now_ms| app.has_work(&pending, now_ms)).await? {
-                break;
-            }
-            tasks.within(left.min(WORK_POLL), work.notified()).await;
-        }
-        *self.last_block.lock() = tasks.now();
+        let blocks = &self.follower.blocks;
+        self.pacemaker.time_to_propose(view).await;
+        let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
+        self.pacemaker.note_own_proposal(view);
         let compact = self.compact.clone();
         let block = self.app.call(move |app, now_ms| {
             let content = app.propose(&pending, now_ms);
@@ -107,9 +79,8 @@ impl Automaton {
 
     async fn check(self, view: u64, parent: Digest, name: Digest) -> Result<Option<bool>, Error> {
         let BlockFollower { blocks, tasks, .. } = &*self.follower;
-        *self.last_block.lock() = tasks.now();
         let block = blocks.wait_for(name).await?;
-        let Ancestry { height, pending } = self.ancestry(parent).await?;
+        let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
         let header = block.header();
         if (header.height, header.view, header.parent) != (height, view, parent) {
             return Ok(Some(false));
@@ -131,24 +102,6 @@ impl Automaton {
         }
     }
 
-    async fn ancestry(&self, parent: Digest) -> Result<Ancestry, Error> {
-        let BlockFollower { app, blocks, .. } = &*self.follower;
-        self.follower.catch_up().await;
-        let (genesis, applied) = (blocks.committee.genesis(), app.height());
-        let is_applied =
-            |name: &Digest| blocks.store.header(name).is_some_and(|h| h.height <= applied);
-        let mut pending = Vec::new();
-        let mut next = parent;
-        while next != genesis && !is_applied(&next) {
-            let block = blocks.fetch(next).await?;
-            next = block.header().parent;
-            pending.push(block);
-        }
-        pending.reverse();
-        let height = blocks.store.header(&parent).map_or(0, |header| header.height) + 1;
-        Ok(Ancestry { height, pending: pending.into() })
-    }
-
     /// Keeps the pacemaker in the same view as the engine.
     fn tell_pacemaker(&self, activity: &Activity<Scheme, Payload>) {
         let proposal = match activity {
@@ -159,7 +112,7 @@ impl Automaton {
         };
         let header = self.follower.blocks.store.header(&digest(proposal.payload));
         let entries = header.map_or(0, |header| header.count);
-        self.pacemaker.note_block(proposal.view().get(), entries, self.app.time_from_opening());
+        self.pacemaker.note_block(proposal.view().get(), digest(proposal.payload), entries);
     }
 
     /// Works on a request of the engine's for as long as it waits. `None` declines the request.

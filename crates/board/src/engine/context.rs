@@ -13,10 +13,11 @@ use commonware_runtime::{
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
-use futures::future::select;
+use futures::future::{FutureExt, pending, select};
 use parmix_api::shortage::Shortage;
 use rand_core::{CryptoRng, TryCryptoRng, TryRng};
 
+use super::NEVER;
 use crate::{backoff::Backoff, pacemaker::Pacemaker};
 
 /// The label of the engine's task that votes. It sleeps only to wait for a view's timeout.
@@ -54,8 +55,13 @@ impl<E: Environment, S: Storage> Clock for Context<E, S> {
         &self,
         time: SystemTime,
     ) -> impl Future<Output = ()> + Send + 'static + use<E, S> {
-        let timeout = self.sleep(time.duration_since(self.current()).unwrap_or_default());
-        // The engine's timeouts are fixed, so the pacemaker shortens one by ending the wait for it.
+        let left = time.duration_since(self.current()).unwrap_or_default();
+        let timeout = if left < NEVER / 2 {
+            self.sleep(left).left_future()
+        } else {
+            pending().right_future()
+        };
+        // The pacemaker times a view out by ending the voter's wait.
         let pacemaker = self.is_voter.then(|| self.pacemaker.clone());
         async move {
             match pacemaker {

@@ -32,6 +32,9 @@ use crate::{
     votes::{EPOCH, payload},
 };
 
+/// Longer than any view rests.
+const NEVER: Duration = Duration::from_hours(24 * 3650);
+
 /// Runs the engine until it stops, and says why.
 pub(crate) async fn run<E: Environment, S: Storage>(
     context: Context<E, S>,
@@ -44,11 +47,9 @@ pub(crate) async fn run<E: Environment, S: Storage>(
         Some(finalization) => Floor::Finalized(finalization),
         None => Floor::Genesis(payload(blocks.committee.genesis())),
     };
-    // The engine requires its three timeouts in rising order. They are nearly equal here, so that after one
-    // timeout every node that died before it counts as inactive, and is skipped at once.
+    // The pacemaker times the views. The engine only requires that its own three timeouts rise.
     let view = backoff.base();
-    let [leader_timeout, certification_timeout, inactivity] =
-        [0, 1, 2].map(|step| view + Duration::from_micros(step));
+    let [leader_timeout, certification_timeout, inactivity] = [1, 2, 3].map(|times| NEVER * times);
     let config = simplex::Config {
         scheme: network.keys.signer(guard),
         elector: RoundRobin::<Sha256>::default(),
@@ -77,7 +78,6 @@ pub(crate) async fn run<E: Environment, S: Storage>(
     let [votes, certificates, resolver] =
         [Channel::Votes, Channel::Certificates, Channel::Resolver]
             .map(|channel| network.open(channel));
-    backoff.begin(tasks.now());
     let engine = simplex::Engine::new(context.child("simplex"), config);
     let ended = engine.start(votes, certificates, resolver).await;
     // When one of the engine's tasks panics, the runtime reports the reason, which is better than ours.

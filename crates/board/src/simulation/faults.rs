@@ -11,7 +11,10 @@ use commonware_consensus::Viewable;
 use parmix_protocol::chain::{Header, NodeId};
 use rand::{RngExt, seq::SliceRandom};
 
-use super::world::{World, simulate};
+use super::{
+    quiet::assert_comes_to_rest,
+    world::{World, simulate},
+};
 use crate::{
     store::{File, simulated::Folder},
     votes::Vote,
@@ -156,6 +159,7 @@ impl Run<'_> {
         let spare = self.nodes - self.world.machines[0].config.committee.quorum();
         self.pick(spare).into_iter().for_each(|node| self.world.crash(node));
         self.world.finalize(5, RECOVERY_LIMIT).await;
+        assert_comes_to_rest(self.world).await;
     }
 
     fn partition(&mut self) -> &'static str {

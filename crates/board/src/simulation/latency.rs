@@ -115,6 +115,36 @@ fn leaders_that_waste_their_views_soon_cost_little_at_any_rate() {
     });
 }
 
+/// As the ledger does, the apps let fewer than 64 entries gather.
+fn let_entries_gather(world: &World) {
+    world.running().for_each(|process| process.app.gathers_up_to.store(64, SeqCst));
+}
+
+#[test]
+fn entries_that_can_gather_share_four_blocks_a_second() {
+    with_three_in_a_row(async |world, _| {
+        let_entries_gather(world);
+        let before = world.referee.board.len();
+        let waits = load(world, 10, 4).await;
+        let blocks = world.referee.board.len() - before;
+        println!("125 a second, in {blocks} blocks: {waits:?}");
+        assert!(blocks <= 44 && waits.longest < Duration::from_millis(400), "{blocks}, {waits:?}");
+    });
+}
+
+#[test]
+fn three_leaders_that_waste_their_views_do_not_hold_gathering_entries_up_for_long() {
+    [1, 4, 50].into_par_iter().for_each(|gaps| {
+        with_three_in_a_row(async |world, _| {
+            let_entries_gather(world);
+            liars(world).for_each(|liar| liar.wasteful.store(true, SeqCst));
+            let waits = load(world, 20, gaps).await;
+            println!("gathering, and an entry every {:?}: {waits:?}", GAP * gaps as u32);
+            assert!(waits.longest < Duration::from_millis(1200), "{waits:?}");
+        });
+    });
+}
+
 #[test]
 fn a_spoiled_proposal_on_an_idle_board_does_not_cost_the_long_timeout() {
     simulate(0, 11, async |world| {

@@ -8,6 +8,7 @@ mod faults;
 mod latency;
 mod liar;
 mod network;
+mod quiet;
 mod referee;
 mod world;
 
@@ -68,8 +69,11 @@ fn a_certificate_that_only_silent_nodes_hold_still_reaches_the_others() {
         (0..3).for_each(|node| world.replace(node, None, Some(Folder::empty())));
         world.start_all();
         // They rejoin before the six give up on their view. Their votes to skip it are then lost.
-        world.pass(Duration::from_millis(500)).await;
+        while world.running().take(3).any(|process| process.node.joiner.guard.get().is_none()) {
+            world.pass(Duration::from_millis(2)).await;
+        }
         world.network.cut.extend((0..3).flat_map(|from| (3..9).map(move |to| (from, to))));
+        world.offer(1);
         world.pass(A_WHILE / 6).await;
         let views: Vec<_> = world.running().map(|process| process.node.health().view).collect();
         assert!(
@@ -433,7 +437,8 @@ fn before_the_seal_a_restored_node_waits_while_three_nodes_are_silent() {
 fn random_bytes_on_every_channel_do_not_stop_the_board() {
     simulate(0, 4, async |world| {
         world.start_all();
-        for _ in 0..200 {
+        for step in 0..200 {
+            world.offer(u64::from(step == 100));
             for channel in Channel::ALL.repeat(20) {
                 let len = world.rng.random_range(0..300);
                 // Small bytes make tags and lengths that decoders accept.

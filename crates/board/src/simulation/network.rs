@@ -7,11 +7,15 @@ use std::{
 };
 
 use bytes::Bytes;
+use commonware_codec::DecodeExt;
 use parking_lot::Mutex;
 use parmix_protocol::chain::NodeId;
 use rand::{Rng, RngExt};
 
-use crate::links::{Channel, Transport};
+use crate::{
+    links::{Channel, Transport},
+    votes::Vote,
+};
 
 #[derive(Clone)]
 pub struct Packet {
@@ -45,6 +49,9 @@ pub struct Network {
     pub lag: Duration,
     /// This node's votes arrive, and its blocks do not.
     pub withholds_blocks: Option<usize>,
+    /// These nodes' votes are lost, and all else that they send arrives.
+    pub loses_votes_of: Vec<usize>,
+    pub loses_finalize_votes: bool,
     /// From and to.
     pub cut: BTreeSet<(usize, usize)>,
     /// Messages to and from these nodes wait until the time given.
@@ -63,6 +70,8 @@ impl Network {
             loss: 0.0,
             lag: Duration::ZERO,
             withholds_blocks: None,
+            loses_votes_of: Vec::new(),
+            loses_finalize_votes: false,
             cut: BTreeSet::new(),
             stalled: BTreeMap::new(),
             busy: BTreeMap::new(),
@@ -79,7 +88,11 @@ impl Network {
         let link = (packet.from, packet.to);
         let is_withheld =
             packet.channel == Channel::Blocks && self.withholds_blocks == Some(packet.from);
-        if is_withheld || self.cut.contains(&link) || rng.random_bool(self.loss) {
+        let is_lost_vote = packet.channel == Channel::Votes
+            && (self.loses_votes_of.contains(&packet.from)
+                || (self.loses_finalize_votes
+                    && matches!(Vote::decode(packet.bytes.clone()), Ok(Vote::Finalize(_)))));
+        if is_withheld || is_lost_vote || self.cut.contains(&link) || rng.random_bool(self.loss) {
             return;
         }
         let stalls = [packet.from, packet.to].map(|node| self.stalled.get(&node).copied());

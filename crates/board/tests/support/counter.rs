@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use parmix_board::{App, Config, Proposal, Timeouts, Verdict};
+use parmix_board::{App, Config, Proposal, Timeouts, Verdict, Work};
 use parmix_crypto::{Digest, RoundId, sign::SigningKey};
 use parmix_protocol::chain::{
     Block, Committee, ENTRY_OVERHEAD, Fork, Header, MAX_BLOCK_BYTES, NodeId, quorum_for,
@@ -31,6 +31,10 @@ pub struct Counter {
     pub gossip_misses_every: AtomicU64,
     /// If not 0, the board counts as sealed once so many entries are final.
     pub seal_after: AtomicU64,
+    /// Fewer entries than this can wait for others.
+    pub gathers_up_to: AtomicU64,
+    /// While set, the app always wants a block.
+    pub imagines_work: AtomicBool,
     pub applied: Mutex<Applied>,
     me: u64,
     pub gossip: Mutex<Vec<(NodeId, Bytes)>>,
@@ -77,8 +81,13 @@ impl App for Counter {
         self.applied.lock().headers.len() as u64
     }
 
-    fn has_work(&self, pending: &[Arc<Block>], _: u64) -> bool {
-        self.next(pending) < self.offered.load(SeqCst)
+    fn work(&self, pending: &[Arc<Block>], _: u64) -> Work {
+        match self.offered.load(SeqCst).saturating_sub(self.next(pending)) {
+            0 if self.imagines_work.load(SeqCst) => Work::Urgent,
+            0 => Work::None,
+            waiting if waiting < self.gathers_up_to.load(SeqCst) => Work::Gather,
+            _ => Work::Urgent,
+        }
     }
 
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {

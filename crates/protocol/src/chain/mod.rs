@@ -19,7 +19,7 @@ pub use block::{
 pub use certificate::{Certificate, Finality, Inclusion};
 pub use committee::{Committee, NodeId, overlap_for, quorum_for};
 pub use fork::{FinalHeader, Fork};
-pub use proposal::{Proposal, Verdict};
+pub use proposal::{Proposal, Verdict, Work};
 pub use tree::Tree;
 
 /// Why a block or a proof about the board was refused.

@@ -21,3 +21,23 @@ pub enum Verdict {
     /// Ask again when `now_ms` has reached this. If that is not soon, the block is rejected.
     NotBefore(u64),
 }
+
+/// Whether a node sees a need for another block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// None, until an entry comes.
+    None,
+    /// None, until an entry comes or `now_ms` reaches this deadline.
+    At(u64),
+    /// Entries wait, and can wait a little longer for others to share their block.
+    Gather,
+    /// A block is needed at once.
+    Urgent,
+}
+
+impl Work {
+    /// Whether anything waits for a block now.
+    pub fn is_waiting(self) -> bool {
+        matches!(self, Self::Gather | Self::Urgent)
+    }
+}

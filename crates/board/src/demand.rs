@@ -1,0 +1,114 @@
+//! Whether this node has work for a block in the view that it is in.
+//!
+//! Every node asks this, and not only the leader: the answer makes the leader propose, and starts the
+//! others' timers.
+
+use std::{sync::Arc, time::Duration};
+
+use parmix_protocol::chain::{Block, Work};
+
+use crate::{
+    config::Timeouts,
+    engine::AppCalls,
+    error::Error,
+    follow::BlockFollower,
+    guard::EMPTY_VIEWS,
+    heartbeat::Heartbeats,
+    pacemaker::{Cause, Pacemaker, Position},
+};
+
+/// How often a node looks whether the entries that are gathering have become urgent.
+const GATHERING_POLL: Duration = Duration::from_millis(50);
+/// How often it looks for work that nobody woke it for. Its clock may have been set.
+const IDLE_POLL: Duration = Duration::from_secs(1);
+/// Only a final block lets the engine forget earlier views. So one is made after this many views without.
+const MOST_UNSETTLED_VIEWS: u64 = 64;
+
+pub(crate) struct Demand {
+    pub app: AppCalls,
+    pub follower: Arc<BlockFollower>,
+    pub pacemaker: Arc<Pacemaker>,
+    pub heartbeats: Arc<Heartbeats>,
+    pub timeouts: Timeouts,
+}
+
+impl Demand {
+    /// Ends the rest of each view as soon as there is a reason to.
+    pub async fn watch(self: Arc<Self>) -> Result<(), Error> {
+        loop {
+            let position = self.pacemaker.resting().await;
+            tokio::select! {
+                biased;
+                () = self.pacemaker.moved_from(position) => {}
+                cause = self.wait_for_cause(position) => self.pacemaker.make_due(position.view, cause?),
+            }
+        }
+    }
+
+    async fn wait_for_cause(&self, Position { view, tip, .. }: Position) -> Result<Cause, Error> {
+        let BlockFollower { blocks, tasks, work: woken, .. } = &*self.follower;
+        // After entries more are likely, so a leader that has failed is skipped before they come. That
+        // must end soon: nodes may disagree on who has failed, and could skip views for ever.
+        let is_skipped = self.pacemaker.is_skipped(view);
+        if view <= EMPTY_VIEWS || (is_skipped && self.pacemaker.follows_entries(view)) {
+            return Ok(Cause::Skip);
+        }
+        let left_of = |gap: Duration| match tip {
+            Some(tip) => gap.saturating_sub(tasks.since(tip.proposed)),
+            None => Duration::ZERO,
+        };
+        if !is_skipped {
+            tasks.sleep(left_of(self.timeouts.gap_after(tip.map_or(0, |tip| tip.entries)))).await;
+        }
+        let parent = tip.map_or(blocks.committee.genesis(), |tip| tip.digest);
+        let pending = self.follower.ancestry(parent).await?.pending;
+        let follows_empty_block = tip.is_none_or(|tip| tip.entries == 0);
+        loop {
+            let idle_for = match self.work(view, follows_empty_block, &pending).await? {
+                Work::Urgent | Work::Gather if is_skipped => return Ok(Cause::Skip),
+                Work::Urgent => return Ok(Cause::Work),
+                Work::Gather => {
+                    let left = left_of(self.timeouts.gather);
+                    tasks.sleep(left.min(GATHERING_POLL)).await;
+                    if left.is_zero() {
+                        return Ok(Cause::Work);
+                    }
+                    continue;
+                }
+                Work::At(time_ms) => {
+                    Duration::from_millis(time_ms.saturating_sub(self.app.now_ms()))
+                }
+                Work::None => IDLE_POLL,
+            };
+            if self.heartbeats.grant_skip(view) {
+                return Ok(Cause::Skip);
+            }
+            tasks.within(idle_for.min(IDLE_POLL), woken.notified()).await;
+        }
+    }
+
+    /// The app's work after `pending`, or else what the board itself has left unfinished.
+    async fn work(
+        &self,
+        view: u64,
+        follows_empty_block: bool,
+        pending: &Arc<[Arc<Block>]>,
+    ) -> Result<Work, Error> {
+        let (pending, final_view) = (pending.clone(), self.follower.certificates.final_view());
+        let judge = move |app: &dyn crate::App, now_ms| {
+            let work = app.work(&pending, now_ms);
+            if work.is_waiting() {
+                // Entries that a leader has passed over have waited long enough.
+                return if follows_empty_block { Work::Urgent } else { work };
+            }
+            // A block whose votes to finalize were lost becomes final only with a later one.
+            let first_open = pending.partition_point(|block| block.header().view <= final_view);
+            let (settled, open) = pending.split_at(first_open);
+            let has_entries = open.iter().any(|block| block.header().count > 0);
+            let is_needed =
+                has_entries || (!open.is_empty() && app.work(settled, now_ms).is_waiting());
+            if is_needed || view > final_view + MOST_UNSETTLED_VIEWS { Work::Gather } else { work }
+        };
+        self.app.call(judge).await
+    }
+}

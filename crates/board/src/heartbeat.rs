@@ -1,0 +1,143 @@
+//! What nodes tell each other while no vote is cast.
+//!
+//! On a busy board, votes and certificates show who is there, and carry along a node that has fallen
+//! behind. On a quiet one, heartbeats do that.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use parking_lot::Mutex;
+use parmix_protocol::chain::{NodeId, quorum_for};
+use tokio::sync::Notify;
+
+use crate::{
+    error::Error,
+    guard::Guard,
+    links::{Channel, Links},
+    message::{Control, Heartbeat, encode},
+    pacemaker::Pacemaker,
+    tasks::Tasks,
+    votes::Certificates,
+};
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// A node that has lost its journal cannot vote until about three more views have passed. Its peers skip so
+/// many views for it at once, and then one more each time that [`SKIP_REFILL`] passes. The limit is for liars,
+/// who could otherwise keep a quiet board turning.
+const MOST_SKIPS: u32 = 30;
+const SKIP_REFILL: Duration = Duration::from_mins(30);
+
+pub(crate) struct Heartbeats {
+    links: Arc<Links>,
+    certificates: Arc<Certificates>,
+    pacemaker: Arc<Pacemaker>,
+    /// Makes the node look again for a reason to end its view's rest.
+    work: Arc<Notify>,
+    tasks: Tasks,
+    /// By node, this one included.
+    nodes: Mutex<Vec<Node>>,
+}
+
+#[derive(Clone, Copy)]
+struct Node {
+    last: Option<(SystemTime, Heartbeat)>,
+    /// When it will have all its skips again.
+    refilled: SystemTime,
+}
+
+impl Heartbeats {
+    pub fn new(
+        links: Arc<Links>,
+        certificates: Arc<Certificates>,
+        pacemaker: Arc<Pacemaker>,
+        work: Arc<Notify>,
+        tasks: Tasks,
+    ) -> Self {
+        let node = Node { last: None, refilled: tasks.now() };
+        let nodes = Mutex::new(vec![node; links.others().count() + 1]);
+        Self { links, certificates, pacemaker, work, tasks, nodes }
+    }
+
+    /// Runs for as long as the engine does.
+    pub async fn send(self: Arc<Self>, guard: Arc<Guard>) -> Result<(), Error> {
+        loop {
+            let position = self.pacemaker.position();
+            let heartbeat = Heartbeat {
+                view: position.view,
+                final_view: self.certificates.final_view(),
+                is_due: position.due.is_some(),
+                silent_through: guard.bound(),
+            };
+            self.keep(self.links.me(), heartbeat);
+            let message = encode(&Control::Heartbeat(heartbeat));
+            self.links.send(self.links.others(), Channel::Control, message);
+            self.tasks.sleep(INTERVAL).await;
+        }
+    }
+
+    pub fn hear(&self, from: NodeId, heartbeat: Heartbeat) {
+        self.keep(from, heartbeat);
+        let votes = heartbeat.silent_through < heartbeat.view;
+        if votes {
+            self.pacemaker.note_heartbeat(from, heartbeat.view, heartbeat.is_due);
+        }
+        if votes && !heartbeat.is_due {
+            self.links.note_no_vote_owed(from);
+        }
+        // On a busy board a heartbeat is often a view old when it arrives, and its sender needs nothing.
+        let has_settled = self.tasks.since(self.pacemaker.position().entered) > INTERVAL;
+        let is_behind = heartbeat.view <= self.certificates.view()
+            || heartbeat.final_view < self.certificates.final_view();
+        if has_settled && is_behind {
+            for certificate in self.certificates.encoded().into_iter().flatten() {
+                self.links.send([from], Channel::Certificates, certificate.into());
+            }
+        }
+    }
+
+    /// Whether to skip `view`, in which there is no work, for the sake of a node that must be silent in it.
+    pub fn grant_skip(&self, view: u64) -> bool {
+        let now = self.tasks.now();
+        for node in self.nodes.lock().iter_mut() {
+            let is_silent = node.last.is_some_and(|(_, said)| said.silent_through >= view);
+            let refilled = node.refilled.max(now) + SKIP_REFILL;
+            if is_silent && refilled <= now + SKIP_REFILL * MOST_SKIPS {
+                node.refilled = refilled;
+                return true;
+            }
+        }
+        false
+    }
+
+    /// How long ago it was last shown that the board only rests: a quorum was ready to vote in this node's
+    /// view, and no block was due.
+    pub fn last_seen_resting(&self) -> Option<Duration> {
+        let (view, tolerated) = (self.pacemaker.position().view, self.pacemaker.tolerated());
+        let (mut ready, mut calm) = (Vec::new(), Vec::new());
+        let nodes = self.nodes.lock();
+        for (heard, said) in nodes.iter().filter_map(|node| node.last) {
+            if said.view == view && said.silent_through < view {
+                ready.push(self.tasks.since(heard));
+                if !said.is_due {
+                    calm.push(self.tasks.since(heard));
+                }
+            }
+        }
+        ready.sort_unstable();
+        calm.sort_unstable();
+        // One honest node that is calm is enough. It would not be if work had reached more nodes than can be
+        // faulty, and liars must not be able to make the board look stalled by giving work to fewer.
+        Some(*ready.get(quorum_for(nodes.len()) - 1)?.max(calm.get(tolerated)?))
+    }
+
+    fn keep(&self, from: NodeId, heartbeat: Heartbeat) {
+        let mut nodes = self.nodes.lock();
+        let Some(node) = nodes.get_mut(from.index()) else { return };
+        let before = node.last.replace((self.tasks.now(), heartbeat));
+        if heartbeat.silent_through > before.map_or(0, |(_, said)| said.silent_through) {
+            self.work.notify_one();
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! A board with nothing to say.
+
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
+
+use parmix_protocol::chain::NodeId;
+use rayon::prelude::*;
+
+use super::{
+    A_WHILE,
+    liar::Liar,
+    restore,
+    world::{World, simulate},
+};
+use crate::{
+    Mode,
+    links::Channel,
+    message::{Control, Heartbeat, encode},
+    votes::Keys,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Plays `scenario` on eleven nodes that have made one block, and have had time to come to rest.
+fn at_rest(seed: u64, scenario: impl AsyncFnOnce(&mut World)) {
+    simulate(seed, 11, async |world| {
+        world.network.delay = Duration::from_millis(20);
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.pass(SECOND * 2).await;
+        scenario(world).await;
+    });
+}
+
+fn seems_well(world: &World, node: usize) -> bool {
+    let health = world.machines[node].process.as_ref().unwrap().node.health();
+    health.mode == Mode::Voting && health.last_seen_resting.is_some_and(|ago| ago < SECOND)
+}
+
+async fn until_all_rest(world: &mut World) {
+    let deadline = world.now() + A_WHILE;
+    let is_well = |world: &World, node: usize| {
+        world.machines[node].process.is_none() || seems_well(world, node)
+    };
+    while !(0..world.machines.len()).all(|node| is_well(world, node)) {
+        assert!(world.now() < deadline, "the board has not come to rest");
+        world.pass(SECOND / 10).await;
+    }
+}
+
+/// Fails unless the board comes to rest, and then no node votes in a new view.
+pub async fn assert_comes_to_rest(world: &mut World) {
+    world.pass(SECOND * 2).await;
+    until_all_rest(world).await;
+    let highest = |world: &World| world.running().map(|it| it.node.health().view).max();
+    let before = highest(world);
+    world.pass(SECOND * 3).await;
+    assert_eq!(highest(world), before, "the board turns although it has no work");
+}
+
+#[test]
+fn an_idle_board_casts_no_vote_and_is_known_to_be_well() {
+    at_rest(0, async |world| {
+        (0..3).for_each(|node| world.crash(node));
+        let votes = world.referee.last_view.clone();
+        world.pass(A_WHILE).await;
+        assert_eq!((world.referee.board.len(), &world.referee.last_view), (1, &votes));
+        assert!((3..11).all(|node| seems_well(world, node)));
+        let health = world.running().next().unwrap().node.health();
+        assert_eq!(health.not_voting, [0, 1, 2].map(NodeId));
+        world.finalize(1, SECOND).await;
+    });
+}
+
+#[test]
+fn an_idle_board_without_a_quorum_is_not_taken_for_well() {
+    at_rest(0, async |world| {
+        (0..4).for_each(|node| world.crash(node));
+        world.pass(SECOND * 2).await;
+        assert!(!(4..11).any(|node| seems_well(world, node)));
+    });
+}
+
+/// Nodes 0 to 3 send heartbeats, but their votes are lost.
+#[test]
+fn a_board_that_owes_a_block_is_not_taken_for_resting() {
+    at_rest(0, async |world| {
+        world.network.loses_votes_of = (0..4).collect();
+        world.offer(1);
+        world.pass(SECOND * 2).await;
+        assert!(!(0..11).any(|node| seems_well(world, node)));
+    });
+}
+
+#[test]
+fn a_node_that_missed_the_last_block_gets_it_although_no_other_follows() {
+    at_rest(0, async |world| {
+        world.network.cut.extend((1..11).flat_map(|other| [(0, other), (other, 0)]));
+        world.offer(1);
+        world.pass(SECOND * 5).await;
+        assert!(!seems_well(world, 0) && world.referee.board.len() == 2);
+        world.network.heal();
+        world.finalize(0, SECOND * 3).await;
+        assert_comes_to_rest(world).await;
+        assert_eq!(world.referee.board.len(), 2);
+    });
+}
+
+#[test]
+fn every_node_of_an_idle_board_can_be_restored_in_turn_without_a_block() {
+    at_rest(0, async |world| {
+        for node in 0..11 {
+            restore(world, node..node + 1);
+            world.start(node);
+            world.finalize(0, SECOND * 10).await;
+        }
+        (0..11).for_each(|node| world.crash(node));
+        world.start_all();
+        assert_comes_to_rest(world).await;
+        assert_eq!(world.referee.board.len(), 1);
+        world.finalize(1, SECOND * 5).await;
+    });
+}
+
+/// The block has its votes to notarize, and nobody has any work left.
+#[test]
+fn a_block_whose_votes_to_finalize_were_lost_still_becomes_final() {
+    at_rest(0, async |world| {
+        let view = world.running().next().unwrap().node.health().view;
+        world.network.loses_finalize_votes = true;
+        world.offer(1);
+        while world.running().any(|it| it.node.health().view == view) {
+            world.pass(Duration::from_millis(2)).await;
+        }
+        world.pass(SECOND / 10).await;
+        assert_eq!(world.referee.board.len(), 1);
+        world.network.loses_finalize_votes = false;
+        world.finalize(0, SECOND).await;
+    });
+}
+
+/// They say that a block is due, and that they need every view skipped. They also propose whenever they lead.
+#[test]
+fn three_liars_cannot_keep_an_idle_board_turning_or_make_it_look_stalled() {
+    at_rest(0, async |world| {
+        for liar in 0..3 {
+            world.machines[liar].process.as_ref().unwrap().app.imagines_work.store(true, SeqCst);
+        }
+        let mut views = Vec::new();
+        for _ in 0..2 {
+            for step in 0..300 {
+                for process in world.running().skip(3) {
+                    let view = process.node.health().view + 1;
+                    let silent_through = if step % 2 == 0 { u64::MAX } else { 0 };
+                    let lie = Heartbeat { view, final_view: 0, is_due: true, silent_through };
+                    for liar in (0..3).map(NodeId) {
+                        process.node.receive(
+                            liar,
+                            Channel::Control,
+                            encode(&Control::Heartbeat(lie)),
+                        );
+                    }
+                }
+                world.pass(SECOND / 5).await;
+            }
+            views.push(world.running().last().unwrap().node.health().view);
+        }
+        assert!(views[0] < 200 && views[1] == views[0], "{views:?}");
+        assert!((3..11).all(|node| seems_well(world, node)));
+    });
+}
+
+/// Three others are dead, so those left are just a quorum.
+#[test]
+fn work_that_only_one_node_has_does_not_make_the_board_look_stalled() {
+    at_rest(0, async |world| {
+        let view = world.running().next().unwrap().node.health().view + 1;
+        let leader = Keys::new(&world.machines[0].config).unwrap().leader(view).index();
+        (1..4).for_each(|step| world.crash((leader + step) % 11));
+        let lone = world.machines[(leader + 4) % 11].process.as_ref().unwrap();
+        lone.app.imagines_work.store(true, SeqCst);
+        assert_comes_to_rest(world).await;
+        world.finalize(1, SECOND * 2).await;
+    });
+}
+
+/// The three leaders send heartbeats like the others, and so seem merely to have nothing to say.
+#[test]
+fn leaders_cannot_hold_an_entry_up_by_being_quiet() {
+    (0..11).into_par_iter().step_by(2).for_each(|first| {
+        simulate(0, 11, async |world| {
+            let keys = Keys::new(&world.machines[0].config).unwrap();
+            for view in first..first + 3 {
+                let liar = Liar::truthful();
+                liar.wasteful.store(true, SeqCst);
+                world.machines[keys.leader(view).index()].liar = Some(Arc::new(liar));
+            }
+            world.network.delay = Duration::from_millis(20);
+            world.start_all();
+            for _ in 0..12 {
+                world.pass(SECOND * 2).await;
+                world.finalize(1, SECOND * 3 / 2).await;
+            }
+        });
+    });
+}
