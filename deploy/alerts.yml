@@ -30,7 +30,7 @@ groups:
         expr: parmix_board_stalled == 1 unless parmix_awaiting_approvals == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} sees no new blocks, so it gives no receipts."}
+        annotations: {summary: "{{ $labels.instance }} sees a board that cannot make blocks, so it gives no receipts."}
 
       - alert: NoNodeToSpare
         expr: parmix_absent_nodes > 0 and parmix_absent_nodes >= parmix_spare_nodes and parmix_phase < 6 unless parmix_awaiting_approvals == 1

@@ -111,10 +111,11 @@ impl Heartbeats {
         false
     }
 
-    /// How long ago it was last shown that the board only rests: a quorum was ready to vote in this node's
+    /// How long ago it was last shown that the board only rests: a quorum was ready to vote in the latest
     /// view, and no block was due.
     pub fn last_seen_resting(&self) -> Option<Duration> {
-        let (view, tolerated) = (self.pacemaker.position().view, self.pacemaker.tolerated());
+        // The certificates say where the board is, also while this node's engine does not run.
+        let (view, tolerated) = (self.certificates.view() + 1, self.pacemaker.tolerated());
         let (mut ready, mut calm) = (Vec::new(), Vec::new());
         let nodes = self.nodes.lock();
         for (heard, said) in nodes.iter().filter_map(|node| node.last) {

@@ -1,29 +1,8 @@
-//! Whether the board stands still, and whether this node's clock is wrong. Both only inform people:
-//! no decision rests on them.
+//! Whether this node's clock is wrong. That only informs people: no decision rests on it.
 
 use std::collections::BTreeMap;
 
 use parmix_protocol::{Round, chain::NodeId};
-
-/// An idle board makes a block a second, and gets past three failed leaders within this time.
-const STALLED_MS: u64 = 5000;
-
-/// Notices when the board's height stops rising. Its clock starts at 0 when the node starts the round.
-#[derive(Default)]
-pub struct StallDetector {
-    height: u64,
-    since_ms: u64,
-}
-
-impl StallDetector {
-    /// For how long the board has stood at `height`, if that is too long. Call it several times a second.
-    pub fn stalled_for_ms(&mut self, height: u64, now_ms: u64) -> Option<u64> {
-        if height > self.height {
-            *self = Self { height, since_ms: now_ms };
-        }
-        Some(now_ms.saturating_sub(self.since_ms)).filter(|&for_ms| for_ms > STALLED_MS)
-    }
-}
 
 /// Compares this node's clock with the others', by the times in their heartbeats.
 ///

@@ -18,10 +18,10 @@ pub mod presence {
     pub const MOST_EXTRA_MS: u64 = 12_000;
     /// How long a delayed heartbeat is remembered: about one step of the mix on a thin link.
     pub const DELAY_MEMORY_MS: u64 = 20_000;
-    /// An idle board makes a block a second. After this long without one, the board is down or this node
-    /// is cut off, and its timeouts stop.
+    /// After this long without a block, or a quorum's word that none is needed, the board is down or this node
+    /// is cut off. Its timeouts then stop.
     pub const BOARD_STALLED_MS: u64 = 5000;
-    /// After this long without a block, finished work may be waiting for one, so timeouts slow down.
+    /// After this long without either, finished work may be waiting for a block, so timeouts slow down.
     pub const BOARD_SLOW_MS: u64 = 1500;
 }
 

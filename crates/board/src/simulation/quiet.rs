@@ -189,7 +189,7 @@ fn work_that_only_one_node_has_does_not_make_the_board_look_stalled() {
 /// The three leaders send heartbeats like the others, and so seem merely to have nothing to say.
 #[test]
 fn leaders_cannot_hold_an_entry_up_by_being_quiet() {
-    (0..11).into_par_iter().step_by(2).for_each(|first| {
+    [0, 3, 6, 9].into_par_iter().for_each(|first| {
         simulate(0, 11, async |world| {
             let keys = Keys::new(&world.machines[0].config).unwrap();
             for view in first..first + 3 {

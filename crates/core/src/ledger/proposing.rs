@@ -6,33 +6,47 @@ use bytes::Bytes;
 use parmix_crypto::Digest;
 use parmix_protocol::{
     Draft, Entry, Stage,
-    chain::{Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal},
+    chain::{
+        Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal, Work,
+    },
 };
 
-use super::{Ledger, above, draft_after, intake::Intake, pool::Pooled};
+use super::{Ledger, Snapshot, above, draft_after, intake::Intake, pool::Pooled};
 use crate::drain::Cutoff;
 
+/// From this long before the cutoff, a submission no longer waits for others to share its block.
+const FULL_PACE_MS: u64 = 3000;
+/// So many submissions are worth a block at once. This also bounds what leaders gain by passing them over.
+const ENOUGH_SUBMISSIONS: usize = 64;
+
 impl Ledger {
-    /// Whether a block after `pending` would carry an entry or pass a deadline. All through the drain
-    /// it says yes, since the grace runs only while blocks become final.
-    pub fn has_work(&self, pending: &[Arc<Block>], now_ms: u64) -> bool {
+    /// Whether a block after `pending` would carry an entry or pass a deadline, and how soon it is needed.
+    /// All through the drain it is urgent, since the grace runs only while blocks become final.
+    pub fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
         self.statements.lock().drop_lapsed(now_ms);
-        let snapshot = self.snapshot();
-        let pending = above(pending, snapshot.height);
+        let Snapshot { height, progress } = self.snapshot();
+        let pending = above(pending, height);
         let passed = |deadline| pending.clone().any(|block| block.header().time_ms >= deadline);
-        let deadline = snapshot.progress.next_deadline_ms();
-        if deadline.is_some_and(|deadline| deadline <= now_ms && !passed(deadline)) {
-            return true;
+        let deadline = progress.next_deadline_ms().filter(|&deadline| !passed(deadline));
+        if deadline.is_some_and(|deadline| deadline <= now_ms) {
+            return Work::Urgent;
         }
         let proposed = || pending.clone().flat_map(|block| block.entries());
         let is_new = |bytes: &Bytes| !proposed().any(|other| other == bytes);
-        let new_statement = self.statements.lock().valid().any(|waiting| is_new(&waiting.bytes));
+        if self.statements.lock().valid().any(|waiting| is_new(&waiting.bytes)) {
+            return Work::Urgent;
+        }
+        let takes_changes = now_ms < progress.cutoff_ms();
+        if takes_changes && self.intake.lock().changes.next().any(|it| is_new(&it.to_entry())) {
+            return Work::Urgent;
+        }
         let in_pending: usize = pending.clone().map(|block| block.entries().len()).sum();
-        let new_change = now_ms < snapshot.progress.cutoff_ms()
-            && self.intake.lock().changes.next().any(|change| is_new(&change.to_entry()));
-        new_statement
-            || new_change
-            || (snapshot.progress.stage() == Stage::Intake && self.pooled() > in_pending)
+        let waiting = self.pooled().saturating_sub(in_pending);
+        if progress.stage() != Stage::Intake || waiting == 0 {
+            return deadline.map_or(Work::None, Work::At);
+        }
+        let is_near_cutoff = now_ms + FULL_PACE_MS >= progress.cutoff_ms();
+        if is_near_cutoff || waiting >= ENOUGH_SUBMISSIONS { Work::Urgent } else { Work::Gather }
     }
 
     /// The waiting entries that are valid after `pending`: statements, changes, and then submissions.

@@ -20,7 +20,7 @@ use crate::tuning::presence::{
 /// What a node knows of the others, as far as the scheduler cares.
 #[derive(Clone, Debug, Default)]
 pub struct Contact {
-    /// Whether the node has caught up, and blocks keep coming. If not, its peers' silence says nothing
+    /// Whether the node has caught up, and blocks come when they are needed. If not, its peers' silence says nothing
     /// about them.
     pub in_step: bool,
     /// The servers that say they can work, itself included.
@@ -53,8 +53,9 @@ pub struct Presence {
     round: Arc<Round>,
     me: NodeId,
     peers: BTreeMap<NodeId, Peer>,
-    last_block_ms: Option<u64>,
-    /// When blocks last came again after a stall.
+    /// When a block last came, or the board was last seen to need none.
+    board_well_ms: Option<u64>,
+    /// When the board was last well again after a stall.
     resumed_ms: Option<u64>,
     /// How long a peer may be silent when no heartbeats have been delayed.
     silence_ms: u64,
@@ -87,7 +88,7 @@ impl Presence {
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let peers = round.nodes().map(|node| (node, Peer { can_work: true, ..Peer::default() }));
         let peers = peers.collect();
-        Self { peers, round, me, last_block_ms: None, resumed_ms: None, silence_ms: ABSENT_MS }
+        Self { peers, round, me, board_well_ms: None, resumed_ms: None, silence_ms: ABSENT_MS }
     }
 
     /// Notes a heartbeat.
@@ -119,12 +120,25 @@ impl Presence {
 
     /// Notes a final block, after which there are `inputs`.
     pub fn block(&mut self, inputs: u32, now_ms: u64) {
-        if self.last_block_ms.is_some() && !self.board_moves(now_ms) {
-            self.resumed_ms = Some(now_ms);
-        }
-        self.last_block_ms = Some(now_ms);
+        self.board_is_well(now_ms, now_ms);
         let rows = u64::from(inputs) / self.round.server_count() as u64;
         self.silence_ms = ABSENT_MS + rows / ROWS_PER_EXTRA_MS;
+    }
+
+    /// Notes that the board was well at `seen_ms`: it made a block, or a quorum had no need of one.
+    pub fn board_is_well(&mut self, seen_ms: u64, now_ms: u64) {
+        let had_stalled = self.board_well_ms.is_some() && !self.board_moves(now_ms);
+        self.board_well_ms = self.board_well_ms.max(Some(seen_ms));
+        if had_stalled && self.board_moves(now_ms) {
+            self.resumed_ms = Some(now_ms);
+        }
+    }
+
+    /// For how long the board has not been well, if that is too long. This clock starts at 0 when the node
+    /// starts the round.
+    pub fn stalled_for_ms(&self, now_ms: u64) -> Option<u64> {
+        let for_ms = now_ms.saturating_sub(self.board_well_ms.unwrap_or(0));
+        (for_ms > BOARD_STALLED_MS).then_some(for_ms)
     }
 
     /// The other nodes that have not been heard from lately.
@@ -150,7 +164,7 @@ impl Presence {
             let is_able = |peer: &Peer| peer.can_work || peer.could_work_ms >= Some(since_ms);
             self.heard(NodeId::from(server), since_ms).is_some_and(|it| is_able(it) || just_resumed)
         };
-        let board_is_slow = self.last_block_ms.is_some_and(|ms| now_ms > ms + BOARD_SLOW_MS);
+        let board_is_slow = self.board_well_ms.is_some_and(|ms| now_ms > ms + BOARD_SLOW_MS);
         Contact {
             in_step: caught_up && self.board_moves(now_ms),
             present: self.round.servers().filter(can_work).collect(),
@@ -161,7 +175,7 @@ impl Presence {
     }
 
     fn board_moves(&self, now_ms: u64) -> bool {
-        self.last_block_ms.is_some_and(|last_ms| now_ms <= last_ms + BOARD_STALLED_MS)
+        self.board_well_ms.is_some_and(|last_ms| now_ms <= last_ms + BOARD_STALLED_MS)
     }
 
     /// A node that has not been heard from since this time is absent.

@@ -33,7 +33,7 @@ fn a_change_that_one_server_accepted_is_proposed_by_any_leader_and_shuts_the_old
     assert_eq!(net.node(0).admit(&new, net.now_ms), Admission::Retry(Retry::Early));
     assert_eq!(net.node(0).admit_change(&change, net.now_ms), Admission::Accepted);
     net.run_until(net.now_ms + 50, &HONEST);
-    assert!(net.node(10).has_work(&[], net.now_ms) && net.view(10, &HONEST));
+    assert!(net.node(10).work(&[], net.now_ms).is_waiting() && net.view(10, &HONEST));
 
     assert!(matches!(
         net.node(1).admit_change(&change, net.now_ms),

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures::stream;
 use parmix_api::bundle::Frame;
 use parmix_board::{
-    App, Board, Config, Proposal, Verdict,
+    App, Board, Config, Proposal, Verdict, Work,
     lab::{self, Outlet},
 };
 use parmix_core::{
@@ -184,8 +184,8 @@ impl App for Voter {
         self.honest.height()
     }
 
-    fn has_work(&self, pending: &[Arc<Block>], now_ms: u64) -> bool {
-        self.honest.has_work(pending, now_ms)
+    fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
+        self.honest.work(pending, now_ms)
     }
 
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {

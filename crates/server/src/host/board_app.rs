@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parmix_board::{App, Proposal, Verdict};
+use parmix_board::{App, Proposal, Verdict, Work};
 use parmix_core::job::JobError;
 use parmix_core::{fork, ledger::Ledger};
 use parmix_crypto::Digest;
@@ -41,8 +41,8 @@ impl App for BoardApp {
         self.ledger.snapshot().height
     }
 
-    fn has_work(&self, pending: &[Arc<Block>], now_ms: u64) -> bool {
-        self.ledger.has_work(pending, now_ms)
+    fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
+        self.ledger.work(pending, now_ms)
     }
 
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {

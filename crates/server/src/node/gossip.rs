@@ -106,7 +106,12 @@ impl Gossiper {
                 caught_up: self.board.health().mode == Mode::Voting,
                 key: &key,
             };
+            let had_work = self.ledger.work(&[], tick.now_ms);
             self.ledger.tick(&tick).iter().for_each(|outgoing| self.send(outgoing));
+            // A tick can pool entries: the node's own statements, and submissions that were put aside.
+            if self.ledger.work(&[], tick.now_ms) != had_work {
+                self.board.wake();
+            }
             sleep(Duration::from_millis(least_ms)).await;
             if let Some(more_ms @ 1..) = most_ms.checked_sub(least_ms) {
                 let _ = timeout(Duration::from_millis(more_ms), self.tick_soon.notified()).await;

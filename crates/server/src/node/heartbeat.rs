@@ -13,6 +13,12 @@ impl Node {
     pub(crate) async fn beat(self: Arc<Self>) -> Result<(), Error> {
         loop {
             self.peers.with(|peers, now_ms| peers.link.sample(now_ms));
+            if let Some(ago) = self.board.health().last_seen_resting {
+                let ago_ms = u64::try_from(ago.as_millis()).unwrap_or(u64::MAX);
+                self.peers.with(|peers, now_ms| {
+                    peers.presence.board_is_well(now_ms.saturating_sub(ago_ms), now_ms);
+                });
+            }
             self.ledger.note_reading(self.reading());
             let can_work = self.has_worker && self.contact().in_step;
             let gave_up = self.server().and_then(|me| self.notices.of(me));

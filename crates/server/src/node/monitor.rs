@@ -1,11 +1,10 @@
-//! Watches for a board that stands still and for a wrong clock, and logs when either begins or ends.
+//! Watches for a wrong clock, and logs when that or other trouble begins or ends.
 
 use parking_lot::Mutex;
-use parmix_core::health::{ClockCheck, StallDetector};
+use parmix_core::health::ClockCheck;
 use parmix_protocol::{Round, chain::NodeId};
 
 pub(crate) struct Monitor {
-    pub(super) stalls: Mutex<StallDetector>,
     pub(super) clocks: Mutex<ClockCheck>,
     logged: Mutex<Option<String>>,
 }
@@ -13,7 +12,7 @@ pub(crate) struct Monitor {
 impl Monitor {
     pub(crate) fn new(round: &Round, me: NodeId) -> Self {
         let clocks = Mutex::new(ClockCheck::new(round, me));
-        Self { stalls: Mutex::default(), clocks, logged: Mutex::default() }
+        Self { clocks, logged: Mutex::default() }
     }
 
     /// Logs what is wrong, unless that was the last thing logged.

@@ -116,8 +116,8 @@ impl Node {
     }
 
     fn stalled(&self) -> Option<Stalled> {
-        let (snapshot, now_ms) = (self.ledger.snapshot(), self.peers.now_ms());
-        let for_ms = self.monitor.stalls.lock().stalled_for_ms(snapshot.height, now_ms)?;
+        let for_ms = self.peers.with(|peers, now_ms| peers.presence.stalled_for_ms(now_ms))?;
+        let snapshot = self.ledger.snapshot();
         if snapshot.progress.ending().is_some() {
             return None;
         }

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use parmix_api::Mirror;
-use parmix_board::{App, Board, Config, MAX_GOSSIP_BYTES, Proposal, Timeouts, Verdict};
+use parmix_board::{App, Board, Config, MAX_GOSSIP_BYTES, Proposal, Timeouts, Verdict, Work};
 use parmix_core::gossip::Gossip;
 use parmix_crypto::{BatchId, Digest, ServerId, sign::SigningKey};
 use parmix_protocol::{
@@ -129,8 +129,8 @@ impl App for Eavesdropper {
         self.height.load(Relaxed)
     }
 
-    fn has_work(&self, _: &[Arc<Block>], _: u64) -> bool {
-        false
+    fn work(&self, _: &[Arc<Block>], _: u64) -> Work {
+        Work::None
     }
 
     fn propose(&self, _: &[Arc<Block>], time_ms: u64) -> Proposal {

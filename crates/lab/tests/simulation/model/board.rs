@@ -1,10 +1,10 @@
 //! A model of the board, as the nodes see it: rotating leaders, a quorum of real verdicts, blocks that
-//! are built on before they are final, and blocks that never become so. The engine itself is simulated
+//! are built on before they are final, and blocks that never become so, and no block while none is due. The engine itself is simulated
 //! in its own crate.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use parmix_board::Verdict;
+use parmix_board::{Verdict, Work};
 use parmix_protocol::{
     Progress,
     chain::{Block, NodeId},
@@ -14,7 +14,8 @@ use super::World;
 use crate::scenario::CUTOFF_MS;
 
 const GAP_MS: u64 = 20;
-const HEARTBEAT_MS: u64 = 700;
+/// How long entries gather if they can, and how often a board at rest shows that it is well.
+const GATHER_MS: u64 = 250;
 /// The time lost on a leader that is gone, or whose block finds no quorum.
 const SKIP_MS: u64 = 300;
 /// How long a voter waits for its clock to reach a block's deadline.
@@ -83,7 +84,13 @@ impl World {
         }
         let (pending, clock_ms) = (self.pending(leader), self.clock_ms(leader));
         let ledger = self.process(leader).ledger.clone();
-        if self.now_ms < began_ms + HEARTBEAT_MS && !ledger.has_work(&pending, clock_ms) {
+        let (waited_ms, work) = (self.now_ms - began_ms, ledger.work(&pending, clock_ms));
+        let can_wait = work == Work::Gather || !self.board.unsettled.is_empty();
+        if work != Work::Urgent && !(can_wait && waited_ms >= GATHER_MS) {
+            let is_heartbeat = waited_ms % GATHER_MS < GAP_MS;
+            if is_heartbeat && !can_wait && self.rest(&voters) {
+                return self.next_view(SKIP_MS);
+            }
             return self.after(GAP_MS, move |world| world.lead(began_ms));
         }
         let mut proposal = ledger.propose(&pending, clock_ms);
@@ -99,6 +106,24 @@ impl World {
             });
         let block = Block::new(height + 1, parent, proposal.time_ms, proposal.entries);
         self.collect_votes(leader, &voters, &Arc::new(block.in_view(self.board.view)));
+    }
+
+    /// The leader has no work. Returns whether so many others have that they give up on it.
+    fn rest(&mut self, voters: &[usize]) -> bool {
+        let mut busy = 0;
+        for &voter in voters {
+            let (pending, clock_ms) = (self.pending(voter), self.clock_ms(voter));
+            busy += usize::from(self.process(voter).ledger.work(&pending, clock_ms).is_waiting());
+        }
+        if busy > self.nodes.len() - self.setup.round.committee().quorum() {
+            return true;
+        }
+        for &voter in voters {
+            let process = self.process(voter);
+            process.peers.presence.board_is_well(process.steady_ms, process.steady_ms);
+        }
+        self.spread_chain();
+        false
     }
 
     fn collect_votes(&mut self, leader: usize, voters: &[usize], block: &Arc<Block>) {
@@ -169,6 +194,10 @@ impl World {
                 self.cue(cue);
             }
         }
+        self.spread_chain();
+    }
+
+    fn spread_chain(&mut self) {
         for node in 0..self.nodes.len() {
             let delay_ms = self.slowness(node) * self.latency();
             self.in_process(node, delay_ms, move |world| world.follow(node));
