@@ -31,6 +31,7 @@ and the operators are told.
 | liars | lost journals | result | states |
 |---|---|---|---|
 | 4, before the seal | 1 | no fork | 49,272 |
+| 3, before it, in view 3 | 2 | no fork; eleven minutes, so not among the tests | 3,382,013 |
 | 3, after it | 1 | no fork | 79,473 |
 | 4, after it | 0 | no fork | 214 |
 | 4, after it | 1 | a fork | |

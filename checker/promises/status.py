@@ -7,7 +7,7 @@ from .board import quorum
 from .checks import check
 from .rehearsal import DOCUMENTED_TOLERANCE_MS
 
-# A node calls the board stalled after 5 s without a block. It gets 3 s more to notice that, or a wrong clock.
+# A node calls the board stalled after 5 s without a block that is due. It gets 3 s more to notice that, or a wrong clock.
 NOTICE_MS = 8000
 ENDED = ("published", "aborted")
 BEFORE_THE_SEAL = ("key-generation", "ready", "intake")
@@ -56,10 +56,17 @@ def a_round_left_waiting_says_for_whom(run):
 
 @check("S", timed=True)
 def a_node_that_sees_no_blocks_is_not_ready(run):
+    """Unless none is due. A block is due once another node has it, and all through the drain."""
+    first_at = {}
+    for line in sorted(statuses(run), key=lambda line: line["ms"]):
+        first_at.setdefault(line["height"], line["ms"])
     by_node = sorted(statuses(run), key=lambda line: (line["node"], line["ms"]))
     for (node, height), (first, *later) in groupby(by_node, lambda line: (line["node"], line["height"])):
+        due_ms = min((ms for other, ms in first_at.items() if other > height), default=inf)
+        if first["phase"] == "intake" and run.record:
+            due_ms = min(due_ms, run.cutoff_ms)
         for line in later:
-            if line["ready"] and line["phase"] not in ENDED and line["asked_ms"] > first["ms"] + NOTICE_MS:
+            if line["ready"] and line["phase"] not in ENDED and line["asked_ms"] > max(first["ms"], due_ms) + NOTICE_MS:
                 yield f"node {node} was ready at {line['ms']} ms, and at height {height} since {first['ms']} ms"
 
 

@@ -526,11 +526,17 @@ def a_follower_with_another_result(run):
 
 
 @caught_by(status.a_stalled_board_is_reported_with_the_nodes_to_blame, "small-extended")
-@caught_by(status.a_node_that_sees_no_blocks_is_not_ready, "small-extended")
 @caught_by(status.a_wrong_clock_is_reported, "small-strict")
 def nodes_that_are_always_ready(run):
     for each in run.statuses:
         each["ready"] = True
+
+
+@caught_by(status.a_node_that_sees_no_blocks_is_not_ready, "small-extended")
+def a_node_that_is_ready_and_stays_behind(run):
+    for each in run.statuses:
+        if each["node"] == 0:
+            each.update(ready=True, height=1, phase="intake")
 
 
 @caught_by(status.a_stalled_board_is_reported_with_the_nodes_to_blame, "small-extended")

@@ -231,7 +231,7 @@ pub struct Waiting {
     pub message: String,
 }
 
-/// A board that makes no blocks, so that no member gets a receipt.
+/// A board that cannot make blocks, so that no member gets a receipt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Stalled {
     /// The time since the last block.

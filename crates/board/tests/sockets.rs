@@ -176,6 +176,10 @@ fn a_journal_that_cannot_be_written_stops_its_node_with_the_reason() {
     while fs::write(journal, "not a folder").is_err() {
         let _ = fs::remove_dir_all(journal);
     }
+    cluster.until(|| {
+        cluster.offer(1);
+        cluster.running[&0].board.health().mode != Mode::Voting
+    });
     let error = block_on(cluster.running[&0].board.failed());
     assert!(matches!(&error, Error::Engine(reason) if reason.contains("journal")), "{error}");
 }

@@ -83,11 +83,11 @@ fn an_idle_board_without_a_quorum_is_not_taken_for_well() {
     });
 }
 
-/// Nodes 0 to 3 send heartbeats, but their votes are lost.
+/// Five nodes send heartbeats, but their votes are lost.
 #[test]
 fn a_board_that_owes_a_block_is_not_taken_for_resting() {
     at_rest(0, async |world| {
-        world.network.loses_votes_of = (0..4).collect();
+        world.network.loses_votes_of = (0..5).collect();
         world.offer(1);
         world.pass(SECOND * 2).await;
         assert!(!(0..11).any(|node| seems_well(world, node)));

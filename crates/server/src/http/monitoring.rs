@@ -119,7 +119,7 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
             "1 while bodies have yet to approve, and over an hour to do so",
             flag(awaits_approvals(&status, manifest.times.deal_by_ms)),
         ),
-        ("board_stalled", "1 while no blocks come", flag(status.stalled.is_some())),
+        ("board_stalled", "1 while the board cannot make blocks", flag(status.stalled.is_some())),
         (
             "clock_wrong",
             "1 while it differs from most nodes'",

@@ -3,8 +3,8 @@
 use std::{fs, sync::Arc};
 
 use parmix_api::Status;
-use parmix_client::{Client, Options};
-use parmix_crypto::sign::SigningKey;
+use parmix_client::{Client, Issuer, Options, Outcome};
+use parmix_crypto::{MemberId, ServerId, sign::SigningKey};
 use parmix_lab::NodeOptions;
 use parmix_protocol::{Round, Stage, chain::NodeId, federation::upload_digest};
 use parmix_server::{
@@ -18,17 +18,28 @@ use super::nodes::{HOUR_MS, Nodes, SERVERS, WITNESS, eventually};
 
 /// Open nodes that outlive a round's failure, and a second round that they were given while running. It closes
 /// long after the first.
-fn with_two_rounds() -> (Nodes, Arc<Round>) {
+fn with_two_rounds() -> (Nodes, Arc<Round>, Issuer) {
     let mut nodes = Nodes::new();
     (0..=WITNESS).for_each(|node| nodes.start_lasting(node));
     nodes.open();
     let settings = json!({"members": 10, "window_s": 3600 * 24 * 30, "servers": SERVERS, "tolerate": 1, "comment_bytes": 10});
     let settings = serde_json::from_value(settings).unwrap();
-    let (second, _) =
+    let (second, issuer) =
         nodes.stage.add_round(&settings, unix_ms() + HOUR_MS / 2, &NodeOptions::default()).unwrap();
     (0..=WITNESS)
         .for_each(|node| _ = until_in(&nodes, &second, node, |it| it.stage == Stage::Intake));
-    (nodes, second)
+    (nodes, second, issuer)
+}
+
+/// Requires that the round still gives a receipt, and that node 0 counts the ballot.
+fn assert_takes_a_ballot(nodes: &Nodes, round: &Arc<Round>, issuer: &Issuer) {
+    let client = Client::new(round.clone(), vec![], Options::default()).unwrap();
+    let key = nodes.runtime.block_on(client.key()).unwrap();
+    let credential = issuer.credential(round.id(), MemberId(0));
+    let ballot = credential.submission(key, &round.manifest().form.spoiled(), &[0; 32]).unwrap();
+    let outcome = nodes.runtime.block_on(client.submit(ballot, ServerId(0)));
+    assert!(matches!(outcome, Outcome::Receipt(_)), "{outcome:?}");
+    until_in(nodes, round, 0, |status| status.stage == Stage::Intake && status.inputs == 1);
 }
 
 fn until_in(
@@ -58,7 +69,7 @@ fn ask_host(
 
 #[test]
 fn a_round_that_fails_leaves_the_other_alone_and_starts_again_once_mended() {
-    let (mut nodes, second) = with_two_rounds();
+    let (mut nodes, second, issuer) = with_two_rounds();
     // Without the witness, the first round gives no receipt unless node 0 votes.
     nodes.kill(WITNESS);
     let failing = Folder::new(nodes.path(0)).round(second.id());
@@ -90,14 +101,13 @@ fn a_round_that_fails_leaves_the_other_alone_and_starts_again_once_mended() {
     fs::remove_file(&journal).unwrap();
     fs::remove_file(failing.roll_file()).unwrap();
     nodes.start_lasting(WITNESS);
-    let height = until_in(&nodes, &second, 0, |_| true).height;
-    until_in(&nodes, &second, 0, |status| status.height > height + 2);
+    assert_takes_a_ballot(&nodes, &second, &issuer);
     nodes.finish(0);
 }
 
 #[test]
 fn a_week_after_its_latest_cutoff_an_ended_round_loses_its_secret_and_no_other_does() {
-    let (mut nodes, second) = with_two_rounds();
+    let (mut nodes, second, issuer) = with_two_rounds();
     nodes.vote(8);
     nodes.finish(0);
     let secret_of =
@@ -113,10 +123,7 @@ fn a_week_after_its_latest_cutoff_an_ended_round_loses_its_secret_and_no_other_d
         );
         until_in(&nodes, &nodes.stage.round, node, |status| status.stage == Stage::Published);
     }
-    let height = until_in(&nodes, &second, 0, |_| true).height;
-    until_in(&nodes, &second, 0, |status| {
-        status.stage == Stage::Intake && status.height > height + 2
-    });
+    assert_takes_a_ballot(&nodes, &second, &issuer);
 }
 
 #[test]
