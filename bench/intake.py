@@ -7,7 +7,7 @@
 
 Rows:
   peak[:RATE]        4,000 members a second for two minutes, up to the cutoff
-  mean               111 a second, for the CPU that a ballot costs
+  mean[:SECONDS]     111 a second, for the CPU that a ballot costs
   idle               the blocks of a board with nothing to do, in the window and after the result
   fault:NAME         500 a second, while the three busiest servers fail or lie; `faults` is all of them
   flood:KIND         500 a second, under a flood through the last minute; `floods` is all five
@@ -74,7 +74,7 @@ def row(name):
         return Row([(120, int(detail or 4000))])
     if kind == "mean":
         # Nobody casts until the first members have thought, so that every look-up falls in the window.
-        return Row([(30, 0), (120, 111)])
+        return Row([(30, 0), (int(detail or 120), 111)])
     if kind == "idle":
         return Row([(1, 20), (150, 0)], think_s=0, watches_blocks=True)
     if kind == "fault" and detail in FAULTS:
