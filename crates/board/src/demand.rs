@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// How often a node looks whether the entries that are gathering have become urgent.
-const GATHERING_POLL: Duration = Duration::from_millis(50);
+const GATHERING_POLL: Duration = Duration::from_millis(75);
 /// How often it looks for work that nobody woke it for. Its clock may have been set.
 const IDLE_POLL: Duration = Duration::from_secs(1);
 /// Only a final block lets the engine forget earlier views. So one is made after this many views without.

@@ -23,6 +23,8 @@ use crate::{
 };
 
 const INTERVAL: Duration = Duration::from_millis(500);
+/// While views follow each other within this time, a node's votes say all that a heartbeat would.
+const BUSY: Duration = Duration::from_millis(350);
 /// A node that has lost its journal cannot vote until about three more views have passed. Its peers skip so
 /// many views for it at once, and then one more each time that [`SKIP_REFILL`] passes. The limit is for liars,
 /// who could otherwise keep a quiet board turning.
@@ -64,6 +66,11 @@ impl Heartbeats {
     pub async fn send(self: Arc<Self>, guard: Arc<Guard>) -> Result<(), Error> {
         loop {
             let position = self.pacemaker.position();
+            let in_view = self.tasks.since(position.entered);
+            if in_view < BUSY && position.view > guard.bound() {
+                self.tasks.sleep(BUSY - in_view).await;
+                continue;
+            }
             let heartbeat = Heartbeat {
                 view: position.view,
                 final_view: self.certificates.final_view(),
@@ -86,8 +93,8 @@ impl Heartbeats {
         if votes && !heartbeat.is_due {
             self.links.note_no_vote_owed(from);
         }
-        // On a busy board a heartbeat is often a view old when it arrives, and its sender needs nothing.
-        let has_settled = self.tasks.since(self.pacemaker.position().entered) > INTERVAL;
+        // Just after a view has ended, a heartbeat may be older than that, and its sender needs nothing.
+        let has_settled = self.tasks.since(self.pacemaker.position().entered) > BUSY;
         let is_behind = heartbeat.view <= self.certificates.view()
             || heartbeat.final_view < self.certificates.final_view();
         if has_settled && is_behind {

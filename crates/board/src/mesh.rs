@@ -80,8 +80,8 @@ pub(crate) fn connect(
         max_concurrent_handshakes: NZU32!(256),
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
-        ping_frequency: Duration::from_secs(1),
-        dial_frequency: Duration::from_millis(20),
+        ping_frequency: Duration::from_secs(2),
+        dial_frequency: Duration::from_millis(50),
         tracked_peer_sets: NonZeroUsize::MIN,
         block_duration: Duration::from_secs(1),
     };

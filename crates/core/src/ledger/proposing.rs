@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parmix_crypto::Digest;
 use parmix_protocol::{
-    Draft, Entry, Stage,
+    Draft, Entry, Progress, Stage,
     chain::{
         Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal, Work,
     },
@@ -45,8 +45,12 @@ impl Ledger {
         if progress.stage() != Stage::Intake || waiting == 0 {
             return deadline.map_or(Work::None, Work::At);
         }
-        let is_near_cutoff = now_ms + FULL_PACE_MS >= progress.cutoff_ms();
-        if is_near_cutoff || waiting >= ENOUGH_SUBMISSIONS { Work::Urgent } else { Work::Gather }
+        if may_gather(waiting, &progress, now_ms) { Work::Gather } else { Work::Urgent }
+    }
+
+    /// Whether submissions are so few, and the cutoff so far, that they can wait for others to share their costs.
+    pub fn may_gather(&self, now_ms: u64) -> bool {
+        may_gather(self.pooled(), &self.snapshot().progress, now_ms)
     }
 
     /// The waiting entries that are valid after `pending`: statements, changes, and then submissions.
@@ -89,6 +93,10 @@ impl Ledger {
         }
         Proposal { time_ms, entries: block.entries }
     }
+}
+
+fn may_gather(waiting: usize, progress: &Progress, now_ms: u64) -> bool {
+    waiting < ENOUGH_SUBMISSIONS && now_ms + FULL_PACE_MS < progress.cutoff_ms()
 }
 
 struct Builder<'a> {

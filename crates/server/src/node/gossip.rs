@@ -25,6 +25,8 @@ use crate::{Error, clock::Clock};
 /// The least time between two checks of relayed submissions. Each check has a fixed cost of about ten
 /// submissions, so it pays to gather them.
 const GATHER: Duration = Duration::from_millis(16);
+/// The same while they would have to wait for a block anyway.
+const LONG_GATHER: Duration = Duration::from_millis(50);
 
 /// Sends a node's gossip, and gives the ledger its peers'.
 pub struct Gossiper {
@@ -156,7 +158,8 @@ impl Gossiper {
     async fn read_submissions(self: Arc<Self>, inbox: Arc<SubmissionInbox>) -> Result<(), Error> {
         loop {
             let (this, messages) = (self.clone(), inbox.take().await);
-            let gathered = sleep(GATHER);
+            let may_gather = self.ledger.may_gather(self.clock.now_ms());
+            let gathered = sleep(if may_gather { LONG_GATHER } else { GATHER });
             for liar in spawn_blocking(move || this.hear_submissions(messages)).await? {
                 warn_of(liar);
                 inbox.penalize(liar);

@@ -19,6 +19,8 @@ use crate::{Error, peers::SharedPeers, threads::Threads, transfer::Fetcher};
 
 /// The mixer is polled at least this often, so that its timeouts run and it hears of new offers.
 const TICK: Duration = Duration::from_millis(50);
+/// The same before the seal and after the end, when a block or a finished job starts nearly all that it does.
+const IDLE_TICK: Duration = Duration::from_millis(250);
 
 /// All that a server's part in the mix uses.
 pub(crate) struct Mixing {
@@ -49,6 +51,7 @@ impl Mixing {
                 jobs.spawn_blocking(move || (mixing.do_job(&job, threads, &progress), job));
             }
             self.fetcher.want(plan.fetch);
+            let is_mixing = progress.seal().is_some() && progress.ending().is_none();
             tokio::select! {
                 Some(finished) = jobs.join_next() => {
                     let (outcome, job) = finished?;
@@ -56,7 +59,7 @@ impl Mixing {
                 }
                 () = self.fetcher.stored() => {}
                 _ = blocks.changed() => {}
-                () = tokio::time::sleep(TICK) => {}
+                () = tokio::time::sleep(if is_mixing { TICK } else { IDLE_TICK }) => {}
             }
         }
     }

@@ -110,9 +110,13 @@ fn a_sync_that_fails_as_a_node_starts_does_not_cost_it_its_votes() {
     nodes.kill(0);
     order(&nodes, Harm::FailedSync, place, b"any sync");
     nodes.start(0);
+    // If the journal needs no sync as it is read, the first is for a vote on this ballot.
+    let (client, ballot) = (nodes.client.clone(), nodes.ballot());
+    let waiting = nodes.runtime.spawn(async move { client.submit(ballot, ServerId(1)).await });
     assert_eq!(victim(&mut nodes, Harm::FailedSync, place), 0);
     // A node that had lost its record of votes would wait for the witness.
     nodes.start(0);
+    nodes.keep(nodes.runtime.block_on(waiting).unwrap());
     nodes.vote(4);
 }
 
