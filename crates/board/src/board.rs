@@ -2,10 +2,12 @@
 
 use std::{
     any::Any,
+    fs,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
     sync::{Arc, Weak},
     thread,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -24,10 +26,12 @@ use crate::{
     links::{Channel, Transport},
     mesh,
     replica::{Parts, Replica},
-    store::{OsFile, Store},
+    store::{File, OsFile, Store},
     tasks::Tasks,
     votes::Keys,
 };
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Marks `journal_dir` as the journal of a key that has never voted in this round.
 ///
@@ -143,6 +147,7 @@ struct Launch {
     addresses: Vec<Address>,
     blocks: OsFile,
     mark: OsFile,
+    probe: OsFile,
 }
 
 impl Launch {
@@ -155,7 +160,8 @@ impl Launch {
         let addresses = addresses.collect::<Result<_, _>>()?;
         let blocks = OsFile::open(&config.data_dir.join("board/blocks"))?;
         let mark = OsFile::open(&mark_path(&config.journal_dir))?;
-        Ok(Self { config, app, keys, addresses, blocks, mark })
+        let probe = OsFile::open(&config.journal_dir.join("board/probe"))?;
+        Ok(Self { config, app, keys, addresses, blocks, mark, probe })
     }
 
     fn run(
@@ -164,7 +170,7 @@ impl Launch {
         slot: &RwLock<Weak<Replica>>,
         stopped: oneshot::Receiver<()>,
     ) -> Error {
-        let Self { config, app, keys, addresses, blocks, mark } = self;
+        let Self { config, app, keys, addresses, blocks, mark, probe } = self;
         // The runtime locks this folder, so a second process waits here and touches nothing.
         let settings = real::Config::new()
             .with_storage_directory(config.journal_dir.join("board"))
@@ -182,12 +188,29 @@ impl Launch {
             let parts = Parts { app, keys, store, mark, transport, tasks: tasks.clone() };
             let replica = Replica::new(&config, parts);
             feed(&replica, &tasks);
+            tasks.spawn(probe_disk(probe, tasks.clone()));
             *slot.write() = Arc::downgrade(&replica);
             tokio::select! {
                 error = replica.run(context.child("engine"), context.child("journal")) => error,
                 _ = stopped => Error::Stopped,
             }
         })
+    }
+}
+
+/// A board at rest writes nothing, so a journal's disk that failed weeks before the opening would be found
+/// only then. This stops the node at once, while its operator has time.
+async fn probe_disk(probe: OsFile, tasks: Tasks) -> Result<(), Error> {
+    let probe = Arc::new(probe);
+    loop {
+        tasks.sleep(PROBE_INTERVAL).await;
+        let probe = probe.clone();
+        let write = move || {
+            // Nothing is opened here, since a shortage of file descriptors is no fault of the disk.
+            let written = fs::metadata(probe.path()).and_then(|_| probe.write(0, b"probe"));
+            written.and_then(|()| probe.sync()).map_err(Error::disk(probe.path()))
+        };
+        tasks.blocking(write).await?;
     }
 }
 

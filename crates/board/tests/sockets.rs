@@ -168,20 +168,25 @@ fn wrong_settings_and_unusable_disks_are_named() {
 
 #[test]
 fn a_journal_that_cannot_be_written_stops_its_node_with_the_reason() {
-    let cluster = Cluster::voting(4);
-    cluster.finalize(1);
-    let journal = &cluster.configs[0].journal_dir;
-    fs::rename(journal, journal.with_file_name("elsewhere")).unwrap();
-    // The engine may make the folder anew in between.
-    while fs::write(journal, "not a folder").is_err() {
-        let _ = fs::remove_dir_all(journal);
+    for entries_a_look in [1, 0] {
+        let cluster = Cluster::voting(4);
+        cluster.finalize(1);
+        let journal = &cluster.configs[0].journal_dir;
+        fs::rename(journal, journal.with_file_name("elsewhere")).unwrap();
+        // The engine may make the folder anew in between.
+        while fs::write(journal, "not a folder").is_err() {
+            let _ = fs::remove_dir_all(journal);
+        }
+        cluster.until(|| {
+            cluster.offer(entries_a_look);
+            cluster.running[&0].board.health().mode != Mode::Voting
+        });
+        match block_on(cluster.running[&0].board.failed()) {
+            Error::Engine(reason) => assert!(reason.contains("journal"), "{reason}"),
+            Error::Disk { path, .. } => assert!(path.starts_with(journal), "{path:?}"),
+            error => panic!("{error}"),
+        }
     }
-    cluster.until(|| {
-        cluster.offer(1);
-        cluster.running[&0].board.health().mode != Mode::Voting
-    });
-    let error = block_on(cluster.running[&0].board.failed());
-    assert!(matches!(&error, Error::Engine(reason) if reason.contains("journal")), "{error}");
 }
 
 #[test]
