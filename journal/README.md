@@ -29,6 +29,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [board-engine-and-store](board-engine-and-store.md): consensus from a library, and blocks in a file of our own
 - [board-timeouts](board-timeouts.md): skipping a dead leader quickly, and a slow one never
 - [slowest-receipts](slowest-receipts.md): short timeouts, leader reputation and hedged requests; and why not a board without leaders
+- [a-quiet-board](a-quiet-board.md): no timer until a block is due, heartbeats for all else that blocks did, and how long ballots gather
 - [forks-after-a-lost-journal](forks-after-a-lost-journal.md): three forks by four liars and one restored node, the model that finds them, and rejoining after the seal
 - [board-rejoin-guard](board-rejoin-guard.md): coming back with an old or empty disk, and never voting twice
 - [forks](forks.md): how witnesses could read a ballot, and what strict secrecy needs besides seven signatures

@@ -1,5 +1,7 @@
 # Timeouts that skip a dead leader quickly and a slow one never
 
+*The idle blocks and the engine's own timeouts are [replaced](a-quiet-board.md). The clock that slows down is in force.*
+
 **The problem.** Between cutoff and result some 25 entries follow one another, so every dead leader's turn delays the
 result. The engine skips an inactive leader at once, but insists that inactivity last longer than its certification
 timeout. Its timeouts are also fixed, and a full block to ten peers takes 0.84 s at 100 Mbit/s before anyone has checked it.

@@ -2,6 +2,8 @@
 
 For the ballot page, [the-page-on-the-network](the-page-on-the-network.md) replaces the timing given here.
 
+*In force, except that [a timer that starts with the work](a-quiet-board.md) has replaced urgent views.*
+
 **The problem.** With three servers paused or censoring, the slowest 1% of receipts took 2 to 4 s. Two waits added up. A client gave each
 silent server 2 s. And the board gave each failed leader 1 s, or 1, 1.5 and 2.25 s for three in a row who kept voting, in every rotation.
 

@@ -1,0 +1,33 @@
+# A board that rests
+
+*2027-01-05. In force. It replaces the idle blocks of [board-timeouts](board-timeouts.md) and the urgent views of [slowest-receipts](slowest-receipts.md).*
+
+**The problem.** An idle leader made an empty block after 0.7 s, because the others' timer was always running. That is 1.4 blocks a second for weeks: 2.3 GB of disk over the guide's
+25 days, and a minute for each restart. At the real mean of 111 ballots a second there was a block for every two or three, and a ballot cost 25.7 ms of CPU over all nodes, with browsers.
+
+**Options.**
+
+- *A longer idle timeout*, such as a minute. A dead leader then holds the first ballot for that minute, unless a second timer starts when work arrives. With that second timer, the first has no use.
+- *Empty views in place of empty blocks.* The engine forgets a view only when a later block is final, so the journal would grow without end.
+- *No timer until a block is due*, as in PBFT. Chosen. Gossip already brings every entry to every node, so each node can tell for itself when the leader owes a block. An idle board makes no block at all.
+
+That took more out of the pacemaker than it put in. "Urgent" views, in which leaders proposed empty blocks at once so that voters could use a short timeout, are gone, and so is the special case for the opening.
+The engine's own timeouts and its test for inactive leaders are off, since after a rest it would take any slow node for dead.
+
+**What blocks used to do besides,** and what does it now:
+
+| | |
+|---|---|
+| show that the board is well | A heartbeat twice a second, with the node's view and whether a block is due. The board is well if a quorum is in one view and four of them are calm. Asking *all* to be calm would let a liar stall a server's status, and so its work, by giving it alone an entry. |
+| carry along a node that missed the last certificate | Whoever hears a heartbeat from behind sends its certificates. |
+| move a restored node past its bound | Peers skip those views, with no block. Each node gets 30 such views, and one more each half hour, or a liar could keep the board turning. After 64 views without a block one is made, so that the journal is pruned. |
+| finalize a block whose own votes to finalize were lost | Such a block counts as work. |
+| find a failed disk | A probe file beside the journal is synced every 5 s. We had not thought of this; two existing tests hung and showed it. |
+
+Leaders that have failed are skipped at rest only just after a block with entries. Nodes can disagree on who has failed, and three liars who joined every lone vote to skip could otherwise turn the board for ever.
+
+**Receipt time against blocks a second.** Ballots gather for 250 ms from the last block. A block is due at once with 64 ballots, a statement, a change or a deadline, after an empty block, and from 3 s before the cutoff.
+The count also bounds what censoring leaders gain. A lone ballot after a lull does not wait. The page asks three more servers after about 575 ms, which costs more than a block, so the wait cannot be much longer.
+
+**A test that is a draw.** `three_neighbours_that_are_always_just_in_time_cost_less_than_twice_the_healthy_time` plays one seed. Once the lab's model of the board made no idle blocks, that seed took 2.10 times the healthy time. Over nine
+seeds and two speeds, one run in eighteen is over the bound with either model (at worst 2.33 with idle blocks and 2.10 without; means 48.5 and 46.5 s), as [one-scheduler](one-scheduler.md#left) already found. So that test keeps the model that it had, and the bound remains no guarantee.
