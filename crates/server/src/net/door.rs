@@ -34,6 +34,9 @@ const BACKLOG: u16 = 4096;
 /// The same in an overload. The kernel then drops most new callers' first packet, for far less than a reset costs,
 /// and those that it lets through have not been waiting in it.
 const SHORT_BACKLOG: u16 = 128;
+/// The backlog stays short for this long after an overload. If it grew whenever the queue ran empty for a moment, it
+/// would fill with seconds' worth of callers.
+const SHORT_BACKLOG_KEPT: Duration = Duration::from_secs(5);
 /// The queue holds one connection for every so many in the table.
 const QUEUE_SHARE: usize = 4;
 /// The same for the readers' table.
@@ -77,7 +80,8 @@ pub(crate) struct Door {
     come_back: mpsc::UnboundedReceiver<(Caller, Place)>,
     /// How many fresh callers may be accepted before the next handshake.
     fresh_allowance: usize,
-    is_overloaded: bool,
+    /// Set while the backlog is short.
+    last_overloaded: Option<Instant>,
     members_shed: u64,
     debtors_shed: u64,
     next_flood_warning: Instant,
@@ -114,7 +118,7 @@ impl Door {
             send_back,
             come_back,
             fresh_allowance: FRESH_PER_HANDSHAKE,
-            is_overloaded: false,
+            last_overloaded: None,
             members_shed: 0,
             debtors_shed: 0,
             next_flood_warning: now,
@@ -209,9 +213,13 @@ impl Door {
     }
 
     fn adjust_backlog(&mut self, now: Instant) {
-        let is_overloaded = self.queue.is_overloaded(now);
-        if std::mem::replace(&mut self.is_overloaded, is_overloaded) != is_overloaded {
-            let backlog = if is_overloaded { SHORT_BACKLOG } else { BACKLOG };
+        let was_short = self.last_overloaded.is_some();
+        if self.queue.is_overloaded(now) {
+            self.last_overloaded = Some(now);
+        }
+        self.last_overloaded.take_if(|last| now >= *last + SHORT_BACKLOG_KEPT);
+        if self.last_overloaded.is_some() != was_short {
+            let backlog = if was_short { BACKLOG } else { SHORT_BACKLOG };
             // On a socket that listens already, this changes only the backlog.
             let _ = listen(self.listener.get_ref(), backlog.into());
         }
