@@ -14,7 +14,7 @@ use std::{
 use axum::{
     Router,
     body::Body,
-    http::{HeaderValue, Request, StatusCode, header, request::Parts},
+    http::{HeaderValue, Method, Request, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture};
@@ -101,6 +101,8 @@ pub(crate) enum RequestBody {
 pub(super) struct Tables {
     pub(super) intake: Arc<Table>,
     pub(super) readers: Arc<Table>,
+    /// Whether the door is turning members away.
+    pub(super) is_overloaded: Arc<AtomicBool>,
 }
 
 pub(super) struct Connection {
@@ -203,6 +205,8 @@ impl Connection {
             route.router = busy.clone();
         }
         head.extensions.insert(sender.origin);
+        // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
+        let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
         // A download may wait long for its turn, and so could be used to fill the readers' table.
         let is_protected =
             route.lane != Lane::Reading || matches!(route.body, RequestBody::Streamed);
@@ -221,7 +225,7 @@ impl Connection {
         let standing = self.standing(route.lane, now);
         let is_kept = match route.lane {
             Lane::Intake { has_sequel } => {
-                caller.is_listed() || (has_sequel && !standing.is_debtor())
+                caller.is_listed() || ((has_sequel || is_spared) && !standing.is_debtor())
             }
             Lane::Peer => !standing.is_debtor(),
             Lane::Reading => true,
@@ -353,7 +357,8 @@ mod tests {
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
         };
-        let tables = Tables { intake: Table::new(1), readers: Table::new(1) };
+        let tables =
+            Tables { intake: Table::new(1), readers: Table::new(1), is_overloaded: Arc::default() };
         let place = tables.intake.take(Standing::Fresh, Instant::now()).unwrap();
         Connection::new(
             Arc::new(service),

@@ -4,7 +4,7 @@ use std::{
     convert::Infallible,
     io,
     net::{self, IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -114,6 +114,7 @@ impl Door {
             tables: Tables {
                 intake: Table::new(connections),
                 readers: Table::new(connections / READERS_SHARE),
+                is_overloaded: Arc::default(),
             },
             send_back,
             come_back,
@@ -219,6 +220,7 @@ impl Door {
         }
         self.last_overloaded.take_if(|last| now >= *last + SHORT_BACKLOG_KEPT);
         if self.last_overloaded.is_some() != was_short {
+            self.tables.is_overloaded.store(!was_short, Relaxed);
             let backlog = if was_short { BACKLOG } else { SHORT_BACKLOG };
             // On a socket that listens already, this changes only the backlog.
             let _ = listen(self.listener.get_ref(), backlog.into());
