@@ -48,6 +48,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [an-outage-at-the-cutoff](an-outage-at-the-cutoff.md): servers extend the cutoff by themselves, and signers hold back the seal
 - [one-scheduler](one-scheduler.md): the simulator drives the node's own downloads; what that found, and liars who are just in time
 - [bundles](bundles.md): many submissions in one request, so that one client can keep promise 7 at 10,000 a second; and hedges that fed each other
+- [the-door](the-door.md): accounts for addresses, shedding before the handshake, and why a reset is not cheap
 - [overload](overload.md): why intake collapsed past its capacity, which was not the board
 - [node-folder](node-folder.md): no command may make a used key look new
 - [certificates](certificates.md): ACME inside the node, and what it does while the authority is down

@@ -1,5 +1,7 @@
 # Bad disks, floods and overload
 
+What this says of connections is replaced by [the-door](the-door.md).
+
 The tests are in `crates/lab/tests/rehearsals/attacks`. They were written against a server that was believed to handle all of
 this already, and five of the first nine failed.
 

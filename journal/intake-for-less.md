@@ -1,5 +1,7 @@
 # More ballots for each machine
 
+The check together of single submissions is replaced by [the-door](the-door.md).
+
 **The problem.** Intake cost 1.4 to 1.7 ms of processor time a ballot over eleven nodes, which is more than the mix. By arithmetic, links
 of 100 Mbit/s carried only 3,500 ballots a second. The targets were 0.8 ms at 10,000 a second, and 25,000 a second on one host.
 

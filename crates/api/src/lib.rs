@@ -125,7 +125,7 @@ pub struct TurnedAway {
     pub until_ms: u64,
     /// How many times a ballot was told "busy".
     pub ballots: u64,
-    /// How many connections were dropped before they could say what they wanted.
+    /// How many connections were dropped before they could say what they wanted. The kernel may have dropped more.
     pub connections: u64,
 }
 

@@ -55,6 +55,8 @@ use crate::{
 };
 
 const CONNECTIONS: usize = 8192;
+/// However little memory a node is given, it must answer.
+const FEWEST_CONNECTIONS: usize = 256;
 /// The most memory that one connection can be made to hold: a TLS record, the buffers of HTTP, and a body.
 const CONNECTION_BYTES: u64 = 64 << 10;
 
@@ -95,7 +97,7 @@ impl PortLimits {
     fn new(address_scale: NonZeroU32, budget: Budget, threads: &PortThreads) -> Self {
         // With the readers' connections, that comes to a quarter of the memory.
         let by_memory = (budget.bytes() / 5 / CONNECTION_BYTES) as usize;
-        let connections = connection_limit(CONNECTIONS.min(by_memory), 3);
+        let connections = connection_limit(by_memory.clamp(FEWEST_CONNECTIONS, CONNECTIONS), 3);
         // This is more than one round may take, so that a stalled one leaves some for the others.
         let submitting = connections * 7 / 8;
         Self {

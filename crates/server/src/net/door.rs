@@ -49,6 +49,8 @@ const FRESH_PER_HANDSHAKE: usize = 3;
 /// The most other callers that are accepted for each turn. It is far more, since they must not fill the kernel's
 /// backlog ahead of members.
 const OTHERS_PER_TURN: usize = 128;
+/// If the kernel's backlog has not been empty for this long, the kernel is taken to be dropping callers.
+const BACKLOG_STANDING: Duration = Duration::from_secs(2);
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 const BETWEEN_FLOOD_WARNINGS: Duration = Duration::from_secs(60);
 
@@ -82,6 +84,8 @@ pub(crate) struct Door {
     fresh_allowance: usize,
     /// Set while the backlog is short.
     last_overloaded: Option<Instant>,
+    /// Since when callers have been waiting in the kernel's backlog without a break.
+    backlog_since: Option<Instant>,
     members_shed: u64,
     debtors_shed: u64,
     next_flood_warning: Instant,
@@ -120,6 +124,7 @@ impl Door {
             come_back,
             fresh_allowance: FRESH_PER_HANDSHAKE,
             last_overloaded: None,
+            backlog_since: None,
             members_shed: 0,
             debtors_shed: 0,
             next_flood_warning: now,
@@ -156,6 +161,7 @@ impl Door {
             }
             let next = self.next(now);
             self.adjust_backlog(now);
+            self.watch_backlog(may_have_more, now);
             self.report(now);
             match next {
                 Some((caller, place)) => self.begin(caller, place, turn, now),
@@ -211,6 +217,15 @@ impl Door {
 
     fn enqueue(&mut self, caller: Caller, now: Instant) {
         self.queue.push(self.service.accounts.standing(caller.origin, now), caller, now);
+    }
+
+    /// A flood that comes faster than it can be reset keeps members out unseen. Nobody can count them, so this
+    /// reports one, which marks the time.
+    fn watch_backlog(&mut self, has_callers: bool, now: Instant) {
+        let since = self.backlog_since.unwrap_or(now);
+        let is_standing = has_callers && now >= since + BACKLOG_STANDING;
+        self.members_shed += u64::from(is_standing);
+        self.backlog_since = has_callers.then_some(if is_standing { now } else { since });
     }
 
     fn adjust_backlog(&mut self, now: Instant) {
@@ -329,4 +344,41 @@ async fn wait_until_it_speaks(
     place.waits_for_node();
     let caller = Caller { socket: socket.into_std().ok()?, is_back: true, ..caller };
     send_back.send((caller, place)).ok()
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_backlog_that_never_empties_is_reported_as_turning_members_away() {
+    use axum::Router;
+    use tokio::runtime::Handle;
+
+    use super::{Access, Accounts, Lane, RequestBody, Route};
+
+    let route = |_: &mut _, _| Route {
+        router: Router::new(),
+        lane: Lane::Peer,
+        body: RequestBody::Whole(0),
+    };
+    let service = Service {
+        routes: Arc::new(route),
+        tls: None,
+        access: Access::default(),
+        accounts: Arc::new(Accounts::new(std::num::NonZeroU32::MIN)),
+        intake: Handle::current(),
+        reading: Handle::current(),
+        busy: Router::new(),
+        has_room_for: Box::new(|_| true),
+        on_shed: Box::new(drop),
+    };
+    let (mut door, start) =
+        (Door::open(([127, 0, 0, 1], 0).into(), 8, service).unwrap(), Instant::now());
+    let mut shed_after = |seconds, has_callers| {
+        door.watch_backlog(has_callers, start + Duration::from_secs(seconds));
+        door.members_shed
+    };
+    let seen = [(0, true), (1, false), (9, true), (10, true), (11, true)];
+    assert_eq!(
+        seen.map(|(seconds, has_callers)| shed_after(seconds, has_callers)),
+        [0, 0, 0, 0, 1]
+    );
 }

@@ -5,7 +5,7 @@
 //! 1. The [`door`] accepts each connection at once, and looks up its address in the [`accounts`]: what has it
 //!    cost lately, against the ballots that it has brought?
 //! 2. The connection waits in the [`queue`], behind those of better standing, until the threads have nothing older
-//!    to do. If that takes too long it is reset, which costs a fiftieth of serving it.
+//!    to do. If that takes too long it is reset. In an overload, the kernel drops most before that.
 //! 3. It takes a place in the [`table`], from the connection that has been idle longest if need be.
 //! 4. The [`connection`] reads each request whole, and moves to the table and threads of that request's [`Lane`].
 
