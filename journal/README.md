@@ -50,6 +50,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [bundles](bundles.md): many submissions in one request, so that one client can keep promise 7 at 10,000 a second; and hedges that fed each other
 - [the-door](the-door.md): accounts for addresses, shedding before the handshake, and why a reset is not cheap
 - [overload](overload.md): why intake collapsed past its capacity, which was not the board
+- [inputs-on-disk](inputs-on-disk.md): plain files with checksums in memory against redb, a replay in place of a checkpoint, and what 100 million ballots need
+- [one-memory-budget](one-memory-budget.md): a node in 1 GiB: shares for its caches, downloads that spill, and more batches for large rolls
 - [node-folder](node-folder.md): no command may make a used key look new
 - [certificates](certificates.md): ACME inside the node, and what it does while the authority is down
 - [backups](backups.md): a key on paper for each round, so that destroying it destroys every copy

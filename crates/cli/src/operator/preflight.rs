@@ -15,7 +15,8 @@ use parmix_client::{Client, FederationClient, Options, printable};
 use parmix_crypto::{
     BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, ciphertext_len, shuffle, submission,
 };
-use parmix_protocol::{Roll, Round, Submission};
+use parmix_protocol::{Round, Submission};
+use parmix_record::Size;
 use parmix_server::{
     MOST_IO_THREADS,
     capacity::{self, Capacity},
@@ -26,7 +27,6 @@ use parmix_server::{
     tls::{Certificate, Validity},
     unix_ms,
 };
-use parmix_store::DiskInputs;
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
 use tokio::{net::TcpStream, time::timeout};
@@ -268,19 +268,17 @@ fn space(folder: &RoundFolder, node: &Joined) -> Result<Finding> {
     Ok(grade(free >= needed, Grade::Fail, fact, "make room"))
 }
 
-/// The disk space needed for the board, every shuffle and share and the output, with half as much again
+/// The disk space needed for the record, blocks that never became final and the shares, with half as much again
 /// for takeovers.
 fn disk_needed(round: &Round) -> u64 {
-    let (members, threshold) = (round.manifest().members as usize, round.threshold());
-    let form = &round.manifest().form;
-    let shuffled = step_bytes(round);
-    let decrypted = (threshold + 1) * members * form.row_len();
-    let all = 2 * members * Submission::len(round) + 2 * threshold * shuffled + decrypted;
+    let manifest = round.manifest();
+    let size = Size::of(round, manifest.members, false);
+    let beside = Submission::len(round) + round.threshold() * manifest.form.row_len();
+    let all = size.record + u64::from(manifest.members) * beside as u64;
     // An idle board still makes a block or two a second, each under a kilobyte with its certificate.
     let idle = 2 * round.manifest().times.cutoff_ms.saturating_sub(unix_ms());
     // The node's own verifier keeps a second store of the inputs while it runs.
-    let stores = Roll::file_len(round) + 2 * DiskInputs::disk_bytes(round);
-    all as u64 * 3 / 2 + stores + idle + (1 << 30)
+    all * 3 / 2 + 2 * size.index + idle + (1 << 30)
 }
 
 /// The bytes of one step's shuffles, of all tracks, at a full turnout.

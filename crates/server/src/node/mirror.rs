@@ -7,7 +7,9 @@ use parmix_api::Mirror as Status;
 use parmix_board::Board;
 use parmix_core::{disk::Disk, job::JobError, ledger::Ledger};
 use parmix_protocol::{Held, Progress, State, Track, store::StoreError};
-use parmix_record::{Check, Checked, Error as RecordError, Replay, Verifier, run_as_blobs_arrive};
+use parmix_record::{
+    Check, Checked, Error as RecordError, Replay, Size, Verifier, run_as_blobs_arrive,
+};
 use parmix_store::DiskInputs;
 use tokio::{
     runtime::Handle,
@@ -126,8 +128,8 @@ impl Mirror {
     }
 
     async fn yield_to_auditors(&self) {
-        let record = self.ledger.snapshot().progress.record_blobs();
-        let record_bytes = record.iter().map(|held| held.blob.len).sum();
+        let inputs = self.ledger.snapshot().progress.inputs();
+        let record_bytes = Size::of(self.ledger.round(), inputs, false).record;
         while !self.peers.with(|peers, now_ms| peers.auditors.allow_mirror(record_bytes, now_ms)) {
             tokio::time::sleep(ASK_AGAIN).await;
         }
