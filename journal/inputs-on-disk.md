@@ -54,7 +54,8 @@ itself have been cut short. And to be believed its files would have to be read i
 We kept the check of the tree, although the log has its own checksum. It alone catches a bit that flipped in memory before the block was written.
 
 On a 2-core machine under a limit of 1 GiB, a server with 2.4 million inputs that was restarted in the mix with a cold page cache was ready after **11.5 s**, once, at `35a96b2`.
-That had only the first of these three changes. Version 2 took 14 s, and the target is 10. `bench/restart.py` times the replay alone.
+That had only the first of these three changes. Version 2 took 14 s, and the target is 10. `bench/restart.py` times the replay alone. With 600,000 inputs on two cores of one host,
+the old code took 2.0 to 2.8 s and the code with all three changes 1.6 to 2.1, in five runs each. That is a fifth less, and would be 7 s at 2.4 million if the disk keeps up. We have not run that.
 
 ## What is still in memory
 

@@ -56,6 +56,27 @@ The largest server's peak, with a budget of 1 GiB, two threads, and comments apa
 The last run was stopped with 90 of the comments' 144 shuffles done, so it shows no decryption of comments and no server's mirror. Its witnesses verified the answers in 479 MiB.
 It is the only one of the three in which a server has many batches in hand, and so fills its caches. Version 2 took 3.4 GiB there. Ten million ballots have not been run.
 
+Old and new also took turns on one 32-core host, with ballots at 14,000 to 17,000 a second; [every run](../bench/results/memory.csv). Old is `15a394c`. New is `3c20512` with `1c960e0`, so
+it has a dozen other commits too. No run lost a ballot.
+
+| batches of 67,000 rows, AVX2, two threads; one run each | old, no mirrors | new in 1 GiB, every mirror verified |
+|---|---|---|
+| 200,000 ballots: the largest server, MiB | 725 | 535 |
+| 600,000 ballots | 1,373 | 534 |
+| 600,000 ballots: seconds to the result, and CPU | 107; 2,390 | 125; 2,940 |
+
+So memory is flat, and the small caches may cost a fifth more CPU. That is one pair of runs, and the pair at 200,000, on a disturbed host, went the other way.
+
+| 200,000 ballots, ample memory, three threads | old | new |
+|---|---|---|
+| seconds to the result | 46.2, 35.1, 34.7 | 39.6, 36.9, 37.6 |
+| CPU from the cutoff, s | 991, 842, 865 | 936, 912, 921 |
+| CPU in the window, s | 189, 172, 165 | 183, 185, 176 |
+| receipts, p99 in ms | 1,373, 202, 188 | 334, 292, 254 |
+
+The host was disturbed in the first old run. In the other two pairs **new is 5 to 8% slower**, where it should have been no slower. In the window that is 5 µs a ballot on each node, and we
+suspect the read of a 4 KiB page of the roll for each key, and the lock on each index. We have no explanation for the mix, whose gathering is far too cheap, and have not profiled either.
+
 ## Limits
 
 - The shares are for one round. Rounds that are mixed at the same time add up, but for the square roots.
