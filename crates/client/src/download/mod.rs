@@ -18,17 +18,17 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use parmix_crypto::BatchId;
 use parmix_protocol::{
     Blob, Progress, Roll, Stage, State,
     chain::{Block, Finality, NodeId},
-    result::{Outcome, RoundResult},
+    result::RoundResult,
 };
 use parmix_record::{
     Answers, Blobs, Check, Checked, Flaw, Record, Replay, Verified, Verifier, Writer, check_result,
     run_as_blobs_arrive,
 };
 use parts::{MAX_PAGE_BYTES, Parts, blocks_path, off_thread, parse_blocks};
+use remixes::{Wanted, is_of_another_attempt};
 use sources::Sources;
 use tokio::{sync::mpsc, time::timeout};
 use window::{Keep, Window};
@@ -78,12 +78,12 @@ impl Client {
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Record, Error> {
         let first = first.into();
-        self.through_remixes(|height| self.fetch_record_from(height, first, dir, &tell)).await
+        self.through_remixes(|wanted| self.fetch_record_from(wanted, first, dir, &tell)).await
     }
 
     async fn fetch_record_from(
         &self,
-        height: u64,
+        wanted: Wanted,
         first: Option<NodeId>,
         dir: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
@@ -91,11 +91,11 @@ impl Client {
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(first, &[], &dropped);
         let count = Count::new(&tell);
-        let writer = self.open(&parts, dir, height, |state, _| state).await?;
+        let writer = self.open(&parts, dir, wanted, |state, _| state).await?;
         let writer = parts.board(writer, |writer| count.board(writer)).await?;
-        let (blobs, wanted) = (writer.blobs(), writer.progress().record_blobs());
+        let (blobs, recorded) = (writer.blobs(), writer.progress().record_blobs());
         let fetch = |held| parts.blob(held, &blobs, |blob| count.stored(blob));
-        try_join_all(wanted.into_iter().map(fetch)).await?;
+        try_join_all(recorded.into_iter().map(fetch)).await?;
         Ok(off_thread(|| writer.finish()).await?)
     }
 
@@ -111,7 +111,7 @@ impl Client {
         dir: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
-        let follow = |height| self.follow_from(height, cache, dir, Keep::Record, &tell);
+        let follow = |wanted| self.follow_from(wanted, cache, dir, Keep::Record, &tell);
         self.compare_with_served(self.through_remixes(follow).await?).await
     }
 
@@ -125,18 +125,18 @@ impl Client {
         scratch: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
-        let stream = async |height| {
+        let stream = async |wanted| {
             let dir = tempfile::Builder::new().prefix("parmix-verify-").tempdir_in(scratch);
             let dir =
                 dir.map_err(|error| parmix_record::Error::Io { path: scratch.into(), error })?;
-            self.follow_from(height, cache, dir.path(), Keep::Nothing, &tell).await
+            self.follow_from(wanted, cache, dir.path(), Keep::Nothing, &tell).await
         };
         self.compare_with_served(self.through_remixes(stream).await?).await
     }
 
     async fn follow_from(
         &self,
-        height: u64,
+        wanted: Wanted,
         cache: Option<&str>,
         dir: &Path,
         keep: Keep,
@@ -145,13 +145,16 @@ impl Client {
         let cache = Endpoint::all(&Vec::from_iter(cache.map(String::from)), &self.0.options)?;
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(None, &cache, &dropped);
-        let writer = self.open(&parts, dir, height, Verifier::with_state).await?;
+        let writer = self.open(&parts, dir, wanted, Verifier::with_state).await?;
         let writer = if keep == Keep::Record { writer } else { writer.without_record() };
 
         let (blobs, count, early) = (writer.blobs(), &Count::new(&tell), &EarlyVerdict::default());
         let (called_for, checks) = mpsc::unbounded_channel();
         let board = parts.board(writer, move |writer| {
             count.board(writer);
+            if wanted.is_remixed_after(writer) {
+                return;
+            }
             early.expect(writer.answers().filter(|_| !self.0.options.answers_only));
             writer.new_checks().into_iter().for_each(|check| _ = called_for.send(check));
         });
@@ -195,7 +198,7 @@ impl Client {
         while false_ones + answers.len() >= self.round().threshold()
             && let Some(answer) = answers.next().await
         {
-            let other = answer.ok().filter(|bytes| !is_same_tally_of_another_attempt(bytes, right));
+            let other = answer.ok().filter(|bytes| !is_of_another_attempt(bytes, right));
             if let Some(flaw) = other.and_then(|bytes| check_result(&bytes, right).err()) {
                 false_ones += 1;
                 if false_ones >= self.round().threshold() {
@@ -222,36 +225,17 @@ impl Client {
         &self,
         parts: &Parts<'_>,
         dir: &Path,
-        height: u64,
+        wanted: Wanted,
         new_replay: fn(State, Roll) -> R,
     ) -> Result<Writer<R>, Error> {
         let (dir, round, roll) = (dir.to_owned(), self.round().clone(), parts.roll().await?);
         let answers_only = self.0.options.answers_only;
         let new_replay = move |state: State, roll| {
-            let state = state.record_from(height);
+            let state = state.record_from(wanted.least_height());
             new_replay(if answers_only { state.answers_only() } else { state }, roll)
         };
         Ok(off_thread(move || Writer::open(&dir, &round, roll, new_replay)).await?)
     }
-}
-
-/// Whether a node serves the result of an earlier or a later record of the round, and that has the right counts.
-fn is_same_tally_of_another_attempt(served: &[u8], right: &RoundResult) -> bool {
-    let Ok(served) = serde_json::from_slice::<RoundResult>(served) else { return false };
-    let (Outcome::Published { tally, .. }, Outcome::Published { tally: right_tally, .. }) =
-        (&served.outcome, &right.outcome)
-    else {
-        return false;
-    };
-    let (batches, right_batches) = (first_batches(&served), first_batches(right));
-    batches.len() == right_batches.len() && batches != right_batches && tally == right_tally
-}
-
-/// The first batch of each track of a result, which names the attempt.
-fn first_batches(result: &RoundResult) -> Vec<BatchId> {
-    let Outcome::Published { anonymity, comments, .. } = &result.outcome else { return Vec::new() };
-    let reports = [anonymity].into_iter().chain(comments.iter().map(|track| &track.anonymity));
-    reports.filter_map(|report| Some(report.first()?.figures.batches.first()?.batch)).collect()
 }
 
 /// Gives the verdict on the answers as soon as there is one, while the comments are still being mixed.

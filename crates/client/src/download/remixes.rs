@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parmix_api::Records;
+use parmix_crypto::BatchId;
+use parmix_protocol::result::{Outcome, RoundResult};
+use parmix_record::{Replay, Writer};
 use tokio::time::{sleep, timeout};
 
 use crate::{Client, Error, http::Endpoint};
@@ -15,61 +18,128 @@ const ASK_EVERY: Duration = Duration::from_secs(5);
 const MAX_RECORDS_BYTES: usize = 1 << 10;
 
 /// Which record a download is after.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Wanted {
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Wanted {
     remixes: u32,
     /// Its last block, if it has been published.
     height: Option<u64>,
 }
 
+impl Wanted {
+    /// Any result before this block is to be passed over.
+    pub(super) fn least_height(self) -> u64 {
+        self.height.unwrap_or(0)
+    }
+
+    /// Whether the blocks that `writer` has yet to read hold a remix. Its record so far then has a blob that is
+    /// lost, and whoever asked for that would wait for ever.
+    pub(super) fn is_remixed_after(self, writer: &Writer<impl Replay>) -> bool {
+        !writer.ended() && Records::of(writer.progress()).remixes < self.remixes
+    }
+}
+
+/// What the nodes have said of their records.
+#[derive(Clone, Copy, Default)]
+struct News {
+    latest: Wanted,
+    /// Whether more than T nodes answered, so that it is not ahead of every honest one.
+    is_sure: bool,
+}
+
 impl Client {
-    /// Runs `download`, which is given the height that its record must reach, until it ends and no remix has
-    /// made it out of date. It must be able to go on from what an earlier run left.
+    /// Runs `download` until it ends and no remix has made it out of date. It must be able to go on from what
+    /// an earlier run left.
     pub(super) async fn through_remixes<T, F: Future<Output = Result<T, Error>>>(
         &self,
-        download: impl Fn(u64) -> F,
+        download: impl Fn(Wanted) -> F,
     ) -> Result<T, Error> {
-        let mut wanted = Wanted::default();
+        let mut news = News::default();
         loop {
-            let height = wanted.height.unwrap_or(0);
+            let wanted = news.latest;
             let watch = async {
-                while !self.is_outdated(&mut wanted).await {
+                while !self.is_outdated(&mut news).await {
                     sleep(ASK_EVERY).await;
                 }
             };
             let outcome = tokio::select! {
-                outcome = download(height) => outcome,
+                outcome = download(wanted) => outcome,
                 () = watch => continue,
             };
             let lacks_a_part = matches!(outcome, Err(Error::Unavailable { .. }));
-            if !lacks_a_part || !self.is_outdated(&mut wanted).await {
+            if !lacks_a_part || !self.is_outdated(&mut news).await {
                 return outcome;
             }
         }
     }
 
-    /// Brings `wanted` up to date, and says whether the download must start again.
-    async fn is_outdated(&self, wanted: &mut Wanted) -> bool {
-        let Some(latest) = self.latest().await else { return false };
-        let before = std::mem::replace(wanted, latest);
+    /// Brings `news` up to date, and says whether the download must start again.
+    async fn is_outdated(&self, news: &mut News) -> bool {
+        let (Some(mut heard), before) = (self.ask_for_records().await, news.latest) else {
+            return false;
+        };
+        if news.is_sure {
+            // Sure news only moves forward, or liars and slow answers could restart a download at will.
+            if !heard.is_sure {
+                return false;
+            }
+            heard.latest.remixes = heard.latest.remixes.max(before.remixes);
+            heard.latest.height = heard.latest.height.max(before.height);
+        }
+        *news = heard;
+        let latest = heard.latest;
+        let was_false = latest.remixes < before.remixes;
         match before.height {
             // A remix that is under way is no reason to give up a record whose blobs may yet be served.
-            Some(_) => latest.remixes > 0 && latest.height != before.height,
-            None => latest.remixes > before.remixes,
+            Some(_) => was_false || (latest.remixes > 0 && latest.height != before.height),
+            None => latest.remixes != before.remixes,
         }
     }
 
-    /// The word of the node that is (T+1)th furthest along, which T liars cannot put ahead of every honest one.
-    async fn latest(&self) -> Option<Wanted> {
+    /// The (T+1)th highest of each figure that the nodes give, or the lowest if fewer answer.
+    async fn ask_for_records(&self) -> Option<News> {
         let ask = async |node: &Endpoint| {
             let answer = timeout(self.0.options.retry, node.get("/v1/records", MAX_RECORDS_BYTES));
             let records: Records = serde_json::from_slice(&answer.await.ok()?.ok()?).ok()?;
             let answers = records.answers_height.filter(|_| self.0.options.answers_only);
-            Some(Wanted { remixes: records.remixes, height: answers.or(records.end_height) })
+            Some((records.remixes, answers.or(records.end_height)))
         };
         let answers = join_all(self.0.nodes.iter().map(ask)).await;
-        let mut answers = Vec::from_iter(answers.into_iter().flatten());
-        answers.sort_unstable();
-        answers.into_iter().rev().take(self.round().threshold()).next_back()
+        let (mut remixes, mut heights): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
+        remixes.sort_unstable();
+        heights.sort_unstable();
+        let place = remixes.len().checked_sub(self.round().threshold());
+        let at = place.unwrap_or(0);
+        let latest = Wanted { remixes: *remixes.get(at)?, height: *heights.get(at)? };
+        Some(News { latest, is_sure: place.is_some() })
     }
+}
+
+/// Whether `served` can be the result of an earlier or a later record of the round than `right`.
+///
+/// A remix adds itself to the list, may add blame, and reports on other batches. All else must be equal.
+pub(super) fn is_of_another_attempt(served: &[u8], right: &RoundResult) -> bool {
+    let Ok(served) = serde_json::from_slice::<RoundResult>(served) else { return false };
+    let is_later = served.remixes.len() > right.remixes.len();
+    let (earlier, later) = if is_later { (right, &served) } else { (&served, right) };
+    earlier.remixes.len() < later.remixes.len()
+        && later.remixes.starts_with(&earlier.remixes)
+        && earlier.blamed.iter().all(|blame| later.blamed.contains(blame))
+        && first_batches(earlier) != first_batches(later)
+        && beyond_remixes(earlier.clone()) == beyond_remixes(later.clone())
+}
+
+/// The first batch of each track of a result, which names the attempt.
+fn first_batches(result: &RoundResult) -> Vec<BatchId> {
+    let Outcome::Published { anonymity, comments, .. } = &result.outcome else { return Vec::new() };
+    let reports = [anonymity].into_iter().chain(comments.iter().map(|track| &track.anonymity));
+    reports.filter_map(|report| Some(report.first()?.figures.batches.first()?.batch)).collect()
+}
+
+/// `result` without all that a remix can change.
+fn beyond_remixes(mut result: RoundResult) -> RoundResult {
+    if let Outcome::Published { anonymity, comments, .. } = &mut result.outcome {
+        anonymity.clear();
+        comments.iter_mut().for_each(|track| track.anonymity.clear());
+    }
+    RoundResult { blamed: Vec::new(), remixes: Vec::new(), ..result }
 }

@@ -4,6 +4,7 @@
 
 mod following;
 mod nodes;
+mod remixes;
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::SeqCst},

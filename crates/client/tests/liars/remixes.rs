@@ -1,0 +1,112 @@
+//! A follower reaches the record of a remix, whatever it had begun on and whatever liars tell it.
+
+use std::{
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use axum::{Json, http::StatusCode, response::Response};
+use parmix_client::{Client, Error, Options};
+use parmix_conformance::Play;
+use parmix_crypto::BatchId;
+use parmix_protocol::result::{Outcome, RoundResult};
+use parmix_record::verify;
+use serde_json::json;
+use tempfile::tempdir;
+use tokio::time::timeout;
+
+use crate::nodes::{Nodes, OTHER, PLAY, Request, honest, say, truth, untimed};
+
+/// [`PLAY`], mixed again after its result. No node has a blob of the first attempt.
+static REMIXED: LazyLock<Play> = LazyLock::new(|| PLAY.clone().remix(0).finish().clone());
+
+fn records(remixes: u32, end_height: u64) -> Option<Response> {
+    say(Json(json!({"remixes": remixes, "end_height": end_height})))
+}
+
+fn remixed(request: &Request) -> Option<Response> {
+    match request.path.as_str() {
+        "/v1/records" => records(1, REMIXED.blocks.len() as u64),
+        _ => say(truth(&REMIXED, request)),
+    }
+}
+
+fn impatient(nodes: &Nodes) -> Client {
+    nodes.client_with(Options { patience: Duration::ZERO, ..untimed() })
+}
+
+#[tokio::test]
+async fn a_follower_that_waited_for_the_lost_blob_goes_on_to_the_remix() {
+    let is_remixed = Arc::new(AtomicBool::new(false));
+    let has_come = is_remixed.clone();
+    let nodes = Nodes::start(move |request| match request.path.as_str() {
+        _ if has_come.load(SeqCst) => remixed(request),
+        path if path.contains("blobs") => say(StatusCode::NOT_FOUND),
+        _ => honest(request),
+    });
+    let (client, dir) = (impatient(&nodes.await), tempdir().unwrap());
+    let before = client.follow_record(None, dir.path(), |_| ()).await;
+    assert!(matches!(before, Err(Error::Unavailable { what: "a blob", .. })));
+
+    is_remixed.store(true, SeqCst);
+    let verified = client.follow_record(None, dir.path(), |_| ()).await.unwrap();
+    assert_eq!(*verified.result(), REMIXED.result());
+    verify(dir.path(), None, |_, _, _| ()).unwrap();
+}
+
+/// Nodes choose where a page ends, and these end one every five blocks.
+#[tokio::test]
+async fn a_page_that_ends_before_the_remix_makes_no_stream_wait_for_the_lost_blob() {
+    let (client, scratch) = (impatient(&Nodes::start(remixed).await), tempdir().unwrap());
+    let verified = client.stream_record(None, scratch.path(), |_| ()).await.unwrap();
+    assert_eq!(*verified.result(), REMIXED.result());
+}
+
+#[tokio::test]
+async fn liars_who_once_answer_alone_cannot_make_a_follower_wait_for_a_remix_that_never_was() {
+    let has_answered = Arc::<[AtomicBool; 8]>::default();
+    let nodes = Nodes::start(move |request| match request.path.as_str() {
+        "/v1/records" if request.node < 2 => records(1, u64::MAX),
+        "/v1/records" if has_answered[usize::from(request.node)].swap(true, SeqCst) => {
+            records(0, PLAY.blocks.len() as u64)
+        }
+        "/v1/records" => say(StatusCode::SERVICE_UNAVAILABLE),
+        path if path.ends_with(&format!("from={}", PLAY.blocks.len() + 1)) => say(vec![0; 4]),
+        _ => honest(request),
+    });
+    let (client, dir) = (nodes.await.client(), tempdir().unwrap());
+    let follow = timeout(Duration::from_secs(60), client.follow_record(None, dir.path(), |_| ()));
+    follow.await.expect("the follower is still waiting for a later record").unwrap();
+}
+
+/// Whether a follower of `play` objects when every node serves `result`.
+async fn objects(play: &'static Play, result: RoundResult) -> bool {
+    let nodes = Nodes::start(move |request| match request.path.as_str() {
+        "/v1/result" => say(result.to_bytes()),
+        "/v1/records" => records(play.remixes.len() as u32, play.blocks.len() as u64),
+        _ => say(truth(play, request)),
+    });
+    let (client, dir) = (impatient(&nodes.await), tempdir().unwrap());
+    match client.follow_record(None, dir.path(), |_| ()).await {
+        Ok(_) => false,
+        Err(Error::Record(parmix_record::Error::Flaw(flaw))) => flaw.check() == "result",
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[tokio::test]
+async fn a_served_result_may_be_of_another_attempt_but_differs_only_as_a_remix_would_make_it() {
+    assert!(!objects(&PLAY, REMIXED.result()).await);
+    assert!(!objects(&REMIXED, PLAY.result()).await);
+
+    let mut renumbered = PLAY.result();
+    let Outcome::Published { anonymity, .. } = &mut renumbered.outcome else { unreachable!() };
+    anonymity[0].figures.batches[0].batch = BatchId(7);
+    assert!(objects(&PLAY, renumbered).await);
+    assert!(objects(&PLAY, RoundResult { inputs: 1, ..REMIXED.result() }).await);
+    let round = OTHER.round().id();
+    assert!(objects(&REMIXED, RoundResult { round, ..PLAY.result() }).await);
+}
