@@ -3,6 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
+use parmix_client::Error;
 use parmix_protocol::{Stage, chain::NodeId};
 use serde_json::json;
 
@@ -46,8 +47,15 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let folder = unfinished.path().join("record");
     eprintln!("{}", forecast(client.round(), args.answers, true));
     let progress = ProgressDisplay::new(client.round().clone())?;
-    client.fetch_record(args.from.map(NodeId), &folder, |news| progress.show(news)).await?;
+    let fetched = client.fetch_record(args.from.map(NodeId), &folder, |it| progress.show(it)).await;
     drop(progress);
+    if matches!(fetched, Err(Error::Unavailable { what: "a blob", .. })) {
+        eprintln!(
+            "If no node has this blob, the servers mix the ballots again after about ten minutes, and a new \
+             record follows. `parmix status` shows that, and `parmix verify --follow` waits for it."
+        );
+    }
+    fetched?;
     std::fs::rename(folder, &args.record).with_context(|| files::cannot_write(&args.record))?;
 
     let (id, path) = (client.round().id(), args.record.display());
