@@ -1,5 +1,6 @@
 //! What a remix changes, and what it leaves. The corpus has a record for each rule that refuses one.
 
+use parmix_conformance::{Plan, Play};
 use parmix_protocol::{
     Blob, Invalid, Stage, Statement,
     result::{Outcome, RoundResult},
@@ -42,4 +43,18 @@ fn an_attempt_costs_anonymity_only_if_it_may_have_been_decrypted() {
         anonymity[2].figures.worst_sender_entropy_bits
     };
     assert!(entropy_after(6) < entropy_after(5));
+}
+
+/// Otherwise liars could turn one track's remix into a remix of the other, with no further fault.
+#[test]
+fn evidence_that_a_remix_of_the_comments_lets_liars_complete_was_kept_at_the_ending() {
+    let mut play = Play::new(Plan::APART);
+    let lie = play.start_mixing().shuffle(0, 0, 1).marked();
+    play.offer(&lie, 0).say(5, lie.accusation()).say(6, lie.accusation());
+    let kept = progress(play.finish()).lasting_blobs();
+    let recorded = progress(play.remix(4).say(0, lie.accusation())).record_blobs();
+    assert!(recorded.iter().any(|held| held.blob == lie.offer().blobs[0]));
+    for held in recorded {
+        assert!(kept.iter().any(|it| it.blob == held.blob), "{} was deleted", held.blob.digest);
+    }
 }

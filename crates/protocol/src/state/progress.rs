@@ -256,6 +256,17 @@ impl Progress {
         blobs
     }
 
+    /// The blobs that their holders must keep when the round has ended.
+    pub fn lasting_blobs(&self) -> Vec<Held> {
+        // A remix of one track lets the board judge the other's offers again. One more accusation can then put
+        // an offer into the record, on the strength of its earlier accusers' word that they hold it.
+        let offers = self.mix.iter().flat_map(Mix::offers);
+        let disputed = offers
+            .filter(|it| !it.accusers().is_empty() && !self.blamed.contains_key(&it.id().author));
+        let disputed = disputed.flat_map(Offered::held).collect();
+        [self.record_blobs(), self.replaced_blobs(), disputed].concat()
+    }
+
     pub(super) fn pass_deadlines(&mut self, time_ms: u64, parent: Digest) {
         while let Some(deadline) = self.next_deadline_ms().filter(|&next| next <= time_ms) {
             self.passed_ms = deadline;

@@ -142,7 +142,7 @@ impl Results {
     }
 
     /// Deletes shares, and offers that were not accepted: the disk may be nearly full. What a replaced attempt
-    /// had in its record stays, since an earlier result may rest on it.
+    /// had in its record stays, since an earlier result may rest on it, and so does what may yet be evidence.
     async fn discard_unrecorded(&self) -> Result<(), Error> {
         // The list comes first, so that it holds nothing of a remix that the state does not show yet.
         let mut unwanted = HashSet::from_iter(self.files.stored_since_start());
@@ -153,7 +153,7 @@ impl Results {
         for offered in progress.mix().into_iter().flat_map(Mix::offers) {
             unwanted.extend(offered.offer().blobs.iter().map(|blob| blob.digest));
         }
-        for held in [progress.record_blobs(), progress.replaced_blobs()].concat() {
+        for held in progress.lasting_blobs() {
             unwanted.remove(&held.blob.digest);
         }
         let files = self.files.clone();
