@@ -176,6 +176,9 @@ impl Drop for Process {
 fn die_with_starting_thread(command: &mut Command) {
     use std::os::unix::process::CommandExt;
 
+    // In the rehearsal's own group, a pause would end unnoticed whenever that group is continued: by `fg`, or by
+    // the kernel when the shell that started it exits.
+    command.process_group(0);
     let parent = rustix::process::getpid();
     let ask = move || {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -184,4 +187,23 @@ fn die_with_starting_thread(command: &mut Command) {
     };
     // SAFETY: `ask` makes two system calls, and neither allocates nor takes a lock.
     unsafe { command.pre_exec(ask) };
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signal_to_a_process_group_ends_no_pause() {
+        let shell = |script| {
+            let mut command = Command::new("sh");
+            command.args(["-c", script]);
+            Process::start(command, |_| ()).unwrap()
+        };
+        let paused = shell("exec sleep 600");
+        paused.set_stopped(true);
+        paused.wait_until_stopped();
+        shell("kill -CONT 0").changed(WaitIdOptions::empty());
+        assert!(paused.changed(WaitIdOptions::STOPPED | WaitIdOptions::NOHANG), "it runs again");
+    }
 }
