@@ -105,6 +105,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [attack-review](attack-review.md): two readings as an attacker with three servers, and what they found and left
 - [review-from-letter-to-result](review-from-letter-to-result.md): the federation, letters, changes to the roll, backups and restored nodes, checked independently
 - [review-of-intake-and-keys](review-of-intake-and-keys.md): the drain, key generation and the follower as an attacker sees them, and the fault tests that changed
+- [review-of-the-remix](review-of-the-remix.md): the remix as an attacker reads it: followers that never ended, and a pause that did
 - [review-of-transfers-and-tests](review-of-transfers-and-tests.md): false reports of starving, the cheaper arithmetic, and which changed tests had become looser
 - [checking-the-promises](checking-the-promises.md): a checker written from the promises alone
 - [the-lab](the-lab.md): keeping the test rig out of `parmix`, and one judge for rehearsals and simulations
