@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_protocol::{
-    Blob, Consent, GiveUp, Signed, SignedChange, Statement, Submission, Task,
+    Consent, GiveUp, Signed, SignedChange, Statement, Submission,
     chain::{Fork, NodeId},
 };
 
@@ -50,8 +50,6 @@ pub enum Gossip {
     Downloads(Announcement),
     /// The sender, a server, lacks a blob of the record.
     Appeal(Appeal),
-    /// The sender will offer a shuffle with this output, and serves it already.
-    Early(Task, Vec<Blob>),
 }
 
 impl Gossip {

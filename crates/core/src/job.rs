@@ -3,9 +3,7 @@
 use std::io;
 
 use parmix_crypto::{BatchId, Digest, ServerId, Step};
-use parmix_protocol::{
-    Blob, Held, Mix, OfferId, Offered, Progress, Statement, Task, store::StoreError,
-};
+use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task, store::StoreError};
 
 use crate::scheduler::Duty;
 
@@ -66,11 +64,6 @@ impl Job {
 pub trait Worker: Send + Sync + 'static {
     /// Does one job on final state. Whatever the statements promise to hold is on disk.
     fn run(&self, job: &Job, progress: &Progress) -> Result<Vec<Statement>, JobError>;
-
-    /// The outputs of shuffles that are still being proved, and that peers may fetch already. Each is given once.
-    fn take_early(&self) -> Vec<(Task, Vec<Blob>)> {
-        Vec::new()
-    }
 }
 
 /// Why a job was not done.

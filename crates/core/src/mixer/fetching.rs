@@ -15,22 +15,6 @@ use crate::scheduler::{Duty, Scheduler};
 type Want = (Task, usize, Vec<Held>);
 
 impl Mixer {
-    pub(super) fn note_early(&mut self, mix: &Mix, contact: &crate::peers::Contact) {
-        self.early.retain(|id, _| mix.is_due(id.task));
-        for (&author, latest) in &contact.early {
-            for &(task, ref blobs) in latest.iter().filter(|(task, _)| mix.is_due(*task)) {
-                if blobs.iter().zip(mix.blob_lens(task)).all(|(blob, len)| blob.len == len as u64) {
-                    let held = blobs.iter().take(mix.blob_lens(task).len()).map(|&blob| Held {
-                        blob,
-                        task,
-                        holders: vec![author],
-                    });
-                    self.early.entry(OfferId { task, author }).or_insert(held.collect());
-                }
-            }
-        }
-    }
-
     /// `expected` is the group's mix with the offers that are on their way to the board.
     pub(super) fn wanted(
         &self,
@@ -63,15 +47,7 @@ impl Mixer {
                 _ => return None,
             };
             let input = mix.source(task)?.blobs().to_vec();
-            let early = self
-                .early
-                .get(&OfferId { task, author: server })
-                .filter(|_| matches!(duty, Duty::Do(_)));
-            Some((
-                task,
-                place,
-                [input, offered.map(Offered::held).or(early.cloned()).unwrap_or_default()].concat(),
-            ))
+            Some((task, place, [input, offered.map(Offered::held).unwrap_or_default()].concat()))
         };
         scheduler.pending().filter_map(want).collect()
     }

@@ -82,8 +82,6 @@ pub struct Mixer {
     fetching: Vec<Held>,
     running: BTreeMap<Option<(Queue, Group)>, Job>,
     expected: Option<Mix>,
-    /// The first output that each server has announced for a task that is due.
-    early: BTreeMap<OfferId, Vec<Held>>,
     done: BTreeMap<Job, Done>,
     /// Whose shares were chosen for each batch.
     combining: BTreeMap<BatchId, Vec<ServerId>>,
@@ -106,7 +104,6 @@ impl Mixer {
             fetching: Vec::new(),
             running: BTreeMap::new(),
             expected: None,
-            early: BTreeMap::new(),
             done: BTreeMap::new(),
             combining: BTreeMap::new(),
             false_shares: BTreeSet::new(),
@@ -144,7 +141,6 @@ impl Mixer {
         }
         let for_repair = std::mem::take(&mut plan.fetch);
         if let Some(mix) = progress.mix().filter(|_| can_work && progress.ending().is_none()) {
-            self.note_early(mix, contact);
             let groups = self.groups.work(mix);
             let wishes = Vec::from_iter(groups.iter().map(|work| self.wishes(progress, work)));
             for (blobs, wishes) in wishes {

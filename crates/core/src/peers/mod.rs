@@ -60,8 +60,6 @@ pub struct Peers {
     appeals: BTreeMap<ServerId, (u64, Appeal)>,
     /// Every blob that this node is downloading.
     wanted: Vec<Loss>,
-    /// Each server's latest outputs that are out ahead of their offers.
-    early: BTreeMap<ServerId, Vec<(Task, Vec<Blob>)>>,
     round: Arc<Round>,
 }
 
@@ -69,9 +67,9 @@ impl Peers {
     /// The view of node `me`, as after any start.
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let downloads = Downloads::new(me, round.nodes());
-        let (link, auditors, starved, appeals, wanted, early) = Default::default();
+        let (link, auditors, starved, appeals, wanted) = Default::default();
         let presence = Presence::new(round.clone(), me);
-        Self { presence, link, auditors, me, downloads, starved, appeals, wanted, early, round }
+        Self { presence, link, auditors, me, downloads, starved, appeals, wanted, round }
     }
 
     /// What the scheduler needs to know, given whether this node has caught up.
@@ -91,7 +89,6 @@ impl Peers {
             starved,
             appeals,
             downloads,
-            early: self.early.clone(),
             ..self.presence.contact(&self.link, caught_up, now_ms)
         }
     }
@@ -173,16 +170,6 @@ impl Peers {
             self.appeals.insert(server, (now_ms, appeal));
         }
         fits
-    }
-
-    /// Takes a server's word that it will offer a shuffle with this output.
-    pub fn hear_early(&mut self, from: NodeId, task: Task, blobs: Vec<Blob>) {
-        let fits = blobs.len() <= self.round.manifest().batches.into();
-        if let Some(server) = self.round.as_server(from).filter(|_| fits) {
-            let latest = self.early.entry(server).or_default();
-            latest.insert(0, (task, blobs));
-            latest.truncate(4);
-        }
     }
 
     /// Takes a peer's announcement.

@@ -9,7 +9,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::ServerId;
-use parmix_protocol::{Blob, Loss, RemixConsent, Round, Signed, Task, chain::NodeId};
+use parmix_protocol::{Blob, Loss, RemixConsent, Round, Signed, chain::NodeId};
 
 use super::link::Link;
 use crate::tuning::presence::{
@@ -33,8 +33,6 @@ pub struct Contact {
     pub starved: BTreeSet<(NodeId, Blob)>,
     /// The blobs that it is downloading, for any purpose.
     pub downloads: Vec<Loss>,
-    /// Each server's latest outputs that are out ahead of their offers.
-    pub early: BTreeMap<ServerId, Vec<(Task, Vec<Blob>)>>,
     /// What other servers have lately said of lost blobs.
     pub appeals: BTreeMap<ServerId, Appeal>,
     /// Its clock, by which it dates its consent to a remix. The driver fills this in.

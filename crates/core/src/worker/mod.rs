@@ -32,9 +32,6 @@ use crate::{
 /// How many shuffles made in advance are kept. Only after failures is more than one of use.
 const MOST_ANTICIPATED: usize = 3;
 
-/// A smaller output travels in less time than its own entry in the journal takes.
-const LEAST_EARLY_BYTES: usize = 1 << 20;
-
 /// The [`Worker`] that follows the protocol.
 pub struct Honest {
     me: ServerId,
@@ -45,15 +42,9 @@ pub struct Honest {
     key_share: OnceLock<Option<KeyShare>>,
     /// Shuffles of inputs that were not final, with each input's name. They never touch the disk.
     anticipated: Mutex<VecDeque<(Slot, Blob, Shuffled)>>,
-    /// Outputs that are out ahead of their proofs, and that peers are yet to hear of.
-    early: Mutex<Vec<(Task, Vec<Blob>)>>,
 }
 
 impl Worker for Honest {
-    fn take_early(&self) -> Vec<(Task, Vec<Blob>)> {
-        std::mem::take(&mut self.early.lock())
-    }
-
     fn run(&self, job: &Job, progress: &Progress) -> Result<Vec<Statement>, JobError> {
         let mix = progress.mix().ok_or(JobError::NotDue);
         let statement = match *job {
@@ -98,7 +89,6 @@ impl Honest {
             deal: OnceLock::new(),
             key_share: OnceLock::new(),
             anticipated: Mutex::default(),
-            early: Mutex::default(),
         }
     }
 
@@ -145,30 +135,13 @@ impl Honest {
         let shuffled = match source.as_ref().and_then(|source| self.take_anticipated(slot, source))
         {
             Some(shuffled) => shuffled,
-            None => self.compute(mix, slot, &self.load(mix, source)?, |output| {
-                self.send_early(mix, slot, output)
-            })?,
+            None => self.compute(mix, slot, &self.load(mix, source)?)?,
         };
         one_shuffle::release(self.disk.as_ref(), mix, slot, &shuffled).map(Statement::Offer)
     }
 
-    fn compute(
-        &self,
-        mix: &Mix,
-        slot: &Slot,
-        input: &[u8],
-        show: impl FnOnce(&[u8]),
-    ) -> Result<Shuffled, Error> {
-        shuffle::shuffle_and_show(slot, mix.track_of(slot.batch).key(), &self.secret, input, show)
-    }
-
-    /// A disk that fails here fails again when the whole shuffle is released, which reports it.
-    fn send_early(&self, mix: &Mix, slot: &Slot, output: &[u8]) {
-        if output.len() >= LEAST_EARLY_BYTES
-            && let Ok(blobs) = one_shuffle::release_output(self.disk.as_ref(), mix, slot, output)
-        {
-            self.early.lock().push((Task::Shuffle { batch: slot.batch, step: slot.step }, blobs));
-        }
+    fn compute(&self, mix: &Mix, slot: &Slot, input: &[u8]) -> Result<Shuffled, Error> {
+        shuffle::shuffle(slot, mix.track_of(slot.batch).key(), &self.secret, input)
     }
 
     fn anticipate(&self, progress: &Progress, mix: &Mix, id: OfferId) -> Result<(), JobError> {
@@ -181,17 +154,7 @@ impl Honest {
         let input = self.disk.read(blob).ok_or(JobError::Missing)?;
         // An input that cannot be shuffled is a false offer. Checking that offer will show it, so ignore the
         // error.
-        let show = |output: &[u8]| {
-            // The input may have become final meanwhile. Nothing leaves unless this very input has.
-            let now = self.ledger.snapshot().progress;
-            let Some(mix) = now.mix() else { return };
-            let accepted = mix.source(Task::Shuffle { batch, step });
-            if accepted.is_some_and(|source| matches!(source.blobs(), [held] if held.blob == blob))
-            {
-                self.send_early(mix, &slot, output);
-            }
-        };
-        if let Ok(shuffled) = self.compute(mix, &slot, &input, show) {
+        if let Ok(shuffled) = self.compute(mix, &slot, &input) {
             let mut anticipated = self.anticipated.lock();
             anticipated.truncate(MOST_ANTICIPATED - 1);
             anticipated.push_front((slot, blob, shuffled));

@@ -60,23 +60,11 @@ pub fn shuffle(
     secret: &RoundSecret,
     input: &[u8],
 ) -> Result<Shuffled> {
-    shuffle_and_show(slot, key, secret, input, |_| ())
-}
-
-/// The same, but `show` sees the output before the proof is begun.
-pub fn shuffle_and_show(
-    slot: &Slot,
-    key: &PublicKey,
-    secret: &RoundSecret,
-    input: &[u8],
-    show: impl FnOnce(&[u8]),
-) -> Result<Shuffled> {
     let rows = key.rows(input)?;
     let context = slot.context(key, input);
     let mut randomness = secret.randomness(&context);
     let sort_keys = randomness.draw(b'a').numbers(rows.len());
     let mixed = rows.keeping_roots(|rows| Mixed::new(key, rows, sort_keys, &mut randomness))?;
-    show(&mixed.output);
     prove(context, randomness, key, mixed)
 }
 

@@ -294,7 +294,6 @@ fn start_mixing(
     events: Arc<Events>,
     tasks: &mut JoinSet<Result<(), Error>>,
 ) {
-    let maker = worker.clone();
     let mixing = Arc::new(Mixing {
         ledger: node.ledger.clone(),
         worker,
@@ -309,9 +308,6 @@ fn start_mixing(
         let send = |plan: &mut Plan| {
             for statement in plan.post.drain(..) {
                 node.gossip.post(Signed::new(node.round().id(), me, &node.key, statement));
-            }
-            for (task, blobs) in maker.take_early() {
-                node.gossip.broadcast(Gossip::Early(task, blobs));
             }
             if let Some(appeal) = plan.appeal.take() {
                 node.gossip.broadcast(Gossip::Appeal(appeal));

@@ -71,10 +71,6 @@ impl Node {
             Gossip::Appeal(appeal) => {
                 self.peers.with(|peers, now_ms| peers.hear_appeal(from, appeal, now_ms))
             }
-            Gossip::Early(task, blobs) => {
-                self.peers.with(|peers, _| peers.hear_early(from, task, blobs));
-                true
-            }
             Gossip::Fork(fork) => {
                 let keep = move || fork::keep(self.files.as_ref(), self.round().committee(), &fork);
                 tokio::task::spawn_blocking(keep).await?.map_err(JobError::Disk)?
