@@ -42,7 +42,7 @@ impl Stall {
             peers: Peers::new(play.round().clone(), NodeId(STALLER)),
             play,
             state,
-            scheduler: Scheduler::new(None, parmix_protocol::Group::Questions),
+            scheduler: Scheduler::new(None),
             now_ms: 0,
             victim: held_up.id,
             decoys,

@@ -56,8 +56,8 @@ pub use roll::{Roll, WrongRoll};
 pub use round::Round;
 pub use signed::{Forged, Signable, Signed};
 pub use state::{
-    AcceptedMix, Attempt, Blamed, Changes, Credentials, Draft, Ending, Evidence, Group, Half,
-    Inputs, Keygen, Mix, MixTrack, Offered, Progress, Remixed, Seal, Stage, State, ToConfirm,
+    AcceptedMix, Attempt, Blamed, Changes, Credentials, Draft, Ending, Evidence, Half, Inputs,
+    Keygen, Mix, MixTrack, Offered, Progress, Remixed, Seal, Stage, State, ToConfirm,
 };
 pub use submission::Submission;
 pub use task::{Blob, Held, Offer, OfferId, Source, Task, TwoOffers, concat};

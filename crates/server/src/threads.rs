@@ -3,7 +3,6 @@
 
 use std::io;
 
-use parmix_core::{mixer, scheduler::Queue};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{getpid, getpriority_process, nice, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
@@ -29,9 +28,6 @@ pub(crate) struct Threads {
     pub(crate) verifying: ThreadPool,
     /// For what only the public waits for, such as a search of the comments. It gets what the mix leaves.
     pub(crate) spare: ThreadPool,
-    /// For the comments while the answers are being mixed, in place of the first two.
-    spare_bulk: ThreadPool,
-    spare_checking: ThreadPool,
 }
 
 impl Threads {
@@ -41,21 +37,7 @@ impl Threads {
             checking: pool("checking", cores, CHECKING_NICENESS)?,
             verifying: pool("verifying", cores, VERIFYING_NICENESS)?,
             spare: pool("spare", cores.max(2), SPARE_NICENESS)?,
-            spare_bulk: pool("spare mixing", cores, SPARE_NICENESS)?,
-            spare_checking: pool("spare checking", cores, SPARE_NICENESS)?,
         })
-    }
-
-    pub(crate) fn for_job(
-        &self,
-        mixer::Threads { queue, is_behind }: mixer::Threads,
-    ) -> &ThreadPool {
-        match (queue, is_behind) {
-            (Queue::Making, false) => &self.bulk,
-            (Queue::Checking, false) => &self.checking,
-            (Queue::Making, true) => &self.spare_bulk,
-            (Queue::Checking, true) => &self.spare_checking,
-        }
     }
 }
 

@@ -4,7 +4,7 @@
 use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Mix, OfferId, Progress, Statement, Task};
 
-use super::{Mixer, Work};
+use super::Mixer;
 use crate::{
     job::Job,
     scheduler::{Duty, follows_on},
@@ -12,20 +12,16 @@ use crate::{
 
 impl Mixer {
     /// Shuffles of offers that are still being checked, and whose next step will be this server's.
-    pub(super) fn shuffles_ahead(
-        &self,
-        progress: &Progress,
-        Work { mix, scheduler, .. }: &Work,
-    ) -> Vec<Job> {
+    pub(super) fn shuffles_ahead(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
         let shuffles = mix.due().filter_map(|task| Some((task, task.next_step()?)));
         let early = shuffles.filter(|&(_, next)| follows_on(mix, next)).flat_map(|(task, next)| {
             mix.offers_for(task).filter(move |offered| {
                 let id = offered.id();
-                let checkers = scheduler.candidates(progress, Duty::Check(id));
+                let checkers = self.scheduler.candidates(progress, Duty::Check(id));
                 let may_follow =
                     |&author: &ServerId| mix.check_distinct(OfferId { task: next, author }).is_ok();
                 offered.accusers().is_empty()
-                    && scheduler.is_open(Duty::Check(id))
+                    && self.scheduler.is_open(Duty::Check(id))
                     && checkers.into_iter().find(may_follow) == Some(self.me)
             })
         });
@@ -43,11 +39,7 @@ impl Mixer {
 
     /// This server's spot checks. Each costs a download, so one that finds nothing wrong is the last of that
     /// author's in its phase.
-    pub(super) fn spot_checks(
-        &self,
-        progress: &Progress,
-        Work { mix, scheduler, .. }: &Work,
-    ) -> Vec<Job> {
+    pub(super) fn spot_checks(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
         let author_and_phase =
             |id: OfferId| (id.author, Duty::Check(id).step() / mix.phase_steps());
         let passed = self.done.values().filter_map(|done| match done.statements[..] {
@@ -55,9 +47,9 @@ impl Mixer {
             _ => None,
         });
         let passed = Vec::from_iter(passed);
-        let wanted = scheduler.spot_checks().iter().filter(|&&id| {
+        let wanted = self.scheduler.spot_checks().iter().filter(|&&id| {
             !passed.contains(&author_and_phase(id))
-                && self.place_among_checkers(progress, scheduler, id).is_some()
+                && self.place_among_checkers(progress, id).is_some()
         });
         wanted.map(|&id| Job::Check(id)).collect()
     }

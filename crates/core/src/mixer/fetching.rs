@@ -5,62 +5,50 @@
 //! that is the one that it shuffles next, and it makes every author send to one checker at a time.
 
 use parmix_crypto::{ServerId, Step};
-use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task, layout::Layout};
+use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task};
 
-use super::{Mixer, Work};
-use crate::scheduler::{Duty, Scheduler};
+use super::Mixer;
+use crate::scheduler::{Duty, current};
 
 /// Blobs, with the task that they are wanted for and this server's place in the line for it. The place of
 /// an author is 0, and its checkers follow.
 type Want = (Task, usize, Vec<Held>);
 
 impl Mixer {
-    /// `expected` is the group's mix with the offers that are on their way to the board.
-    pub(super) fn wanted(
-        &self,
-        progress: &Progress,
-        Work { mix, scheduler, .. }: &Work,
-        expected: &Mix,
-    ) -> Vec<Held> {
-        let mut wants = self.for_duties(progress, scheduler, expected);
-        for track in mix.tracks() {
-            wants.extend(self.for_second_phase(progress, scheduler, mix, track.layout()));
-        }
-        wants.extend(self.for_combining(progress, scheduler, expected));
+    /// `expected` is `mix` with the offers that are on their way to the board.
+    pub(super) fn wanted(&self, progress: &Progress, mix: &Mix, expected: &Mix) -> Vec<Held> {
+        let mut wants = self.for_duties(progress, expected);
+        wants.extend(self.for_second_phase(progress, mix));
+        wants.extend(self.for_combining(progress, expected));
         wants.sort_by_key(|&(task, place, _)| (Duty::Do(task).step(), place));
         wants.into_iter().flat_map(|(.., blobs)| blobs).collect()
     }
 
     /// For this server's own duties, and for the checks that other servers' duties will bring it.
-    fn for_duties(&self, progress: &Progress, scheduler: &Scheduler, mix: &Mix) -> Vec<Want> {
+    fn for_duties(&self, progress: &Progress, mix: &Mix) -> Vec<Want> {
         let want = |(duty, server, _): (Duty, ServerId, u64)| {
             let (task, mine) = (duty.task(), server == self.me);
             let (place, offered) = match duty {
                 Duty::Do(_) if mine => (0, None),
                 Duty::Do(Task::Shuffle { .. } | Task::Output { .. }) => {
                     let id = OfferId { task, author: server };
-                    (self.place_among_checkers(progress, scheduler, id)?, mix.offer(id))
+                    (self.place_among_checkers(progress, id)?, mix.offer(id))
                 }
                 Duty::Check(id) if mine && mix.is_due(task) => {
-                    (self.place_among_checkers(progress, scheduler, id).unwrap_or(1), mix.offer(id))
+                    (self.place_among_checkers(progress, id).unwrap_or(1), mix.offer(id))
                 }
                 _ => return None,
             };
             let input = mix.source(task)?.blobs().to_vec();
             Some((task, place, [input, offered.map(Offered::held).unwrap_or_default()].concat()))
         };
-        scheduler.pending().filter_map(want).collect()
+        self.scheduler.pending().filter_map(want).collect()
     }
 
     /// A batch of the second phase has a part from every batch of the first. Its committee fetches each
     /// part once that is accepted, while the slowest batches are still being shuffled.
-    fn for_second_phase(
-        &self,
-        progress: &Progress,
-        scheduler: &Scheduler,
-        mix: &Mix,
-        layout: Layout,
-    ) -> Vec<Want> {
+    fn for_second_phase(&self, progress: &Progress, mix: &Mix) -> Vec<Want> {
+        let layout = current(mix).track().layout();
         let (step, batches) = (Step(mix.phase_steps()), layout.batch_ids());
         let last = |batch| Task::Shuffle { batch, step: Step(step.0 - 1) };
         let accepted =
@@ -70,7 +58,7 @@ impl Mixer {
         }
         let want = |batch| {
             let task = Task::Shuffle { batch, step };
-            let servers = scheduler.candidates(progress, Duty::Do(task));
+            let servers = self.scheduler.candidates(progress, Duty::Do(task));
             let place = servers.iter().take(step.0.into()).position(|&it| it == self.me)?;
             Some((
                 task,
@@ -82,10 +70,10 @@ impl Mixer {
     }
 
     /// Whoever will combine a batch's shares fetches each as it is offered.
-    fn for_combining(&self, progress: &Progress, scheduler: &Scheduler, mix: &Mix) -> Vec<Want> {
+    fn for_combining(&self, progress: &Progress, mix: &Mix) -> Vec<Want> {
         let want = |task| {
             let Task::Output { batch } = task else { return None };
-            let combiners = scheduler.candidates(progress, Duty::Do(task));
+            let combiners = self.scheduler.candidates(progress, Duty::Do(task));
             let shares =
                 self.usable_shares(progress, mix, batch).take(progress.round().threshold());
             (combiners.first() == Some(&self.me))
@@ -95,13 +83,8 @@ impl Mixer {
     }
 
     /// This server's place, from 1 to T, among those who are first called to check an offer.
-    pub(super) fn place_among_checkers(
-        &self,
-        progress: &Progress,
-        scheduler: &Scheduler,
-        id: OfferId,
-    ) -> Option<usize> {
-        let checkers = scheduler.candidates(progress, Duty::Check(id));
+    pub(super) fn place_among_checkers(&self, progress: &Progress, id: OfferId) -> Option<usize> {
+        let checkers = self.scheduler.candidates(progress, Duty::Check(id));
         let mut first = checkers.iter().take(progress.round().threshold() - 1);
         first.position(|&server| server == self.me).map(|index| index + 1)
     }

@@ -5,7 +5,6 @@
 
 mod ahead;
 mod fetching;
-mod groups;
 mod losses;
 mod repair;
 
@@ -15,10 +14,9 @@ use std::{
     sync::Arc,
 };
 
-use groups::{Groups, Work};
 pub use losses::Losses;
 use parmix_crypto::{BatchId, ServerId};
-use parmix_protocol::{Attempt, Group, Held, Mix, OfferId, Offered, Progress, Statement, Task};
+use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task};
 use repair::Repair;
 pub use repair::owed;
 
@@ -26,7 +24,7 @@ use crate::{
     disk::Disk,
     job::{Job, JobError},
     peers::{Appeal, Contact},
-    scheduler::{Duty, Queue},
+    scheduler::{Duty, Queue, Scheduler},
     tuning::{remix::REDO_DIVISOR, repeat, timeout::FLOOR_MS},
 };
 
@@ -37,7 +35,7 @@ pub struct Plan {
     pub fetch: Vec<Held>,
     /// Jobs to start, each to be reported to [`Mixer::finished`]. A job in a queue takes all cores for a
     /// long time. Short jobs are in none, so that they do not wait for those.
-    pub start: Vec<(Job, Option<Threads>)>,
+    pub start: Vec<(Job, Option<Queue>)>,
     /// Statements to sign and send to every node.
     pub post: Vec<Statement>,
     /// To send to every node.
@@ -46,41 +44,26 @@ pub struct Plan {
     pub missing: Vec<Held>,
 }
 
-/// Where a long job runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Threads {
-    /// Each queue has threads of its own.
-    pub queue: Queue,
-    /// Whether it must get only the time that other jobs leave.
-    pub is_behind: bool,
-}
-
 /// The outcome of a job.
 struct Done {
     statements: Vec<Statement>,
     posted_ms: Option<u64>,
 }
 
-/// Something to do. The job for a task depends on which blobs have arrived.
-enum Wish {
-    Job(Job),
-    Task(Task),
-}
-
 /// One server's part in a round.
 pub struct Mixer {
     me: ServerId,
     disk: Arc<dyn Disk>,
-    groups: Groups,
+    scheduler: Scheduler,
     losses: Losses,
-    /// The schedulers' clock. It stops while this node sees no blocks, so that nobody seems late then.
+    /// The scheduler's clock. It stops while this node sees no blocks, so that nobody seems late then.
     scheduler_ms: u64,
     polled_ms: u64,
     /// When this server last held every blob that it had signed for.
     whole_ms: u64,
     /// The blobs that this server was fetching when it could last work.
     fetching: Vec<Held>,
-    running: BTreeMap<Option<(Queue, Group)>, Job>,
+    running: BTreeMap<Option<Queue>, Job>,
     expected: Option<Mix>,
     done: BTreeMap<Job, Done>,
     /// Whose shares were chosen for each batch.
@@ -96,7 +79,7 @@ impl Mixer {
         Self {
             me,
             disk,
-            groups: Groups::new(me),
+            scheduler: Scheduler::new(Some(me)),
             losses,
             scheduler_ms: 0,
             polled_ms: 0,
@@ -108,12 +91,6 @@ impl Mixer {
             combining: BTreeMap::new(),
             false_shares: BTreeSet::new(),
         }
-    }
-
-    /// Lets it begin on the comments while the answers are being mixed. That takes spare cores, and the memory for
-    /// a batch of each.
-    pub fn allow_side_by_side(&mut self) {
-        self.groups.allow_side_by_side();
     }
 
     /// Says what the mix will be once the offers that wait for a block are final, if any wait. That lets
@@ -133,29 +110,29 @@ impl Mixer {
         let can_work = contact.in_step && contact.present.len() >= progress.round().threshold();
         if can_work && progress.ending().is_none() {
             self.scheduler_ms += elapsed_ms;
-            self.groups.update(progress, contact, self.scheduler_ms);
+            self.scheduler.update(progress, contact, self.scheduler_ms);
             jobs.extend(self.ceremony(progress));
+            if let Some(mix) = progress.mix() {
+                plan.fetch.extend(self.wanted(
+                    progress,
+                    mix,
+                    self.expected.as_ref().unwrap_or(mix),
+                ));
+                // Nothing waits for the check of a beaten offer, so every duty comes before it.
+                let is_live = |job: &Job| job.duty().is_some_and(|duty| mix.is_due(duty.task()));
+                let (live, beaten): (Vec<_>, Vec<_>) =
+                    self.spot_checks(progress, mix).into_iter().partition(is_live);
+                jobs.extend(live);
+                jobs.extend(self.duties(progress, mix, &mut plan));
+                jobs.extend(beaten);
+                jobs.extend(self.shuffles_ahead(progress, mix));
+            }
         }
         for job in jobs {
             self.pursue(job, progress, now_ms, &mut plan);
         }
-        let for_repair = std::mem::take(&mut plan.fetch);
-        if let Some(mix) = progress.mix().filter(|_| can_work && progress.ending().is_none()) {
-            let groups = self.groups.work(mix);
-            let wishes = Vec::from_iter(groups.iter().map(|work| self.wishes(progress, work)));
-            for (blobs, wishes) in wishes {
-                plan.fetch.extend(blobs);
-                for wish in wishes {
-                    let job = match wish {
-                        Wish::Job(job) => Some(job),
-                        Wish::Task(task) => self.job_for(progress, mix, task, &mut plan),
-                    };
-                    job.into_iter().for_each(|job| self.pursue(job, progress, now_ms, &mut plan));
-                }
-            }
-        }
         // The round waits for the other downloads, so those of lost blobs come last.
-        plan.fetch.extend(for_repair.into_iter().chain(lost));
+        plan.fetch.extend(lost);
         if can_work || progress.ending().is_some() {
             self.fetching.clone_from(&plan.fetch);
         } else {
@@ -191,25 +168,6 @@ impl Mixer {
         Ok(())
     }
 
-    /// The blobs that this server wants for one group, and what it would do there, most urgent first.
-    fn wishes(&self, progress: &Progress, work: &Work) -> (Vec<Held>, Vec<Wish>) {
-        let expected = self.expected.as_ref().map(|mix| mix.only(work.group));
-        let blobs = self.wanted(progress, work, expected.as_ref().unwrap_or(&work.mix));
-        // Nothing waits for the check of a beaten offer, so every duty comes before it.
-        let is_live = |job: &Job| job.duty().is_some_and(|duty| work.mix.is_due(duty.task()));
-        let (live, beaten): (Vec<_>, Vec<_>) =
-            self.spot_checks(progress, work).into_iter().partition(is_live);
-        let mut wishes = Vec::from_iter(live.into_iter().map(Wish::Job));
-        for duty in self.duties(progress, work) {
-            wishes.push(match duty {
-                Duty::Check(id) => Wish::Job(Job::Check(id)),
-                Duty::Do(task) => Wish::Task(task),
-            });
-        }
-        wishes.extend(beaten.into_iter().chain(self.shuffles_ahead(progress, work)).map(Wish::Job));
-        (blobs, wishes)
-    }
-
     /// Takes a job one step on: fetches what it needs, starts it, or sends what came of it.
     fn pursue(&mut self, job: Job, progress: &Progress, now_ms: u64, plan: &mut Plan) {
         if let Some(done) = self.done.get_mut(&job) {
@@ -222,16 +180,11 @@ impl Mixer {
         }
         let needs = progress.mix().map(|mix| job.needs(mix)).unwrap_or_default();
         let is_ready = progress.mix().is_some_and(|mix| self.is_ready(mix, &job));
-        let queue = job.duty().filter(|_| !is_ready).map(|duty| {
-            let attempt = progress.mix().and_then(|mix| mix.attempt_of(duty.task().batch()));
-            (duty.queue(), attempt.map_or(Group::Questions, Attempt::group))
-        });
+        let queue = job.duty().filter(|_| !is_ready).map(Duty::queue);
         let is_free = self.running.iter().all(|(&busy, running)| busy != queue && *running != job);
         if is_free && self.holds(&needs) {
             self.running.insert(queue, job.clone());
-            let threads =
-                |(queue, group)| Threads { queue, is_behind: !self.groups.is_in_front(group) };
-            plan.start.push((job, queue.map(threads)));
+            plan.start.push((job, queue));
         }
         plan.fetch.extend(needs);
     }
@@ -306,8 +259,8 @@ impl Mixer {
 
     /// What the scheduler asks of this server, earliest step and oldest call first. Checks of offers that another has
     /// beaten come last: they can only name a liar, and liars can cause any number by accusing each other.
-    fn duties(&self, progress: &Progress, Work { mix, scheduler, .. }: &Work) -> Vec<Duty> {
-        let mine = scheduler.pending().filter(|&(_, server, _)| server == self.me);
+    fn duties(&mut self, progress: &Progress, mix: &Mix, plan: &mut Plan) -> Vec<Job> {
+        let mine = self.scheduler.pending().filter(|&(_, server, _)| server == self.me);
         let mut mine: Vec<_> = mine.collect();
         let is_beaten = |duty| matches!(duty, Duty::Check(id) if !mix.is_due(id.task));
         // All shares are called for at once, so they are ordered by this server's place among each batch's
@@ -315,7 +268,7 @@ impl Mixer {
         // combines itself, which need not travel.
         let place = |duty| {
             let Duty::Do(Task::Share { .. }) = duty else { return None };
-            let servers = scheduler.candidates(progress, duty);
+            let servers = self.scheduler.candidates(progress, duty);
             servers.iter().position(|&server| server == self.me).map(Reverse)
         };
         mine.sort_by_cached_key(|&(duty, _, called_ms)| {
@@ -329,7 +282,11 @@ impl Mixer {
         let checks_an_output =
             |duty| matches!(duty, Duty::Check(OfferId { task: Task::Output { .. }, .. }));
         mine.retain(|&(duty, ..)| !(judges_a_share && checks_an_output(duty)));
-        mine.into_iter().map(|(duty, ..)| duty).collect()
+        let jobs = mine.into_iter().filter_map(|(duty, ..)| match duty {
+            Duty::Check(id) => Some(Job::Check(id)),
+            Duty::Do(task) => self.job_for(progress, mix, task, plan),
+        });
+        jobs.collect()
     }
 
     fn job_for(

@@ -42,22 +42,17 @@ impl Link {
         self.samples.push_back((now_ms, self.received));
     }
 
-    /// The most that it has been seen to carry, in bytes a second.
-    pub fn rate(&self) -> u64 {
-        self.best_rate.max(LEAST_RATE)
-    }
-
     /// Whether blobs filled the link up to the last reading.
     pub fn is_full(&self) -> bool {
         let ends = self.samples.front().zip(self.samples.back());
         let bytes = ends.map_or(0, |((_, first), (_, last))| last - first);
-        bytes * 1000 / WINDOW_MS >= self.rate() / FULL_SHARE
+        bytes * 1000 / WINDOW_MS >= self.best_rate.max(LEAST_RATE) / FULL_SHARE
     }
 
     /// Whether `bytes` may go to an auditor now, while offers of `offer_bytes` are being moved. If so, they are
     /// counted against the auditors' share.
     pub(super) fn admit_public(&mut self, bytes: u64, offer_bytes: u64, now_ms: u64) -> bool {
-        let rate = self.rate();
+        let rate = self.best_rate.max(LEAST_RATE);
         if self.best_rate == 0 || offer_bytes <= rate * THIN_MS / 1000 {
             return true;
         }

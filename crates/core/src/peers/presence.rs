@@ -27,8 +27,6 @@ pub struct Contact {
     pub present: BTreeSet<ServerId>,
     /// Whether its [`Link`] is full, or blocks are slow to come.
     pub congested: bool,
-    /// See [`Link::rate`].
-    pub link_rate: u64,
     /// Who says that it cannot get which blob, itself included.
     pub starved: BTreeSet<(NodeId, Blob)>,
     /// The blobs that it is downloading, for any purpose.
@@ -169,7 +167,6 @@ impl Presence {
             in_step: caught_up && self.board_moves(now_ms),
             present: self.round.servers().filter(can_work).collect(),
             congested: link.is_full() || board_is_slow,
-            link_rate: link.rate(),
             ..Contact::default()
         }
     }

@@ -97,10 +97,7 @@ impl Demotions {
         }
     }
 
-    /// Takes over who is demoted in `other`, but not its usual times, which are those of other batches.
-    pub(super) fn follow(&mut self, other: &Self) {
-        self.timed_out.clone_from(&other.timed_out);
-        self.total_ms.clone_from(&other.total_ms);
-        self.starved_by.clone_from(&other.starved_by);
+    pub(super) fn forget_usual_times(&mut self) {
+        self.usual.clear();
     }
 }

@@ -29,12 +29,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use call::{Call, CallState, Calls};
 use demotions::Demotions;
-pub use duty::{Duty, Queue};
+pub use duty::{Duty, Queue, current};
 use duty::{beaten_shuffles, committee, needed, open_duties};
 use order::Order;
 pub use order::{first_choice, follows_on};
 use parmix_crypto::{BatchId, ServerId};
-use parmix_protocol::{Group, Mix, OfferId, Progress, Task};
+use parmix_protocol::{Mix, OfferId, Progress, Task, layout::Layout};
 use timeouts::Timeouts;
 
 use crate::{
@@ -42,7 +42,8 @@ use crate::{
     tuning::timeout::{CHECKS_PER_OFFER, CONGESTED_SLOWDOWN, OVERLOADED_SLOWDOWN},
 };
 
-/// One node's list of who is called to which duty, for one group of tracks.
+/// One node's list of who is called to which duty.
+#[derive(Default)]
 pub struct Scheduler {
     me: Option<ServerId>,
     order: Order,
@@ -50,64 +51,31 @@ pub struct Scheduler {
     spot_checks: Vec<OfferId>,
     timeouts: Timeouts,
     demotions: Demotions,
-    group: Group,
-    /// When its group was last behind the other. A call from before then has had to wait for that.
-    behind_ms: Option<u64>,
+    track: Option<Layout>,
     contact: Contact,
     now_ms: u64,
 }
 
 impl Scheduler {
     /// An empty scheduler for the node of server `me`, or of a witness.
-    pub fn new(me: Option<ServerId>, group: Group) -> Self {
-        let (order, duties, spot_checks, timeouts, demotions, contact) = Default::default();
-        Self {
-            me,
-            order,
-            duties,
-            spot_checks,
-            timeouts,
-            demotions,
-            group,
-            behind_ms: None,
-            contact,
-            now_ms: 0,
-        }
+    pub fn new(me: Option<ServerId>) -> Self {
+        Self { me, ..Self::default() }
     }
 
     /// Brings the calls up to date. `now_ms` is any clock that does not jump.
     pub fn update(&mut self, progress: &Progress, contact: &Contact, now_ms: u64) {
-        self.update_calls(progress, contact, now_ms, false);
-    }
-
-    /// The same while the group of `front` comes first. Servers then work on this one only in their spare time,
-    /// so nobody is late with it, and it stops at the end of the first phase.
-    pub fn update_behind(
-        &mut self,
-        front: &Self,
-        progress: &Progress,
-        contact: &Contact,
-        now_ms: u64,
-    ) {
-        self.demotions.follow(&front.demotions);
-        (self.behind_ms, self.now_ms) = (Some(now_ms), now_ms);
-        self.update_calls(progress, contact, now_ms, true);
-    }
-
-    fn update_calls(
-        &mut self,
-        progress: &Progress,
-        contact: &Contact,
-        now_ms: u64,
-        is_behind: bool,
-    ) {
         self.contact.clone_from(contact);
         self.spot_checks.clear();
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.now_ms, now_ms));
         let Some(mix) = progress.mix().filter(|_| progress.ending().is_none()) else {
             return self.duties.clear();
         };
-        let mix = &mix.only(self.group);
+        // Each track has batches of its own size.
+        let layout = current(mix).track().layout();
+        if self.track.replace(layout) != Some(layout) {
+            (self.order, self.timeouts) = Default::default();
+            self.demotions.forget_usual_times();
+        }
         self.order.update(progress, mix);
         self.pass_time(progress, elapsed_ms);
         let mut before = std::mem::take(&mut self.duties);
@@ -117,8 +85,7 @@ impl Scheduler {
         let absent = progress.round().server_count() - contact.present.len();
         let threshold = progress.round().threshold();
         self.demotions.review(threshold, (threshold - 1).saturating_sub(absent));
-        let mut open = open_duties(progress, mix);
-        open.retain(|duty| !is_behind || duty.step() < mix.phase_steps());
+        let open = open_duties(progress, mix);
         for (duty, calls) in before.extract_if(.., |duty, _| !open.contains(duty)) {
             self.close(progress, mix, duty, &calls);
         }
@@ -218,12 +185,8 @@ impl Scheduler {
                 }
                 if is_wanted && call.is_asked() {
                     delivered.push((server, duty, call.at_ms));
-                    if Some(call.at_ms) <= self.behind_ms {
-                        self.timeouts.note_untimed(duty, self.now_ms);
-                    } else {
-                        self.timeouts.note(mix, duty, server, call.at_ms, self.now_ms);
-                        self.demotions.note(mix, duty, server, call, self.now_ms);
-                    }
+                    self.timeouts.note(mix, duty, server, call.at_ms, self.now_ms);
+                    self.demotions.note(mix, duty, server, call, self.now_ms);
                 }
                 call.deliver(self.now_ms);
             }

@@ -4,12 +4,12 @@
 //! a batch in one phase are its *committee*. They check each other's offers, and the second committee also
 //! decrypts the batch. So whoever has a duty already holds its input, unless it stands in for another.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet};
 
-use parmix_crypto::{BatchId, ServerId, Step};
-use parmix_protocol::{Mix, MixTrack, OfferId, Progress, Task, layout::Layout};
+use parmix_crypto::{ServerId, Step};
+use parmix_protocol::{Mix, OfferId, Progress, Task};
 
-use super::Duty;
+use super::{Duty, current};
 
 /// Whose turn `task` is when nobody fails, once its input is accepted.
 pub fn first_choice(progress: &Progress, task: Task) -> Option<ServerId> {
@@ -34,19 +34,14 @@ pub fn follows_on(mix: &Mix, task: Task) -> bool {
 /// Where in the ring each duty's order begins.
 #[derive(Default)]
 pub(super) struct Order {
-    /// Who begins the second phase in place of failed servers, for each track by its first batch. It is fixed when
-    /// the track's first phase ends.
-    stand_ins: BTreeMap<BatchId, BTreeMap<Task, ServerId>>,
+    /// Who begins the second phase in place of failed servers. It is fixed when the first phase ends.
+    stand_ins: Option<BTreeMap<Task, ServerId>>,
 }
 
 impl Order {
     pub(super) fn update(&mut self, progress: &Progress, mix: &Mix) {
-        for layout in mix.tracks().map(MixTrack::layout) {
-            if let Entry::Vacant(entry) = self.stand_ins.entry(layout.first_batch())
-                && let Some(found) = stand_ins(progress, mix, layout)
-            {
-                entry.insert(found);
-            }
+        if self.stand_ins.is_none() {
+            self.stand_ins = stand_ins(progress, mix);
         }
     }
 
@@ -86,7 +81,7 @@ impl Order {
     }
 
     fn turn(&self, progress: &Progress, task: Task) -> Option<ServerId> {
-        let stand_in = self.stand_ins.values().find_map(|stand_ins| stand_ins.get(&task));
+        let stand_in = self.stand_ins.as_ref().and_then(|stand_ins| stand_ins.get(&task));
         stand_in.copied().or_else(|| first_choice(progress, task))
     }
 }
@@ -96,16 +91,17 @@ impl Order {
 /// The ring alone would hand all the batches of failed neighbours to one server, and with them their
 /// later steps and their decryption to the few after it. Spreading them needs agreement on who has
 /// failed, so that is read from the board and not from heartbeats.
-fn stand_ins(progress: &Progress, mix: &Mix, layout: Layout) -> Option<BTreeMap<Task, ServerId>> {
+fn stand_ins(progress: &Progress, mix: &Mix) -> Option<BTreeMap<Task, ServerId>> {
     let step = Step(mix.phase_steps());
-    let mut failed = passed_over(progress, mix, layout, Step(step.0 - 1))?;
+    let mut failed = passed_over(progress, mix, Step(step.0 - 1))?;
     // More than T servers cannot all have failed. Liars who go out of turn can make others look skipped.
     if failed.len() >= progress.round().threshold() {
         failed.clear();
     }
     let is_orphan =
         |&task: &Task| first_choice(progress, task).is_some_and(|it| failed.contains(&it));
-    let tasks = layout.batch_ids().map(|batch| Task::Shuffle { batch, step });
+    let tasks =
+        current(mix).track().layout().batch_ids().map(|batch| Task::Shuffle { batch, step });
     let orphans: Vec<_> = tasks.filter(is_orphan).collect();
     let working: Vec<_> = progress.round().servers().filter(|it| !failed.contains(it)).collect();
     let deal = |(place, &task)| Some((task, *working.get(place * working.len() / orphans.len())?));
@@ -113,14 +109,10 @@ fn stand_ins(progress: &Progress, mix: &Mix, layout: Layout) -> Option<BTreeMap<
 }
 
 /// The servers that the ring skipped at `step`, and that had no part in any shuffle accepted then.
-fn passed_over(
-    progress: &Progress,
-    mix: &Mix,
-    layout: Layout,
-    step: Step,
-) -> Option<BTreeSet<ServerId>> {
+fn passed_over(progress: &Progress, mix: &Mix, step: Step) -> Option<BTreeSet<ServerId>> {
     let (mut skipped, mut active) = (BTreeSet::new(), BTreeSet::new());
-    for task in layout.batch_ids().map(|batch| Task::Shuffle { batch, step }) {
+    for task in current(mix).track().layout().batch_ids().map(|batch| Task::Shuffle { batch, step })
+    {
         let accepted = mix.accepted_offer(task)?;
         let ring = ring_from(progress, first_choice(progress, task)?);
         skipped.extend(ring.take_while(|&server| server != accepted.id().author));

@@ -50,13 +50,6 @@ impl Timeouts {
         }
     }
 
-    /// Notes an offer whose own time says nothing. The step after it is timed from here.
-    pub(super) fn note_untimed(&mut self, duty: Duty, now_ms: u64) {
-        if let Duty::Do(Task::Shuffle { batch, .. }) = duty {
-            self.offered_ms.insert(batch, now_ms);
-        }
-    }
-
     pub(super) fn note_accepted(&mut self, author: ServerId, offered_ms: u64) {
         self.accepted_ms.insert(author, offered_ms);
     }
@@ -77,8 +70,8 @@ impl Timeouts {
     /// How long a server may take over one duty.
     pub(super) fn limit_ms(&self, queue: Queue, mix: &Mix) -> u64 {
         let learned = |times: &Times| Some(FLOOR_MS + SLACK * times.usual_ms?);
-        let rows = mix.tracks().map(|it| it.layout().size(it.layout().first_batch())).max();
-        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * rows.unwrap_or(0) as u64;
+        let layout = super::current(mix).track().layout();
+        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * layout.size(layout.first_batch()) as u64;
         let making = learned(&self.shuffles).unwrap_or(guess);
         match queue {
             Queue::Making => making,

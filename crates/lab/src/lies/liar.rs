@@ -302,9 +302,9 @@ impl Liar {
                 matches!(timed_lie.name, Name::BadShare | Name::FalseAccuse | Name::FalseTally);
             timed_lie.has_begun(self, progress)
                 && (!needs_decryption
-                    || progress.mix().is_some_and(|mix| {
-                        mix.attempts().any(|it| it.is_shuffled() && !it.is_published())
-                    }))
+                    || progress
+                        .mix()
+                        .is_some_and(|mix| parmix_core::scheduler::current(mix).is_shuffled()))
         };
         self.accomplices.contains(&server) && self.timed_lies.iter().all(is_due)
     }

@@ -50,10 +50,6 @@ pub struct Scenario {
     pub strict_secrecy: bool,
     /// With comments apart, the form also has a question.
     pub comments: Comments,
-    /// Whether servers have the room to mix the comments beside the answers.
-    pub side_by_side: bool,
-    /// Whether a server's jobs take turns on its cores, and comments cost more than answers. Otherwise no job slows another.
-    pub shares_cores: bool,
     /// Whether the cues of the mix come from the comments' track, and not from the first.
     pub strikes_comments: bool,
     /// Servers, then witnesses.
@@ -241,8 +237,6 @@ impl Scenario {
             min_inputs: 1,
             strict_secrecy: false,
             comments: Comments::Together,
-            side_by_side: false,
-            shares_cores: false,
             strikes_comments: false,
             machines: vec![
                 Machine { shuffle_ms: 200, timed_lies: Vec::new() };

@@ -24,12 +24,7 @@ use parmix_crypto::{
     shuffle,
 };
 
-pub use self::{
-    attempt::{Attempt, Group},
-    confirming::ToConfirm,
-    remixing::Remixed,
-    track::MixTrack,
-};
+pub use self::{attempt::Attempt, confirming::ToConfirm, remixing::Remixed, track::MixTrack};
 use super::Offered;
 use crate::{
     Blob, Held, Invalid, Offer, OfferId, Round, Source, Task, concat, layout::Layout, tally::Tally,
@@ -204,16 +199,15 @@ impl Mix {
     }
 
     /// Whether every output of every track of questions is accepted.
-    pub fn answers_are_published(&self) -> bool {
+    pub(super) fn answers_are_published(&self) -> bool {
         self.questions().all(Attempt::is_published)
     }
 
-    /// The mix as if it had only the tracks of `group`, which must have one.
-    #[must_use]
-    pub fn only(&self, group: Group) -> Self {
-        let mut part = self.clone();
-        part.attempts.retain(|attempt| attempt.group() == group);
-        part
+    /// The mix as the answers' record has it.
+    pub(super) fn without_comments(&self) -> Self {
+        let mut answers = self.clone();
+        answers.attempts.retain(|attempt| attempt.has_questions());
+        answers
     }
 
     /// Whether offers for `task` are wanted now: its input is accepted, and it is not.
@@ -232,7 +226,12 @@ impl Mix {
 
     /// Every task that is due, track by track.
     pub fn due(&self) -> impl Iterator<Item = Task> {
-        let tasks = self.batch_ids().flat_map(|batch| {
+        self.attempts().flat_map(|attempt| self.due_in(attempt))
+    }
+
+    /// The tasks of one track that are due.
+    pub fn due_in(&self, attempt: &Attempt) -> impl Iterator<Item = Task> + use<'_> {
+        let tasks = attempt.track.layout().batch_ids().flat_map(|batch| {
             let shuffles = (0..self.steps()).map(move |k| Task::Shuffle { batch, step: Step(k) });
             shuffles.chain([Task::Share { batch }, Task::Output { batch }])
         });
@@ -316,7 +315,7 @@ impl Mix {
     }
 
     fn questions(&self) -> impl Iterator<Item = &Attempt> {
-        self.attempts().filter(|attempt| attempt.group() == Group::Questions)
+        self.attempts().filter(|attempt| attempt.has_questions())
     }
 
     fn attempt_mut(&mut self, batch: BatchId) -> Option<&mut Arc<Attempt>> {

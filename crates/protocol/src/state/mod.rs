@@ -19,7 +19,7 @@ pub use credentials::{Changes, Credentials, Half};
 use inputs::Added;
 pub use inputs::Inputs;
 pub use keygen::Keygen;
-pub use mix::{AcceptedMix, Attempt, Group, Mix, MixTrack, Remixed, ToConfirm};
+pub use mix::{AcceptedMix, Attempt, Mix, MixTrack, Remixed, ToConfirm};
 pub use offered::Offered;
 use parmix_crypto::Digest;
 pub use progress::{Ending, Progress, Seal, Stage};

@@ -9,7 +9,7 @@ use parmix_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Blamed, Credentials, Group, Keygen, Mix, Offered, Place};
+use super::{Blamed, Credentials, Keygen, Mix, Offered, Place};
 use crate::{
     BadExtension, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round, Signed,
     SignedChange, Statement, Submission, manifest::Times,
@@ -329,7 +329,7 @@ impl Progress {
     /// The round as if it had no comments, and ended here.
     fn answers_alone(&self, at: Place) -> Self {
         Self {
-            mix: self.mix.as_ref().map(|mix| mix.only(Group::Questions)),
+            mix: self.mix.as_ref().map(Mix::without_comments),
             ending: Some((Ending::Published, at.height)),
             answers: None,
             reopened: None,

@@ -34,9 +34,6 @@ use crate::{
     transfer::{self, Arriving, Fetcher},
 };
 
-/// A smaller machine has no idle cores in the answers' mix, or no memory for a batch of comments beside it.
-const SIDE_BY_SIDE_CORES: usize = 4;
-const SIDE_BY_SIDE_BYTES: u64 = 2 << 30;
 const CALM_BEFORE_RETIRING_S: u32 = 3;
 const ALONE_MS: u64 = 60_000;
 
@@ -179,13 +176,15 @@ impl RunningRound {
         tasks.spawn(node.fetcher.clone().run());
         tasks.spawn(node.results.clone().run(settings.mirror, settings.verify));
         if let Some((me, worker)) = worker {
-            let losses = Losses::new(me, node.key.clone(), wiring.remix_after_ms());
-            let mut mixer = Mixer::new(me, node.files.clone(), losses);
-            let cores = threads.bulk.current_num_threads();
-            if cores >= SIDE_BY_SIDE_CORES && resources.budget.bytes() >= SIDE_BY_SIDE_BYTES {
-                mixer.allow_side_by_side();
-            }
-            start_mixing(&node, me, (mixer, worker), threads.clone(), events, &mut tasks);
+            start_mixing(
+                &node,
+                me,
+                worker,
+                threads.clone(),
+                events,
+                wiring.remix_after_ms(),
+                &mut tasks,
+            );
         }
         tracing::info!(node = %me, "running");
         Ok(Self { node, folder: folder.clone(), tasks, failures })
@@ -289,9 +288,10 @@ async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error
 fn start_mixing(
     node: &Arc<Node>,
     me: ServerId,
-    (mixer, worker): (Mixer, Arc<dyn Worker>),
+    worker: Arc<dyn Worker>,
     threads: Arc<Threads>,
     events: Arc<Events>,
+    remix_after_ms: u64,
     tasks: &mut JoinSet<Result<(), Error>>,
 ) {
     let mixing = Arc::new(Mixing {
@@ -303,7 +303,8 @@ fn start_mixing(
         events,
     });
     tasks.spawn(mixing.clone().prepare());
-    let node = node.clone();
+    let losses = Losses::new(me, node.key.clone(), remix_after_ms);
+    let (mixer, node) = (Mixer::new(me, node.files.clone(), losses), node.clone());
     tasks.spawn(async move {
         let send = |plan: &mut Plan| {
             for statement in plan.post.drain(..) {

@@ -6,9 +6,9 @@ use parmix_api::Happened;
 use parmix_core::{
     job::{Job, JobError, Worker},
     ledger::Ledger,
-    mixer::{self, Mixer, Plan},
+    mixer::{Mixer, Plan},
     peers::Contact,
-    scheduler::Duty,
+    scheduler::{Duty, Queue},
 };
 use parmix_crypto::shuffle;
 use parmix_protocol::{Progress, Stage, Statement};
@@ -46,9 +46,9 @@ impl Mixing {
             mixer.expect(self.ledger.expected_mix());
             let mut plan = mixer.poll(&progress, &contact(), self.peers.now_ms());
             send(&mut plan);
-            for (job, threads) in plan.start {
+            for (job, queue) in plan.start {
                 let (mixing, progress) = (self.clone(), progress.clone());
-                jobs.spawn_blocking(move || (mixing.do_job(&job, threads, &progress), job));
+                jobs.spawn_blocking(move || (mixing.do_job(&job, queue, &progress), job));
             }
             self.fetcher.want(plan.fetch);
             let is_mixing = progress.seal().is_some() && progress.ending().is_none();
@@ -67,7 +67,7 @@ impl Mixing {
     fn do_job(
         &self,
         job: &Job,
-        threads: Option<mixer::Threads>,
+        queue: Option<Queue>,
         progress: &Progress,
     ) -> Result<Vec<Statement>, JobError> {
         let run = || self.worker.run(job, progress);
@@ -87,9 +87,10 @@ impl Mixing {
         if !self.events.emit_unless(is_overtaken, Happened::Started { task, checking }) {
             return Err(JobError::Overtaken);
         }
-        let outcome = match threads {
+        let outcome = match queue {
             None => run(),
-            Some(threads) => self.threads.for_job(threads).install(run),
+            Some(Queue::Making) => self.threads.bulk.install(run),
+            Some(Queue::Checking) => self.threads.checking.install(run),
         };
         self.events.emit(Happened::Finished { task, checking });
         outcome

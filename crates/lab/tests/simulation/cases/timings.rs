@@ -9,8 +9,6 @@ use parmix_lab::{
     workload::{Disk, Moment},
 };
 
-use parmix_protocol::ballot::Comments;
-
 use super::publish_all;
 use crate::{
     model::run,
@@ -72,41 +70,6 @@ fn timings() {
             let seconds = reports.iter().map(|it| format!("{:6.1}", it.took_ms as f64 / 1000.0));
             let offers = reports.iter().map(|it| it.offered).max().unwrap();
             println!("{name:36}{} s, up to {offers} shuffles", String::from_iter(seconds));
-        }
-    }
-}
-
-/// Nine 8-core servers with 2.4 million ballots, as far as the model goes: moving a blob costs it no CPU.
-#[test]
-#[ignore = "a measurement"]
-fn tracks_side_by_side() {
-    let cut = Harm::Cut { peers: (0..11).collect(), one_way: false };
-    for (batches, side_by_side) in [(9, false), (9, true), (18, false), (18, true)] {
-        let mut clean = Scenario {
-            batches,
-            members: u32::from(batches * batches),
-            side_by_side,
-            shares_cores: true,
-            comments: Comments::Apart,
-            thin_links: Some(Links { batch_ms: 2700 / u64::from(batches), queue_ms: 2 }),
-            demand: Demand::Ending,
-            ..Scenario::nine_batches(0)
-        };
-        clean.machines.iter_mut().for_each(|it| it.shuffle_ms = 12_600 / u64::from(batches));
-        let strike = |node| Strike::for_good(node, Cue::Accepted(3), 300, cut.clone());
-        for (name, round) in
-            [("clean", clean.clone()), ("three cut off", clean.with_strikes([3, 4, 5].map(strike)))]
-        {
-            let reports =
-                publish_all(&Vec::from_iter((0..3).map(|seed| Scenario { seed, ..round.clone() })));
-            let seconds = |ms| ms as f64 / 1000.0;
-            let times = reports
-                .iter()
-                .map(|it| format!(" {:.1}/{:.1}", seconds(it.answers_ms), seconds(it.took_ms)));
-            println!(
-                "{batches} batches, side by side {side_by_side}, {name}: answers/all{}",
-                String::from_iter(times)
-            );
         }
     }
 }

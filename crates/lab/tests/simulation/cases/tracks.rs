@@ -70,23 +70,3 @@ fn with_strict_secrecy_both_tracks_are_confirmed_and_published() {
     };
     assert!(publish_all(&[round])[0].notes.iter().filter(has_both).count() >= 7);
 }
-
-#[test]
-fn every_promise_holds_under_random_faults_and_lies_with_the_tracks_side_by_side() {
-    let seeds = std::env::var("PARMIX_SEEDS").map_or(30, |text| text.parse().unwrap());
-    let round = |seed| Scenario { side_by_side: true, ..apart(scenario(seed), seed % 2 == 1) };
-    let reports = play_all(&Vec::from_iter((0..seeds).map(round)));
-    let overlapped = reports.iter().filter(|report| report.saw("comments beside the answers"));
-    assert!(2 * overlapped.count() > reports.len());
-}
-
-/// A shuffle of comments takes half of its first timeout, and waits for the cores for longer than the rest.
-#[test]
-fn comments_that_wait_for_the_answers_make_no_server_look_late() {
-    let mut round = apart(Scenario::nine_batches(0), false);
-    round.machines.iter_mut().for_each(|machine| machine.shuffle_ms = 1400);
-    let report =
-        publish_all(&[Scenario { side_by_side: true, shares_cores: true, ..round }]).remove(0);
-    assert!(report.saw("comments beside the answers"));
-    assert_eq!((report.offered, report.wasted()), (2 * 9 * 8, 0));
-}

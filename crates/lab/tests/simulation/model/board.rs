@@ -28,7 +28,6 @@ pub struct Board {
     /// The round's state after the whole chain, as the nodes that are up to date have it.
     pub progress: Option<Arc<Progress>>,
     pub ended_ms: Option<u64>,
-    pub answered_ms: Option<u64>,
     unsettled: Vec<Arc<Block>>,
     view: u64,
 }
@@ -37,9 +36,6 @@ impl Board {
     pub fn learn(&mut self, progress: Arc<Progress>, now_ms: u64) {
         if progress.ending().is_some() {
             self.ended_ms.get_or_insert(now_ms);
-        }
-        if progress.answers().is_some() {
-            self.answered_ms.get_or_insert(now_ms);
         }
         self.progress = Some(progress);
     }

@@ -6,17 +6,17 @@ use parmix_core::{
     disk::Disk,
     gossip::{Gossip, Outgoing},
     job::{Job, JobError},
-    mixer::{Plan, Threads},
+    mixer::Plan,
     peers::Appeal,
-    scheduler::{Duty, Queue},
+    scheduler::Duty,
 };
 use parmix_crypto::{Digest, ServerId};
 use parmix_lab::lies::{LiarPlan, TargetedStatement};
 use parmix_protocol::{
-    Blob, Loss, Mix, Progress, RemixConsent, Signed, Statement, Task, Track, chain::NodeId,
+    Blob, Loss, Mix, Progress, RemixConsent, Signed, Statement, Task, chain::NodeId,
 };
 
-use super::{Event, World, node::Process};
+use super::{World, node::Process};
 use crate::scenario::{Cue, Point};
 
 impl World {
@@ -62,8 +62,8 @@ impl World {
             self.send(node, Outgoing::to_all(Gossip::Appeal(appeal)));
         }
         self.want(node, plan.fetch);
-        for (job, threads) in plan.start {
-            self.begin(node, job, threads, progress.clone());
+        for (job, _) in plan.start {
+            self.begin(node, job, progress.clone());
         }
         for statement in plan.post {
             self.post(node, statement);
@@ -125,15 +125,8 @@ impl World {
         }
     }
 
-    fn begin(&mut self, node: usize, job: Job, threads: Option<Threads>, progress: Arc<Progress>) {
+    fn begin(&mut self, node: usize, job: Job, progress: Arc<Progress>) {
         self.trace(format_args!("node {node} begins {job:?}"));
-        let track = job
-            .duty()
-            .zip(progress.mix())
-            .map(|(duty, mix)| mix.track_of(duty.task().batch()).name());
-        if track == Some(Track::Comments) && progress.answers().is_none() {
-            self.count("comments beside the answers");
-        }
         match job {
             _ if self.scenario.is_liar(node) => {}
             Job::Share { .. } => {
@@ -152,44 +145,12 @@ impl World {
             self.slowness(node) * self.scenario.machines[node].shuffle_ms * percent / 100;
         let load = 100 + self.dice.between(0, self.scenario.weather.load_percent);
         let task = made(&job);
-        let finish = move |world: &mut Self| {
+        self.in_process(node, least_ms * load / 100, move |world| {
             world.reach(node, task, Point::Computed);
             let life = world.nodes[node].life;
             world.dispatch(node, life, Box::new(move |world| world.work(node, job, &progress)));
-        };
-        match threads.filter(|_| self.scenario.shares_cores) {
-            None => self.in_process(node, least_ms * load / 100, finish),
-            Some(Threads { queue, is_behind }) => {
-                // As measured with 140-byte comments: they cost 2.5 times the answers, and a check a quarter of a shuffle.
-                let width = if track == Some(Track::Answers) { 40 } else { 100 };
-                let share = if queue == Queue::Checking { 40 } else { 100 };
-                let rank = 4 * u8::from(!is_behind)
-                    + 2 * u8::from(queue == Queue::Checking)
-                    + u8::from(width < 100);
-                self.process(node).running.insert(rank);
-                self.compute(
-                    node,
-                    rank,
-                    least_ms * load * width * share / 1_000_000,
-                    Box::new(finish),
-                );
-            }
-        }
-        self.reach(node, task, Point::Started);
-    }
-
-    /// Gives a job the cores for `left_ms`, in the slices that no job of a higher rank wants.
-    fn compute(&mut self, node: usize, rank: u8, left_ms: u64, finish: Event) {
-        const SLICE_MS: u64 = 10;
-        let running = &mut self.process(node).running;
-        if left_ms == 0 {
-            running.remove(&rank);
-            return finish(self);
-        }
-        let done_ms = if running.last() == Some(&rank) { SLICE_MS.min(left_ms) } else { 0 };
-        self.in_process(node, SLICE_MS, move |world| {
-            world.compute(node, rank, left_ms - done_ms, finish)
         });
+        self.reach(node, task, Point::Started);
     }
 
     fn work(&mut self, node: usize, job: Job, progress: &Progress) {

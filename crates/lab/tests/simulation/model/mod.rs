@@ -71,8 +71,6 @@ pub struct Report {
     pub seal_ms: u64,
     /// From the cutoff to the ending.
     pub took_ms: u64,
-    /// From the cutoff to the answers, with comments apart.
-    pub answers_ms: u64,
     pub blamed: BTreeMap<ServerId, Evidence>,
     /// The servers whose deals are valid.
     pub dealers: BTreeSet<usize>,
@@ -212,7 +210,6 @@ impl World {
             self.report.accused = accused.map(|offered| offered.id().author.index()).collect();
         }
         self.report.took_ms = self.board.ended_ms.unwrap_or(self.now_ms).saturating_sub(CUTOFF_MS);
-        self.report.answers_ms = self.board.answered_ms.unwrap_or(0).saturating_sub(CUTOFF_MS);
         self.report.headers = self.board.chain.iter().map(|block| *block.header()).collect();
         self.report.notes = self.nodes.iter().map(|it| it.disk.platter().notes.clone()).collect();
         self.report.authors = self.watch.authors();

@@ -54,8 +54,6 @@ pub struct Process {
     pub ledger: Arc<Ledger>,
     pub server: Option<(Mixer, Arc<dyn Worker>)>,
     pub liar: Option<Arc<Liar>>,
-    /// The ranks of the jobs that want its cores. The highest has them.
-    pub running: BTreeSet<u8>,
     pub checked_eagerly: BTreeSet<OfferId>,
     pub votes: bool,
     /// Whether it has voted, and has held all that it signed for, since it started.
@@ -128,11 +126,7 @@ impl World {
                 Arc::new(Honest::new(me, secret, ledger, disk.clone()))
             };
             let losses = Losses::new(me, self.key(node), self.scenario.remix_after_ms);
-            let mut mixer = Mixer::new(me, disk.clone(), losses);
-            if self.scenario.side_by_side {
-                mixer.allow_side_by_side();
-            }
-            (mixer, worker)
+            (Mixer::new(me, disk.clone(), losses), worker)
         });
         for block in &self.board.chain[..disk.platter().data.blocks] {
             ledger.finalize(block).unwrap();
@@ -142,7 +136,6 @@ impl World {
             ledger,
             server,
             liar,
-            running: BTreeSet::new(),
             checked_eagerly: BTreeSet::new(),
             votes: false,
             is_ready: false,

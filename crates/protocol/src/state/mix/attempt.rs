@@ -7,15 +7,6 @@ use parmix_crypto::{ServerId, Step};
 use super::MixTrack;
 use crate::{OfferId, Offered, Task, Track};
 
-/// Tracks that are released for decryption together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Group {
-    /// Every track but the comments, whole ballots included.
-    Questions,
-    /// The comments, if they are apart.
-    Comments,
-}
-
 /// The offers for the batches of one [`MixTrack`], and which were accepted. Each track goes at its own pace.
 #[derive(Clone)]
 pub struct Attempt {
@@ -79,9 +70,8 @@ impl Attempt {
         self.outputs == self.track.layout().batches()
     }
 
-    /// The group of its track.
-    pub fn group(&self) -> Group {
-        if self.track.name() == Track::Comments { Group::Comments } else { Group::Questions }
+    pub(super) fn has_questions(&self) -> bool {
+        self.track.name() != Track::Comments
     }
 
     pub(super) fn all_passed(&self, step: Step) -> bool {

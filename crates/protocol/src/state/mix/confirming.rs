@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parmix_crypto::{BatchId, Digest, ServerId};
 
-use super::{Attempt, Group, Mix};
+use super::{Attempt, Mix};
 use crate::{Invalid, Task, encode::encode};
 
 /// A group of tracks whose decryption waits for confirmations.
@@ -32,13 +32,13 @@ impl Mix {
     /// The groups that are shuffled, and whose decryption waits for confirmations.
     pub fn to_confirm(&self) -> Vec<ToConfirm> {
         let mut waiting = Vec::new();
-        for name in [Group::Questions, Group::Comments] {
-            let group = Vec::from_iter(self.attempts().filter(|it| it.group() == name));
+        for has_questions in [true, false] {
+            let group =
+                Vec::from_iter(self.attempts().filter(|it| it.has_questions() == has_questions));
             let is_mixed = group.iter().all(|attempt| attempt.is_shuffled());
             let is_released = group.iter().all(|attempt| attempt.may_decrypt);
             // The comments wait for the answers, so that the board up to those holds no decrypted comment.
-            if !is_mixed || is_released || (name == Group::Comments && !self.answers_were_published)
-            {
+            if !is_mixed || is_released || !(has_questions || self.answers_were_published) {
                 continue;
             }
             let digest = self.digest_of(&group);
