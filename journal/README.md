@@ -41,6 +41,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [level-triggered-server](level-triggered-server.md): every decision is made afresh from final state, so there is no recovery code
 - [takeover](takeover.md): when to take over another server's step
 - [full-links](full-links.md): five ways in which a round choked on thin links, and why shares were made twice
+- [tracks-side-by-side](tracks-side-by-side.md): comments beside the answers, and a shuffle sent before its proof; both lost to more batches
 - [following-the-bottleneck](following-the-bottleneck.md): wider tables, shuffling in advance and thin links, at full size
 - [intake-for-less](intake-for-less.md): SIMD checks, compact blocks and fewer views; two targets missed without IFMA
 - [the-drain](the-drain.md): counting every ballot accepted before the cutoff, when to seal, and extensions

@@ -1,7 +1,6 @@
 # Mixing a track again
 
-2027-01-05. In force. It closes the first hole under "Found and left" in [attack-review](attack-review.md), and replaces the order of the
-tracks in [two-tracks](two-tracks.md).
+2027-01-05. In force. It closes the first hole under "Found and left" in [attack-review](attack-review.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Comments apart from answers
 
-Since 2027-01-05 the tracks may be mixed side by side: see [remix](remix.md).
+Since 2027-01-05 the rules allow tracks side by side, but servers still mix them in turn: see [tracks-side-by-side](tracks-side-by-side.md).
 
 **The problem.** Each output showed a member's answers beside their comment. A comment that gives its author away gave their vote
 away, and a buyer could ask for a code word in it. `with_comments_together_the_same_attacker_reads_every_answer` plays that: an attacker

@@ -1,0 +1,64 @@
+# Tracks side by side, and shuffles that travel early
+
+2027-01-05. In force: servers mix the comments after the answers, and send a shuffle once it is proved. Both alternatives were built, and taken out.
+This replaces "One after the other, or side by side" in [two-tracks](two-tracks.md).
+
+## The problem
+
+At 2.4 million ballots with nine batches, fast servers idled for 40% of the mix. A batch is shuffled and then travels, and a server has one batch at a
+time. The aim was a verified result in 45 s in place of 65, with the answers no later.
+
+| option | how | commit |
+|---|---|---|
+| more batches | A server shuffles one batch while another travels. It is the default for large rolls, to bound memory. | in force |
+| side by side | The comments' first phase runs beside the answers, with a scheduler of its own, on threads of the lowest priority, with its downloads last and no timeouts. | `43480e2`, out in `2b1f198` |
+| early output | A shuffle's output is journalled, stored and announced before its proof is begun, once its input is accepted. | `d27335a`, out in `f9d20b9` |
+
+## On separate machines
+
+600,000 ballots with comments apart, nine 8-core servers with IFMA, 40 ms apart, and an auditor. The cases took turns. There was time for only
+one or two runs of each ([all of them](../bench/results/tracks-side-by-side.csv)). Seconds from the cutoff:
+
+| | batches | answers | verified | CPU a ballot, ms | largest server, MiB |
+|---|---|---|---|---|---|
+| one after the other | 18 | 7.1 | 19.3 | 1.02 | 1,142 |
+| side by side | 18 | 10.8, 9.5 | 19.2, 17.5 | 1.06, 1.03 | 1,298, 1,317 |
+| side by side, early output | 18 | 9.1 | 16.7 | 1.03 | 1,316 |
+| side by side, early output | 9 | 9.4 | 18.2 | 0.98 | 1,479 |
+
+On four shared cores of one host, with 60,000 ballots, side by side moved the answers from 7.6 and 9.9 s to 13.5 and 14.0 s, and everything from 22.6 and
+27.2 s to 26.0 and 27.7 s.
+
+**Side by side delays the answers by a third or more, to gain a tenth at most.** We had taken the lowest priority to cost the answers nothing. But
+their shuffles took 0.27 to 0.36 s on three servers' timelines, against 0.19 to 0.22 s alone. We did not find out why. Virtual cores that share a physical one would do that, and so
+would the comments' transfers, hashing and syncs, which ran at the usual priority.
+
+**More batches had already taken most of the idle time.** With 18, those servers had a job running for three quarters of the mix.
+
+**The early output may gain a second,** but its one run is nearer to the better run without it than those two are to each other. It adds a second entry to
+the journal, and a second way out for a shuffle's bytes, in the rule that privacy rests on. That needs better evidence. It was never run with the tracks
+one after the other, which is what to try next, and the simulation's batches are too small to set it off.
+
+## In simulation
+
+`tracks_side_by_side`, an ignored test at `43480e2`, models 2.4 million ballots. Jobs take turns on a server's cores by strict priority, and a transfer costs
+no CPU. Seconds to the answers and to the end, the middle of three seeds:
+
+| batches | side by side | clean | three neighbours cut off | links that take no time |
+|---|---|---|---|---|
+| 9 | no | 30, 74 | 44, 101 | 21, 57 |
+| 9 | yes | 30, 56 | 42, 75 | 21, 46 |
+| 18 | no | 19, 48 | 41, 88 | 13, 41 |
+| 18 | yes | 21, 43 | 40, 71 | 12, 39 |
+
+The last column bounds what any early sending could gain. The model ranks more batches first, as the machines did, but it is too kind to side by side.
+It also suggests that side by side helps most after failures, which we did not run on machines.
+
+## What stays
+
+The rules allow tracks side by side, and each track has its own progress in the state machine. Constituencies will need that, and no format has to change for it.
+
+CPU is 1.02 ms a ballot, against an aim of 0.85. None of this touched it.
+
+On small machines idle time has another cause. At 2.4 million on 2-core servers whose speeds differed by more than twice, the slowest had a job running for 95% of the
+time and the quickest for 46%. The ring gives each server the same work. Only sharing it out by speed would help there, and that is not built.
