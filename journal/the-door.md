@@ -21,6 +21,9 @@ Only the last was built. Three rules came from thinking its failures through. Sh
 overloaded. A ballot clears all debt, since a shared address's members all look before any votes. Reading is free, or those who watch the turnout would shut out their neighbours.
 Debtors together get 400 connections a second even on an idle port, which is what leaves the board and the mix their CPU.
 
+At `592cab2`, with the nodes, the browsers and the flood all on those six cores, 500 members a second lost no timely ballot under `flood:handshakes` or `flood:all`, and p99 was 387 and 675 ms.
+The ports still used 1.5 to 1.8 cores, against about 0.6 with no flood: resetting has no budget, and grows with the flood.
+
 The wait is measured without a timer on the threads. A handshake needs a turn, which comes back when the runtime next polls sockets, and it does that when it has nothing older to do.
 
 ## Shedding was not cheap
