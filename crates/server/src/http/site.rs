@@ -156,7 +156,8 @@ impl Site {
                     route(lane, RequestBody::Whole(longest_body(&served.round)))
                 }
                 // A page asks with `?keep` while its member reviews the ballot, which then needs no handshake.
-                (Some(_), &Method::GET, path)
+                // HEAD runs the same handler, so it must pay the same.
+                (Some(_), &Method::GET | &Method::HEAD, path)
                     if path.starts_with("/v1/members/") || path == "/v1/key" =>
                 {
                     route(Lane::Intake { has_sequel: head.uri.query() == Some("keep") }, no_body)

@@ -149,7 +149,9 @@ impl Accounts {
         if self.standing_of(origin, before).is_debtor() {
             let mut books = self.books.lock();
             books.refill(now);
-            books.debtors_tokens -= cost.amount();
+            // Connections that are in already are charged without waiting. With no floor they could spend minutes
+            // of the budget at once, and keep out every debtor, auditors too, long after they had gone.
+            books.debtors_tokens = (books.debtors_tokens - cost.amount()).max(-DEBTORS_PER_SECOND);
         }
     }
 
@@ -287,6 +289,13 @@ mod tests {
         (0..500).for_each(|_| accounts.charge(origin(0), Cost::Connection, now));
         assert!(!accounts.debtors_wait(now).is_zero());
         assert!(accounts.debtors_wait(now + Duration::from_secs(1)).is_zero());
+    }
+
+    #[test]
+    fn debtors_cannot_spend_their_budget_far_ahead() {
+        let (accounts, now) = (Accounts::new(NonZeroU32::MIN), Instant::now());
+        (0..100_000).for_each(|_| accounts.charge(origin(0), Cost::OldReceipt, now));
+        assert!(accounts.debtors_wait(now + Duration::from_secs(2)).is_zero());
     }
 
     #[test]

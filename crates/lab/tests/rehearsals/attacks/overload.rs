@@ -230,5 +230,13 @@ fn the_public_gets_one_answer_a_connection_and_neither_bundles_nor_metrics() {
         assert_eq!(read_answer(&mut kept).await.unwrap().status, 200);
         let _ = kept.write_all(&cast).await;
         assert!(read_answer(&mut kept).await.is_err());
+
+        // A look-up costs the same with HEAD, so it must not pass for reading, which is free.
+        let head = format!("HEAD {}/v1/members/1 HTTP/1.1\r\nhost: x\r\n", port.prefix);
+        let two = format!("{head}\r\n{head}connection: close\r\n\r\n");
+        let mut stream = port.send(address(MEMBERS, 3), two.as_bytes()).await.unwrap();
+        let mut answers = String::new();
+        let _ = stream.read_to_string(&mut answers).await;
+        assert_eq!(answers.matches("HTTP/1.1 ").count(), 1, "{answers}");
     });
 }
