@@ -177,6 +177,9 @@ impl Accounts {
             ..GOOD_DEBT => Standing::Good,
             _ if origin.is_listed => Standing::Good,
             ..DOUBTFUL_DEBT => Standing::Doubtful,
+            // A flood may come from an address that members share. In the last line they would never be served,
+            // since a few hundred other addresses can use up the debtors' budget from the line before.
+            _ if account.has_brought_ballots => Standing::Doubtful,
             _ => Standing::Bad,
         }
     }
@@ -268,6 +271,14 @@ mod tests {
         assert_eq!(accounts.standing(attacker, now), Standing::Bad);
         assert!(!accounts.may_be_member(attacker, now));
         assert_eq!(accounts.standing(attacker, now + Duration::from_secs(300)), Standing::Fresh);
+    }
+
+    #[test]
+    fn a_flood_from_an_address_that_members_share_does_not_put_them_behind_other_floods() {
+        let (accounts, now) = (Accounts::new(NonZeroU32::MIN), Instant::now());
+        accounts.credit(origin(0), now);
+        (0..1000).for_each(|_| accounts.charge(origin(0), Cost::Connection, now));
+        assert_eq!(accounts.standing(origin(0), now), Standing::Doubtful);
     }
 
     #[test]
