@@ -29,5 +29,24 @@ Leaders that have failed are skipped at rest only just after a block with entrie
 **Receipt time against blocks a second.** Ballots gather for 250 ms from the last block. A block is due at once with 64 ballots, a statement, a change or a deadline, after an empty block, and from 3 s before the cutoff.
 The count also bounds what censoring leaders gain. A lone ballot after a lull does not wait. The page asks three more servers after about 575 ms, which costs more than a block, so the wait cannot be much longer.
 
+Browsers at 111 a second and a 50 ms round trip, with all eleven nodes on three cores of a crowded host. One run each, of `bench/intake.py mean:45`, with `Timeouts::gather` set as shown
+(`bench/results/quiet-board.csv`). The CPU includes 30 idle seconds before the first ballot, which add about 1.4 ms.
+
+| ballots gather for | CPU a ballot, ms | p50, ms | p99, ms |
+|---|---|---|---|
+| 20 ms | 18.5 | 155 | 413 |
+| 100 ms | 12.0 | 176 | 332 |
+| 250 ms, chosen | 10.2; and 9.1 in a longer run when the host was calmer | 252 | 458 |
+| 400 ms | 9.7 | 314 | 555 |
+
+Beyond 250 ms there is little left to gain, and the p99 nears the page's hedge. In the simulation, with nodes 40 ms apart, the board's own share of the wait has a p99 of 344 ms. With three leaders in a row who waste their views,
+it is 730 to 830 ms.
+
+**We had guessed that blocks were nearly all of the cost.** Once they were rare, nearly half of the CPU was in the kernel, much of it waking threads. So a certificate is now relayed to four peers and not ten, relayed ballots
+are checked every 50 ms while they can wait, and no heartbeat is sent while votes flow. Those were measured only together, on a changing host.
+
+**Left.** An idle node's files do not grow by a byte, but it still takes 2% of a core, in timers and in the servers' four heartbeats a second. Slower heartbeats far from the cutoff would be the next step; the detectors of
+absence and of outages both count on their present rate.
+
 **A test that is a draw.** `three_neighbours_that_are_always_just_in_time_cost_less_than_twice_the_healthy_time` plays one seed. Once the lab's model of the board made no idle blocks, that seed took 2.10 times the healthy time. Over nine
 seeds and two speeds, one run in eighteen is over the bound with either model (at worst 2.33 with idle blocks and 2.10 without; means 48.5 and 46.5 s), as [one-scheduler](one-scheduler.md#left) already found. So that test keeps the model that it had, and the bound remains no guarantee.

@@ -113,7 +113,7 @@ fn a_workload_that_does_not_fit_its_round_is_refused_before_any_node_starts() {
     let output = lab().current_dir(&dir).args(["rehearse", ".", "--out", "out"]).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(
-        !output.status.success() && said.contains("41") && said.contains("no option 3"),
+        !output.status.success() && said.contains("41") && said.contains("no option 4"),
         "{said}"
     );
     assert!(!dir.path().join("out").exists());
