@@ -294,6 +294,7 @@ fn restored_nodes_never_begin_a_second_board() {
             world.pass(A_WHILE / 4).await;
             let mut modes = world.running().take(restored).map(|it| it.node.health().mode);
             assert!(modes.all(|mode| mode == Mode::Rejoining));
+            assert!(world.running().take(restored).all(|it| it.node.joiner.guard.get().is_none()));
         });
     }
 }
