@@ -1,6 +1,6 @@
 # Each target installs what it needs; see scripts/install.sh.
 .PHONY: demo release dist check test lint structure licences test-quick test-release test-rust test-backends test-taint \
-	test-verifier test-promises test-models test-web check-promises check-dist mutations web bins
+	test-verifier test-promises test-models test-web check-promises check-dist check-arm mutations web bins
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(HOME)/.cargo/bin:$(PATH):$(abspath $(TARGET))/tools/bin
 
@@ -58,6 +58,7 @@ test-rust: need-rust need-z3 need-curl need-nginx need-pebble
 # The arithmetic that this processor would not choose by itself.
 test-backends: need-rust
 	PARMIX_SIMD=avx2 cargo test --locked --package parmix-crypto
+	PARMIX_SIMD=plain cargo test --locked --package parmix-crypto
 	PARMIX_SIMD=off cargo test --locked --package parmix-crypto
 
 # Optimised as a release is, since it is the compiler that might add a branch.
@@ -95,6 +96,16 @@ endif
 # Builds the package again elsewhere, and holds a round with it in a clean Debian. The last part needs root.
 check-dist: dist need-lintian need-debootstrap need-pebble
 	scripts/check-dist.sh
+
+# The arithmetic against dalek, and the cryptography against the vectors, as aarch64 code under qemu.
+DEBIAN_RUST := $(abspath $(TARGET))/tools/debian-rust/usr/bin
+ARM_TEST := RUSTC=$(DEBIAN_RUST)/rustc RUSTC_BOOTSTRAP=1 CC_aarch64_unknown_linux_gnu=aarch64-linux-gnu-gcc \
+	CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc \
+	CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER='qemu-aarch64 -L /usr/aarch64-linux-gnu' \
+	$(DEBIAN_RUST)/cargo test -Zbuild-std --target aarch64-unknown-linux-gnu --locked --package parmix-simd --package parmix-crypto
+check-arm: need-arm
+	$(ARM_TEST) --test suite vectors::
+	$(ARM_TEST) --test against_dalek
 
 # Breaks each safety rule in turn, in a copy, and fails unless a test notices.
 mutations: need-rust

@@ -11,6 +11,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [threshold-decryption](threshold-decryption.md): one endorsed claim a batch keeps the shares out of the record
 - [eight-lanes](eight-lanes.md): our own AVX-512 arithmetic for public points
 - [lanes-without-ifma](lanes-without-ifma.md): exact floating-point arithmetic for older processors, and why it only just stayed
+- [plain-integers](plain-integers.md): the same curve code over `fiat-crypto`, for ARM; it gains less than we hoped
 - [proving-the-fields](proving-the-fields.md): z3 proves the bounds of both fields from their own source
 - [cheaper-secrets](cheaper-secrets.md): halving points to compress in batches, and tables that stay in the cache
 - [halving-the-input](halving-the-input.md): handing dalek halves of the public input, so that a shuffle needs none of its square roots

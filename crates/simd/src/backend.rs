@@ -22,10 +22,11 @@ enum Kind {
     Ifma,
     #[cfg(target_arch = "x86_64")]
     Avx2,
+    Plain,
     Portable,
 }
 
-/// Decoded public points. Each takes 120 bytes with IFMA, 144 with AVX2 and 160 with dalek.
+/// Decoded public points. Each takes 120 bytes with IFMA or plain integers, 144 with AVX2 and 160 with dalek.
 ///
 /// Only the backend that decoded them can use them. Another panics.
 pub struct Points(Box<dyn Any + Send + Sync>);
@@ -52,6 +53,10 @@ macro_rules! enter {
                 // SAFETY: only `detect` makes this kind, and only if it found the features.
                 unsafe { $call }
             }
+            Kind::Plain => {
+                use crate::plain::curve as $curve;
+                $call
+            }
             Kind::Portable => {
                 use portable as $curve;
                 $call
@@ -72,18 +77,20 @@ impl Backend {
             crate::ifma::detected().then_some(Kind::Ifma),
             #[cfg(target_arch = "x86_64")]
             crate::avx2::detected().then_some(Kind::Avx2),
+            Some(Kind::Plain),
             Some(Kind::Portable),
         ];
         kinds.into_iter().flatten().map(Self)
     }
 
-    /// `ifma`, `avx2` or `portable`.
+    /// `ifma`, `avx2`, `plain` or `portable`.
     pub fn name(self) -> &'static str {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             Kind::Ifma => "ifma",
             #[cfg(target_arch = "x86_64")]
             Kind::Avx2 => "avx2",
+            Kind::Plain => "plain",
             Kind::Portable => "portable",
         }
     }

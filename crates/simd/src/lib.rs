@@ -3,11 +3,11 @@
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 mod backend;
-#[cfg(target_arch = "x86_64")]
 mod digits;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod known_answers;
+mod plain;
 mod portable;
 mod selection;
 pub mod taint;
@@ -23,21 +23,15 @@ pub type Word = [u8; 32];
 /// Public scalars, for [`Backend::sum_by`]. The first sum sorts their digits, and later sums reuse that.
 pub struct PublicWeights<'a> {
     values: &'a [Scalar],
-    #[cfg(target_arch = "x86_64")]
     passes: std::sync::OnceLock<Vec<digits::Pass>>,
 }
 
 impl<'a> From<&'a [Scalar]> for PublicWeights<'a> {
     fn from(values: &'a [Scalar]) -> Self {
-        Self {
-            values,
-            #[cfg(target_arch = "x86_64")]
-            passes: Default::default(),
-        }
+        Self { values, passes: Default::default() }
     }
 }
 
-#[cfg(target_arch = "x86_64")]
 impl PublicWeights<'_> {
     fn passes(&self) -> &[digits::Pass] {
         self.passes.get_or_init(|| digits::passes(self.values))
@@ -68,9 +62,7 @@ pub struct Masked {
 }
 
 /// The number of field elements in a vector.
-#[cfg(target_arch = "x86_64")]
 const LANES: usize = 8;
 
 /// A bit for each lane.
-#[cfg(target_arch = "x86_64")]
 type Mask = u8;

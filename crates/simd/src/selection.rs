@@ -9,8 +9,8 @@ static SELECTED: OnceLock<Backend> = OnceLock::new();
 impl Backend {
     /// The backend of this process: the fastest that the processor can run.
     ///
-    /// `PARMIX_SIMD=avx2` leaves IFMA unused, and `PARMIX_SIMD=off` selects the portable backend.
-    /// `PARMIX_LANES` is another name for that variable.
+    /// `PARMIX_SIMD=avx2` leaves IFMA unused, `PARMIX_SIMD=plain` leaves AVX2 unused too, and
+    /// `PARMIX_SIMD=off` selects the portable backend. `PARMIX_LANES` is another name for that variable.
     ///
     /// # Panics
     ///
@@ -33,7 +33,8 @@ impl Backend {
 fn choose(wish: &str) -> Backend {
     let allowed = |backend: &Backend| match wish {
         "off" | "portable" => false,
-        "avx2" => backend.name() == wish,
+        "avx2" => backend.name() != "ifma",
+        "plain" => backend.name() == wish,
         _ => true,
     };
     Backend::detect().find(allowed).unwrap_or(Backend::PORTABLE)
@@ -54,6 +55,7 @@ fn tested(backend: Backend) -> Backend {
 fn a_slower_backend_can_be_asked_for() {
     let has_avx2 = Backend::detect().any(|backend| backend.name() == "avx2");
     assert_eq!(choose("off"), Backend::PORTABLE);
-    assert_eq!(choose("avx2").name(), if has_avx2 { "avx2" } else { "portable" });
+    assert_eq!(choose("avx2").name(), if has_avx2 { "avx2" } else { "plain" });
+    assert_eq!(choose("plain").name(), "plain");
     assert_eq!(Some(choose("")), Backend::detect().next());
 }

@@ -42,7 +42,7 @@ pub fn use_reference_arithmetic() -> bool {
     Backend::select_portable()
 }
 
-/// The name of the arithmetic that this process uses: `ifma`, `avx2` or `portable`.
+/// The name of the arithmetic that this process uses: `ifma`, `avx2`, `plain` or `portable`.
 ///
 /// # Panics
 ///

@@ -4,6 +4,9 @@
 #[path = "../curve/mod.rs"]
 pub mod curve;
 mod field;
+#[allow(clippy::duplicate_mod, reason = "the same source, over another field")]
+#[path = "../inner_loops.rs"]
+mod inner_loops;
 mod lookup;
 mod single;
 

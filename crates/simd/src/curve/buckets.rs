@@ -6,16 +6,12 @@
 
 #![expect(clippy::indexing_slicing, reason = "steps name only terms and digits that exist")]
 
-use std::{
-    arch::x86_64::{_MM_HINT_T0, _mm_prefetch},
-    ptr,
-};
-
 use curve25519_dalek::RistrettoPoint;
 
 use super::{
     apply,
     encoding::first_lane_for_dalek,
+    inner_loops::prefetch,
     point::{Addend, Point, Points},
     single::{self, Single},
     vectorised,
@@ -25,7 +21,6 @@ use crate::{
     digits::{HALF, Pass, Step},
 };
 
-const CACHE_LINE: usize = 64;
 /// Points are fetched from memory this many additions before they are needed.
 const FETCHED_AHEAD: usize = 2;
 
@@ -64,7 +59,7 @@ pub fn sum_on_curve(weights: &PublicWeights, Terms(points): &mut Terms) -> Point
     for pass in weights.passes().iter().rev() {
         let by_lane = run(pass, points, &mut copies);
         for lane in (0..if pass.is_paired { HALF } else { LANES }).rev() {
-            total = total.doubled(pass.bits).add(&by_lane.broadcast(lane));
+            total = total.doubled_alike(pass.bits).add(&by_lane.broadcast(lane));
             if pass.is_paired {
                 total = total.add(&by_lane.broadcast(HALF + lane));
             }
@@ -106,14 +101,4 @@ fn run(pass: &Pass, points: &[Single], copies: &mut Vec<Point>) -> Point {
 fn chosen<'a>(step: &Step, points: &'a [Single]) -> [&'a Single; LANES] {
     let at = |lane: usize| &points[step.terms[lane] as usize];
     [at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)]
-}
-
-#[inline]
-#[apply(vectorised)]
-fn prefetch(points: [&Single; LANES]) {
-    for point in points {
-        for line in (0..size_of::<Single>()).step_by(CACHE_LINE) {
-            _mm_prefetch::<_MM_HINT_T0>(ptr::from_ref(point).cast::<i8>().wrapping_add(line));
-        }
-    }
 }

@@ -1,5 +1,5 @@
 //! All that does not depend on how field elements are held. Each backend compiles this folder as a
-//! module of its own, and gives it `field`, `lookup`, `single` and the attribute `vectorised`.
+//! module of its own, and gives it `field`, `inner_loops`, `lookup`, `single` and the attribute `vectorised`.
 
 mod buckets;
 mod combine;
@@ -7,11 +7,12 @@ mod edwards;
 mod element;
 mod encoding;
 #[cfg(test)]
+#[cfg(target_pointer_width = "64")]
 mod field_tests;
 mod masks;
 mod multiples;
 mod pairs;
-mod point;
+pub(super) mod point;
 mod secret_sums;
 mod signed_table;
 
@@ -26,4 +27,4 @@ pub use self::{
     multiples::multiples,
     secret_sums::secret_sums,
 };
-use super::{field, lookup, single, vectorised};
+use super::{field, inner_loops, lookup, single, vectorised};

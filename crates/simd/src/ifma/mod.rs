@@ -3,6 +3,8 @@
 #[path = "../curve/mod.rs"]
 pub mod curve;
 mod field;
+#[path = "../inner_loops.rs"]
+mod inner_loops;
 mod lookup;
 mod single;
 
