@@ -1,21 +1,13 @@
-//! The mixed addition, the doubling and prefetching, for the two fields that fill vector registers.
-
-use std::{
-    arch::x86_64::{_MM_HINT_T0, _mm_prefetch},
-    ptr,
-};
+//! The mixed addition and the doubling, for the two fields that fill vector registers.
 
 use macro_rules_attribute::apply;
 
 use super::{
     curve::point::{Addend, Point},
     field::{Fe, Wide},
-    single::Single,
     vectorised,
 };
-use crate::{LANES, Mask};
-
-const CACHE_LINE: usize = 64;
+use crate::Mask;
 
 /// The mixed addition, where `$d` is twice the product of the two points' `z`. It is a macro since
 /// the compiler will not inline a function this long, and would pass its operands through memory.
@@ -68,16 +60,6 @@ impl Point {
             if left == 0 {
                 self.t = e.mul(&h);
             }
-        }
-    }
-}
-
-#[inline]
-#[apply(vectorised)]
-pub fn prefetch(points: [&Single; LANES]) {
-    for point in points {
-        for line in (0..size_of::<Single>()).step_by(CACHE_LINE) {
-            _mm_prefetch::<_MM_HINT_T0>(ptr::from_ref(point).cast::<i8>().wrapping_add(line));
         }
     }
 }

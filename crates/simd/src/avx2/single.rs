@@ -3,7 +3,8 @@
 #![expect(clippy::indexing_slicing, reason = "limbs are counted by constant loops")]
 
 use std::arch::x86_64::{
-    __m128d, _mm256_set_m128d as pair, _mm256_unpackhi_pd as odd, _mm256_unpacklo_pd as even,
+    __m128d, _MM_HINT_T0, _mm_prefetch, _mm256_set_m128d as pair, _mm256_unpackhi_pd as odd,
+    _mm256_unpacklo_pd as even,
 };
 
 use bytemuck::{must_cast, must_cast_mut, must_cast_ref};
@@ -54,4 +55,10 @@ pub fn copy_lane(from: &Fe, to: &mut Fe, lane: usize) {
     for k in 0..6 {
         to[k][lane % 4] = from[k][lane % 4];
     }
+}
+
+#[inline]
+#[apply(vectorised)]
+pub fn prefetch(address: *const i8) {
+    _mm_prefetch::<_MM_HINT_T0>(address);
 }

@@ -6,12 +6,13 @@
 
 #![expect(clippy::indexing_slicing, reason = "steps name only terms and digits that exist")]
 
+use std::ptr;
+
 use curve25519_dalek::RistrettoPoint;
 
 use super::{
     apply,
     encoding::first_lane_for_dalek,
-    inner_loops::prefetch,
     point::{Addend, Point, Points},
     single::{self, Single},
     vectorised,
@@ -21,6 +22,7 @@ use crate::{
     digits::{HALF, Pass, Step},
 };
 
+const CACHE_LINE: usize = 64;
 /// Points are fetched from memory this many additions before they are needed.
 const FETCHED_AHEAD: usize = 2;
 
@@ -101,4 +103,14 @@ fn run(pass: &Pass, points: &[Single], copies: &mut Vec<Point>) -> Point {
 fn chosen<'a>(step: &Step, points: &'a [Single]) -> [&'a Single; LANES] {
     let at = |lane: usize| &points[step.terms[lane] as usize];
     [at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)]
+}
+
+#[inline]
+#[apply(vectorised)]
+fn prefetch(points: [&Single; LANES]) {
+    for point in points {
+        for line in (0..size_of::<Single>()).step_by(CACHE_LINE) {
+            single::prefetch(ptr::from_ref(point).cast::<i8>().wrapping_add(line));
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! All that does not depend on how field elements are held. Each backend compiles this folder as a
-//! module of its own, and gives it `field`, `inner_loops`, `lookup`, `single` and the attribute `vectorised`.
+//! module of its own, and gives it `field`, `lookup`, `single` and the attribute `vectorised`.
+//! Its `inner_loops` adds the mixed addition and the doubling to `Point`.
 
 mod buckets;
 mod combine;
@@ -27,4 +28,4 @@ pub use self::{
     multiples::multiples,
     secret_sums::secret_sums,
 };
-use super::{field, inner_loops, lookup, single, vectorised};
+use super::{field, lookup, single, vectorised};

@@ -3,7 +3,7 @@
 #![expect(clippy::indexing_slicing, reason = "limbs are counted by constant loops")]
 
 use std::arch::x86_64::{
-    __m512i, _mm512_shuffle_i64x2 as pick, _mm512_unpackhi_epi64 as odd,
+    __m512i, _MM_HINT_T0, _mm_prefetch, _mm512_shuffle_i64x2 as pick, _mm512_unpackhi_epi64 as odd,
     _mm512_unpacklo_epi64 as even,
 };
 
@@ -59,4 +59,10 @@ fn transpose_pairs([a, b, c, d]: [__m512i; 4]) -> [__m512i; 4] {
     let (e, f, g, h) =
         (pick::<EVEN>(a, b), pick::<EVEN>(c, d), pick::<ODD>(a, b), pick::<ODD>(c, d));
     [pick::<EVEN>(e, f), pick::<EVEN>(g, h), pick::<ODD>(e, f), pick::<ODD>(g, h)]
+}
+
+#[inline]
+#[apply(vectorised)]
+pub fn prefetch(address: *const i8) {
+    _mm_prefetch::<_MM_HINT_T0>(address);
 }

@@ -9,7 +9,6 @@ use super::{
     curve::point::{Addend, Point},
     fiat::{Bit, Tight, add, carry, mul, relax, square, sub},
     field::Fe,
-    single::Single,
 };
 use crate::{LANES, Mask};
 
@@ -80,7 +79,3 @@ impl Point {
         }
     }
 }
-
-/// Does nothing, since stable Rust has no portable prefetch.
-#[inline]
-pub fn prefetch(_points: [&Single; LANES]) {}

@@ -24,3 +24,7 @@ pub fn split(elements: [&Fe; 3]) -> [Single; LANES] {
 pub fn copy_lane(from: &Fe, to: &mut Fe, lane: usize) {
     to.0[lane % LANES] = from.0[lane % LANES];
 }
+
+/// Does nothing, since stable Rust has no portable prefetch.
+#[inline]
+pub fn prefetch(_address: *const i8) {}
