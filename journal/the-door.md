@@ -71,12 +71,17 @@ The host's other load changed between these runs, so a tenth of a core is barely
 Readers shared the members' table. A connection could not be evicted while it yielded its thread, which is where a reader that never pauses nearly always is; and an evicted reader is closed
 by threads of low priority, which the door then waited for. Readers now have a table of their own. A test with real processes did not fail without that change, so the test is of the tables.
 
+## The uplink
+
+We had bounded the public page and the old blocks, each by its route, and left out the status, the manifest, the newest blocks and the API's description. One connection drew
+380 Mbit/s of the last. A list of routes would miss the next one too, so while a round is open every answer to a stranger's reading now shares one rate, in pieces of 16 KiB.
+The price is that a flood of reads slows an auditor until the seal, and the auditors of an earlier round get 32 Mbit/s from each node while a later one is open.
+
 ## Running out of files
 
 The engine stopped at the first journal section that it could not open, and a journal that could not be listed would have been discarded as corrupt. Opens now wait for a descriptor, and say why.
 
 ## Not done
 
-- Nothing bounds the bytes of `/v1/status`, the manifest or the newest blocks, so a flood of reads can fill a thin uplink.
 - A caller that sends one byte has had its turn, and can finish its hello when it likes. A table's worth at once stalls intake for about a second, and takes 16 s of the debtors' budget to set up.
 - A filter in the kernel could drop debtors' first packets. Without it, a flood faster than one thread can reset fills the backlog. Status then says so.

@@ -1,7 +1,9 @@
-//! What the public may cost a node, however many look at once. Auditors' requests do not come through here.
+//! What the public may cost a node, however many look at once.
 //!
+//! While members vote, all that strangers read shares one rate, so that receipts have the rest of the link.
 //! The public page and what it fetches share one rate, and the large downloads that it links to share another.
-//! Both fall while the mix needs the link. New connections have a rate too, once no round is open.
+//! Both fall while the mix needs the link, and neither holds back an auditor.
+//! New connections have a rate too, once no round is open.
 
 use std::{
     collections::VecDeque,
@@ -21,7 +23,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use futures::TryStreamExt;
+use futures::{TryStreamExt, stream};
 use parmix_protocol::Stage;
 use tokio::{
     sync::Mutex,
@@ -50,6 +52,8 @@ const MAX_WAITING_PER_ADDRESS: usize = 4;
 const VISITORS_PER_SECOND: u32 = 300;
 /// The addresses that last asked for a part of the record are let in besides those.
 const AUDITORS_KEPT: usize = 64;
+/// Answers take turns on a shared uplink in pieces of this size, so a status does not wait for whole pages of blocks.
+const PIECE_BYTES: usize = 16 << 10;
 /// What a quiet node sends at once.
 const BURST: Duration = Duration::from_secs(1);
 
@@ -73,6 +77,49 @@ impl Pace {
         }
         *paid_at = now.max(*paid_at) + Duration::from_secs_f64(bytes as f64 / rate as f64);
     }
+}
+
+/// The part of a host's link that strangers may have for reading while a round is open. A request that carries this
+/// as an extension has its answer held to it by [`share_uplink`].
+pub(super) struct Uplink {
+    pace: Pace,
+    /// In bytes a second.
+    rate: u64,
+}
+
+impl Uplink {
+    pub(super) fn new(mbit_s: NonZeroU32) -> Self {
+        Self { pace: Pace::new(), rate: bytes_per_second(mbit_s) }
+    }
+}
+
+fn bytes_per_second(mbit_s: NonZeroU32) -> u64 {
+    u64::from(mbit_s.get()) * 1_000_000 / 8
+}
+
+/// Sends an answer no faster than its request's [`Uplink`] allows.
+pub(super) async fn share_uplink(request: Request, next: Next) -> Response {
+    let uplink = request.extensions().get::<Arc<Uplink>>().cloned();
+    let mut response = next.run(request).await;
+    let Some(uplink) = uplink.filter(|_| !response.body().is_end_stream()) else { return response };
+    if let Some(len) = response.body().size_hint().exact() {
+        response.headers_mut().insert(header::CONTENT_LENGTH, len.into());
+    }
+    response.map(|body| {
+        let pieces = body.into_data_stream().map_ok(|chunk| {
+            let starts = (0..chunk.len()).step_by(PIECE_BYTES);
+            stream::iter(
+                starts.map(move |at| Ok(chunk.slice(at..chunk.len().min(at + PIECE_BYTES)))),
+            )
+        });
+        Body::from_stream(pieces.try_flatten().and_then(move |piece| {
+            let uplink = uplink.clone();
+            async move {
+                uplink.pace.admit(LEAST_BYTES.max(piece.len() as u64), uplink.rate).await;
+                Ok::<_, axum::Error>(piece)
+            }
+        }))
+    })
 }
 
 /// Bounds the new connections to a host whose rounds are closed.
@@ -120,7 +167,7 @@ pub(super) struct Crowd {
 
 impl Crowd {
     pub(super) fn new(mbit_s: NonZeroU32) -> Self {
-        let rate = u64::from(mbit_s.get()) * 1_000_000 / 8;
+        let rate = bytes_per_second(mbit_s);
         let waiting = Quota::new(MAX_WAITING, MAX_WAITING_PER_ADDRESS);
         Self {
             rate,

@@ -163,6 +163,7 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         .route("/", get(pages::public))
         .route_layer(middleware::from_fn_with_state(api.clone(), crowd::pace))
         .route_layer(middleware::from_fn_with_state(api.clone(), monitoring::count))
+        .layer(middleware::from_fn(crowd::share_uplink))
         .layer(any_origin())
         .with_state(api)
 }

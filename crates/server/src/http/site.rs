@@ -15,7 +15,7 @@ use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Submission, federation::round_name};
 use tokio::runtime::Handle;
 
-use super::{BUSY, PortLimits, Unavailable, any_origin};
+use super::{BUSY, PortLimits, Unavailable, any_origin, crowd::Uplink};
 use crate::{
     exchange::Exchange,
     folder::Settings,
@@ -44,6 +44,7 @@ pub(crate) struct Site {
     pub(crate) certificate: Option<Arc<Certificate>>,
     pub(super) limits: Arc<PortLimits>,
     pub(super) access: Access,
+    uplink: Arc<Uplink>,
     /// Whether requests from this machine may be the public's, through a proxy that the operator has not named.
     has_unnamed_proxy: bool,
     running: RwLock<BTreeMap<String, Arc<Served>>>,
@@ -77,6 +78,7 @@ impl Site {
         let has_proxy = certificate.is_none() && own.is_some_and(|it| it.url.starts_with("https:"));
         Self {
             limits: Arc::new(PortLimits::new(access.address_scale, budget, threads)),
+            uplink: Arc::new(Uplink::new(access.readers_mbit_s)),
             has_unnamed_proxy: has_proxy && access.proxies.is_empty(),
             exchange,
             certificate,
@@ -138,7 +140,7 @@ impl Site {
             let may_read_metrics =
                 rights.is_monitor || (rights.is_local && !site.has_unnamed_proxy);
             let (last, no_body) = (Lane::Intake { has_sequel: false }, RequestBody::Whole(0));
-            match (served, &head.method, head.uri.path()) {
+            let chosen = match (served, &head.method, head.uri.path()) {
                 (_, _, "/metrics") if !may_read_metrics => {
                     Route { router: no_metrics.clone(), lane: Lane::Reading, body: no_body }
                 }
@@ -167,7 +169,13 @@ impl Site {
                     route(Lane::Reading, RequestBody::Streamed)
                 }
                 _ => route(Lane::Reading, RequestBody::Ignored(bundle::MOST_BYTES)),
+            };
+            // One stranger who reads without pause could fill a thin link, and leave none of it for receipts.
+            let is_stranger = !may_read_metrics && !rights.may_send_bundles;
+            if chosen.lane == Lane::Reading && is_stranger && site.any_is_open() {
+                head.extensions.insert(site.uplink.clone());
             }
+            chosen
         };
         let (site, doorman) = (self.clone(), self.clone());
         Service {
@@ -206,14 +214,21 @@ impl Site {
     /// While members vote, each connection may be a ballot. After the seal it is most likely a reader's, and
     /// handshakes without a bound would take the processor from the mix and from auditors.
     fn has_room_for(&self, origin: Origin) -> bool {
-        let (mut any_is_closed, mut any_is_open) = (false, false);
-        for Served { node, round, .. } in self.running.read().values().map(Arc::as_ref) {
-            let is_closed = node.ledger.snapshot().progress.closed();
-            let has_members = node.clock.now_ms() + EARLY_MS >= round.manifest().times.open_ms;
-            any_is_closed |= is_closed;
-            any_is_open |= has_members && !is_closed;
-        }
-        any_is_open || !any_is_closed || origin.is_listed() || self.limits.visitors.admit(origin)
+        let is_closed = |served: &Arc<Served>| served.node.ledger.snapshot().progress.closed();
+        let any_is_closed = self.running.read().values().any(is_closed);
+        !any_is_closed
+            || self.any_is_open()
+            || origin.is_listed()
+            || self.limits.visitors.admit(origin)
+    }
+
+    /// Whether members may be coming to vote in some round.
+    fn any_is_open(&self) -> bool {
+        self.running.read().values().any(|served| {
+            let (node, times) = (&served.node, served.round.manifest().times);
+            node.clock.now_ms() + EARLY_MS >= times.open_ms
+                && !node.ledger.snapshot().progress.closed()
+        })
     }
 
     /// A connection that is dropped before its handshake has named no round, so it counts in each that is open.

@@ -144,6 +144,38 @@ fn a_flood_from_a_thousand_addresses_keeps_out_neither_lone_members_nor_those_wh
 }
 
 #[test]
+fn strangers_who_read_without_pause_get_only_their_share_of_the_uplink_and_members_get_in() {
+    const BYTES_PER_SECOND: f64 = 1e6;
+    let mut nodes = Nodes::new();
+    let mut settings = nodes.settings(0);
+    settings.port = Access { readers_mbit_s: 8.try_into().unwrap(), ..Access::default() };
+    nodes.configure(0, &settings);
+    nodes.open();
+    let (port, began) = (Port::of(&nodes), std::time::Instant::now());
+    let description = Bytes::from("GET /v1/openapi.json HTTP/1.1\r\nhost: x\r\n\r\n");
+    let of_round = ["/v1/status", "/v1/manifest", "/v1/blocks?from=1"];
+    let requests =
+        of_round.map(|path| port.request(path, "", &[])).into_iter().chain([description]);
+    let (mut readers, read) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
+    for (number, request) in (0..).zip(requests) {
+        let (port, read) = (Port::of(&nodes), read.clone());
+        let reader = async move {
+            let mut stream = port.send(address(ATTACKERS, number), &request).await.unwrap();
+            while let Ok(answer) = read_answer(&mut stream).await {
+                read.fetch_add(answer.body.len(), Relaxed);
+                stream.write_all(&request).await.unwrap();
+            }
+        };
+        readers.spawn_on(reader, nodes.runtime.handle());
+    }
+    visit(&nodes, MEMBERS, "");
+    let read = eventually("4 MB were read", || Some(read.load(Relaxed)).filter(|&it| it > 4 << 20));
+    // A slow host only makes this hold more easily. The first second's worth goes at once.
+    let allowed = (began.elapsed().as_secs_f64() + 1.1) * BYTES_PER_SECOND;
+    assert!(read as f64 <= allowed, "{read} bytes were read where {allowed} were allowed");
+}
+
+#[test]
 fn behind_a_named_proxy_the_limits_apply_to_each_clients_own_address() {
     let mut nodes = Nodes::new();
     let mut settings = nodes.settings(0);
