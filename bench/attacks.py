@@ -172,7 +172,7 @@ def uplink(server):
 
 def downloads(server):
     """Asks for blocks from 80 addresses, and reads none, until 25 s after the cutoff."""
-    wait_until(server.cutoff - 18)
+    wait_until(server.cutoff - 30)
     held, path = [], server.prefix + "/v1/blocks?from=1"
     for source in OWN[:80]:
         held.append(server.connect(source, window=8192))
