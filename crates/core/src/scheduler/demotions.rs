@@ -26,6 +26,8 @@ pub(super) struct Demotions {
     /// Those whose total delay is over the limit, or who have starved too many.
     slowest: BTreeSet<ServerId>,
     total_ms: BTreeMap<ServerId, u64>,
+    /// For each server whose total delay is over its limit, that limit.
+    exceeded_ms: BTreeMap<ServerId, u64>,
     /// For each author, the servers that were starved of its offers.
     pub(super) starved_by: BTreeMap<ServerId, BTreeSet<ServerId>>,
     /// How long duties usually take from the call.
@@ -84,8 +86,16 @@ impl Demotions {
     /// the worst first, and no more than `most`.
     pub(super) fn review(&mut self, threshold: usize, most: usize) {
         let step_ms: u64 = self.usual.values().filter_map(Times::usual_ms).sum();
-        let over = self.total_ms.iter().filter(|&(_, &ms)| ms > LIMIT_FLOOR_MS + step_ms);
-        let mut over = Vec::from_iter(over);
+        let mut over = Vec::new();
+        for (server, total_ms) in &self.total_ms {
+            // The limit rises when the others slow down. That must not restore a server which has won back no time.
+            let earlier_ms = self.exceeded_ms.remove(server).unwrap_or(u64::MAX);
+            let limit_ms = earlier_ms.min(LIMIT_FLOOR_MS + step_ms);
+            if *total_ms > limit_ms {
+                self.exceeded_ms.insert(*server, limit_ms);
+                over.push((server, total_ms));
+            }
+        }
         over.sort_by_key(|&(_, &ms)| ms);
         let withholders = self.starved_by.iter().filter(|(_, starved)| starved.len() >= threshold);
         let worst = withholders.map(|(&it, _)| it).chain(over.into_iter().rev().map(|(&it, _)| it));
