@@ -48,7 +48,7 @@ are checked every 50 ms while they can wait, and no heartbeat is sent while vote
 **Left.** An idle node's files do not grow by a byte, but it still takes 2% of a core, in timers and in the servers' four heartbeats a second. Slower heartbeats far from the cutoff would be the next step; the detectors of
 absence and of outages both count on their present rate.
 
-**A test that is a draw.** `three_neighbours_that_are_always_just_in_time_cost_less_than_twice_the_healthy_time` plays one seed. Once the lab's model of the board made no idle blocks, that seed took 2.10 times the healthy time. Over nine
-seeds and two speeds, one run in eighteen is over the bound with either model (at worst 2.33 with idle blocks and 2.10 without; means 48.5 and 46.5 s), as [one-scheduler](one-scheduler.md#left) already found. The cause was in the scheduler. The limit on a server's total delay follows the usual times, and when those rose a little, a
+**A test that was a draw.** `three_neighbours_that_are_always_just_in_time_cost_less_than_twice_the_healthy_time` plays one seed. Once the lab's model of the board made no idle blocks, that seed took 2.10 times the healthy time. Over nine
+seeds and two speeds, one run in eighteen was over the bound with either model (at worst 2.33 with idle blocks and 2.10 without; means 48.5 and 46.5 s), as [one-scheduler](one-scheduler.md#left) already found. The cause was in the scheduler. The limit on a server's total delay follows the usual times, and when those rose a little, a
 slow server fell below it without having won back any time. It was called again mid-phase with its queue full, and held one batch up for 16 s. A server now stays demoted until it is below the
 limit that it exceeded. Over eight seeds and four speeds the worst run takes 1.89 times, and the test plays on the quiet board. The bound remains no guarantee.

@@ -36,8 +36,6 @@ pub struct Scenario {
     pub changed_members: u32,
     /// No view succeeds during this time, though nodes reach each other.
     pub no_blocks_ms: Range<u64>,
-    /// A leader with no work makes an empty block after this long. The rules allow that, and our nodes never do.
-    pub idle_block_ms: Option<u64>,
     /// How long liars hold back what they sign out of turn.
     pub liars_delay_ms: u64,
     /// An honest server that checks every shuffle at once, whoever's turn it was. The rules allow that, and
@@ -229,7 +227,6 @@ impl Scenario {
             closing_members: 0,
             changed_members: 0,
             no_blocks_ms: 0..0,
-            idle_block_ms: None,
             liars_delay_ms: 0,
             eager_checker: None,
             partition: None,

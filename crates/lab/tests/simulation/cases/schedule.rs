@@ -152,8 +152,6 @@ fn a_chain_of_lost_shuffles_is_waited_for_once_and_then_computed_again() {
 #[test]
 fn three_neighbours_that_are_always_just_in_time_cost_less_than_twice_the_healthy_time() {
     let slow = |times: u64| paced(|node| if (3..=5).contains(&node) { times * 1000 } else { 1000 });
-    // About one schedule in eighteen takes longer, with idle blocks or without; see journal/a-quiet-board.md.
-    let slow = |times| Scenario { idle_block_ms: Some(700), ..slow(times) };
     let took = Vec::from_iter(publish_all(&[1, 3, 4].map(slow)).iter().map(|it| it.took_ms));
     assert!(took.iter().all(|&ms| ms < 2 * took[0]), "{took:?} ms");
 }

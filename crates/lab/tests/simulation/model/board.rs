@@ -82,8 +82,7 @@ impl World {
         let ledger = self.process(leader).ledger.clone();
         let (waited_ms, work) = (self.now_ms - began_ms, ledger.work(&pending, clock_ms));
         let can_wait = work == Work::Gather || !self.board.unsettled.is_empty();
-        let is_impatient = self.scenario.idle_block_ms.is_some_and(|ms| waited_ms >= ms);
-        if work != Work::Urgent && !is_impatient && !(can_wait && waited_ms >= GATHER_MS) {
+        if work != Work::Urgent && !(can_wait && waited_ms >= GATHER_MS) {
             let is_heartbeat = waited_ms % GATHER_MS < GAP_MS;
             if is_heartbeat && !can_wait && self.rest(&voters) {
                 return self.next_view(SKIP_MS);
