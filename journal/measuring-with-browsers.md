@@ -37,4 +37,6 @@ The rehearsal does not know a round's capacity. It takes the best five seconds i
 The same bound separates overload from a stall: a backlog excuses a lost ballot only if the round was still counting at that pace. At first the excuse needed a backlog already when the ballot was cast.
 That blamed the port for members whom it shed in the first seconds of an overload, who then lost to newer ones until the cutoff.
 
+The rule for promise 9 applies only while 16 s of work is waiting, since pages pause for that long. So it does not see the slow end of a backlog, which [the benchmarks](../docs/benchmarks.md#members-with-browsers) report.
+
 A run in which the generator was late is void, though lateness only lengthens the measured waits: a late generator also offers less than it claims.
