@@ -110,6 +110,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [review-of-the-remix](review-of-the-remix.md): the remix as an attacker reads it: followers that never ended, and a pause that did
 - [review-of-transfers-and-tests](review-of-transfers-and-tests.md): false reports of starving, the cheaper arithmetic, and which changed tests had become looser
 - [attack-on-the-port](attack-on-the-port.md): floods that are not the lab's; shared addresses and auditors' downloads are still open to them
+- [review-of-changed-tests](review-of-changed-tests.md): every test that changed for version 3: one that had been made to pass, and those that a quiet board had emptied
 - [checking-the-promises](checking-the-promises.md): a checker written from the promises alone
 - [the-lab](the-lab.md): keeping the test rig out of `parmix`, and one judge for rehearsals and simulations
 - [tidying](tidying.md): a reading of all the Rust as a newcomer, and the licence check

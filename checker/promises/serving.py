@@ -1,11 +1,14 @@
 """What the nodes told the public, held against the record and the ballots."""
 
 from collections import Counter
+from math import inf
 
 from blake3 import blake3
 
+from .board import fields
 from .checks import check
 from .outputs import cast
+from .tracks import attempts
 
 # An export has a space for each control character but the line feed.
 BLANKED = {code: " " for code in (*range(0x20), *range(0x7F, 0xA0)) if code != 0x0A}
@@ -61,6 +64,17 @@ def every_node_serves_the_comments_that_were_cast(run):
             yield f"node {node} served other comments than were cast"
 
 
+def holds_an_attempt_at_each_track(run, blobs):
+    """Whether these are all the shuffles and outputs of one published attempt at each track."""
+    shuffles, outputs, whole = run.record.accepted("shuffle"), run.record.accepted("output"), set()
+    for attempt in attempts(run):
+        own = [offer for offer in shuffles + outputs if offer.task.batch in attempt.sizes]
+        is_published = len(own) == (run.steps + 1) * len(attempt.sizes)
+        if is_published and all(blob in blobs for offer in own for blob in offer.blobs):
+            whole.add(attempt.name)
+    return whole == {attempt.name for attempt in attempts(run)}
+
+
 @check("2")
 def every_node_serves_the_same_record(run):
     for node, files in answers(run, "record.tar"):
@@ -70,6 +84,8 @@ def every_node_serves_the_same_record(run):
             # It may be an earlier record, which holds the blobs of a replaced attempt.
             offered = {f"record/blobs/{blob}": blob for offer in run.record.offers for blob in offer.blobs}
             wanted = {name: blob for name, blob in offered.items() if name in files}
+            if not holds_an_attempt_at_each_track(run, set(wanted.values())):
+                yield f"node {node} served a record that lacks blobs"
         for name in ("manifest.json", "roll.bin"):
             wanted[f"record/{name}"] = blake3((folder / name).read_bytes()).hexdigest()
         # Honest copies may differ in these two (docs/spec.md, 4.1).
@@ -80,7 +96,10 @@ def every_node_serves_the_same_record(run):
 
 @check("4")
 def no_node_keeps_the_public_waiting(run):
+    # Whatever needs a lost blob waits for the remix, which takes longer than the onlooker's patience.
+    remixed_ms = -inf
+    if run.record and run.record.remixes:
+        remixed_ms = fields(run.record.headers[-1]).time_ms - run.record.manifest["times"]["open_ms"]
     for line in run.served:
-        # Whatever needs a lost blob waits for the remix, which takes longer than the onlooker's patience.
-        if line["answer"] is None and not (run.record and run.record.remixes):
+        if line["answer"] is None and line["asked_ms"] > remixed_ms:
             yield f"node {line['node']} had not served {line['path']} after {line['ms'] - line['asked_ms']} ms"

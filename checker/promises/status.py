@@ -54,9 +54,16 @@ def a_round_left_waiting_says_for_whom(run):
             yield f"node {node} last said that it waited for {sorted(named)}, and {sorted(faulty)} were faulty"
 
 
+def a_ballot_waited(run, start, end):
+    """Whether a ballot waited for its receipt all through this time, and neither faults nor a flood kept it out."""
+    waiting = (line for line in run.history if line["sent_ms"] < start and end < line["done_ms"])
+    is_well = run.outages.tolerable(start, end) and not run.is_flooded(start, end)
+    return is_well and any(line["outcome"] == "receipt" for line in waiting)
+
+
 @check("S", timed=True)
 def a_node_that_sees_no_blocks_is_not_ready(run):
-    """Unless none is due. A block is due once another node has it, and all through the drain."""
+    """Unless none is due. A block is due once another node has it, while a ballot waits, and all through the drain."""
     first_at = {}
     for line in sorted(statuses(run), key=lambda line: line["ms"]):
         first_at.setdefault(line["height"], line["ms"])
@@ -66,7 +73,10 @@ def a_node_that_sees_no_blocks_is_not_ready(run):
         if first["phase"] == "intake" and run.record:
             due_ms = min(due_ms, run.cutoff_ms)
         for line in later:
-            if line["ready"] and line["phase"] not in ENDED and line["asked_ms"] > max(first["ms"], due_ms) + NOTICE_MS:
+            since_ms = line["asked_ms"] - NOTICE_MS
+            if not line["ready"] or line["phase"] in ENDED or since_ms <= first["ms"]:
+                continue
+            if due_ms < since_ms or a_ballot_waited(run, since_ms, line["ms"]):
                 yield f"node {node} was ready at {line['ms']} ms, and at height {height} since {first['ms']} ms"
 
 

@@ -2,6 +2,7 @@
 
 import json
 
+from blake3 import blake3
 from promises import cutoff, faults, intake, mixing, opening, outputs, remixes, secrecy, serving, status
 from promises.board import Consent, Exposure, Invalid, Remix
 
@@ -539,6 +540,14 @@ def a_node_that_is_ready_and_stays_behind(run):
             each.update(ready=True, height=1, phase="intake")
 
 
+@caught_by(status.a_node_that_sees_no_blocks_is_not_ready)
+def a_board_that_rests_while_a_ballot_waits(run):
+    waiting = line(run, "receipt")
+    waiting["done_ms"], run.cutoff_ms = waiting["sent_ms"] + 10_000, 60_000
+    calm = status.statuses(run)[0] | {"ready": True, "phase": "intake"}
+    run.statuses = [calm | dict.fromkeys(("asked_ms", "ms"), waiting["sent_ms"] + ms) for ms in (0, 9000)]
+
+
 @caught_by(status.a_stalled_board_is_reported_with_the_nodes_to_blame, "small-extended")
 def a_stall_that_names_nobody(run):
     for each in run.statuses:
@@ -628,6 +637,20 @@ def a_remix_kept_quiet(run):
 def other_totals_before_the_remix(run):
     earlier = run.record.result | {"remixes": [], "tally": {}}
     run.served.append({"node": 0, "path": "result", "answer": earlier})
+
+
+@caught_by(serving.every_node_serves_the_same_record, "small-remix")
+def a_record_that_lacks_a_blob_after_a_remix(run):
+    paths = (path for path in run.record.folder.rglob("*") if path.is_file())
+    files = {str(path.relative_to(run.record.folder.parent)): blake3(path.read_bytes()).hexdigest() for path in paths}
+    last = run.record.accepted("output")[-1]
+    del files[f"record/blobs/{last.blobs[0]}"]
+    run.served.append({"node": 0, "path": "record.tar", "answer": files})
+
+
+@caught_by(serving.no_node_keeps_the_public_waiting, "small-remix")
+def no_answer_long_after_a_remix(run):
+    run.served.append({"node": 0, "path": "record.tar", "answer": None, "asked_ms": 3_600_000, "ms": 3_720_000})
 
 
 @caught_by(remixes.a_remix_has_a_majority_for_one_recorded_blob)

@@ -228,3 +228,26 @@ test("the page hurries for an extended cutoff too, and not long before it", asyn
     assert.equal((await visit.cast(silent, 200)).asked.length, atOnce);
   }
 });
+
+test("with no answer there is no outcome, and silence brings in every server in turn", async (t) => {
+  const visit = new Visit(t);
+  await visit.lookUp();
+  const { outcome, times, asked } = await visit.cast(silent, 120_000);
+  assert.equal(outcome, undefined);
+  assert.deepEqual(asked.slice(0, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
+  assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 1_500, 3_000, 6_000, 12_000, 24_000]);
+  assert.ok(times.at(-1)! >= 120_000 - 16_000, "the page gave up");
+});
+
+test("T servers whose clocks are slow cannot keep a ballot cast half a second before the cutoff from T+1", async (t) => {
+  for (const slowMs of [1_000, 1_001, 9_000, HOUR_MS]) {
+    // The device's clock is right, or so slow that the page must take the servers' time.
+    for (const deviceSlowMs of [0, 2 * HOUR_MS]) {
+      const visit = new Visit(t, deviceSlowMs + 500);
+      visit.reply = (server) => unused({ now_ms: CUTOFF_MS - 500 - (server < 3 ? slowMs : 0) });
+      await visit.lookUp();
+      const { times } = await visit.cast(silent, 250);
+      assert.deepEqual(times, [0, 0, 0, 0], `liars ${slowMs} ms slow, device ${deviceSlowMs}`);
+    }
+  }
+});

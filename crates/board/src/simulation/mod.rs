@@ -117,8 +117,14 @@ fn nodes_left_behind_catch_up_though_all_who_relay_certificates_to_them_are_dead
         world.start_all();
         world.finalize(1, A_WHILE).await;
         world.network.cut.extend((0..14).flat_map(|from| (14..20).map(move |to| (from, to))));
-        world.pass(Duration::from_secs(5)).await;
+        for _ in 0..7 {
+            world.offer(1);
+            world.pass(Duration::from_millis(700)).await;
+        }
+        let views: Vec<_> = world.running().map(|process| process.node.health().view).collect();
+        assert!(views[0] > views[19], "nobody was left behind: {views:?}");
         (9..14).for_each(|node| world.crash(node));
+        world.offer(1);
         world.pass(Duration::from_secs(5)).await;
         world.network.heal();
         world.finalize(1, A_WHILE).await;
@@ -183,7 +189,7 @@ fn a_node_that_lost_its_journal_stays_silent_while_too_few_peers_remember() {
         (0..4).for_each(|node| world.replace(node, None, Some(Folder::empty())));
         let last_views = world.referee.last_view[..4].to_vec();
         world.start_all();
-        world.pass(A_WHILE / 6).await;
+        tempt_to_vote(world).await;
         assert!(
             world.running().take(4).all(|process| process.node.health().mode == Mode::Rejoining)
         );
@@ -221,7 +227,7 @@ fn seven_peers_are_not_enough_for_a_restored_node_while_others_are_merely_away()
         world.crash(10);
         let last_views = world.referee.last_view[..3].to_vec();
         (0..3).for_each(|node| world.start(node));
-        world.pass(A_WHILE / 6).await;
+        tempt_to_vote(world).await;
         assert_eq!(world.referee.last_view[..3], last_views);
         assert!(world.running().all(|process| process.node.health().stranded.is_empty()));
     });
@@ -235,11 +241,17 @@ fn with_five_of_eleven_restored_none_of_them_votes_and_every_node_names_them() {
         restore(world, 0..5);
         let last_views = world.referee.last_view[..5].to_vec();
         world.start_all();
-        world.pass(A_WHILE / 6).await;
+        tempt_to_vote(world).await;
         assert_eq!(world.referee.last_view[..5], last_views);
         let five = Vec::from_iter((0..5).map(NodeId));
         world.running().for_each(|process| assert_eq!(process.node.health().stranded, five));
     });
+}
+
+/// Nobody votes on an idle board, so a node's silence shows something only while an entry waits.
+async fn tempt_to_vote(world: &mut world::World) {
+    world.offer(1);
+    world.pass(A_WHILE / 6).await;
 }
 
 /// Puts these nodes back to their keys alone.
@@ -294,6 +306,8 @@ fn restored_nodes_never_begin_a_second_board() {
             world.pass(A_WHILE / 4).await;
             let mut modes = world.running().take(restored).map(|it| it.node.health().mode);
             assert!(modes.all(|mode| mode == Mode::Rejoining));
+            // A node that took the board for unstarted would be silent too, but only for a few views.
+            assert!(world.running().take(restored).all(|it| it.node.joiner.guard.get().is_none()));
             assert!(world.running().take(restored).all(|it| it.node.joiner.guard.get().is_none()));
         });
     }

@@ -16,6 +16,8 @@ const OVERLOAD: f64 = 10.0;
 const KEPT_SHARE: f64 = 0.8;
 /// A round is overloaded once so many seconds of its work are waiting.
 const BACKLOG_S: f64 = 2.0;
+/// Ports that share one core must count this many a second. A slower round is broken, and not overloaded.
+const LEAST_CAPACITY: f64 = 400.0;
 /// Pages that are turned away pause for up to 16 s. Only so many seconds of work keep a round busy all the time.
 const BUSY_BACKLOG_S: f64 = 16.0;
 
@@ -61,7 +63,8 @@ impl Pace {
     pub fn excuses(&self, cast_ms: f64, cutoff_ms: f64) -> bool {
         let counted = rate(&self.counted_ms, cutoff_ms - SPAN_MS, cutoff_ms);
         let is_working = counted > 0.0 && counted >= KEPT_SHARE * self.capacity;
-        let has_backlog = self.waiting(cutoff_ms) > BACKLOG_S * counted.max(self.capacity);
+        let capacity = counted.max(self.capacity).max(LEAST_CAPACITY);
+        let has_backlog = self.waiting(cutoff_ms) > BACKLOG_S * capacity;
         is_working && has_backlog && !self.well_served.contains(&span_of(cast_ms))
     }
 
@@ -128,5 +131,12 @@ mod tests {
         assert!(!burst(900, 90.0).excuses(9000.0, 20_000.0), "it was cast in a calm");
         assert!(!burst(900, 30.0).excuses(11_000.0, 20_000.0));
         assert!(!burst(105, 100.0).excuses(19_000.0, 20_000.0), "few were waiting");
+    }
+
+    #[test]
+    fn a_round_that_never_served_a_trickle_well_is_not_overloaded() {
+        // Ten ballots a second are cast, and one is counted.
+        let waits = (0..200).map(|n| (f64::from(n) * 100.0, f64::from(n + 1) * 1000.0, n < 19));
+        assert!(!Pace::new(waits.collect()).excuses(10_000.0, 20_000.0));
     }
 }

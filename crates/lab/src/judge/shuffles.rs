@@ -64,14 +64,14 @@ impl Shuffles {
 
     /// How many tracks have had the last shuffle of every batch.
     pub fn mixed_tracks(&self) -> usize {
-        self.tracks.iter().filter(|&track| self.may_decrypt(track * self.batches)).count()
+        self.tracks.iter().filter(|&track| self.is_shuffled(track * self.batches)).count()
     }
 
     /// Whether any attempt at the first track has, which ends aborts.
     pub(super) fn first_track_was_mixed(&self) -> bool {
         let latest = self.tracks.first().copied().unwrap_or(0);
         let mut attempts = (0..=latest).step_by(self.tracks.len().max(1));
-        attempts.any(|track| self.may_decrypt(track * self.batches))
+        attempts.any(|track| self.is_shuffled(track * self.batches))
     }
 
     /// Whether every track has.
@@ -79,8 +79,14 @@ impl Shuffles {
         self.mixed_tracks() == self.tracks.len()
     }
 
-    /// Whether every batch in the track of `batch` has had its last shuffle.
+    /// Whether `batch` may be decrypted. Comments are shuffled beside the answers, but nobody may see one
+    /// while the round can still be aborted.
     pub fn may_decrypt(&self, batch: u32) -> bool {
+        self.is_shuffled(batch) && self.first_track_was_mixed()
+    }
+
+    /// Whether every batch in the track of `batch` has had its last shuffle.
+    fn is_shuffled(&self, batch: u32) -> bool {
         self.all_passed(batch, 2 * self.phase_len - 1)
     }
 
@@ -183,5 +189,22 @@ impl Shuffles {
             None => !has_board,
         };
         found.note_if(!nodes_agree || !board_agrees, 4, "an accepted step was done again", id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parmix_crypto::{BatchId, Step};
+
+    use super::*;
+
+    #[test]
+    fn comments_that_are_mixed_first_may_not_be_decrypted_until_the_answers_are_mixed() {
+        let mut shuffles = Shuffles { batches: 1, ..Shuffles::new(0, 2) };
+        for (batch, may_decrypt) in [(1, false), (0, true)] {
+            let task = Task::Shuffle { batch: BatchId(batch), step: Step(1) };
+            shuffles.accepted.insert((batch, 1), OfferId { task, author: ServerId(0) });
+            assert_eq!(shuffles.may_decrypt(1), may_decrypt);
+        }
     }
 }
