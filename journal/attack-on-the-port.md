@@ -43,6 +43,7 @@ Two more were found here, and are dealt with elsewhere:
 
 - A flood that filled the kernel's backlog dropped members with no word in status. [The door](the-door.md) now reports a backlog that stands.
 - One connection drew 350 to 390 Mbit/s of `/v1/openapi.json`, which is 2,700 times what it sent, and 175 to 247 Mbit/s of the roll (`uplink`). Loopback has no link to fill, so nobody was lost.
+  While a round is open, strangers now share `readers_mbit_s`, and the same attack draws 32 to 39 Mbit/s.
 
 ## What held
 
