@@ -29,6 +29,9 @@ liars woke in the same tenth of a second: the second in which the shell that had
 rehearsal's process group, and the kernel continues a group when it is orphaned. Each node now has a group of its own. The first run's logs are gone,
 so for that run this is an inference. My first guess, a chain of 30 s stalls on requests to the paused servers, was wrong.
 
+With the pauses holding, that round (3,000 ballots, comments apart, on a quiet board) was played once through the real ten minutes. The remix came 659 s after
+the loss, the answers 3 s later, and a following auditor had verified the record 679 s after the cutoff.
+
 `parmix fetch` still gives up on a lost blob after a minute, but now says that a remix follows and how to wait for it.
 
 ## What held, by reading
@@ -55,6 +58,7 @@ so for that run this is an inference. My first guess, a chain of 30 s stalls on 
 - A named blob counts as one that the mix needs, so a server whose disk is full stops when a liar names one. I did not try it.
 - A follower that learns of a remix after the result without that result's height, and hears nothing more until the next result, waits for the earlier record.
 - After a remix of the answers, a follower gives no early verdict on them. The final one is unaffected.
+- A rehearsal that gives up prints the last thing that any node waited for, which may be long over.
 
 ## Not looked at
 
