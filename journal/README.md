@@ -83,6 +83,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [wording](wording.md): languages and links in a manifest, the time left, rounds of messages, compression and Firefox
 - [hiding-comments](hiding-comments.md): each operator chooses what their page shows, and the record stays exact
 - [following-a-round](following-a-round.md): verifying while the round runs, and why nodes verify only after it
+- [verifying-in-a-gigabyte](verifying-in-a-gigabyte.md): bounded memory, and checking a record without keeping it
 - [record-and-verifier](record-and-verifier.md): one certificate for the record, and a verifier that names the right culprit
 - [second-verifier](second-verifier.md): a verifier written from the specification alone, and what that lacked
 
