@@ -54,4 +54,5 @@ holds evidence only from the attempts that it covers; the rest stands on four si
 - Liars who hold a lost blob can serve it in the tenth minute, and then do the same with the next. Each server names one blob, so six are settled in
   each wait, and a lost disk leaves a few dozen.
 - Under `strict_secrecy` three servers can refuse to confirm the new attempt. The earlier result then stands unverifiable.
+- A remix of the answers that cannot finish also holds up comments that are still being mixed.
 - An aborted round is never remixed, so its record can still lose a blob. Nothing was decrypted there.

@@ -79,8 +79,7 @@ impl Pace {
     }
 }
 
-/// The part of a host's link that strangers may have for reading while a round is open. A request that carries this
-/// as an extension has its answer held to it by [`share_uplink`].
+/// The part of a host's link that strangers may have for reading while a round is open.
 pub(super) struct Uplink {
     pace: Pace,
     /// In bytes a second.
@@ -97,11 +96,18 @@ fn bytes_per_second(mbit_s: NonZeroU32) -> u64 {
     u64::from(mbit_s.get()) * 1_000_000 / 8
 }
 
-/// Sends an answer no faster than its request's [`Uplink`] allows.
+/// Marks a request whose answer must share the [`Uplink`], and says whether a round is still open.
+#[derive(Clone)]
+pub(super) struct Shares {
+    pub(super) uplink: Arc<Uplink>,
+    pub(super) any_is_open: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+/// Sends the answer to a request that is marked with [`Shares`] no faster than the uplink allows.
 pub(super) async fn share_uplink(request: Request, next: Next) -> Response {
-    let uplink = request.extensions().get::<Arc<Uplink>>().cloned();
+    let shares = request.extensions().get::<Shares>().cloned();
     let mut response = next.run(request).await;
-    let Some(uplink) = uplink.filter(|_| !response.body().is_end_stream()) else { return response };
+    let Some(shares) = shares.filter(|_| !response.body().is_end_stream()) else { return response };
     if let Some(len) = response.body().size_hint().exact() {
         response.headers_mut().insert(header::CONTENT_LENGTH, len.into());
     }
@@ -113,9 +119,12 @@ pub(super) async fn share_uplink(request: Request, next: Next) -> Response {
             )
         });
         Body::from_stream(pieces.try_flatten().and_then(move |piece| {
-            let uplink = uplink.clone();
+            let Shares { uplink, any_is_open } = shares.clone();
             async move {
-                uplink.pace.admit(LEAST_BYTES.max(piece.len() as u64), uplink.rate).await;
+                // A long download that stayed slow after the seal would keep its permit from the auditors.
+                if any_is_open() {
+                    uplink.pace.admit(LEAST_BYTES.max(piece.len() as u64), uplink.rate).await;
+                }
                 Ok::<_, axum::Error>(piece)
             }
         }))

@@ -15,7 +15,10 @@ use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Submission, federation::round_name};
 use tokio::runtime::Handle;
 
-use super::{BUSY, PortLimits, Unavailable, any_origin, crowd::Uplink};
+use super::{
+    BUSY, PortLimits, Unavailable, any_origin,
+    crowd::{Shares, Uplink},
+};
 use crate::{
     exchange::Exchange,
     folder::Settings,
@@ -44,7 +47,6 @@ pub(crate) struct Site {
     pub(crate) certificate: Option<Arc<Certificate>>,
     pub(super) limits: Arc<PortLimits>,
     pub(super) access: Access,
-    uplink: Arc<Uplink>,
     /// Whether requests from this machine may be the public's, through a proxy that the operator has not named.
     has_unnamed_proxy: bool,
     running: RwLock<BTreeMap<String, Arc<Served>>>,
@@ -78,7 +80,6 @@ impl Site {
         let has_proxy = certificate.is_none() && own.is_some_and(|it| it.url.starts_with("https:"));
         Self {
             limits: Arc::new(PortLimits::new(access.address_scale, budget, threads)),
-            uplink: Arc::new(Uplink::new(access.readers_mbit_s)),
             has_unnamed_proxy: has_proxy && access.proxies.is_empty(),
             exchange,
             certificate,
@@ -134,6 +135,8 @@ impl Site {
     pub(super) fn public_with(self: &Arc<Self>, own: Router) -> Service {
         let (site, finder) = (self.clone(), Finder::new(self.clone(), own));
         let (no_bundles, no_metrics) = (forbidden(NO_BUNDLES), forbidden(NO_METRICS));
+        let (uplink, host) = (Arc::new(Uplink::new(self.access.readers_mbit_s)), self.clone());
+        let shares = Shares { uplink, any_is_open: Arc::new(move || host.any_is_open()) };
         let routes = move |head: &mut Parts, rights: Rights| {
             let (served, router) = finder.find(head, |served| &served.public);
             let route = |lane, body| Route { router, lane, body };
@@ -173,7 +176,7 @@ impl Site {
             // One stranger who reads without pause could fill a thin link, and leave none of it for receipts.
             let is_stranger = !may_read_metrics && !rights.may_send_bundles;
             if chosen.lane == Lane::Reading && is_stranger && site.any_is_open() {
-                head.extensions.insert(site.uplink.clone());
+                head.extensions.insert(shares.clone());
             }
             chosen
         };
