@@ -16,27 +16,27 @@ time. The aim was a verified result in 45 s in place of 65, with the answers no 
 
 ## On separate machines
 
-600,000 ballots with comments apart, nine 8-core servers with IFMA, 40 ms apart, and an auditor. The cases took turns. There was time for only
-two runs of each ([the first five in full](../bench/results/tracks-side-by-side.csv)). Seconds from the cutoff:
+600,000 ballots with comments apart, nine 8-core servers with IFMA, 40 ms apart, and an auditor. The cases took turns,
+three times ([all runs](../bench/results/tracks-side-by-side.csv)). Seconds from the cutoff:
 
 | | batches | answers | verified | CPU a ballot, ms | largest server, MiB |
 |---|---|---|---|---|---|
-| one after the other | 18 | 7.1, 7.6 | 19.3, 20.8 | 1.02 | 1,142 |
-| side by side | 18 | 10.8, 9.5 | 19.2, 17.5 | 1.06, 1.03 | 1,298, 1,317 |
-| side by side, early output | 18 | 9.1, 9.4 | 16.7, 16.2 | 1.03 | 1,316 |
-| side by side, early output | 9 | 9.4, 10.3 | 18.2, 18.7 | 0.98 | 1,479 |
+| one after the other | 18 | 7.1, 7.6, 8.1 | 19.3, 20.8, 19.4 | 1.02, 1.01, 0.98 | 1,142 |
+| side by side | 18 | 10.8, 9.5, 10.0 | 19.2, 17.5, 17.5 | 1.06, 1.03, 0.98 | 1,328 |
+| side by side, early output | 18 | 9.1, 9.4, 10.0 | 16.7, 16.2, 17.5 | 1.03, 0.99, 0.98 | 1,326 |
+| side by side, early output | 9 | 9.4, 10.3, 9.0 | 18.2, 18.7, 17.2 | 0.98, 0.95, 0.93 | 1,512 |
 
 On four shared cores of one host, with 60,000 ballots, side by side moved the answers from 7.6 and 9.9 s to 13.5 and 14.0 s, and everything from 22.6 and
 27.2 s to 26.0 and 27.7 s.
 
-**Side by side delays the answers by a quarter to a half. With the early output it has everything verified 18% sooner,** in both turns. The answers
+**Side by side delays the answers by a quarter to a half. With the early output it has everything verified 10 to 22% sooner,** in all three turns. The answers
 are what the federation waits for, and they were to be no later, so we gave that gain up. We had taken the lowest priority to cost the answers nothing. But
 their shuffles took 0.27 to 0.36 s on three servers' timelines, against 0.19 to 0.22 s alone. We did not find out why. Virtual cores that share a physical one would do that, and so
 would the comments' transfers, hashing and syncs, which ran at the usual priority.
 
 **More batches had already taken most of the idle time.** With 18, those servers had a job running for three quarters of the mix.
 
-**The early output seems to gain one to three seconds of nineteen:** both runs with it beat both without. But it was only run side by side, and the simulation's
+**The early output gains up to two and a half seconds of nineteen:** it won two turns and drew the third. But it was only run side by side, and the simulation's
 batches are too small to set it off. It adds a second entry to the journal, and a second way out for a shuffle's bytes, in the rule that privacy rests on. It must
 not ship before the crash points have been simulated with it.
 
