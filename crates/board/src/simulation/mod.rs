@@ -308,7 +308,6 @@ fn restored_nodes_never_begin_a_second_board() {
             assert!(modes.all(|mode| mode == Mode::Rejoining));
             // A node that took the board for unstarted would be silent too, but only for a few views.
             assert!(world.running().take(restored).all(|it| it.node.joiner.guard.get().is_none()));
-            assert!(world.running().take(restored).all(|it| it.node.joiner.guard.get().is_none()));
         });
     }
 }
