@@ -20,7 +20,7 @@ The tests in the first three rows had not been edited at all. **Nobody votes on 
 |---|---|---|
 | the board's three tests that a restored node does not vote (`…stays_silent…`, `seven_peers…`, `with_five_of_eleven…`) | a node that would vote at the first entry | an entry waits while the silence is watched |
 | `nodes_left_behind_catch_up…` | no view passed, so nobody was left behind | entries flow, and the test requires that six are behind. Heartbeats are now a second way to get a certificate, so its mutation removes both |
-| `restored_nodes_never_begin_a_second_board` | the mutation `board-restarts-despite-certificates`: such a node is now silent for two views, and those never pass | it also requires that no such node settles on a bound |
+| `restored_nodes_never_begin_a_second_board` | the mutation `board-restarts-despite-certificates`: such a node is now silent for two views, and those never pass | it also requires that no such node settles on a bound. Its author found the same |
 | the lab's judge, `may_decrypt` | comments decrypted while the round can still be aborted. The old order of shuffles had implied that rule | it is a rule of its own, for rehearsals and the simulation |
 | the lab's excuse for overloaded browsers | a round that never served anyone well had a capacity of 0, so one that counted 1 ballot of 10 a second was excused | at least 800 must be waiting: two seconds at the least capacity that we accept |
 | `serving.py`, `record.tar` after a remix | a record with any blobs missing, or with none | it holds a whole published attempt at each track |
@@ -41,7 +41,8 @@ The tests in the first three rows had not been edited at all. **Nobody votes on 
 | the connection table's eviction, and bundles from listed addresses | rightly replaced, with the same assertions |
 | the page's nine tests of timing, the stolen link, reloads | rightly replaced: a reset is "busy", the hedge is measured, and one server's "no" is not certain |
 | numbering from 1, 32-bit batches, version tags, the roll's cap, vectors | follow the format |
-| mutations that were rewritten for moved code | the same rule each |
+| asking for AVX2 where there is none gives the plain backend | follows the new backend |
+| mutations that were rewritten for moved code | the same rule each. Thirteen of the board's and six of the mix's were applied, and are caught; the others were not run |
 
 ## What stays looser, and why
 
