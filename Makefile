@@ -78,7 +78,7 @@ test-models: need-python need-tlc
 test-web: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && npm test
 
-# Rehearsals judged by the checker: small ones that attack the deadlines, a federation, and four with 200,000 submissions.
+# Rehearsals judged by the checker: small ones that attack the deadlines or mix faults, a federation, and four with 200,000 submissions.
 # `make check-promises RUN=liars N=50000 SEED=7` runs one.
 PLAY = checker/play --parmix $(TARGET)/release/parmix $(if $(N),--submissions $(N)) $(if $(SEED),--seed $(SEED))
 check-promises: need-rust need-python
@@ -88,7 +88,7 @@ ifdef RUN
 else
 	failed=0; \
 	$(PLAY) deadlines --jobs 4 --flags='--threads 2 $(FLAGS)' || failed=1; \
-	$(PLAY) federation crashes liars two-rounds --flags='$(FLAGS)' || failed=1; \
+	$(PLAY) mixtures federation crashes liars two-rounds --flags='$(FLAGS)' || failed=1; \
 	$(PLAY) crashes-and-liars --apart --flags='$(FLAGS)' || failed=1; \
 	exit $$failed
 endif

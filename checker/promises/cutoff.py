@@ -11,6 +11,8 @@ IN_TIME_MS, IN_TIME_UNDER_FLOOD_MS = 250, 5000
 ROUND_TRIPS = 5
 SEAL_MS, SEAL_WITH_FAULTS_MS = 1000, 15_000
 RECEIPT_P99_MS, SLOWEST_RECEIPT_MS = 1000, 2000
+# The page waits up to a second before it asks other servers, so one silent server costs its members that much.
+BROWSERS_WITH_FAULTS_P99_MS = 1500
 # A server takes two blocks of 1 MiB before it says "busy". A submission of a rehearsal has at most about 400 bytes.
 QUEUE = 5000
 # The exit code of `parmix extend` when no seal can come before the new cutoff.
@@ -147,8 +149,10 @@ def receipts_come_soon(run):
     owed = (line for line in served if run.outages.tolerable(line["sent_ms"], line["done_ms"]))
     # A flood may delay receipts. Promise 9 says only that it costs no ballot.
     owed = (line for line in owed if not run.is_flooded(line["sent_ms"], line["done_ms"]))
+    is_hedging = run.has_browsers and run.outages.faulty_nodes(0, run.cutoff_ms)
+    limit_ms = BROWSERS_WITH_FAULTS_P99_MS if is_hedging else RECEIPT_P99_MS
     if waits := sorted(line["done_ms"] - line["sent_ms"] for line in owed):
-        if (p99 := waits[ceil(0.99 * len(waits)) - 1]) >= RECEIPT_P99_MS:
+        if (p99 := waits[ceil(0.99 * len(waits)) - 1]) >= limit_ms:
             yield f"the slowest 1% of receipts took {p99:.0f} ms or more"
         if waits[-1] >= SLOWEST_RECEIPT_MS:
             yield f"the slowest receipt took {waits[-1]:.0f} ms"

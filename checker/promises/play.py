@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from . import clients, deadlines, federated, oddities, operators  # noqa: F401 (oddities registers scenarios)
+from . import clients, deadlines, federated, mixtures, oddities, operators  # noqa: F401 (oddities registers scenarios)
 from .onlooker import watch
 from .rehearsal import keeps_witness_rule, witnesses_of, write_lines
 from .scenarios import SCENARIOS
@@ -20,8 +20,11 @@ from .verdict import BROKEN, judge
 ROOT = Path(__file__).resolve().parents[2]
 # The exit code of a rehearsal whose browsers were late. A timed check reports that.
 VOID = 5
-# The name `deadlines` stands for these scenarios.
-DEADLINES = [name for name, make in SCENARIOS.items() if make.__module__ == deadlines.__name__ and "small" not in name]
+# Each of these names stands for the scenarios of its module.
+GROUPS = {
+    group: [name for name, make in SCENARIOS.items() if make.__module__ == module.__name__ and "small" not in name]
+    for group, module in (("deadlines", deadlines), ("mixtures", mixtures))
+}
 
 
 def write_workload(folder, name, seed, voters=None, apart=False):
@@ -86,7 +89,7 @@ def play_named(args, name):
 
 def main():
     parser = argparse.ArgumentParser(prog="checker/play", description=__doc__)
-    choices = [*SCENARIOS, *federated.PLANS, "deadlines"]
+    choices = [*SCENARIOS, *federated.PLANS, *GROUPS]
     parser.add_argument("scenarios", nargs="+", choices=choices, metavar="SCENARIO", help=", ".join(choices))
     parser.add_argument("--submissions", type=int, help="how many members vote [default: the scenario's]")
     parser.add_argument("--seed", type=int, default=1)
@@ -97,7 +100,7 @@ def main():
     parser.add_argument("--keep", action="store_true", help="leave runs that pass, too")
     parser.add_argument("--flags", default="", help="more for `parmix-lab rehearse`, as in --flags='--threads 2'")
     args = parser.parse_args()
-    names = [each for name in args.scenarios for each in (DEADLINES if name == "deadlines" else [name])]
+    names = [each for name in args.scenarios for each in GROUPS.get(name, [name])]
     with ProcessPoolExecutor(args.jobs) as pool:
         verdicts = list(pool.map(partial(play_named, args), names))
     sys.exit(0 if all(verdicts) else BROKEN)
