@@ -63,3 +63,15 @@ After the blackout, in which the eighth node was back after 13 s, the slowest re
 - The real page: the browsers here are the rehearsal's model of it.
 
 No rule checks the ten minutes before a remix, that an idle board makes no blocks, or that a node which lacks blobs names one.
+
+## Mended since
+
+- **Ready after a pause.** A node's steady clock leaves out pauses, so its last word from a quorum looked fresh. It is now not ready for 5 s after standing still for
+  longer than that. The first fix measured the pause with that same steady clock, and its test failed.
+- **The bound for browsers** was checked independently. The old one was wrong for them, but the new one let one brief fault relax a whole round. It now applies only to
+  receipts that overlap a fault.
+- **A fork that rests.** The test of publishing a fork failed once in three runs. On a quiet board both sides can stop in the same view, and then neither ever gets a later
+  certificate to stumble on. Heartbeats now name the last final block, and nodes that disagree show each other theirs (`board/rivals.rs`). The test is unchanged.
+- **A follower that restarted for a remix while it was finishing its record** found the folder complete, and gave up. Finishing now comes after the last restart.
+- **The test of a damaged index** could harm a page that a late copy of a ballot had just brought back into the cache, and then waited for ever for a node to notice. It now
+  repeats the harm where that happened. Its assertions are the same.

@@ -148,11 +148,14 @@ def receipts_come_soon(run):
     served = (line for line in ended(run, "receipt") if line["sent_ms"] < run.cutoff_ms)
     owed = (line for line in served if run.outages.tolerable(line["sent_ms"], line["done_ms"]))
     # A flood may delay receipts. Promise 9 says only that it costs no ballot.
-    owed = (line for line in owed if not run.is_flooded(line["sent_ms"], line["done_ms"]))
-    is_hedging = run.has_browsers and run.outages.faulty_nodes(0, run.cutoff_ms)
-    limit_ms = BROWSERS_WITH_FAULTS_P99_MS if is_hedging else RECEIPT_P99_MS
+    owed = [line for line in owed if not (run.has_browsers and run.is_flooded(line["sent_ms"], line["done_ms"]))]
+
+    def is_late(line):
+        is_hedging = run.has_browsers and run.outages.faulty_nodes(line["sent_ms"], line["done_ms"])
+        return line["done_ms"] - line["sent_ms"] >= (BROWSERS_WITH_FAULTS_P99_MS if is_hedging else RECEIPT_P99_MS)
+
     if waits := sorted(line["done_ms"] - line["sent_ms"] for line in owed):
-        if (p99 := waits[ceil(0.99 * len(waits)) - 1]) >= limit_ms:
-            yield f"the slowest 1% of receipts took {p99:.0f} ms or more"
+        if (late := sum(map(is_late, owed))) > len(owed) - ceil(0.99 * len(owed)):
+            yield f"the slowest 1% of receipts took too long: {late} of {len(owed)} were late"
         if waits[-1] >= SLOWEST_RECEIPT_MS:
             yield f"the slowest receipt took {waits[-1]:.0f} ms"

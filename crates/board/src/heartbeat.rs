@@ -71,9 +71,11 @@ impl Heartbeats {
                 self.tasks.sleep(BUSY - in_view).await;
                 continue;
             }
+            let (final_view, final_block) = self.certificates.final_view_and_block();
             let heartbeat = Heartbeat {
                 view: position.view,
-                final_view: self.certificates.final_view(),
+                final_view,
+                final_block,
                 is_due: position.due.is_some(),
                 silent_through: guard.bound(),
             };

@@ -34,6 +34,7 @@
 //! | `heartbeat` | shows that a quiet board is well, and carries along nodes that are behind |
 //! | `engine` | runs Simplex, and answers its requests to build and check blocks |
 //! | `follow` | turns finalizations into stored blocks, and gives those to the [`App`] |
+//! | `rivals` | notices a fork whose sides both rest in the same view |
 //! | `compact` | sends a large block as the digests of entries that gossip has already spread |
 //! | `blocks` | fetches blocks from peers, and serves them |
 //! | `pacemaker`, `reputation` | let a view rest until a block is due, and give up on a leader that is slow or has failed before |
@@ -69,6 +70,7 @@ mod pacemaker;
 mod port;
 mod replica;
 mod reputation;
+mod rivals;
 #[cfg(test)]
 mod simulation;
 mod store;

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::Finality;
+use parmix_protocol::chain::{FinalHeader, Finality};
 
 /// A message on the control channel.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +20,8 @@ pub(crate) enum Control {
     /// Asks for a [`History`] from this height on.
     WantHistory(u64),
     Heartbeat(Heartbeat),
+    /// The sender's last final block, for a peer whose heartbeat named another in the same view.
+    Rival(FinalHeader),
 }
 
 /// Where a node stands whose engine runs.
@@ -29,6 +31,8 @@ pub(crate) struct Heartbeat {
     pub view: u64,
     /// The view of the latest block that it knows to be final.
     pub final_view: u64,
+    /// That block.
+    pub final_block: Option<Digest>,
     /// Whether it waits for a block in its view.
     pub is_due: bool,
     /// It cannot vote up to this view, in which it may have forgotten a vote.

@@ -30,6 +30,7 @@ use crate::{
     links::{Channel, Links, Transport},
     message::Control,
     pacemaker::Pacemaker,
+    rivals::Rivals,
     store::Store,
     tasks::Tasks,
     votes::{Certificates, Keys, Vote},
@@ -65,6 +66,7 @@ pub(crate) struct Replica {
     compact: Arc<CompactBlocks>,
     pacemaker: Arc<Pacemaker>,
     heartbeats: Arc<Heartbeats>,
+    rivals: Arc<Rivals>,
     demand: Arc<Demand>,
 }
 
@@ -145,6 +147,7 @@ impl Replica {
             timeouts,
         );
         Arc::new(Self {
+            rivals: Arc::new(Rivals::new(app.clone(), blocks.clone())),
             links,
             blocks,
             certificates,
@@ -167,6 +170,7 @@ impl Replica {
     pub async fn run(&self, context: impl Environment, journal: impl Storage) -> Error {
         self.tasks.spawn(self.follower.clone().follow());
         self.tasks.spawn(self.follower.clone().deliver());
+        self.tasks.spawn(self.rivals.clone().compare());
         let mut context =
             Context::new(context, journal, self.backoff.clone(), self.pacemaker.clone());
         let take_part = async {
@@ -207,7 +211,14 @@ impl Replica {
                 Ok(Control::Status(status)) => self.joiner.note_status(from, status),
                 Ok(Control::WantBlock(digest)) => self.blocks.serve_block(from, digest),
                 Ok(Control::WantHistory(height)) => self.blocks.serve_history(from, height),
-                Ok(Control::Heartbeat(heartbeat)) => self.heartbeats.hear(from, heartbeat),
+                Ok(Control::Heartbeat(heartbeat)) => {
+                    let (view, block) = self.certificates.final_view_and_block();
+                    if heartbeat.final_view == view && heartbeat.final_block != block {
+                        self.rivals.note_disagreement(from);
+                    }
+                    self.heartbeats.hear(from, heartbeat);
+                }
+                Ok(Control::Rival(header)) => self.rivals.note_shown(from, header),
                 Err(error) => tracing::debug!(%from, %error, "ignoring a malformed message"),
             },
             Channel::Blocks => self.blocks.receive_block(from, bytes),

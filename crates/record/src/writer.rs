@@ -60,11 +60,12 @@ impl<R: Replay> Writer<R> {
     ) -> Result<Self, Error> {
         fs::create_dir_all(dir).map_err(at(dir))?;
         let folder = Folder::new(dir)?;
-        if !folder.path(UNFINISHED).exists() {
-            if fs::read_dir(dir).map_err(at(dir))?.next().is_some() {
-                return Err(at(dir)(ErrorKind::DirectoryNotEmpty.into()));
-            }
+        // An abandoned call may be opening it too. That makes the mark before any other file, so look for it last.
+        let is_empty = fs::read_dir(dir).map_err(at(dir))?.next().is_none();
+        if is_empty {
             write(&folder, UNFINISHED, &[])?;
+        } else if !folder.path(UNFINISHED).exists() {
+            return Err(at(dir)(ErrorKind::DirectoryNotEmpty.into()));
         } else if folder.round().is_ok_and(|found| found.id() != round.id()) {
             return Err(at(dir)(io::Error::other("it holds part of another round's record")));
         }

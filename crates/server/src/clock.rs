@@ -21,11 +21,13 @@ pub(crate) struct Clock {
     /// What a rehearsal adds to the time of day. The board reads it too.
     pub(crate) offset_ms: Arc<AtomicI64>,
     steady: Mutex<(Instant, Duration)>,
+    started: Instant,
 }
 
 impl Clock {
     pub(crate) fn new() -> Self {
-        Self { offset_ms: Arc::default(), steady: Mutex::new((Instant::now(), Duration::ZERO)) }
+        let started = Instant::now();
+        Self { offset_ms: Arc::default(), steady: Mutex::new((started, Duration::ZERO)), started }
     }
 
     /// Reads the offset from `file` at once, and returns a task that goes on reading it.
@@ -52,6 +54,11 @@ impl Clock {
     /// The time of day as this node believes it.
     pub(crate) fn now_ms(&self) -> u64 {
         unix_ms().saturating_add_signed(self.offset_ms.load(Ordering::Relaxed))
+    }
+
+    /// How long ago the node started, pauses included.
+    pub(crate) fn uptime_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
     }
 
     /// How long the node has been running, not counting pauses. A node that wakes from one must not

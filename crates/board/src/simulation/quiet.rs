@@ -154,7 +154,13 @@ fn three_liars_cannot_keep_an_idle_board_turning_or_make_it_look_stalled() {
                 for process in world.running().skip(3) {
                     let view = process.node.health().view + 1;
                     let silent_through = if step % 2 == 0 { u64::MAX } else { 0 };
-                    let lie = Heartbeat { view, final_view: 0, is_due: true, silent_through };
+                    let lie = Heartbeat {
+                        view,
+                        final_view: 0,
+                        final_block: None,
+                        is_due: true,
+                        silent_through,
+                    };
                     for liar in (0..3).map(NodeId) {
                         process.node.receive(
                             liar,

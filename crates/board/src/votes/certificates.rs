@@ -64,6 +64,13 @@ impl Certificates {
         self.known.with(|known| view_of(&known.finalization))
     }
 
+    /// That view, and the block itself.
+    pub fn final_view_and_block(&self) -> (u64, Option<Digest>) {
+        self.known.with(|Known { finalization, .. }| {
+            (view_of(finalization), finalization.as_ref().map(|last| digest(last.proposal.payload)))
+        })
+    }
+
     pub fn finalization(&self) -> Option<Finalization> {
         self.known.with(|known| known.finalization.clone())
     }

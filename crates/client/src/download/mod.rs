@@ -78,7 +78,9 @@ impl Client {
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Record, Error> {
         let first = first.into();
-        self.through_remixes(|wanted| self.fetch_record_from(wanted, first, dir, &tell)).await
+        let fetch = |wanted| self.fetch_record_from(wanted, first, dir, &tell);
+        let writer = self.through_remixes(fetch).await?;
+        Ok(off_thread(|| writer.finish()).await?)
     }
 
     async fn fetch_record_from(
@@ -87,7 +89,7 @@ impl Client {
         first: Option<NodeId>,
         dir: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
-    ) -> Result<Record, Error> {
+    ) -> Result<Writer, Error> {
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(first, &[], &dropped);
         let count = Count::new(&tell);
@@ -96,7 +98,7 @@ impl Client {
         let (blobs, recorded) = (writer.blobs(), writer.progress().record_blobs());
         let fetch = |held| parts.blob(held, &blobs, |blob| count.stored(blob));
         try_join_all(recorded.into_iter().map(fetch)).await?;
-        Ok(off_thread(|| writer.finish()).await?)
+        Ok(writer)
     }
 
     /// Follows the round to its end, from before its opening or from any later time, and verifies each
@@ -112,7 +114,7 @@ impl Client {
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
         let follow = |wanted| self.follow_from(wanted, cache, dir, Keep::Record, &tell);
-        self.compare_with_served(self.through_remixes(follow).await?).await
+        self.conclude(self.through_remixes(follow).await?).await
     }
 
     /// As [`follow_record`](Self::follow_record), but throws each part away once it is checked. It needs only
@@ -129,9 +131,10 @@ impl Client {
             let dir = tempfile::Builder::new().prefix("parmix-verify-").tempdir_in(scratch);
             let dir =
                 dir.map_err(|error| parmix_record::Error::Io { path: scratch.into(), error })?;
-            self.follow_from(wanted, cache, dir.path(), Keep::Nothing, &tell).await
+            Ok((self.follow_from(wanted, cache, dir.path(), Keep::Nothing, &tell).await?, dir))
         };
-        self.compare_with_served(self.through_remixes(stream).await?).await
+        let (followed, _holds_the_tallies) = self.through_remixes(stream).await?;
+        self.conclude(followed).await
     }
 
     async fn follow_from(
@@ -141,7 +144,7 @@ impl Client {
         dir: &Path,
         keep: Keep,
         tell: impl Fn(Fetched<'_>) + Sync,
-    ) -> Result<Verified, Error> {
+    ) -> Result<Followed, Error> {
         let cache = Endpoint::all(&Vec::from_iter(cache.map(String::from)), &self.0.options)?;
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(None, &cache, &dropped);
@@ -177,10 +180,11 @@ impl Client {
         };
         let check_all = run_as_blobs_arrive(admitted, obtain, run);
         let (writer, checked, ()) = tokio::try_join!(board, check_all, admit.map(Ok))?;
-        Ok(off_thread(move || writer.finish(&checked)).await?)
+        Ok(Followed { writer, checked })
     }
 
-    async fn compare_with_served(&self, verified: Verified) -> Result<Verified, Error> {
+    async fn conclude(&self, Followed { writer, checked }: Followed) -> Result<Verified, Error> {
+        let verified = off_thread(move || writer.finish(&checked)).await?;
         let served = timeout(RESULT_WAIT, self.check_served(verified.result())).await;
         served.unwrap_or(Ok(())).map_err(parmix_record::Error::Flaw)?;
         Ok(verified)
@@ -236,6 +240,12 @@ impl Client {
         };
         Ok(off_thread(move || Writer::open(&dir, &round, roll, new_replay)).await?)
     }
+}
+
+/// A record whose blocks are all written and whose proofs are all checked.
+struct Followed {
+    writer: Writer<Verifier>,
+    checked: Vec<Checked>,
 }
 
 /// Gives the verdict on the answers as soon as there is one, while the comments are still being mixed.

@@ -48,7 +48,8 @@ struct News {
 
 impl Client {
     /// Runs `download` until it ends and no remix has made it out of date. It must be able to go on from what
-    /// an earlier run left.
+    /// an earlier run left, so it must not finish its record: that goes on when a run is dropped, and a finished
+    /// record cannot be opened again.
     pub(super) async fn through_remixes<T, F: Future<Output = Result<T, Error>>>(
         &self,
         download: impl Fn(Wanted) -> F,

@@ -55,6 +55,9 @@ pub struct Presence {
     board_well_ms: Option<u64>,
     /// When the board was last well again after a stall.
     resumed_ms: Option<u64>,
+    /// When this node itself was last seen to run, and when it last woke from standing still.
+    ran_ms: Option<u64>,
+    woke_ms: Option<u64>,
     /// How long a peer may be silent when no heartbeats have been delayed.
     silence_ms: u64,
 }
@@ -86,7 +89,28 @@ impl Presence {
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let peers = round.nodes().map(|node| (node, Peer { can_work: true, ..Peer::default() }));
         let peers = peers.collect();
-        Self { peers, round, me, board_well_ms: None, resumed_ms: None, silence_ms: ABSENT_MS }
+        let (board_well_ms, resumed_ms, ran_ms, woke_ms) = Default::default();
+        Self { peers, round, me, board_well_ms, resumed_ms, ran_ms, woke_ms, silence_ms: ABSENT_MS }
+    }
+
+    /// Notes that this node is running. Call it with each heartbeat that it sends. Unlike the other
+    /// times here, `uptime_ms` goes on while the node is paused.
+    pub fn running(&mut self, uptime_ms: u64) {
+        if self.has_stood_still(uptime_ms) {
+            self.woke_ms = Some(uptime_ms);
+        }
+        self.ran_ms = Some(uptime_ms);
+    }
+
+    /// Whether this node stood still until just now. The heartbeats that waited in its sockets then look new,
+    /// so until they have aged it cannot tell whether the board has moved on.
+    pub fn has_just_woken(&self, uptime_ms: u64) -> bool {
+        self.has_stood_still(uptime_ms)
+            || self.woke_ms.is_some_and(|ms| uptime_ms <= ms + BOARD_STALLED_MS)
+    }
+
+    fn has_stood_still(&self, uptime_ms: u64) -> bool {
+        self.ran_ms.is_some_and(|ms| uptime_ms > ms + BOARD_STALLED_MS)
     }
 
     /// Notes a heartbeat.

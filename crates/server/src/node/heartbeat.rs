@@ -12,7 +12,10 @@ use super::{Error, Node};
 impl Node {
     pub(crate) async fn beat(self: Arc<Self>) -> Result<(), Error> {
         loop {
-            self.peers.with(|peers, now_ms| peers.link.sample(now_ms));
+            self.peers.with(|peers, now_ms| {
+                peers.presence.running(self.clock.uptime_ms());
+                peers.link.sample(now_ms);
+            });
             if let Some(ago) = self.board.health().last_seen_resting {
                 let ago_ms = u64::try_from(ago.as_millis()).unwrap_or(u64::MAX);
                 self.peers.with(|peers, now_ms| {

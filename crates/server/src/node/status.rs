@@ -39,10 +39,11 @@ impl Node {
         let (stalled, clock_error_ms) = (self.stalled(), self.clock_error_ms());
         let (lost_blobs, lost_secret) = (self.lost_blobs(progress), self.lost_secret());
         let is_whole = lost_blobs.is_none() && !lost_secret;
+        let is_current = self.may_answer() && stalled.is_none() && !self.has_just_woken();
         Status {
             round: self.round().id(),
             node: self.me,
-            ready: self.may_answer() && is_whole && stalled.is_none() && clock_error_ms.is_none(),
+            ready: is_current && is_whole && clock_error_ms.is_none(),
             caught_up: self.may_answer(),
             now_ms: self.clock.now_ms(),
             height: snapshot.height,
@@ -86,8 +87,17 @@ impl Node {
         let stalled = self.stalled().map(|stalled| stalled.message);
         let secret = self.lost_secret().then(|| LOST_SECRET.to_owned());
         let blobs = self.lost_blobs(&self.ledger.snapshot().progress).map(|lost| lost.message);
-        let troubles = Vec::from_iter([clock, stalled, secret, blobs].into_iter().flatten());
+        let woken =
+            self.has_just_woken().then(|| "this node stood still, and is catching up".to_owned());
+        let troubles = Vec::from_iter([clock, stalled, woken, secret, blobs].into_iter().flatten());
         (!troubles.is_empty()).then(|| troubles.join("; "))
+    }
+
+    /// A node that has seen the round end has missed nothing.
+    fn has_just_woken(&self) -> bool {
+        let has_ended = self.ledger.snapshot().progress.ending().is_some();
+        !has_ended
+            && self.peers.with(|peers, _| peers.presence.has_just_woken(self.clock.uptime_ms()))
     }
 
     /// A retired round has no secret by design.

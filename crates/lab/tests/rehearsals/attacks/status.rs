@@ -110,6 +110,21 @@ fn a_board_that_stands_still_says_so_everywhere_and_names_the_nodes_until_it_mov
 }
 
 #[test]
+fn a_node_that_wakes_on_a_quiet_board_is_not_ready_at_its_old_height() {
+    let mut nodes = Nodes::new();
+    nodes.open();
+    nodes.until_status(1, |status| status.ready);
+    nodes.set_paused(1, true);
+    let paused_ms = nodes.until_status(0, |_| true).now_ms;
+    // The others rest for a while first, so that word of that waits in the sockets ahead of the block.
+    nodes.until_status(0, |status| status.now_ms > paused_ms + 6000);
+    nodes.vote(1);
+    let height = nodes.until_status(0, |status| status.inputs == 1).height;
+    nodes.set_paused(1, false);
+    assert!(nodes.until_status(1, |status| status.ready).height >= height);
+}
+
+#[test]
 fn a_node_whose_clock_is_wrong_does_not_call_itself_healthy_and_the_others_do() {
     let mut nodes = Nodes::new();
     nodes.open();

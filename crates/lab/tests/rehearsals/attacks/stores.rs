@@ -1,6 +1,9 @@
 //! Flipped, torn and rolled-back indexes, ciphertexts and rolls, under running nodes and under stopped ones.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use parmix_client::Outcome;
 use parmix_crypto::{MemberId, ServerId};
@@ -39,10 +42,15 @@ impl Victims {
 
     /// The nodes take turns: one's file is flipped, the next one's torn, and the next one's rolled back.
     fn harm(&self) {
-        for (node, path, earlier) in &self.0 {
+        self.harm_those(|_, _| true);
+    }
+
+    fn harm_those(&self, is_chosen: impl Fn(usize, &Path) -> bool) {
+        for (node, path, earlier) in self.0.iter().filter(|(node, path, _)| is_chosen(*node, path))
+        {
             let mut bytes = fs::read(path).unwrap();
             match node % 3 {
-                0 => bytes.iter_mut().step_by(4000).for_each(|byte| *byte ^= 1),
+                0 => bytes.iter_mut().step_by(4000).for_each(|byte| *byte = byte.wrapping_add(1)),
                 1 => bytes.truncate(100),
                 _ => bytes.clone_from(earlier),
             }
@@ -51,9 +59,12 @@ impl Victims {
     }
 
     fn have_noticed(&self, nodes: &Nodes) -> bool {
-        let says = |path: &PathBuf| format!("{} no longer holds", path.display());
-        self.0.iter().all(|(node, path, _)| nodes.log(*node).contains(&says(path)))
+        self.0.iter().all(|(node, path, _)| has_noticed(nodes, *node, path))
     }
+}
+
+fn has_noticed(nodes: &Nodes, node: usize, path: &Path) -> bool {
+    nodes.log(node).contains(&format!("{} no longer holds", path.display()))
 }
 
 /// The status with which a node answers whether a member has voted.
@@ -93,6 +104,11 @@ fn an_index_that_is_damaged_on_every_node_at_once_lets_nobody_vote_twice() {
             }
             assert_member_0_cannot_vote_again(&nodes);
             nodes.vote(2);
+            // A late copy of a ballot can bring a page back into the cache before the harm, and a cached page is never
+            // read from its file. So push it out and do the harm again, wherever a node has answered and not noticed.
+            victims.harm_those(|node, path| {
+                look_up(&nodes, node, LAST_MEMBER) == Some(404) && !has_noticed(&nodes, node, path)
+            });
             victims.have_noticed(&nodes).then_some(())
         });
 
