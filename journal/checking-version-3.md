@@ -74,4 +74,4 @@ No rule checks the ten minutes before a remix, that an idle board makes no block
   certificate to stumble on. Heartbeats now name the last final block, and nodes that disagree show each other theirs (`board/rivals.rs`). The test is unchanged.
 - **A follower that restarted for a remix while it was finishing its record** found the folder complete, and gave up. Finishing now comes after the last restart.
 - **The test of a damaged index** could harm a page that a late copy of a ballot had just brought back into the cache, and then waited for ever for a node to notice. It now
-  repeats the harm where that happened. Its assertions are the same.
+  repeats the harm where that happened. Its assertions are the same, and it was checked independently.

@@ -71,6 +71,10 @@ impl<R: Replay> Writer<R> {
         }
         let lock = Arc::new(File::open(folder.path(UNFINISHED)).map_err(at(dir))?);
         lock.lock().map_err(at(dir))?;
+        // Whoever held the lock may have finished the record, which must then be left as it is.
+        if !folder.path(UNFINISHED).exists() {
+            return Err(at(dir)(ErrorKind::DirectoryNotEmpty.into()));
+        }
         fs::create_dir_all(folder.path(BLOBS)).map_err(at(dir))?;
         write(&folder, MANIFEST, &round.manifest().to_bytes())?;
         write_roll(&folder, roll)?;
