@@ -63,6 +63,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 ## Trade-offs, measured
 
 - [version-1-benchmarks](version-1-benchmarks.md): the last figures of version 1, with more servers and ten million ballots
+- [version-2-benchmarks](version-2-benchmarks.md): the last figures of version 2
 - [version-2-first-benchmarks](version-2-first-benchmarks.md): version 2 in turn with version 1, before its last changes
 - [parallel-or-cascade](parallel-or-cascade.md): nine batches against a true cascade: 2.4 times faster, for 1.5 times the CPU
 - [closed-committees](closed-committees.md): a batch's shufflers check each other; the order of downloads; what the timelines showed
