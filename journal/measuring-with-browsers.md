@@ -40,3 +40,16 @@ That blamed the port for members whom it shed in the first seconds of an overloa
 The rule for promise 9 applies only while 16 s of work is waiting, since pages pause for that long. So it does not see the slow end of a backlog, which [the benchmarks](../docs/benchmarks.md#members-with-browsers) report.
 
 A run in which the generator was late is void, though lateness only lengthens the measured waits: a late generator also offers less than it claims.
+
+## Measured again at `f02b10f`
+
+The first figures were single runs of several commits, some on few cores. We repeated seven rows on an idle 32-core host, the peak three times, and no run was void.
+
+- **The slow drain is real.** The first run at three times capacity was void, so its 419 a second showed nothing. The valid one counted 1,508 a second in the burst and 448 after it, against 560.
+  We blame the pages' pauses and the kernels' repeats, since the ports' core was not full, but have not tested that by changing either.
+- **The tenfold burst** counted more while it lasted than at `3f2650a`, 1,891 a second against 1,440, and less afterwards, 570 against 594. We did not measure the capacity again, and the 560 rests on it.
+- **CPU at 111 a second** did not fall: 10.0 ms against 9.6. To save time it ran on four cores beside the tenfold burst, so the difference means little.
+- The host's virtual cores waited for real ones during the two floods, the pause and the threefold burst, by up to 8% of their time. The browsers' lag stayed at 4 ms or less (p99).
+
+Two earlier runs that the benchmarks no longer mention: version 2's port and board took 25.7 ms a ballot in a debug build, and made 82 blocks a minute when idle.
+And with three liars on five busy cores, pages hedged, the extra handshakes kept receipts slow, and 2,536 ballots were lost. That run is void.
