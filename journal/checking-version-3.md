@@ -75,3 +75,8 @@ No rule checks the ten minutes before a remix, that an idle board makes no block
 - **A follower that restarted for a remix while it was finishing its record** found the folder complete, and gave up. Finishing now comes after the last restart.
 - **The test of a damaged index** could harm a page that a late copy of a ballot had just brought back into the cache, and then waited for ever for a node to notice. It now
   repeats the harm where that happened. Its assertions are the same, and it was checked independently.
+
+## Repeated after those fixes
+
+On the code of `0ea6aea`, six of the rounds passed with new seeds: `quiet-losses` 125536, `quiet-without-cause` 832948, `browsers-in-a-blackout` 432636,
+`rejoin-after-the-seal` 749974, `flooded-at-cutoff` 309938 and `liars-and-lost-disks` 503430. So did `crashes-and-liars --apart`, with its usual size and seed.
