@@ -47,18 +47,6 @@ impl Verifier {
         Self { roll, state, handed_out, forgery }
     }
 
-    /// See [`State::answers_only`].
-    #[must_use]
-    pub fn answers_only(self) -> Self {
-        Self { state: self.state.answers_only(), ..self }
-    }
-
-    /// See [`State::record_from`].
-    #[must_use]
-    pub fn record_from(self, height: u64) -> Self {
-        Self { state: self.state.record_from(height), ..self }
-    }
-
     /// See [`State::end_with_answers`].
     pub(super) fn end_with_answers(&mut self) {
         self.state.end_with_answers();

@@ -17,7 +17,7 @@ pub use check::{Check, Checked};
 pub use incremental::{Answers, Verifier};
 use parmix_crypto::{BatchId, Digest, MemberId, RoundId};
 use parmix_protocol::{
-    Blob, Receipt, ReceiptError, Roll, Round, Stage, chain::Block, result::RoundResult,
+    Blob, Receipt, ReceiptError, Roll, Round, Stage, State, chain::Block, result::RoundResult,
 };
 pub use result::check_result;
 pub use run::run_as_blobs_arrive;
@@ -88,7 +88,7 @@ pub fn verify_in_memory(
     blocks: impl Iterator<Item = Result<Arc<Block>, Error>> + Send,
     read: impl Fn(Blob) -> Result<Bytes, Error> + Sync,
 ) -> Result<(), Error> {
-    let mut verifier = Verifier::new(round, roll.clone()).record_from(u64::MAX);
+    let mut verifier = Verifier::with_state(State::new(round).record_from(u64::MAX), roll.clone());
     verifier.replay(blocks)?;
     let checked = run_in_order(&verifier.new_checks(), read, drop)?;
     Ok(verifier.conclude(&checked)?)
