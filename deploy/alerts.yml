@@ -33,7 +33,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} sees a board that cannot make blocks, so it gives no receipts."}
 
       - alert: NoNodeToSpare
-        expr: parmix_absent_nodes > 0 and parmix_absent_nodes >= parmix_spare_nodes and parmix_phase < 6 unless parmix_awaiting_approvals == 1
+        expr: parmix_absent_nodes > 0 and parmix_absent_nodes >= parmix_spare_nodes and parmix_phase < 7 unless parmix_awaiting_approvals == 1
         for: 2m
         labels: {severity: page}
         annotations: {summary: "One more failure will stop the board."}
@@ -54,9 +54,9 @@ groups:
         annotations: {summary: "The record does not verify. Do not announce the result."}
 
       - alert: ResultLate
-        expr: parmix_mixing == 1 and time() - parmix_cutoff_seconds > 900
+        expr: parmix_mixing == 1 and time() - parmix_work_due_seconds > 900
         labels: {severity: page}
-        annotations: {summary: "There is no result 15 minutes after the cutoff."}
+        annotations: {summary: "There is no result 15 minutes after the cutoff, or after the embargo."}
 
       - alert: SlowReceipts
         expr: histogram_quantile(0.99, rate(parmix_receipt_seconds_bucket[5m])) > 2

@@ -33,7 +33,11 @@ pub fn standing(stage: Stage) -> &'static str {
     match stage {
         Stage::KeyGeneration | Stage::Ready => "not open yet",
         Stage::Intake => "open",
-        Stage::Sealed | Stage::Mixing | Stage::Decrypting | Stage::AnswersPublished => "closed",
+        Stage::Sealed
+        | Stage::Mixing
+        | Stage::Embargoed
+        | Stage::Decrypting
+        | Stage::AnswersPublished => "closed",
         Stage::Published => "ended",
         Stage::Aborted => "aborted",
     }
@@ -86,6 +90,8 @@ pub struct HalfState {
     pub version: u8,
     /// Whether it has revoked the slot.
     pub revoked: bool,
+    /// Whether it has marked the member as voting on paper.
+    pub paper: bool,
 }
 
 /// Servers' consents to a later cutoff, as an operator sends them to a node.

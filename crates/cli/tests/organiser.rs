@@ -294,7 +294,7 @@ fn a_body_is_shown_every_language_side_by_side_with_nothing_hidden() {
     for (good, bad, why) in [
         ("en = \"Who?\", ", "", "\"Hvem?\" is given in [\"nb\"]"),
         ("Who?", "\\u202eWho?", "can hide or reorder text"),
-        ("rank_up_to", "choose_up_to", "needs rank_up_to"),
+        ("seats = 1", "seats = 9", "fewer seats than options"),
     ] {
         desk.write("bad.toml", &plan.replace(good, bad));
         let complaint = desk.run("manifest bad.toml --out bad.json").unwrap_err();

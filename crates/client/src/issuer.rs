@@ -80,6 +80,11 @@ impl Issuer {
         Change { member, issuer: self.id, version, action: Action::Revoke }.sign(round, &self.key())
     }
 
+    /// The change that marks a member as voting on paper, if this issuer's half is at `version`.
+    pub fn mark(&self, round: RoundId, member: MemberId, version: u8) -> SignedChange {
+        Change { member, issuer: self.id, version, action: Action::Paper }.sign(round, &self.key())
+    }
+
     fn derive(&self, round: RoundId, member: MemberId, version: u8, salt: &[u8]) -> Credential {
         let parts = [self.seed.as_slice(), &member.0.to_le_bytes(), &[version], salt];
         let digest = Zeroizing::new(Digest::tagged("parmix v3 issuer", &parts).0);

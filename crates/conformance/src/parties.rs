@@ -10,6 +10,7 @@ use parmix_protocol::{
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::{Certificate, Finality, Header, NodeId},
     manifest::{IssuerInfo, Issuing, Manifest, NodeInfo, Times, VERSION},
+    outcome::Rule,
     text::Text,
 };
 use rayon::prelude::*;
@@ -24,6 +25,7 @@ pub const TIMES: Times = Times {
     tolerance_ms: 1000,
     latest_cutoff_ms: START_MS + 190_000,
     auto_extend_ms: 0,
+    reveal_ms: 0,
 };
 
 /// The settings of a played round.
@@ -43,6 +45,10 @@ pub struct Plan {
     pub min_inputs: u32,
     pub strict_secrecy: bool,
     pub auto_extend_ms: u64,
+    pub reveal_ms: u64,
+    pub paper: u32,
+    /// The rules of the three questions.
+    pub rules: [Option<Rule>; 3],
     /// Whether the form has questions, or only a comment.
     pub questions: bool,
     /// Whether the manifest has two languages, descriptions and a help contact.
@@ -66,6 +72,9 @@ impl Plan {
         min_inputs: 3,
         strict_secrecy: false,
         auto_extend_ms: 0,
+        reveal_ms: 0,
+        paper: 0,
+        rules: [None; 3],
         questions: true,
         translated: false,
         comment_bytes: 140,
@@ -94,8 +103,11 @@ impl Plan {
         let mut questions = vec![
             question("Choose one", 3, Kind::One),
             question("Choose up to four", 12, Kind::UpTo { max: 4 }),
-            question("Rank three", 5, Kind::Ranked { max: 3, seats: None }),
+            question("Rank three", 5, Kind::Ranked { max: 3 }),
         ];
+        for (question, rule) in questions.iter_mut().zip(self.rules) {
+            question.rule = rule;
+        }
         questions.retain(|_| self.questions);
         Form { questions, comment_bytes: self.comment_bytes, comments: self.comments }
     }
@@ -180,8 +192,13 @@ impl Parties {
                 issuers: (0..plan.issuers).map(issuer).collect(),
                 late_members: 2,
                 reissues: 3,
+                paper: plan.paper,
             },
-            times: Times { auto_extend_ms: plan.auto_extend_ms, ..TIMES },
+            times: Times {
+                auto_extend_ms: plan.auto_extend_ms,
+                reveal_ms: plan.reveal_ms,
+                ..TIMES
+            },
             assumed_known: plan.assumed_known,
             min_inputs: plan.min_inputs,
             batches: plan.batches,
@@ -229,6 +246,11 @@ impl Parties {
     /// The entry that revokes a half at `version`, valid or not.
     pub fn revoke(&self, member: u32, issuer: u8, version: u8) -> Bytes {
         self.change(member, issuer, version, Action::Revoke, issuer)
+    }
+
+    /// The entry that marks a member as voting on paper, valid or not.
+    pub fn mark(&self, member: u32, issuer: u8, version: u8) -> Bytes {
+        self.change(member, issuer, version, Action::Paper, issuer)
     }
 
     /// Any change in `issuer`'s name, signed by the issuer `signer`.

@@ -51,7 +51,7 @@ fn ballots() {
         question(3, Kind::One),
         question(4, Kind::UpTo { max: 2 }),
         question(9, Kind::UpTo { max: 2 }),
-        question(4, Kind::Ranked { max: 3, seats: None }),
+        question(4, Kind::Ranked { max: 3 }),
     ];
     let form = Form { questions, comment_bytes: 26, comments: Comments::Together };
     let ballot = |choices: [&[u16]; 4], comment: &str| Ballot {

@@ -98,10 +98,11 @@ pub fn form(round: &workload::Round) -> Form {
             .map(|option| format!("Option {option}").into())
             .collect(),
         kind: match asked.max.min(asked.options) {
-            max if asked.ranked => Kind::Ranked { max, seats: None },
+            max if asked.ranked => Kind::Ranked { max },
             1 => Kind::One,
             max => Kind::UpTo { max },
         },
+        rule: None,
     };
     let numbered = || (1..).zip(&round.questions).map(question).collect();
     Form {
@@ -279,5 +280,9 @@ pub fn times(settings: &workload::Round, keys_by_ms: u64, open_ms: u64) -> Times
         tolerance_ms: manifest::DEFAULT_TOLERANCE_MS,
         latest_cutoff_ms: open_ms + settings.window_ms() + 24 * 3_600_000,
         auto_extend_ms: settings.auto_extend_ms(),
+        reveal_ms: match settings.reveal_ms() {
+            0 => 0,
+            after_ms => open_ms + settings.window_ms() + after_ms,
+        },
     }
 }

@@ -1,4 +1,5 @@
-//! An issuer's change to the roll: a new key for its half of a member's credential, or a revocation.
+//! An issuer's change to the roll: a new key for its half of a member's credential, a revocation, or a mark for
+//! paper.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -33,6 +34,8 @@ pub enum Action {
     Issue(VerifyingKey),
     /// Revokes it. The slot is revoked once every issuer has done so.
     Revoke,
+    /// Marks the whole slot as voting on paper. That voids its credential, and ends all changes to it.
+    Paper,
 }
 
 /// A change, as its issuer signs it.

@@ -21,6 +21,7 @@ pub mod chain;
 pub mod federation;
 pub mod layout;
 pub mod manifest;
+pub mod outcome;
 pub mod result;
 pub mod store;
 pub mod tally;
@@ -56,8 +57,8 @@ pub use roll::{Roll, WrongRoll};
 pub use round::Round;
 pub use signed::{Forged, Signable, Signed};
 pub use state::{
-    AcceptedMix, Attempt, Blamed, Changes, Credentials, Draft, Ending, Evidence, Half, Inputs,
-    Keygen, Mix, MixTrack, Offered, Progress, Remixed, Seal, Stage, State, ToConfirm,
+    AcceptedMix, Attempt, Blamed, Changes, Credentials, Draft, Electorate, Ending, Evidence, Half,
+    Inputs, Keygen, Mix, MixTrack, Offered, Progress, Remixed, Seal, Stage, State, ToConfirm,
 };
 pub use submission::Submission;
 pub use task::{Blob, Held, Offer, OfferId, Source, Task, TwoOffers, concat};

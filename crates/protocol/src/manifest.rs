@@ -30,6 +30,8 @@ pub const DEFAULT_TOLERANCE_MS: u64 = 1000;
 
 /// The most for [`Times::auto_extend_ms`]. Liars who flood two honest servers can use it all.
 pub const MAX_AUTO_EXTEND_MS: u64 = 3_600_000;
+/// The longest embargo, from the cutoff. The servers' key shares live until it ends.
+pub const MAX_EMBARGO_MS: u64 = 90 * 24 * 3_600_000;
 
 /// The measure of a batch of `rows` in the widest track: the memory of a job is a multiple of it.
 pub fn batch_bytes(form: &Form, rows: u64) -> u64 {
@@ -124,6 +126,9 @@ pub struct Issuing {
     pub late_members: u32,
     /// How many credentials each issuer may reissue.
     pub reissues: u32,
+    /// How many members each issuer may mark as voting on paper. One issuer's mark is enough to void a code.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub paper: u32,
 }
 
 /// What an issuer publishes about itself.
@@ -138,10 +143,10 @@ pub struct IssuerInfo {
 }
 
 impl Issuing {
-    /// One issuer, who may revoke credentials but neither add nor reissue any.
+    /// One issuer, who may revoke credentials but make no other change.
     pub fn fixed(key: VerifyingKey) -> Self {
         let issuers = vec![IssuerInfo { name: "The organiser".into(), key }];
-        Self { issuers, late_members: 0, reissues: 0 }
+        Self { issuers, late_members: 0, reissues: 0, paper: 0 }
     }
 }
 
@@ -162,14 +167,17 @@ pub struct Times {
     /// After an outage, servers may extend the cutoff by themselves, by this much in all.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub auto_extend_ms: u64,
+    /// The end of the embargo, before which nothing is decrypted; or 0, for none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub reveal_ms: u64,
 }
 
-fn is_zero(ms: &u64) -> bool {
-    *ms == 0
+pub(crate) fn is_zero<N: Default + PartialEq>(number: &N) -> bool {
+    *number == N::default()
 }
 
 impl Times {
-    /// The deadlines that blocks pass, in order.
+    /// The deadlines that blocks pass up to the seal, in order.
     pub fn deadlines(&self) -> [u64; 3] {
         [self.deal_by_ms, self.open_ms, self.cutoff_ms]
     }
@@ -220,6 +228,8 @@ pub enum ManifestError {
     Times,
     #[error("auto_extend may be an hour at most, and may not reach past latest_cutoff")]
     AutoExtend,
+    #[error("an embargo must end after the cutoff, and within 90 days of it")]
+    Embargo,
     #[error("min_inputs must be greater than assumed_known")]
     MinInputs,
     #[error("batches must be from 1 to {MAX_BATCHES}, and min_cell at least 1")]
@@ -306,6 +316,10 @@ impl Manifest {
         }
         if times.auto_extend_ms > MAX_AUTO_EXTEND_MS.min(times.latest_cutoff_ms - times.cutoff_ms) {
             return Err(ManifestError::AutoExtend);
+        }
+        let embargoes = times.cutoff_ms + 1..=times.cutoff_ms + MAX_EMBARGO_MS;
+        if times.reveal_ms != 0 && !embargoes.contains(&times.reveal_ms) {
+            return Err(ManifestError::Embargo);
         }
         if self.min_inputs <= self.assumed_known {
             return Err(ManifestError::MinInputs);

@@ -47,6 +47,10 @@ pub enum Reason {
     Revoked,
     #[error("the issuer has used up the reissues that it is allowed")]
     TooManyReissues,
+    #[error("this member is marked as voting on paper")]
+    OnPaper,
+    #[error("the issuer has marked as many members for paper as it is allowed")]
+    TooManyMarks,
 }
 
 /// One server's word, from final state, that a submission or a change is refused. T+1 that agree are final.

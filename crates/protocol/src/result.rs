@@ -10,6 +10,7 @@ use crate::{
     Attempt, Blamed, Blob, Changes, Ending, Evidence, Extension, Mix, MixTrack, Progress, Remixed,
     Task, Track,
     anonymity::{self, Scenario},
+    outcome::Declaration,
     tally::Tally,
 };
 
@@ -23,6 +24,9 @@ pub struct RoundResult {
     /// How it ended.
     #[serde(flatten)]
     pub outcome: Outcome,
+    /// What each question that has a rule has decided, by the online ballots alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub declarations: Vec<Declaration>,
     /// The servers proved to have lied, in ascending order.
     pub blamed: Vec<Blame>,
     /// Each time that the servers moved the cutoff.
@@ -179,6 +183,14 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// What each question that has a rule has decided.
+    fn declarations(&self, progress: &Progress) -> Vec<Declaration> {
+        let Self::Published { tally, .. } = self else { return Vec::new() };
+        let questions = &progress.round().manifest().form.questions;
+        let entitled = progress.credentials().electorate().entitled;
+        Declaration::all(None, questions, tally, entitled.into())
+    }
+
     /// A copy whose size does not grow with the turnout.
     #[must_use]
     pub fn without_rankings(&self) -> Self {
@@ -256,6 +268,7 @@ impl RoundResult {
         Ok(Some(Self {
             round,
             inputs,
+            declarations: outcome.declarations(progress),
             outcome,
             blamed: Blame::all(progress.blamed()),
             extensions: progress.extensions().iter().map(Extended::from).collect(),

@@ -104,7 +104,7 @@ impl Tally {
     pub fn limit(form: &Form, rows: usize) -> usize {
         let rankings = |question: &Question| match question.kind {
             Kind::Ranked { .. } => 4 + rows * (8 + 2 * question.kind.max()),
-            _ => 0,
+            Kind::One | Kind::UpTo { .. } => 0,
         };
         let each = form.questions.iter().map(|it| 4 + 4 * it.options.len() + rankings(it));
         12 + each.sum::<usize>()
@@ -158,7 +158,10 @@ fn read_counts<'a>(counts: impl IntoIterator<Item = &'a mut u64>, bytes: &mut &[
 
 impl QuestionTally {
     fn new(question: &Question) -> Self {
-        let rankings = matches!(question.kind, Kind::Ranked { .. }).then(Rankings::default);
+        let rankings = match question.kind {
+            Kind::One | Kind::UpTo { .. } => None,
+            Kind::Ranked { .. } => Some(Rankings::default()),
+        };
         Self { blank: 0, counts: vec![0; question.options.len()], rankings }
     }
 
@@ -204,7 +207,7 @@ mod tests {
     fn form() -> Form {
         let options = vec![String::new(); 3];
         let question = |kind| Question::new("", options.clone(), kind);
-        let kinds = [Kind::One, Kind::UpTo { max: 2 }, Kind::Ranked { max: 3, seats: None }];
+        let kinds = [Kind::One, Kind::UpTo { max: 2 }, Kind::Ranked { max: 3 }];
         Form {
             questions: kinds.map(question).into(),
             comment_bytes: 40,

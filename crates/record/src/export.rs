@@ -31,7 +31,7 @@ pub fn comment_csv(comment: &str) -> String {
 pub fn blt(form: &Form, tally: &Tally, question: usize, seats: Option<usize>) -> Option<String> {
     let rankings = tally.questions.get(question)?.rankings.as_ref()?;
     let question = form.questions.get(question)?;
-    let seats = seats.or(question.kind.seats()).unwrap_or(1);
+    let seats = seats.or(question.seats()).unwrap_or(1);
     let mut blt = format!("{} {seats}\n", question.options.len());
     for (ranking, count) in &rankings.0 {
         let from_one: String = ranking.iter().map(|option| format!("{} ", option + 1)).collect();
@@ -63,7 +63,7 @@ mod tests {
     fn example() -> (Form, Tally) {
         let options = ["Ann \"A\"", "=Bo"];
         let question = |kind| Question::new("Chair, 2030", options, kind);
-        let questions = vec![question(Kind::One), question(Kind::Ranked { max: 2, seats: None })];
+        let questions = vec![question(Kind::One), question(Kind::Ranked { max: 2 })];
         let form = Form { questions, comment_bytes: 0, comments: Comments::Together };
         let answers = [[vec![1], vec![1, 0]], [vec![], vec![1, 0]], [vec![1], vec![0]]];
         let ballots =

@@ -48,7 +48,7 @@ pub struct Uncountable(usize);
 pub fn count(round: RoundId, form: &Form, tally: &Tally) -> Result<Vec<Count>, Uncountable> {
     let questions = form.questions.iter().zip(&tally.questions).enumerate();
     let counts = questions.filter_map(|(number, (question, tally))| {
-        let (seats, rankings) = question.kind.seats().zip(tally.rankings.as_ref())?;
+        let (seats, rankings) = question.seats().zip(tally.rankings.as_ref())?;
         let lot = draw_lot(round, number, &tally.counts);
         // The library asserts its invariants, and the ballots are anybody's.
         let count = AssertUnwindSafe(|| count_one(number, question, seats, rankings, lot));

@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, env, fs, path::Path};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     ballot::{Ballot, Comments, Form, Kind, Question},
+    outcome::Rule,
     tally::Tally,
 };
 use parmix_record::export;
@@ -23,9 +24,12 @@ struct Election {
 impl Election {
     /// Each of `piles` is a number of ballots and their ranking.
     fn new(options: u16, seats: u16, piles: &[(u64, &[u16])]) -> Self {
-        let kind = Kind::Ranked { max: options, seats: Some(seats) };
+        let kind = Kind::Ranked { max: options };
         let names = (0..options).map(|option| format!("Candidate {option}"));
-        let questions = vec![Question::new("Council", names, kind)];
+        let questions = vec![Question {
+            rule: Some(Rule::seats(seats)),
+            ..Question::new("Council", names, kind)
+        }];
         let form = Form { questions, comment_bytes: 0, comments: Comments::Together };
         let mut tally = Tally::new(&form);
         for &(ballots, ranking) in piles {
@@ -86,7 +90,7 @@ fn nobody_wins_if_every_ballot_is_blank() {
 #[test]
 fn a_question_without_seats_is_not_counted() {
     let Election { mut form, tally } = Election::new(2, 1, &[(1, &[0])]);
-    form.questions[0].kind = Kind::Ranked { max: 2, seats: None };
+    form.questions[0].rule = None;
     assert_eq!(parmix_stv::count(RoundId(Digest([0; 32])), &form, &tally), Ok(vec![]));
 }
 

@@ -1,4 +1,4 @@
-// Telling a member that an issuer has replaced or revoked their credential.
+// Telling a member that an issuer has replaced or revoked their credential, or voided it for paper.
 
 import { actions, reloadQuietly, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
@@ -13,7 +13,7 @@ export function showChanged({ manifest }: Round, changed: Changed, isUsed = fals
   const by = changed === "replaced-first" ? 0 : changed === "replaced-second" ? 1 : undefined;
   const named = issuers.filter((_, issuer) => by === undefined || issuer === by);
   const issuer = named.map(({ name }) => name).join(" / ");
-  const what = changed === "revoked" ? "revoked" : "replaced";
+  const what = changed === "revoked" ? "revoked" : changed === "on-paper" ? "paper" : "replaced";
   const enterAnother = () => {
     keepOnlyLinkOf(by === undefined ? undefined : 1 - by);
     reloadQuietly();
@@ -25,7 +25,7 @@ export function showChanged({ manifest }: Round, changed: Changed, isUsed = fals
       h("p", { class: "lead" }, t(`${what}.text`, { issuer })),
       isUsed && note("warn", t("replaced.used")),
       h("p", {}, t(`${what}.advice`, { issuer })),
-      !isUsed && actions(button("primary", t("replaced.enter"), enterAnother)),
+      !isUsed && what !== "paper" && actions(button("primary", t("replaced.enter"), enterAnother)),
     ],
   }));
 }

@@ -4,6 +4,7 @@ import {
   type Choice,
   type Form,
   type Question,
+  byKind,
   isRanked,
   mostChoices,
   partsOf,
@@ -37,7 +38,7 @@ export function ballotForm(
 }
 
 function fieldset(question: Question, name: string, answer: number[]): HTMLElement {
-  const kind = question.kind === "one" ? "one" : isRanked(question) ? "ranked" : "upTo";
+  const kind = byKind(question, { one: "one", up_to: "upTo", ranked: "ranked" } as const);
   const seats = seatsOf(question);
   const hint = [
     t(`choose.${kind}`, { max: mostChoices(question) }),

@@ -3,10 +3,11 @@
 // Neither page links to a server: a dishonest one could answer with a false ballot page.
 
 import type { Servers } from "../net/servers.ts";
-import { type Count, type Published, type Status, seatsOf } from "../protocol/api.ts";
+import { type Count, type Published, type Status, isTransferable } from "../protocol/api.ts";
 import { type News, newsFrom, newsIn } from "../protocol/reports.ts";
 import { charts } from "../ui/counts.ts";
 import { type Child, type Tone, button, fill, h, note } from "../ui/dom.ts";
+import { moment } from "../ui/language.ts";
 import { actions, working } from "./screen.ts";
 import { t } from "./text.ts";
 
@@ -22,7 +23,9 @@ const TONES: Record<News, Tone> = {
 export function newsCard(servers: Servers, askNow: boolean): HTMLElement {
   const { round } = servers;
   const [answer, counts] = [h("div", { role: "status" }), h("div")];
-  const hint = h("p", { class: "hint" }, t("news.hint"));
+  const { reveal_ms } = round.manifest.times;
+  const when = reveal_ms ? t("news.due", { reveal: moment(reveal_ms) }) : t("news.hint");
+  const hint = h("p", { class: "hint" }, when);
   const ask = async () => {
     fill(answer, working(t("news.asking")));
     fill(counts);
@@ -45,7 +48,7 @@ async function agreedCounts(servers: Servers): Promise<Child> {
   if (form.questions.length === 0) return;
   const [{ agreed: summary }, winners] = await Promise.all([
     servers.survey("/v1/summary", ({ tally }: Published) => JSON.stringify(tally)),
-    form.questions.some(seatsOf) && servers.survey<Count[]>("/v1/winners", JSON.stringify),
+    form.questions.some(isTransferable) && servers.survey<Count[]>("/v1/winners", JSON.stringify),
   ]);
   const elected = winners ? winners.agreed : [];
   if (!summary || !elected) return note("warn", t("news.unclear"));

@@ -1,6 +1,6 @@
 // A ballot, its code and its receipt, as several screens show them.
 
-import { type Form, type Question, isRanked } from "../protocol/api.ts";
+import { type Form, type Question, byKind } from "../protocol/api.ts";
 import type { Ballot } from "../protocol/form.ts";
 import type { Receipt } from "../protocol/receipt.ts";
 import type { Round } from "../protocol/round.ts";
@@ -14,7 +14,9 @@ export function answers(form: Form, { choices, comment }: Ballot): HTMLElement {
   const row = (title: Child, value: Child) => h("div", {}, h("dt", {}, title), h("dd", {}, value));
   const answer = (question: Question, chosen: number[]) => {
     const items = chosen.map((option) => h("li", {}, optionTitle(question.options[option]!)));
-    return items.length > 0 ? h(isRanked(question) ? "ol" : "ul", {}, items) : blank();
+    return items.length > 0
+      ? h(byKind(question, { one: "ul", up_to: "ul", ranked: "ol" } as const), {}, items)
+      : blank();
   };
   return h(
     "dl",

@@ -137,7 +137,9 @@ export class Inquiry {
     }
     const { voting, halves, now_ms, extension } = json<NoBallot>(answer);
     ensure(VOTING.includes(voting) && Number.isSafeInteger(now_ms), "not an answer");
-    const changed = this.credential && voting !== "closed" && changeTo(this.credential, halves);
+    const change = this.credential && changeTo(this.credential, halves);
+    // After the close, only a member on paper needs to know why the board has no ballot of theirs.
+    const changed = (voting !== "closed" || change === "on-paper") && change;
     const aheadMs = now_ms - Date.now();
     return { standing: changed || voting, aheadMs, cutoffMs: cutoff.shownBy(extension) };
   }

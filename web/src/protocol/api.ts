@@ -1,6 +1,6 @@
 // The JSON that nodes serve, as far as the pages read it. None of it is proof of anything.
 
-export type Kind = "one" | { up_to: { max: number } } | { ranked: { max: number; seats?: number } };
+export type Kind = "one" | { up_to: { max: number } } | { ranked: { max: number } };
 
 /** The same in every language, or a wording for each of the manifest's languages. */
 export type Text = string | Record<string, string>;
@@ -16,6 +16,24 @@ export type Choice = Text | Titled;
 export interface Question extends Titled {
   options: Choice[];
   kind: Kind;
+  rule?: Rule;
+}
+
+export interface Fraction {
+  numerator: number;
+  denominator: number;
+}
+
+export interface Motion {
+  needs: "more_than" | "at_least";
+  share: Fraction;
+  of: "votes" | "ballots" | "roll";
+}
+
+/** How a question's outcome is declared. */
+export interface Rule {
+  decides: { motion: Motion } | { seats: number };
+  least_turnout?: { members: number } | { share: Fraction };
 }
 
 export interface Form {
@@ -40,8 +58,19 @@ export interface Manifest extends Titled {
   witnesses: ManifestNode[];
   form: Form;
   members: number;
-  issuing: { issuers: { name: string; key: string }[]; late_members: number; reissues: number };
-  times: { open_ms: number; cutoff_ms: number; latest_cutoff_ms: number; auto_extend_ms?: number };
+  issuing: {
+    issuers: { name: string; key: string }[];
+    late_members: number;
+    reissues: number;
+    paper?: number;
+  };
+  times: {
+    open_ms: number;
+    cutoff_ms: number;
+    latest_cutoff_ms: number;
+    auto_extend_ms?: number;
+    reveal_ms?: number;
+  };
   min_inputs: number;
   strict_secrecy: boolean;
 }
@@ -52,6 +81,7 @@ export type Phase =
   | "intake"
   | "sealed"
   | "mixing"
+  | "embargoed"
   | "decrypting"
   | "answers-published"
   | "published"
@@ -70,6 +100,7 @@ export interface Extension {
 export interface HalfState {
   version: number;
   revoked: boolean;
+  paper: boolean;
 }
 
 export interface NoBallot {
@@ -188,7 +219,6 @@ export interface TrackResult {
   anonymity: Scenario[];
 }
 
-/** Its own tally and anonymity are those of the first track. */
 /** The count of a ranked question that has seats. */
 export interface Count {
   question: number;
@@ -196,7 +226,23 @@ export interface Count {
   tied: boolean;
 }
 
+export type Finding =
+  | { finding: "inquorate"; needed: number }
+  | { finding: "carried" | "lost"; votes: number; base: number; needed: number }
+  | { finding: "elected"; elected: number[]; tied: number[] }
+  | { finding: "transferable" };
+
+/** What a question has decided by its rule. */
+export type Declaration = Finding & {
+  constituency?: number;
+  question: number;
+  electorate: number;
+  turnout: number;
+};
+
+/** Its own tally and anonymity are those of the first track. */
 export interface Published extends TrackResult {
+  declarations?: Declaration[];
   outcome: "published";
   inputs: number;
   tracks: Track[];
@@ -215,6 +261,7 @@ export interface Changes {
   added: number;
   revoked: number;
   inputs: number;
+  on_paper?: number;
 }
 
 export type Result = (Published | Aborted) & { changes?: Changes };
@@ -230,11 +277,26 @@ export const nodesOf = (manifest: Manifest) => [...manifest.servers, ...manifest
 export const partsOf = (option: Choice): Titled =>
   typeof option === "object" && "title" in option ? (option as Titled) : { title: option };
 
-export const isRanked = ({ kind }: Question) => kind !== "one" && "ranked" in kind;
+type NameOf<K> = K extends string ? K : keyof K;
 
-/** How many options a ranked question elects, if it says so. */
-export const seatsOf = ({ kind }: Question) =>
-  kind !== "one" && "ranked" in kind ? kind.ranked.seats : undefined;
+/**
+ * The one of `cases` for a question's kind. Whatever depends on the kind goes through this, so that
+ * a new kind does not compile until it is encoded, asked and shown.
+ */
+export function byKind<T>({ kind }: Question, cases: Record<NameOf<Kind>, T>): T {
+  return cases[(typeof kind === "string" ? kind : Object.keys(kind)[0]) as NameOf<Kind>];
+}
+
+export const isRanked = (question: Question) =>
+  byKind(question, { one: false, up_to: false, ranked: true });
+
+/** How many options a question elects, if it is an election. */
+export const seatsOf = ({ rule }: Question) =>
+  rule && "seats" in rule.decides ? rule.decides.seats : undefined;
+
+/** Whether a question's winners come from a count by single transferable vote. */
+export const isTransferable = (question: Question) =>
+  isRanked(question) && seatsOf(question) !== undefined;
 
 /** The most options that an answer may name. */
 export function mostChoices({ kind }: Question): number {

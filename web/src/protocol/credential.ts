@@ -29,13 +29,15 @@ export const halvesOf = (credential: Credential): Half[] =>
   credential.second ? [credential, credential.second] : [credential];
 
 /** Why a credential no longer works. A signed refusal does not say which half was replaced. */
-export type Changed = "revoked" | "replaced" | "replaced-first" | "replaced-second";
+export type Changed = "on-paper" | "revoked" | "replaced" | "replaced-first" | "replaced-second";
 
-export const isChanged = (word: string): word is Changed => /^(revoked|replaced)/.test(word);
+export const isChanged = (word: string): word is Changed =>
+  /^(on-paper|revoked|replaced)/.test(word);
 
 /** What has become of a credential, if its slot has these halves on the board. */
 export function changeTo(credential: Credential, slot: Partial<HalfState>[]): Changed | undefined {
   const halves = halvesOf(credential);
+  if (halves.some(({ issuer }) => slot[issuer]?.paper === true)) return "on-paper";
   if (halves.every(({ issuer }) => slot[issuer]?.revoked === true)) return "revoked";
   const old = halves.find(({ issuer, version }) => version < (slot[issuer]?.version ?? 0));
   return old && (old.issuer === 0 ? "replaced-first" : "replaced-second");

@@ -4,7 +4,7 @@
 
 import { attempt, ensure, equalBytes, utf8 } from "../crypto/bytes.ts";
 import { BYTES_PER_POINT } from "../crypto/group.ts";
-import { type Form, type Question, isRanked, mostChoices } from "./api.ts";
+import { type Form, type Question, byKind, isRanked, mostChoices } from "./api.ts";
 
 const FILL = 0xff;
 
@@ -93,7 +93,7 @@ const slotBits = (question: Question) => 32 - Math.clz32(question.options.length
 
 /** A set takes one bit an option whenever that is no longer than its slots. */
 function isBitmap(question: Question): boolean {
-  const isSet = question.kind !== "one" && !isRanked(question);
+  const isSet = byKind(question, { one: false, up_to: true, ranked: false });
   return isSet && question.options.length <= mostChoices(question) * slotBits(question);
 }
 

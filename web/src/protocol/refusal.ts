@@ -17,6 +17,8 @@ const REASONS = [
   "closed",
   "replaced",
   "revoked",
+  "too-many-reissues",
+  "on-paper",
 ] as const;
 
 export type Reason = (typeof REASONS)[number];

@@ -6,7 +6,8 @@ import { number } from "../ui/language.ts";
 import { figure, section } from "./parts.ts";
 import { t } from "./text.ts";
 
-export function changes({ issuing }: Manifest, { reissued, added, revoked, inputs }: Changes) {
+export function changes({ issuing }: Manifest, changed: Changes) {
+  const { reissued, added, revoked, inputs, on_paper } = changed;
   const byIssuer = issuing.issuers.map(({ name }, issuer) =>
     figure(t("changes.reissued", { name }), number(reissued[issuer] ?? 0)),
   );
@@ -20,6 +21,7 @@ export function changes({ issuing }: Manifest, { reissued, added, revoked, input
       byIssuer,
       figure(t("changes.added"), number(added)),
       figure(t("changes.revoked"), number(revoked)),
+      on_paper !== undefined && figure(t("changes.paper"), number(on_paper)),
     ),
   );
 }

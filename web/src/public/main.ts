@@ -6,7 +6,7 @@ import {
   type Result,
   type Status,
   awaitsComments,
-  seatsOf,
+  isTransferable,
 } from "../protocol/api.ts";
 import { fill, h, note } from "../ui/dom.ts";
 import { speakOf } from "../ui/language.ts";
@@ -56,7 +56,7 @@ async function poll(): Promise<Heard> {
     result = (await ask<Result>("summary")) ?? result;
   }
   const lacksWinners = () =>
-    result?.outcome === "published" && !elected && manifest?.form.questions.some(seatsOf);
+    result?.outcome === "published" && !elected && manifest?.form.questions.some(isTransferable);
   if (lacksWinners()) elected = await ask<Count[]>("winners");
   if (shown) shown.update(status, result, elected);
   else redraw();

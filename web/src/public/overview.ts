@@ -15,15 +15,24 @@ const STAGE_OF: Record<Exclude<Phase, "aborted">, (typeof STAGES)[number]> = {
   intake: "voting",
   sealed: "mixing",
   mixing: "mixing",
+  embargoed: "opening",
   decrypting: "opening",
   "answers-published": "result",
   published: "result",
 };
 
+const BEFORE_DECRYPTION: Phase[] = ["ready", "intake", "sealed", "mixing", "embargoed"];
+
 export function stages({ times }: Manifest, status: Status): Child {
   const { phase } = status;
   const values = { open: moment(times.open_ms), cutoff: moment(status.cutoff_ms) };
-  const sentence = h("p", { class: "lead" }, t(`phase.${headline(status)}`, values));
+  const isDueLater = times.reveal_ms !== undefined && BEFORE_DECRYPTION.includes(phase);
+  const sentence = h(
+    "p",
+    { class: "lead" },
+    t(`phase.${headline(status)}`, values),
+    isDueLater && [" ", h("strong", {}, t("phase.due", { reveal: moment(times.reveal_ms!) }))],
+  );
   if (phase === "aborted" || STAGE_OF[phase] === "result") return sentence;
   const now = STAGES.indexOf(STAGE_OF[phase]);
   const stage = (name: (typeof STAGES)[number], index: number) =>

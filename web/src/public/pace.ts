@@ -9,6 +9,7 @@ const USUAL_MS: Record<Phase, number> = {
   intake: 10_000,
   sealed: 3_000,
   mixing: 3_000,
+  embargoed: 10_000,
   decrypting: 3_000,
   "answers-published": 3_000,
   published: 3_000,

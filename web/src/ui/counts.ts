@@ -5,7 +5,7 @@ import {
   type Form,
   type Question,
   type Tally,
-  isRanked,
+  byKind,
   mostChoices,
   seatsOf,
 } from "../protocol/api.ts";
@@ -44,7 +44,7 @@ function chart(
   count?: Count,
 ) {
   const ranked = seatsOf(question) ? "first" : "ranked";
-  const kind = question.kind === "one" ? "one" : isRanked(question) ? ranked : "upTo";
+  const kind = byKind(question, { one: "one", up_to: "upTo", ranked } as const);
   const chose = ballots - blank;
   const row = (label: Child, count: number) =>
     h(

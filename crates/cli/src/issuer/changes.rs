@@ -1,4 +1,4 @@
-//! `parmix issuer look-up`, `reissue`, `revoke` and `add`.
+//! `parmix issuer look-up`, `reissue`, `revoke`, `paper` and `add`.
 //!
 //! A credential is shown only once its change is on the board. Each command can be run again after a crash.
 
@@ -56,6 +56,9 @@ pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
         let (slot, found) = desk.find(&who).await?;
         let (state, words) = match found {
             Slot::Used(_) => ("voted", format!("has {voted}")),
+            Slot::Unused { halves, .. } if halves.iter().any(|it| it.paper) => {
+                ("on-paper", "is marked as voting on paper".to_owned())
+            }
             Slot::Unused { halves, .. } if halves.iter().all(|it| it.revoked) => {
                 ("revoked", "is revoked".to_owned())
             }
@@ -88,6 +91,25 @@ pub async fn revoke(args: &desk::Args) -> Result<ExitCode> {
         Ok((json!({"state": state, "voter_number": slot}), words))
     });
     show(&desk, args.output, reports.await)
+}
+
+pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
+    let desk = Desk::open(args)?;
+    let allowed = desk.client.round().manifest().issuing.paper;
+    ensure!(allowed > 0, "this round's manifest allows no paper ballots");
+    let reports = each(desk.people(), async |who| {
+        let (slot, halves) = desk.changeable(&who).await?;
+        let (round, version) = (desk.client.round().id(), desk.own(&halves).version);
+        // Until the mark has its receipt, the member's code could still cast a ballot.
+        desk.send(&desk.map.issuer.mark(round, slot, version)).await?;
+        let words = "is marked for good, and the code is void. HAND OUT one paper ballot now";
+        Ok((json!({"state": "hand-out", "voter_number": slot}), words.to_owned()))
+    });
+    let reports = reports.await;
+    if reports.iter().any(Result::is_err) {
+        eprintln!("Hand out paper only where a line below says HAND OUT.");
+    }
+    show(&desk, args.output, reports)
 }
 
 pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {

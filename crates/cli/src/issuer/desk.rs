@@ -44,6 +44,7 @@ pub enum Setback {
     Stranger,
     OnRoll,
     Voted,
+    OnPaper,
     Closed,
     Full,
     Number,
@@ -65,6 +66,9 @@ impl Setback {
             Self::Voted => format!(
                 "a {ballot} was {cast} with this member's credential, so it can no longer be changed"
             ),
+            Self::OnPaper => "this member is marked as voting on paper already, and can get no new code. \
+                              Hand out a paper ballot only if you are sure that no desk has given them one"
+                .into(),
             Self::Closed => "the round has closed".into(),
             Self::Full => "every place for a late member that the manifest allows is taken".into(),
             Self::Number => format!(
@@ -141,6 +145,9 @@ impl Desk {
     pub async fn changeable(&self, who: &Pseudonym) -> Result<(MemberId, Vec<HalfState>), Setback> {
         match self.find(who).await? {
             (_, Slot::Used(_)) => Err(Setback::Voted),
+            (_, Slot::Unused { halves, .. }) if halves.iter().any(|it| it.paper) => {
+                Err(Setback::OnPaper)
+            }
             (_, Slot::Unused { voting: Voting::Closed, .. }) => Err(Setback::Closed),
             (slot, Slot::Unused { halves, .. }) => Ok((slot, halves)),
         }
@@ -156,6 +163,7 @@ impl Desk {
         match self.client.change(change).await {
             Outcome::Receipt(_) => Ok(()),
             Outcome::Refused(Reason::AlreadySubmitted) => Err(Setback::Voted),
+            Outcome::Refused(Reason::OnPaper) => Err(Setback::OnPaper),
             Outcome::Refused(Reason::Closed) => Err(Setback::Closed),
             Outcome::Refused(Reason::Replaced) => Err(Setback::Overtaken),
             Outcome::Refused(reason) => Err(Setback::Refused(reason)),

@@ -22,7 +22,7 @@ pub enum Command {
     Credentials(credentials::Args),
     /// Issuer: turn that CSV file into letters with QR codes, ready to print
     Letters(letters::Args),
-    /// Issuer: look up, reissue, revoke or add a member while the round runs
+    /// Issuer: look up, reissue, revoke or add a member, or move one to paper, while the round runs
     #[command(subcommand)]
     Issuer(Later),
 }
@@ -35,6 +35,8 @@ pub enum Later {
     Reissue(changes::IssueArgs),
     /// Take away for good the vote of members who have not voted
     Revoke(desk::Args),
+    /// Void the codes of members who have not voted, so that they can be handed a paper ballot
+    Paper(desk::Args),
     /// Give a vote to members who were not on the roll
     Add(changes::AddArgs),
     /// After the result: destroy the map from people to voter numbers, and the files that repeat it
@@ -50,6 +52,7 @@ impl Command {
             Self::Issuer(Later::LookUp(args)) => block_on(changes::look_up(&args)),
             Self::Issuer(Later::Reissue(args)) => block_on(changes::reissue(&args)),
             Self::Issuer(Later::Revoke(args)) => block_on(changes::revoke(&args)),
+            Self::Issuer(Later::Paper(args)) => block_on(changes::paper(&args)),
             Self::Issuer(Later::Add(args)) => block_on(changes::add(&args)),
             Self::Issuer(Later::Retire(args)) => block_on(retire::run(&args)),
         }

@@ -206,8 +206,9 @@ fn choices(question: &Question, answer: &str) -> Result<Vec<u16>> {
         })
     };
     let mut choices = parts.map(option).collect::<Result<Vec<_>>>()?;
-    if !matches!(question.kind, Kind::Ranked { .. }) {
-        choices.sort_unstable();
+    match question.kind {
+        Kind::One | Kind::UpTo { .. } => choices.sort_unstable(),
+        Kind::Ranked { .. } => {}
     }
     Ok(choices)
 }
@@ -228,7 +229,7 @@ mod tests {
         assert_eq!(choices(&question, "0, No").unwrap(), [1, 2]);
         assert!(choices(&question, "").unwrap().is_empty());
         assert!(choices(&question, "Maybe").is_err());
-        question.kind = Kind::Ranked { max: 3, seats: None };
+        question.kind = Kind::Ranked { max: 3 };
         assert_eq!(choices(&question, "3,1").unwrap(), [2, 0]);
         assert!(choices(&Question::new("", ["Yes", "No"], Kind::One), "0").is_err());
     }

@@ -6,10 +6,11 @@ use anyhow::Result;
 use indicatif::{DecimalBytes, MultiProgress, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use parmix_client::{Fetched, NodeError, printable};
-use parmix_protocol::Round;
+use parmix_protocol::{Round, Stage};
 use parmix_record::Size;
 
 use super::{result::Words, status::stage_name};
+use crate::output::utc;
 
 /// What a download will take. It rests on the roll, since no node's word about the turnout can be checked yet.
 pub fn forecast(round: &Round, answers_only: bool, keeps_record: bool) -> String {
@@ -56,6 +57,13 @@ impl ProgressDisplay {
         };
         match news {
             Fetched::Blocks { height, stage, inputs } => {
+                let reveal_ms = self.round.manifest().times.reveal_ms;
+                if reveal_ms > 0 && stage <= Stage::Embargoed {
+                    self.say(format!(
+                        "The result is under embargo, and is due {}.",
+                        utc(reveal_ms)
+                    ));
+                }
                 let stage = stage_name(stage);
                 self.board.set_message(format!("block {height}, {inputs} inputs, {stage}"));
                 if self.bars.is_hidden() {

@@ -205,11 +205,14 @@ fn percent(part: u64, whole: u64) -> String {
 }
 
 fn write_changes(f: &mut fmt::Formatter<'_>, round: &Round, changes: &Changes) -> fmt::Result {
-    let Changes { reissued, added, revoked, inputs } = changes;
+    let Changes { reissued, added, revoked, inputs, on_paper } = changes;
     writeln!(
         f,
         "\nChanges to the roll\n{added:>10}  members added\n{revoked:>10}  members revoked"
     )?;
+    if *on_paper > 0 {
+        writeln!(f, "{on_paper:>10}  members marked as voting on paper")?;
+    }
     for (issuer, count) in round.manifest().issuing.issuers.iter().zip(reissued) {
         writeln!(f, "{count:>10}  credentials reissued by {}", printable(&issuer.name))?;
     }

@@ -27,7 +27,7 @@ pub struct Args {
     /// Print each change, until the round ends
     #[arg(long)]
     watch: bool,
-    /// Print each change, until the round reaches this stage: ready, intake, sealed, mixing, decrypting, answers-published or published
+    /// Print each change, until the round reaches this stage: ready, intake, sealed, mixing, embargoed, decrypting, answers-published or published
     #[arg(long, value_name = "STAGE", value_parser = stage)]
     until: Option<Stage>,
     /// Print a line for each node, as that node reports it
@@ -191,6 +191,10 @@ impl fmt::Display for Words<'_> {
             Stage::KeyGeneration | Stage::Ready => writeln!(f, "; opens {}", utc(times.open_ms))?,
             Stage::Intake => writeln!(f, "; {} {cast}; cutoff {}", status.inputs, utc(cutoff_ms))?,
             _ => writeln!(f, "; {} of {} members took part", status.inputs, status.electorate)?,
+        }
+        if times.reveal_ms > cutoff_ms && status.stage <= Stage::Embargoed {
+            let due = utc(times.reveal_ms);
+            writeln!(f, "  The result is due {due}. Nothing is decrypted before then.")?;
         }
         if let Some(extension) = extension {
             let signers = node_names(round, extension.signatures.iter().map(|it| it.server));

@@ -38,7 +38,7 @@ pub async fn abort(args: Args) -> Result<ExitCode> {
         if aborted {
             return args.output.done(json, "The round is aborted, and will never be decrypted.");
         }
-        if status.stage >= Stage::Decrypting {
+        if status.stage >= Stage::Embargoed {
             args.output.print(json, "It is too late to abort: the last shuffle is accepted.")?;
             return Ok(Exit::Wrong.into());
         }

@@ -231,7 +231,7 @@ impl fmt::Display for Explanation<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (manifest, times) = (self.of.manifest(), self.of.manifest().times);
         writeln!(f, "{}\nRound {}\n", printable(&manifest.title), self.round)?;
-        let Issuing { issuers, late_members, reissues } = &manifest.issuing;
+        let Issuing { issuers, late_members, reissues, .. } = &manifest.issuing;
         writeln!(f, "  Members         {}, and up to {late_members} added late", manifest.members)?;
         for IssuerInfo { name, key } in issuers {
             let name = printable(name);

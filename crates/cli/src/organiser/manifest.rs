@@ -134,7 +134,7 @@ impl Plan {
         let members: u32 = (roll_len / slot_len).try_into()?;
         let late_members = self.late_members.unwrap_or((members / 100).max(LEAST_CHANGES));
         let reissues = self.reissues.unwrap_or((members / 10).max(LEAST_CHANGES));
-        Ok((members, Issuing { issuers, late_members, reissues }))
+        Ok((members, Issuing { issuers, late_members, reissues, paper: 0 }))
     }
 
     fn assemble(
@@ -187,7 +187,15 @@ impl Plan {
             given(&self.latest_cutoff)?.unwrap_or(cutoff_ms + LONGEST_EXTENSION_MS);
         let tolerance_ms = self.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
         let auto_extend_ms = self.auto_extend.as_deref().map_or(Ok(0), duration)?;
-        Ok(Times { deal_by_ms, open_ms, cutoff_ms, tolerance_ms, latest_cutoff_ms, auto_extend_ms })
+        Ok(Times {
+            deal_by_ms,
+            open_ms,
+            cutoff_ms,
+            tolerance_ms,
+            latest_cutoff_ms,
+            auto_extend_ms,
+            reveal_ms: 0,
+        })
     }
 }
 
@@ -200,14 +208,10 @@ fn deal_by(now_ms: u64, open_ms: u64) -> u64 {
 impl Asked {
     fn question(self, languages: &[String]) -> Result<Question> {
         let name = &*self.title;
-        ensure!(
-            self.seats.is_none() || self.rank_up_to.is_some(),
-            "{name:?} has seats, so it needs rank_up_to"
-        );
         let kind = match (self.choose_up_to, self.rank_up_to) {
             (None | Some(1), None) => Kind::One,
             (Some(max), None) => Kind::UpTo { max },
-            (None, Some(max)) => Kind::Ranked { max, seats: self.seats },
+            (None, Some(max)) => Kind::Ranked { max },
             (Some(_), Some(_)) => bail!("{name:?} has both choose_up_to and rank_up_to"),
         };
         let sort = |text| sorted(text, languages);
@@ -219,6 +223,7 @@ impl Asked {
             description: self.description.map(sort),
             options,
             kind,
+            rule: self.seats.map(parmix_protocol::outcome::Rule::seats),
         })
     }
 }

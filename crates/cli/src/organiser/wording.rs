@@ -22,12 +22,10 @@ impl fmt::Display for Wording<'_> {
             let how = match question.kind {
                 Kind::One => "choose one".into(),
                 Kind::UpTo { max } => format!("choose up to {max}"),
-                Kind::Ranked { max, seats: None } => format!("rank up to {max}"),
-                Kind::Ranked { max, seats: Some(seats) } => {
-                    format!("rank up to {max}, to elect {seats}")
-                }
+                Kind::Ranked { max } => format!("rank up to {max}"),
             };
-            writeln!(f, "  Question {number} ({how})")?;
+            let seats = question.seats().map(|seats| format!(", to elect {seats}"));
+            writeln!(f, "  Question {number} ({how}{})", seats.unwrap_or_default())?;
             write_titled(f, "    ", &question.title, question.description.as_ref())?;
             for (number, option) in (1..).zip(&question.options) {
                 let label = format!("    {number:>3}  ");

@@ -16,7 +16,7 @@ pub(super) fn honest() -> Vec<Case> {
     one.submit_among(&[p.issue(11, 0, 1), one.submission_at(11, 0, &[2])]);
     one.post([p.issue(12, 0, 0), p.revoke(12, 0, 1), p.issue(15, 0, 0), p.issue(14, 0, 0)]);
     one.submit(&[one.submission_at(15, 0, &[1])]).post([p.revoke(14, 0, 1)]);
-    one.changes = Some(Changes { reissued: vec![3], added: 2, revoked: 2, inputs: 2 });
+    one.changes = Some(Changes { reissued: vec![3], added: 2, revoked: 2, inputs: 2, on_paper: 0 });
 
     // Member 12 is revoked by one issuer and still votes. Slot 15 gets one key, and so no member.
     let mut two = Play::new(Plan::TWO_ISSUERS);
@@ -30,11 +30,13 @@ pub(super) fn honest() -> Vec<Case> {
     two.post([p.issue(14, 1, 0), p.issue(15, 0, 0), p.issue(14, 0, 0), p.issue(14, 1, 1)]);
     let voters = [(11, [0, 1]), (12, [0, 0]), (14, [1, 2])];
     two.submit(&voters.map(|(member, versions)| two.submission_at(member, 0, &versions)));
-    two.changes = Some(Changes { reissued: vec![0, 2], added: 1, revoked: 1, inputs: 2 });
+    two.changes =
+        Some(Changes { reissued: vec![0, 2], added: 1, revoked: 1, inputs: 2, on_paper: 0 });
 
     let mut aborted = Play::new(Plan::TWO_ISSUERS);
     aborted.post([p.revoke(3, 1, 0)]).abort(0..4);
-    aborted.changes = Some(Changes { reissued: vec![0, 0], added: 0, revoked: 0, inputs: 0 });
+    aborted.changes =
+        Some(Changes { reissued: vec![0, 0], added: 0, revoked: 0, inputs: 0, on_paper: 0 });
     vec![
         Case::valid("two-issuers", Play::new(Plan::TWO_ISSUERS).finish().files()),
         Case::valid("changes-by-one-issuer", one.finish().files()),
@@ -53,7 +55,8 @@ pub(super) fn forged() -> Vec<Case> {
     cases.push(Case::refused("entry", "change-after-the-seal", "closed", late));
     play.open().post([p.issue(11, 0, 0)]).finish();
     cases.push(Case::refused("result", "changes-left-out", "changes", play.files()));
-    play.changes = Some(Changes { reissued: vec![1], added: 0, revoked: 0, inputs: 1 });
+    play.changes =
+        Some(Changes { reissued: vec![1], added: 0, revoked: 0, inputs: 1, on_paper: 0 });
     cases.push(Case::refused("result", "changes-miscounted", "changes", play.files()));
     cases
 }

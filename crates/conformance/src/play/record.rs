@@ -4,8 +4,9 @@ use bytes::Bytes;
 use parmix_protocol::{
     Entry, Invalid, Receipt, State, anonymity,
     chain::Finality,
-    result::Blame,
+    outcome::Declaration,
     result::{AbortReason, AbortRequest, Outcome, RoundResult, TrackResult},
+    result::{Blame, electorate},
     tally::Tally,
 };
 use parmix_record::folder;
@@ -54,7 +55,16 @@ impl Play {
                 }
             }
         };
+        let manifest = self.round().manifest();
+        let entitled = electorate(manifest.members, self.changes.as_ref()).into();
+        let declarations = match &outcome {
+            Outcome::Published { tally, .. } => {
+                Declaration::all(None, &manifest.form.questions, tally, entitled)
+            }
+            Outcome::Aborted { .. } => Vec::new(),
+        };
         RoundResult {
+            declarations,
             round: self.round().id(),
             inputs,
             outcome,

@@ -143,6 +143,7 @@ impl Shape {
             min_inputs: 1,
             strict_secrecy: self.strict_secrecy,
             auto_extend_s: 0.0,
+            reveal_s: 0.0,
             give_up_s: self.give_up_s,
             clients: if self.browsers { Clients::Browsers } else { Clients::Library },
             round_trip_ms: self.round_trip_ms,

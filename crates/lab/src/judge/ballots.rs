@@ -109,7 +109,7 @@ impl Ballots {
         found.note_if(self.has_input(member), 2, "a slot changed after it was used", case);
         match change.action {
             Action::Issue(_) => self.replaced.insert((member, change.version)),
-            Action::Revoke => self.revoked.insert(member),
+            Action::Revoke | Action::Paper => self.revoked.insert(member),
         };
     }
 
@@ -185,7 +185,7 @@ impl Ballots {
             }
             Reason::Closed => was_closed,
             Reason::Replaced => self.replaced.contains(&(valid.member, valid.version)),
-            Reason::Revoked => self.revoked.contains(&valid.member),
+            Reason::Revoked | Reason::OnPaper => self.revoked.contains(&valid.member),
             _ => false,
         };
         found.note_if(!is_true, 1, "a valid submission was refused for a false reason", case);

@@ -47,6 +47,9 @@ pub struct Round {
     /// The most by which servers may extend the cutoff by themselves.
     #[serde(default)]
     pub auto_extend_s: f64,
+    /// The embargo, from the cutoff.
+    #[serde(default)]
+    pub reveal_s: f64,
     /// How long after the cutoff the rehearsal waits for an outcome.
     #[serde(default = "default_give_up_s")]
     pub give_up_s: f64,
@@ -162,6 +165,11 @@ impl Round {
         (self.auto_extend_s * 1000.0).round() as u64
     }
 
+    /// The embargo in milliseconds, from the cutoff.
+    pub fn reveal_ms(&self) -> u64 {
+        (self.reveal_s * 1000.0).round() as u64
+    }
+
     /// Whether browsers send the requests, and so whether the nodes serve TLS.
     pub fn has_browsers(&self) -> bool {
         self.clients == Clients::Browsers
@@ -174,7 +182,7 @@ impl Round {
 
     /// How long after the manifest's cutoff the rehearsal waits for an outcome.
     pub fn give_up(&self) -> Duration {
-        Duration::from_secs_f64(self.auto_extend_s + self.give_up_s)
+        Duration::from_secs_f64(self.auto_extend_s.max(self.reveal_s) + self.give_up_s)
     }
 
     pub(super) fn check(&self) -> Result<()> {
@@ -186,6 +194,7 @@ impl Round {
             (0.0..=3600.0).contains(&self.auto_extend_s),
             "auto_extend_s must be from 0 to 3600"
         );
+        ensure!((0.0..=7_776_000.0).contains(&self.reveal_s), "reveal_s must be from 0 to 90 days");
         ensure!((0.0..YEAR_S).contains(&self.think_s), "think_s must be from 0 to a year");
         ensure!((0.0..60e3).contains(&self.round_trip_ms), "round_trip_ms must be under a minute");
         if let Some(Wording { nodes, questions, .. }) = &self.wording {

@@ -44,6 +44,8 @@ pub struct Scenario {
     pub partition: Option<Partition>,
     /// The most by which servers may extend the cutoff by themselves.
     pub auto_extend_ms: u64,
+    /// How long after the cutoff the embargo ends.
+    pub embargo_ms: Option<u64>,
     pub min_inputs: u32,
     pub strict_secrecy: bool,
     /// With comments apart, the form also has a question.
@@ -231,6 +233,7 @@ impl Scenario {
             eager_checker: None,
             partition: None,
             auto_extend_ms: 0,
+            embargo_ms: None,
             min_inputs: 1,
             strict_secrecy: false,
             comments: Comments::Together,

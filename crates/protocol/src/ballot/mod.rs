@@ -7,6 +7,7 @@
 
 mod bits;
 mod choice;
+pub(crate) mod rule;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -14,7 +15,10 @@ mod track;
 use parmix_crypto::encoding::{self, BYTES_PER_POINT};
 use serde::{Deserialize, Serialize};
 
-use self::bits::{BitReader, BitWriter};
+use self::{
+    bits::{BitReader, BitWriter},
+    rule::{Decides, Rule, RuleError},
+};
 pub use self::{
     choice::Choice,
     track::{Comments, Track},
@@ -29,6 +33,9 @@ pub const MAX_WIDTH: usize = 64;
 pub const MAX_OPTIONS: usize = 1000;
 
 /// How a question is answered. Any question may also be left blank.
+///
+/// Code that depends on the kind matches it with no catch-all arm, so that a new kind does not compile until it is
+/// encoded, counted, declared and shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Kind {
@@ -43,9 +50,6 @@ pub enum Kind {
     Ranked {
         /// The most options that may be ranked.
         max: u16,
-        /// How many options are elected. Without it the result names no winners.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        seats: Option<u16>,
     },
 }
 
@@ -54,15 +58,7 @@ impl Kind {
     pub fn max(self) -> usize {
         match self {
             Self::One => 1,
-            Self::UpTo { max } | Self::Ranked { max, .. } => max.into(),
-        }
-    }
-
-    /// How many options a ranked question elects, if it says so.
-    pub fn seats(self) -> Option<usize> {
-        match self {
-            Self::Ranked { seats, .. } => seats.map(usize::from),
-            Self::One | Self::UpTo { .. } => None,
+            Self::UpTo { max } | Self::Ranked { max } => max.into(),
         }
     }
 }
@@ -81,6 +77,9 @@ pub struct Question {
     pub options: Vec<Choice>,
     /// How it is answered.
     pub kind: Kind,
+    /// How its outcome is declared. Without a rule, the result gives its counts alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule: Option<Rule>,
 }
 
 /// What a round asks. With no questions it is a message board.
@@ -116,8 +115,8 @@ pub enum FormError {
     Options { question: usize, options: usize },
     #[error("question {number} allows {max} choices; allow from 1 to its {options} options", number = .question + 1)]
     Max { question: usize, max: usize, options: usize },
-    #[error("question {number} has {seats} seats; give it at least 1 and fewer than its options", number = .question + 1)]
-    Seats { question: usize, seats: usize },
+    #[error("question {number}: {why}", number = .question + 1)]
+    Rule { question: usize, why: RuleError },
     #[error(
         "a ballot takes {0} points, and the limit is {MAX_WIDTH}; shorten the comment or ask less"
     )]
@@ -155,7 +154,7 @@ impl Form {
         {
             return Err(FormError::NothingApart);
         }
-        for (question, Question { options, kind, .. }) in self.questions.iter().enumerate() {
+        for (question, Question { options, kind, rule, .. }) in self.questions.iter().enumerate() {
             let (options, max) = (options.len(), kind.max());
             if !(1..=MAX_OPTIONS).contains(&options) {
                 return Err(FormError::Options { question, options });
@@ -163,8 +162,8 @@ impl Form {
             if !(1..=options).contains(&max) {
                 return Err(FormError::Max { question, max, options });
             }
-            if let Some(seats) = kind.seats().filter(|seats| !(1..options).contains(seats)) {
-                return Err(FormError::Seats { question, seats });
+            if let Some(rule) = rule {
+                rule.check(*kind, options).map_err(|why| FormError::Rule { question, why })?;
             }
         }
         match self.width() {
@@ -277,14 +276,22 @@ fn points_for(questions: &[Question], comment_bytes: u16) -> usize {
 }
 
 impl Question {
-    /// A question with no descriptions.
+    /// A question with no descriptions and no rule.
     pub fn new(
         title: impl Into<Text>,
         options: impl IntoIterator<Item: Into<Choice>>,
         kind: Kind,
     ) -> Self {
         let options = options.into_iter().map(Into::into).collect();
-        Self { title: title.into(), description: None, options, kind }
+        Self { title: title.into(), description: None, options, kind, rule: None }
+    }
+
+    /// How many options it elects, if it is an election.
+    pub fn seats(&self) -> Option<usize> {
+        match self.rule?.decides {
+            Decides::Seats(seats) => Some(seats.into()),
+            Decides::Motion(_) => None,
+        }
     }
 
     /// A slot holds an option's number plus one, or zero when it is unused.
@@ -294,8 +301,10 @@ impl Question {
 
     /// A set takes one bit an option whenever that is no longer than its slots.
     fn is_bitmap(&self) -> bool {
-        matches!(self.kind, Kind::UpTo { .. })
-            && self.options.len() <= self.kind.max() * self.slot_bits()
+        match self.kind {
+            Kind::UpTo { .. } => self.options.len() <= self.kind.max() * self.slot_bits(),
+            Kind::One | Kind::Ranked { .. } => false,
+        }
     }
 
     fn bits(&self) -> usize {
@@ -314,10 +323,10 @@ impl Question {
                 return Err(BallotError::Repeated { question, option });
             }
         }
-        if matches!(self.kind, Kind::UpTo { .. }) && !answer.is_sorted() {
-            return Err(BallotError::Unsorted { question });
+        match self.kind {
+            Kind::UpTo { .. } if !answer.is_sorted() => Err(BallotError::Unsorted { question }),
+            Kind::One | Kind::UpTo { .. } | Kind::Ranked { .. } => Ok(()),
         }
-        Ok(())
     }
 
     fn write(&self, answer: &[u16], bits: &mut BitWriter) {

@@ -19,8 +19,7 @@ fn any_answered_question() -> impl Strategy<Value = (Question, Vec<u16>)> {
     (1..40u16).prop_flat_map(|options| {
         let order = Just((0..options).collect::<Vec<_>>()).prop_shuffle();
         (0..3, 1..=options, 0..=options, order).prop_map(move |(kind, max, chosen, mut answer)| {
-            let kind =
-                [Kind::One, Kind::UpTo { max }, Kind::Ranked { max, seats: None }][kind as usize];
+            let kind = [Kind::One, Kind::UpTo { max }, Kind::Ranked { max }][kind as usize];
             answer.truncate(kind.max().min(chosen.into()));
             if matches!(kind, Kind::UpTo { .. }) {
                 answer.sort_unstable();
@@ -59,7 +58,7 @@ fn every_ballot_of_a_small_form_has_exactly_one_plaintext() {
     let questions = vec![
         question(2, Kind::One),
         question(3, Kind::UpTo { max: 2 }),
-        question(3, Kind::Ranked { max: 2, seats: None }),
+        question(3, Kind::Ranked { max: 2 }),
         question(9, Kind::UpTo { max: 1 }),
     ];
     let form = Form { questions, comment_bytes: 0, comments: Comments::Together };
@@ -104,11 +103,14 @@ fn unusable_forms_are_refused_with_the_reason() {
     assert_eq!(check(vec![question(0, Kind::One)], 0), Err(Options { question: 0, options: 0 }));
     for max in [0, 3] {
         let refusal = Max { question: 0, max: max.into(), options: 2 };
-        assert_eq!(check(vec![question(2, Kind::Ranked { max, seats: None })], 0), Err(refusal));
+        assert_eq!(check(vec![question(2, Kind::Ranked { max })], 0), Err(refusal));
     }
-    let electing = |seats| check(vec![question(3, Kind::Ranked { max: 3, seats: Some(seats) })], 0);
-    let refusal = |seats| Err(Seats { question: 0, seats });
-    assert_eq!([0, 1, 2, 3].map(electing), [refusal(0), Ok(()), Ok(()), refusal(3)]);
+    let electing = |seats| {
+        let rule = Some(rule::Rule::seats(seats));
+        check(vec![Question { rule, ..question(3, Kind::Ranked { max: 3 }) }], 0)
+    };
+    let refusal = || Err(Rule { question: 0, why: RuleError::Seats });
+    assert_eq!([0, 1, 2, 3].map(electing), [refusal(), Ok(()), Ok(()), refusal()]);
     assert_eq!(check(vec![], 1919), Ok(()));
     assert_eq!(check(vec![], 1920), Err(TooWide(65)));
 }

@@ -2,7 +2,9 @@
 //!
 //! A member's place on the roll is a *slot*. It has a *half* for each issuer: a key, and a version that counts
 //! the keys that the issuer has given it on the board. Versions only rise, and a version's key never changes.
-//! So a submission that is authentic, replaced or revoked stays so, whatever blocks follow.
+//! So a submission that is authentic, replaced, revoked or voided for paper stays so, whatever blocks follow.
+
+use std::ops::Range;
 
 use parmix_crypto::{Digest, MemberId, sign::VerifyingKey};
 use rpds::HashTrieMapSync;
@@ -11,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Place;
 use crate::{
     Action, Change, Invalid, IssuerId, MAX_VERSION, Reason, Round, SignedChange, Submission,
-    manifest::MAX_ISSUERS,
+    manifest::{MAX_ISSUERS, is_zero},
 };
 
 /// The slots that have changed. The maps are persistent, so that a draft or a snapshot copies none of them.
@@ -22,9 +24,11 @@ pub struct Credentials {
     /// The roll's members, and the late ones that the manifest allows.
     slot_count: u32,
     most_reissues: u32,
+    most_marks: u32,
     slots: HashTrieMapSync<MemberId, [Half; MAX_ISSUERS]>,
     places: HashTrieMapSync<Digest, Place>,
     reissued: [u32; MAX_ISSUERS],
+    marked: [u32; MAX_ISSUERS],
     added: u32,
     revoked: u32,
     inputs: u32,
@@ -36,6 +40,7 @@ pub struct Half {
     /// The keys of versions 1 and up. That of version 0 is on the roll, and a late member has none.
     keys: Vec<VerifyingKey>,
     is_revoked: bool,
+    is_marked: bool,
 }
 
 /// How much the issuers changed the roll.
@@ -49,9 +54,21 @@ pub struct Changes {
     pub revoked: u32,
     /// The inputs that were signed with a reissued or an added key.
     pub inputs: u32,
+    /// The members whom an issuer marked as voting on paper.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub on_paper: u32,
 }
 
-static UNCHANGED: Half = Half { keys: Vec::new(), is_revoked: false };
+/// The members in some part of the roll.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Electorate {
+    /// Those who are entitled to vote: the roll's and the late ones, less those revoked.
+    pub entitled: u32,
+    /// Those among them who are marked as voting on paper.
+    pub on_paper: u32,
+}
+
+static UNCHANGED: Half = Half { keys: Vec::new(), is_revoked: false, is_marked: false };
 
 impl Half {
     /// Its version.
@@ -62,6 +79,11 @@ impl Half {
     /// Whether its issuer has revoked it.
     pub fn is_revoked(&self) -> bool {
         self.is_revoked
+    }
+
+    /// Whether its issuer has marked the slot as voting on paper.
+    pub fn is_marked(&self) -> bool {
+        self.is_marked
     }
 
     /// The key of a version above 0, if the half has reached it.
@@ -78,9 +100,11 @@ impl Credentials {
             members,
             slot_count: members + issuing.late_members,
             most_reissues: issuing.reissues,
+            most_marks: issuing.paper,
             slots: HashTrieMapSync::new_sync(),
             places: HashTrieMapSync::new_sync(),
             reissued: [0; MAX_ISSUERS],
+            marked: [0; MAX_ISSUERS],
             added: 0,
             revoked: 0,
             inputs: 0,
@@ -103,7 +127,32 @@ impl Credentials {
     pub fn changes(&self) -> Option<Changes> {
         let &Self { added, revoked, inputs, .. } = self;
         let reissued = self.reissued.into_iter().take(self.issuers).collect();
-        (!self.places.is_empty()).then_some(Changes { reissued, added, revoked, inputs })
+        let on_paper = self.marked.iter().sum();
+        (!self.places.is_empty()).then_some(Changes { reissued, added, revoked, inputs, on_paper })
+    }
+
+    /// The members in these ranges of slots. A late slot holds one only once every issuer has given it a key.
+    pub fn electorate_in(&self, ranges: &[Range<u32>]) -> Electorate {
+        let mut electorate = Electorate::default();
+        for range in ranges {
+            electorate.entitled += range.end.min(self.members).saturating_sub(range.start);
+        }
+        for &member in self.slots.keys() {
+            if !ranges.iter().any(|range| range.contains(&member.0)) {
+                continue;
+            }
+            electorate.entitled += u32::from(member.0 >= self.members && self.is_filled(member));
+            // A half is revoked only once it has a key, so a revoked slot has been counted.
+            electorate.entitled -= u32::from(self.halves(member).all(Half::is_revoked));
+            electorate.on_paper += u32::from(self.is_on_paper(member));
+        }
+        electorate
+    }
+
+    /// The members of the whole round.
+    pub fn electorate(&self) -> Electorate {
+        let entitled = self.members + self.added - self.revoked;
+        Electorate { entitled, on_paper: self.marked.iter().sum() }
     }
 
     /// Whether a submission names a version that its slot may yet reach. It cannot be checked until then.
@@ -129,7 +178,9 @@ impl Credentials {
     pub(super) fn admits(&self, submission: &Submission) -> Result<(), Invalid> {
         self.knows(submission)?;
         let halves = self.halves(submission.member());
-        if halves.clone().all(Half::is_revoked) {
+        if self.is_on_paper(submission.member()) {
+            Err(Reason::OnPaper.into())
+        } else if halves.clone().all(Half::is_revoked) {
             Err(Reason::Revoked.into())
         } else if halves.zip(submission.versions()).any(|(half, &named)| named < half.version()) {
             Err(Reason::Replaced.into())
@@ -142,10 +193,16 @@ impl Credentials {
     pub(super) fn allows(&self, change: &Change) -> Result<(), Invalid> {
         let &Change { member, issuer, version, action } = change;
         let half = self.halves(member).nth(issuer.index()).ok_or(Reason::BadSignature)?;
-        let (has_key, issues) = (self.can_have_key(member, version), action != Action::Revoke);
+        let has_key = self.can_have_key(member, version);
+        let (issues, marks) = (matches!(action, Action::Issue(_)), action == Action::Paper);
         let is_spent = self.reissued.get(issuer.index()).is_none_or(|&it| it >= self.most_reissues);
+        let marks_are_spent =
+            self.marked.get(issuer.index()).is_none_or(|&it| it >= self.most_marks);
         if member.0 >= self.slot_count || !(has_key || issues) {
             Err(Reason::NotOnRoll.into())
+        } else if self.is_on_paper(member) {
+            // The paper may be in the member's hands. A new code would be a second vote.
+            Err(Reason::OnPaper.into())
         } else if version > half.version() {
             Err(Invalid::Early)
         } else if half.is_revoked {
@@ -154,6 +211,11 @@ impl Credentials {
             Err(Reason::Replaced.into())
         } else if issues && has_key && (is_spent || version == MAX_VERSION) {
             Err(Reason::TooManyReissues.into())
+        } else if marks && marks_are_spent {
+            Err(Reason::TooManyMarks.into())
+        } else if marks && !self.is_filled(member) {
+            // One issuer alone must not turn a spare slot into a paper ballot. The other may yet add the member.
+            Err(Invalid::Early)
         } else {
             Ok(())
         }
@@ -168,11 +230,16 @@ impl Credentials {
             match action {
                 Action::Issue(key) => half.keys.push(key),
                 Action::Revoke => half.is_revoked = true,
+                Action::Paper => half.is_marked = true,
             }
         }
         let mut halves = slot.iter().take(self.issuers);
         if action == Action::Revoke {
             self.revoked += u32::from(halves.all(Half::is_revoked));
+        } else if action == Action::Paper {
+            if let Some(marked) = self.marked.get_mut(issuer) {
+                *marked += 1;
+            }
         } else if !self.can_have_key(member, version) {
             self.added += u32::from(halves.all(|half| half.version() > 0));
         } else if let Some(reissued) = self.reissued.get_mut(issuer) {
@@ -184,6 +251,15 @@ impl Credentials {
 
     pub(super) fn count_input(&mut self, submission: &Submission) {
         self.inputs += u32::from(submission.versions().iter().any(|&version| version > 0));
+    }
+
+    fn is_on_paper(&self, member: MemberId) -> bool {
+        self.halves(member).any(Half::is_marked)
+    }
+
+    /// Whether a slot is on the roll, or every issuer has added it.
+    fn is_filled(&self, member: MemberId) -> bool {
+        member.0 < self.members || self.halves(member).all(|half| half.version() > 0)
     }
 
     /// Whether any board could give this slot a key at this version.

@@ -41,10 +41,11 @@ pub struct Mix {
     confirmations: BTreeMap<Digest, BTreeSet<ServerId>>,
     questions_were_mixed: bool,
     answers_were_published: bool,
+    is_embargoed: bool,
 }
 
-/// Proof that a batch may be decrypted: every batch of its track has had its last shuffle and, with
-/// `strict_secrecy`, enough servers have confirmed that mix. It is the only way to learn what to decrypt,
+/// Proof that a batch may be decrypted: every batch of its track has had its last shuffle, no embargo
+/// is left and, with `strict_secrecy`, enough servers have confirmed that mix. It is the only way to learn what to decrypt,
 /// and only the state machine can make one.
 #[derive(Clone, Copy)]
 pub struct AcceptedMix<'a> {
@@ -92,6 +93,7 @@ impl Mix {
             confirmations: BTreeMap::new(),
             questions_were_mixed: false,
             answers_were_published: false,
+            is_embargoed: true,
         }
     }
 

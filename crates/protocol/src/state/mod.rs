@@ -15,7 +15,7 @@ mod progress;
 use std::sync::Arc;
 
 pub use blame::{Blamed, Evidence};
-pub use credentials::{Changes, Credentials, Half};
+pub use credentials::{Changes, Credentials, Electorate, Half};
 use inputs::Added;
 pub use inputs::Inputs;
 pub use keygen::Keygen;

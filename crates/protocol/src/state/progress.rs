@@ -32,6 +32,8 @@ pub enum Stage {
     Sealed,
     /// Batches are being shuffled.
     Mixing,
+    /// Every shuffle of the questions is accepted, and nothing is decrypted until the embargo ends.
+    Embargoed,
     /// Every shuffle of the questions is accepted.
     Decrypting,
     /// With comments apart: the answers are published, and the comments are being mixed and decrypted.
@@ -40,6 +42,13 @@ pub enum Stage {
     Published,
     /// The round ended undecrypted.
     Aborted,
+}
+
+impl Stage {
+    /// Whether the servers are at work on the result. An embargo can keep them idle for days.
+    pub fn is_busy(self) -> bool {
+        (Self::Sealed..Self::Published).contains(&self) && self != Self::Embargoed
+    }
 }
 
 /// The fixed set of inputs.
@@ -116,8 +125,9 @@ impl Progress {
             (Some(_), _) => Stage::Aborted,
             _ if self.reopened.is_some() => Stage::Published,
             _ if self.answers.is_some() => Stage::AnswersPublished,
-            (None, Some(mix)) if mix.questions_were_mixed() => Stage::Decrypting,
-            (None, Some(_)) => Stage::Mixing,
+            (None, Some(mix)) if !mix.questions_were_mixed() => Stage::Mixing,
+            (None, Some(_)) if self.is_embargoed() => Stage::Embargoed,
+            (None, Some(_)) => Stage::Decrypting,
             _ if self.seal.is_some() => Stage::Sealed,
             _ if self.key_place.is_none() => Stage::KeyGeneration,
             _ if self.passed_ms < self.round.manifest().times.open_ms => Stage::Ready,
@@ -133,8 +143,14 @@ impl Progress {
     /// The first deadline not yet reached.
     pub fn next_deadline_ms(&self) -> Option<u64> {
         let times = Times { cutoff_ms: self.cutoff_ms(), ..self.round.manifest().times };
-        let mut deadlines = times.deadlines().into_iter();
+        // An extension may have moved the cutoff past the embargo. The seal then ends that too.
+        let mut deadlines = times.deadlines().into_iter().chain([times.reveal_ms]);
         deadlines.find(|&deadline| deadline > self.passed_ms).filter(|_| self.ending.is_none())
+    }
+
+    /// Whether the round has an embargo, and no block has reached its end.
+    pub fn is_embargoed(&self) -> bool {
+        self.passed_ms < self.round.manifest().times.reveal_ms
     }
 
     /// The cutoff: the manifest's, or that of the last extension.
@@ -275,8 +291,18 @@ impl Progress {
             return;
         }
         self.keygen.advance(&self.round, self.passed_ms);
-        if self.passed_ms == self.cutoff_ms() {
+        if self.passed_ms >= self.cutoff_ms() {
             self.seal.get_or_insert(Seal { root: parent, inputs: self.inputs });
+        }
+        self.lift_embargo_if_over();
+    }
+
+    /// A mix begins under embargo, and only a block's time lifts it. Voters check that time by their own clocks.
+    fn lift_embargo_if_over(&mut self) {
+        if !self.is_embargoed()
+            && let Some(mix) = &mut self.mix
+        {
+            mix.lift_embargo();
         }
     }
 
@@ -379,6 +405,7 @@ impl Progress {
             let shares: Vec<_> = self.coin_shares.values().cloned().collect();
             let coin = coin::open(&keys, &shares).expect("T+1 checked shares of distinct servers");
             self.mix = Some(Mix::new(self.round.clone(), &keys, coin, seal.inputs));
+            self.lift_embargo_if_over();
         }
         Ok(())
     }
@@ -399,7 +426,7 @@ impl Progress {
         if reason.len() > MAX_REASON_BYTES {
             return Err(Invalid::Malformed);
         }
-        if self.stage() >= Stage::Decrypting {
+        if self.stage() >= Stage::Embargoed {
             return Err(Invalid::TooLateToAbort);
         }
         // A server that asked to abort earlier must still be able to ask again for too few inputs.

@@ -26,6 +26,7 @@ pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";
 const RETIRED: &str = "retired";
 const REMOVED: &str = "removed";
+const ENDED: &str = "ended.json";
 const CONSENT: &str = "consent.json";
 
 /// Where a node keeps one round.
@@ -220,6 +221,20 @@ impl RoundFolder {
     /// That consent, if there is one that can be read.
     pub fn kept_consent(&self) -> Result<Option<Signed<Consent>>, FolderError> {
         let bytes = read_if_there(&self.dir.join(CONSENT))?;
+        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    }
+
+    /// When this node first saw the round end in block `height`. If it has not before, that is `now_ms`.
+    pub fn note_ending(&self, height: u64, now_ms: u64) -> Result<u64, FolderError> {
+        if let Some((_, at_ms)) = self.ending()?.filter(|&(noted, _)| noted == height) {
+            return Ok(at_ms);
+        }
+        write_json(&self.dir.join(ENDED), &(height, now_ms)).map(|()| now_ms)
+    }
+
+    /// The height and the time of the last ending that was noted.
+    pub fn ending(&self) -> Result<Option<(u64, u64)>, FolderError> {
+        let bytes = read_if_there(&self.dir.join(ENDED))?;
         Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 

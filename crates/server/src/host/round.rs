@@ -223,15 +223,25 @@ impl Drop for RunningRound {
     }
 }
 
-/// Destroys the secret of a round that has ended, a week after its latest cutoff. Until then the secret may be
-/// needed to compute a lost part of the record again, or for a remix.
+/// Destroys the secret of a round that has ended, a week after its latest cutoff or its last publication,
+/// whichever is later. Until then the secret may be needed to compute a lost part of the record again, or for a remix.
 async fn retire_in_time(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error> {
-    let due_ms = node.round().manifest().times.latest_cutoff_ms + KEPT_AFTER_CUTOFF_MS;
+    let latest_cutoff_ms = node.round().manifest().times.latest_cutoff_ms;
+    let (mut noted_height, mut due_ms) = (None, u64::MAX);
     // A node that has just started needs a moment to hear of a remix, or of a blob that others lack.
     let mut calm_s = 0;
     while calm_s < CALM_BEFORE_RETIRING_S || node.clock.now_ms() < due_ms {
         tokio::time::sleep(Duration::from_secs(1)).await;
         calm_s = if may_retire(&node) { calm_s + 1 } else { 0 };
+        let end_height = node.ledger.snapshot().progress.end_height();
+        if let Some(height) = end_height.filter(|_| end_height != noted_height) {
+            // The node's own clock dates a publication, since a block's time is only its leader's word. If that
+            // cannot be saved, a restart merely begins the week again.
+            let (folder, now_ms) = (folder.clone(), node.clock.now_ms());
+            let ended_ms = spawn_blocking(move || folder.note_ending(height, now_ms)).await?;
+            due_ms = latest_cutoff_ms.max(ended_ms.unwrap_or(now_ms)) + KEPT_AFTER_CUTOFF_MS;
+            noted_height = end_height;
+        }
     }
     if spawn_blocking(move || folder.retire()).await?? {
         tracing::info!("retired: the round secret is destroyed; now destroy the key of its backup");

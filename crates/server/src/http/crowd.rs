@@ -24,7 +24,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{TryStreamExt, stream};
-use parmix_protocol::Stage;
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep_until},
@@ -208,7 +207,7 @@ impl Api {
     }
 
     fn is_mixing(&self) -> bool {
-        (Stage::Sealed..Stage::Published).contains(&self.node.ledger.snapshot().progress.stage())
+        self.node.ledger.snapshot().progress.stage().is_busy()
     }
 }
 

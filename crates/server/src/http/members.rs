@@ -42,8 +42,13 @@ pub(super) async fn member(
         Voting::Open
     };
     let halves = progress.credentials().halves(MemberId(member));
-    let halves =
-        halves.map(|it| HalfState { version: it.version(), revoked: it.is_revoked() }).collect();
+    let halves = halves
+        .map(|it| HalfState {
+            version: it.version(),
+            revoked: it.is_revoked(),
+            paper: it.is_marked(),
+        })
+        .collect();
     let answer = NoBallot { voting, halves, now_ms, extension: node.ledger.extension() };
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
 }

@@ -100,18 +100,20 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
     let taken_over = accepted.iter().filter(|step| step.accepted != step.first_choice).count();
     let spare = manifest.node_count() - node.round().committee().quorum();
     let free = node.files.free_bytes().unwrap_or(0);
+    let reveal_ms = if status.stage >= Stage::Embargoed { manifest.times.reveal_ms } else { 0 };
+    let due_ms = status.cutoff_ms.max(reveal_ms);
     let flag = |is: bool| f64::from(is);
     let gauges = [
         ("ready", "1 while /readyz says that the node is healthy", flag(status.ready)),
         (
             "phase",
-            "From 0, key generation, to 6, published, or 7, aborted",
+            "From 0, key generation, to 8, published, or 9, aborted",
             status.stage as u8 as f64,
         ),
         (
             "mixing",
-            "1 from the seal to the ending",
-            flag((Stage::Sealed..Stage::Published).contains(&status.stage)),
+            "1 from the seal to the ending, but not while an embargo holds the round",
+            flag(status.stage.is_busy()),
         ),
         ("waiting", "1 while the round cannot go on", flag(status.waiting.is_some())),
         (
@@ -142,6 +144,11 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
         ),
         ("clock_seconds", "This node's clock", status.now_ms as f64 / 1e3),
         ("cutoff_seconds", "The round's cutoff", status.cutoff_ms as f64 / 1e3),
+        (
+            "work_due_seconds",
+            "The cutoff, or after the mix the end of any embargo",
+            due_ms as f64 / 1e3,
+        ),
         ("disk_free_bytes", "Room for data", free as f64),
         ("peak_memory_bytes", "The most memory held", status.usage.peak_rss_bytes as f64),
     ];

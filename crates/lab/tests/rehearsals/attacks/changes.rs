@@ -57,7 +57,7 @@ fn of_a_ballot_and_a_change_that_race_exactly_one_wins_while_nodes_die_and_the_r
         }
     });
 
-    let mut expected = Changes { reissued: vec![0], added: 0, revoked: 0, inputs: 0 };
+    let mut expected = Changes { reissued: vec![0], added: 0, revoked: 0, inputs: 0, on_paper: 0 };
     for (done, (member, (receipt, is_changed))) in finished.into_iter().enumerate() {
         match done {
             100 => nodes.kill(0),

@@ -113,6 +113,9 @@ fn a_week_after_its_latest_cutoff_an_ended_round_loses_its_secret_and_no_other_d
     let secret_of =
         |round: &Round, node| Folder::new(nodes.path(node)).round(round.id()).has_secret();
     assert!((0..SERVERS).all(|node| secret_of(&nodes.stage.round, node)));
+    for node in 0..SERVERS {
+        eventually("the ending was noted", || nodes.round_folder(node).ending().unwrap());
+    }
     nodes.set_clocks(27 * HOUR_MS + KEPT_AFTER_CUTOFF_MS);
     for node in 0..SERVERS {
         eventually("the secret was destroyed", || {

@@ -77,6 +77,7 @@ impl Setup {
                 tolerance_ms: TOLERANCE_MS,
                 latest_cutoff_ms: EPOCH_MS + 10 * CUTOFF_MS,
                 auto_extend_ms: scenario.auto_extend_ms,
+                reveal_ms: scenario.embargo_ms.map_or(0, |ms| EPOCH_MS + CUTOFF_MS + ms),
             },
             assumed_known: 0,
             min_inputs: scenario.min_inputs,

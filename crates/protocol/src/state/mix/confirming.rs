@@ -1,7 +1,7 @@
 //! When decryption may begin.
 //!
 //! Tracks are released for decryption in two groups: all tracks of questions together, and then the comments.
-//! So nobody can see one track's result and then stop another's.
+//! So nobody can see one track's result and then stop another's. Neither is released before an embargo ends.
 //!
 //! With `strict_secrecy` the servers, and not the board, decide which mix is decrypted. Each side of a fork
 //! needs only T+1 servers to decrypt, and two tallies that differ by one ballot give that ballot away. So more
@@ -32,6 +32,11 @@ impl Mix {
     /// The groups that are shuffled, and whose decryption waits for confirmations.
     pub fn to_confirm(&self) -> Vec<ToConfirm> {
         let mut waiting = Vec::new();
+        // Only a waiting group is ever released. So under an embargo no share or output is due, and nothing
+        // can be endorsed.
+        if self.is_embargoed {
+            return waiting;
+        }
         for has_questions in [true, false] {
             let group =
                 Vec::from_iter(self.attempts().filter(|it| it.has_questions() == has_questions));
@@ -69,6 +74,12 @@ impl Mix {
         }
         self.release_for_decryption();
         Ok(())
+    }
+
+    pub(in crate::state) fn lift_embargo(&mut self) {
+        if std::mem::take(&mut self.is_embargoed) {
+            self.release_for_decryption();
+        }
     }
 
     /// Draws the consequences of an accepted offer or a confirmation. A remix takes none of them back.
