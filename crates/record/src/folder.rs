@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io::{ErrorKind, Read},
+    io::{ErrorKind, Read, Seek},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -36,49 +36,80 @@ pub fn blob_name(digest: Digest) -> String {
     format!("{BLOBS}/{digest}")
 }
 
+/// Where a record's files are: in a folder on a disk, or among those that a browser was given.
+pub trait Files {
+    /// An open file.
+    type Reader: Read + Seek;
+
+    /// What an error calls this file.
+    fn path(&self, name: &str) -> PathBuf;
+
+    /// A file's length, or `None` if there is no such file.
+    fn find(&self, name: &str) -> Result<Option<u64>, Error>;
+
+    /// Opens a file that was found.
+    fn open(&self, name: &str) -> Result<Self::Reader, Error>;
+
+    /// The names of all that is there.
+    fn names(&self) -> Result<BTreeSet<String>, Error>;
+}
+
+/// Reads a record's files, and refuses those that cannot be right.
 #[derive(Clone)]
-pub(crate) struct Folder(PathBuf);
+pub struct Folder<F = PathBuf>(pub F);
 
 impl Folder {
-    pub fn new(dir: &Path) -> Result<Self, Error> {
+    pub(crate) fn new(dir: &Path) -> Result<Self, Error> {
         fs::read_dir(dir).map_err(at(dir))?;
         Ok(Self(dir.to_owned()))
     }
 
-    pub fn path(&self, name: &str) -> PathBuf {
-        self.0.join(name)
-    }
-
-    pub fn round(&self) -> Result<Round, Error> {
-        Ok(Round::parse(&self.read(MANIFEST, MAX_MANIFEST_BYTES as u64)?).map_err(Flaw::from)?)
-    }
-
-    pub fn roll(&self, round: &Round) -> Result<Roll, Error> {
-        let len = Roll::file_len(round);
-        if self.len(ROLL)? != len {
-            return Err(Flaw::Roll(WrongRoll).into());
-        }
+    pub(crate) fn roll(&self, round: &Round) -> Result<Roll, Error> {
+        self.roll_len(round)?;
         let file = DiskRoll::open(&self.path(ROLL), Alarm::default())?;
         Ok(Roll::new(round, file).map_err(Flaw::from)?)
     }
 
     /// A state before the first block. It keeps the inputs in nameless files beside the record, or among the
     /// system's temporary files if the record's folder cannot be written.
-    pub fn new_state(&self, round: &Arc<Round>) -> Result<State, Error> {
+    pub(crate) fn new_state(&self, round: &Arc<Round>) -> Result<State, Error> {
         let inputs = DiskInputs::scratch(&self.0, round, INDEX_CACHE_BYTES)
             .or_else(|_| DiskInputs::scratch(&std::env::temp_dir(), round, INDEX_CACHE_BYTES))?;
         Ok(State::with_store(round.clone(), inputs))
     }
+}
 
+impl<F: Files> Folder<F> {
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.0.path(name)
+    }
+
+    /// The round of its manifest.
+    pub fn round(&self) -> Result<Round, Error> {
+        Ok(Round::parse(&self.read(MANIFEST, MAX_MANIFEST_BYTES as u64)?).map_err(Flaw::from)?)
+    }
+
+    /// The roll's bytes, for [`Roll::new`] to check.
+    pub fn unchecked_roll(&self, round: &Round) -> Result<Bytes, Error> {
+        Ok(self.read(ROLL, self.roll_len(round)?)?.into())
+    }
+
+    fn roll_len(&self, round: &Round) -> Result<u64, Error> {
+        let len = self.len(ROLL)?;
+        if len == Roll::file_len(round) { Ok(len) } else { Err(Flaw::Roll(WrongRoll).into()) }
+    }
+
+    /// A blob, checked against its name.
     pub fn blob(&self, blob: Blob) -> Result<Bytes, Error> {
         Ok(named(blob, self.unchecked_blob(blob)?)?)
     }
 
+    /// What is stored under a blob's name.
     pub fn unchecked_blob(&self, blob: Blob) -> Result<Bytes, Error> {
         Ok(self.read(&blob_name(blob.digest), blob.len)?.into())
     }
 
-    pub fn read(&self, name: &str, limit: u64) -> Result<Vec<u8>, Error> {
+    pub(crate) fn read(&self, name: &str, limit: u64) -> Result<Vec<u8>, Error> {
         let len = self.len(name)?;
         if len > limit {
             return Err(Flaw::TooLarge(name.to_owned()).into());
@@ -88,7 +119,8 @@ impl Folder {
         Ok(bytes)
     }
 
-    pub fn board(&self, round: &Round) -> Result<LogReader<File>, Error> {
+    /// The board's blocks, which a quorum has certified.
+    pub fn board(&self, round: &Round) -> Result<LogReader<F::Reader>, Error> {
         LogReader::new(self.open(BOARD)?, self.path(BOARD), round.committee())
     }
 
@@ -99,28 +131,49 @@ impl Folder {
             [MANIFEST, ROLL, BOARD, RESULT].map(String::from).into_iter().chain(blobs).collect();
         files.iter().try_for_each(|name| self.len(name).map(drop))?;
 
-        let mut found = list(&self.0, "")?;
+        let found = self.0.names()?;
+        found.difference(&files).next().map_or(Ok(()), |name| Err(Flaw::Added(name.clone()).into()))
+    }
+
+    fn len(&self, name: &str) -> Result<u64, Error> {
+        self.0.find(name)?.ok_or_else(|| Flaw::Missing(name.to_owned()).into())
+    }
+
+    fn open(&self, name: &str) -> Result<F::Reader, Error> {
+        self.len(name)?;
+        self.0.open(name)
+    }
+}
+
+impl Files for PathBuf {
+    type Reader = File;
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.join(name)
+    }
+
+    /// Only a regular file counts. A pipe or a device in its place could block a reader for ever.
+    fn find(&self, name: &str) -> Result<Option<u64>, Error> {
+        let absent = [ErrorKind::NotFound, ErrorKind::NotADirectory];
+        match fs::metadata(self.path(name)) {
+            Ok(metadata) if metadata.is_file() => Ok(Some(metadata.len())),
+            Err(error) if !absent.contains(&error.kind()) => Err(at(self.path(name))(error)),
+            _ => Ok(None),
+        }
+    }
+
+    fn open(&self, name: &str) -> Result<File, Error> {
+        File::open(self.path(name)).map_err(at(self.path(name)))
+    }
+
+    fn names(&self) -> Result<BTreeSet<String>, Error> {
+        let mut found = list(self, "")?;
         // Archives may leave out an empty folder.
         if self.path(BLOBS).is_dir() {
             found.remove(BLOBS);
             found.extend(list(&self.path(BLOBS), &format!("{BLOBS}/"))?);
         }
-        found.difference(&files).next().map_or(Ok(()), |name| Err(Flaw::Added(name.clone()).into()))
-    }
-
-    /// The length of a regular file. A pipe or a device in its place could block a reader for ever.
-    fn len(&self, name: &str) -> Result<u64, Error> {
-        let absent = [ErrorKind::NotFound, ErrorKind::NotADirectory];
-        match fs::metadata(self.path(name)) {
-            Ok(metadata) if metadata.is_file() => Ok(metadata.len()),
-            Err(error) if !absent.contains(&error.kind()) => Err(at(self.path(name))(error)),
-            _ => Err(Flaw::Missing(name.to_owned()).into()),
-        }
-    }
-
-    fn open(&self, name: &str) -> Result<File, Error> {
-        self.len(name)?;
-        File::open(self.path(name)).map_err(at(self.path(name)))
+        Ok(found)
     }
 }
 

@@ -30,7 +30,8 @@ pub use record::{Input, Output, Record};
 pub use replay::Replay;
 pub use size::Size;
 pub use verify::{
-    Answers, Check, Checked, Mixed, NotMixed, Part, Readers, Verified, Verifier, check_result,
-    run_as_blobs_arrive, verify, verify_in_memory,
+    Answers, Check, Checked, Helper, Job, Mixed, NoInputs, NotMixed, Part, Readers, Share,
+    Verified, Verifier, check_result_file, check_served_result, run_as_blobs_arrive, verify,
+    verify_in_memory,
 };
 pub use writer::{Blobs, Writer, is_complete};

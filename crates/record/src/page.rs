@@ -17,7 +17,8 @@ pub struct Tip {
 }
 
 impl Tip {
-    pub(crate) fn of(state: &State) -> Self {
+    /// The last block that `state` has applied.
+    pub fn of(state: &State) -> Self {
         Self { height: state.height(), digest: state.tip() }
     }
 }
@@ -49,6 +50,11 @@ impl Page {
         let proven = last.and_then(|last| finality.verify(committee, last.header()));
         proven.map_err(|why| Flaw::Uncertified { height: tip.height, why })?;
         Ok(Self { blocks, finality, tip })
+    }
+
+    /// Its blocks.
+    pub fn blocks(&self) -> &[Block] {
+        &self.blocks
     }
 
     /// Its last block.

@@ -16,7 +16,7 @@ const STRETCH_ENTRIES: usize = 1 << 15;
 const STRETCH_BYTES: usize = 32 << 20;
 
 /// Consecutive entries that the state machine took, on the assumption that they are authentic.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Stretch {
     pub entries: Vec<(Place, Entry)>,
     /// The state after its last block, which has every key that its entries need.

@@ -1,10 +1,11 @@
 //! A file of records of one length, with a checksum in memory for each page, and a write-back cache.
 
+#[cfg(unix)]
+use std::os::unix::fs::FileExt;
 use std::{
     collections::{HashMap, VecDeque},
     fs::File,
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -17,6 +18,21 @@ use crate::Alarm;
 
 /// The checksum of a page that was never written. It holds zeros, whatever the file says.
 const BLANK: u64 = 0;
+
+/// A browser can open no file. These let the verifier, which names this crate's types, be built for one.
+#[cfg(not(unix))]
+trait FileExt {
+    fn read_exact_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn write_all_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+}
+
+#[cfg(not(unix))]
+impl FileExt for File {}
 
 /// How a file is cut, and how much of it may stay in memory.
 #[derive(Clone, Copy)]

@@ -24,11 +24,11 @@ use parmix_protocol::{
     result::RoundResult,
 };
 use parmix_record::{
-    Answers, Blobs, Check, Checked, Flaw, Record, Replay, Verified, Verifier, Writer, check_result,
-    run_as_blobs_arrive,
+    Answers, Blobs, Check, Checked, Flaw, Record, Replay, Verified, Verifier, Writer,
+    check_served_result, run_as_blobs_arrive,
 };
 use parts::{MAX_PAGE_BYTES, Parts, blocks_path, off_thread, parse_blocks};
-use remixes::{Wanted, is_of_another_attempt};
+use remixes::Wanted;
 use sources::Sources;
 use tokio::{sync::mpsc, time::timeout};
 use window::{Keep, Window};
@@ -202,8 +202,7 @@ impl Client {
         while false_ones + answers.len() >= self.round().threshold()
             && let Some(answer) = answers.next().await
         {
-            let other = answer.ok().filter(|bytes| !is_of_another_attempt(bytes, right));
-            if let Some(flaw) = other.and_then(|bytes| check_result(&bytes, right).err()) {
+            if let Some(flaw) = answer.ok().and_then(|it| check_served_result(&it, right).err()) {
                 false_ones += 1;
                 if false_ones >= self.round().threshold() {
                     return Err(flaw);

@@ -7,8 +7,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parmix_api::Records;
-use parmix_crypto::BatchId;
-use parmix_protocol::result::{Outcome, RoundResult};
 use parmix_record::{Replay, Writer};
 use tokio::time::{sleep, timeout};
 
@@ -113,34 +111,4 @@ impl Client {
         let latest = Wanted { remixes: *remixes.get(at)?, height: *heights.get(at)? };
         Some(News { latest, is_sure: place.is_some() })
     }
-}
-
-/// Whether `served` can be the result of an earlier or a later record of the round than `right`.
-///
-/// A remix adds itself to the list, may add blame, and reports on other batches. All else must be equal.
-pub(super) fn is_of_another_attempt(served: &[u8], right: &RoundResult) -> bool {
-    let Ok(served) = serde_json::from_slice::<RoundResult>(served) else { return false };
-    let is_later = served.remixes.len() > right.remixes.len();
-    let (earlier, later) = if is_later { (right, &served) } else { (&served, right) };
-    earlier.remixes.len() < later.remixes.len()
-        && later.remixes.starts_with(&earlier.remixes)
-        && earlier.blamed.iter().all(|blame| later.blamed.contains(blame))
-        && first_batches(earlier) != first_batches(later)
-        && beyond_remixes(earlier.clone()) == beyond_remixes(later.clone())
-}
-
-/// The first batch of each track of a result, which names the attempt.
-fn first_batches(result: &RoundResult) -> Vec<BatchId> {
-    let Outcome::Published { anonymity, comments, .. } = &result.outcome else { return Vec::new() };
-    let reports = [anonymity].into_iter().chain(comments.iter().map(|track| &track.anonymity));
-    reports.filter_map(|report| Some(report.first()?.figures.batches.first()?.batch)).collect()
-}
-
-/// `result` without all that a remix can change.
-fn beyond_remixes(mut result: RoundResult) -> RoundResult {
-    if let Outcome::Published { anonymity, comments, .. } = &mut result.outcome {
-        anonymity.clear();
-        comments.iter_mut().for_each(|track| track.anonymity.clear());
-    }
-    RoundResult { blamed: Vec::new(), remixes: Vec::new(), ..result }
 }

@@ -25,6 +25,18 @@ pub struct Checked {
     refutation: Option<Flaw>,
 }
 
+/// All that a [`Check`] has read, for a [`Helper`](super::Helper) to work on.
+pub struct Job {
+    /// Whose offer it is, and for what.
+    pub id: OfferId,
+    /// The offer's digest, by which a helper knows that it has followed the same board.
+    pub digest: Digest,
+    /// The ciphertexts that the offer worked on.
+    pub input: Bytes,
+    /// The offer's blobs.
+    pub blobs: Vec<Bytes>,
+}
+
 impl Check {
     pub(super) fn new(mix: Arc<Mix>, inputs: Inputs, id: OfferId) -> Self {
         Self { mix, inputs, id }
@@ -35,7 +47,8 @@ impl Check {
         [self.source().blobs(), &self.offered().held()].concat()
     }
 
-    pub(super) fn id(&self) -> OfferId {
+    /// The offer that it checks.
+    pub fn id(&self) -> OfferId {
         self.id
     }
 
@@ -61,6 +74,20 @@ impl Check {
 
     /// Runs it on the current rayon pool. What `read` gives is checked against the blob's name.
     pub fn run(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Checked, Error> {
+        let Job { input, blobs, .. } = self.job(read)?;
+        Ok(self.checked(self.mix.check_blobs(self.offered(), &input, &blobs)))
+    }
+
+    /// As [`Check::run`], where `help` has [`Helper::proof_holds`](super::Helper::proof_holds) do the arithmetic.
+    pub async fn delegate<E: From<Error>>(
+        &self,
+        read: impl Fn(Blob) -> Result<Bytes, Error>,
+        help: impl AsyncFnOnce(Job) -> Result<bool, E>,
+    ) -> Result<Checked, E> {
+        Ok(self.checked(help(self.job(read)?).await?))
+    }
+
+    fn job(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Job, Error> {
         let read_all = |blobs: &[Held]| -> Result<Vec<Bytes>, Error> {
             blobs.iter().map(|held| Ok(named(held.blob, read(held.blob)?)?)).collect()
         };
@@ -72,10 +99,14 @@ impl Check {
             }
         };
         let offered = self.offered();
-        let proof_holds = self.mix.check_blobs(offered, &input, &read_all(&offered.held())?);
+        Ok(Job { id: self.id, digest: offered.digest(), input, blobs: read_all(&offered.held())? })
+    }
+
+    fn checked(&self, proof_holds: bool) -> Checked {
+        let offered = self.offered();
         let refutation =
             (!proof_holds && is_accepted(&self.mix, offered)).then(|| false_work(offered));
-        Ok(Checked { id: self.id, digest: offered.digest(), proof_holds, refutation })
+        Checked { id: self.id, digest: offered.digest(), proof_holds, refutation }
     }
 
     fn offered(&self) -> &Offered {

@@ -1,5 +1,5 @@
-//! The one verifier. `parmix verify`, its `--follow` and a node's mirror all feed it, and differ only in
-//! where the blocks and blobs come from, and when.
+//! The one verifier. `parmix verify`, its `--follow`, a node's mirror and the audit page all feed it, and differ
+//! only in where the blocks and blobs come from, and when.
 
 use std::{
     borrow::Borrow,
@@ -16,7 +16,7 @@ use parmix_protocol::{
 use super::check::{Check, Checked};
 use crate::{
     Error, Flaw, Signer,
-    folder::named,
+    folder::{Files, Folder, named},
     replay::{Replay, Stretch, replay, require_ending},
 };
 
@@ -32,6 +32,8 @@ pub struct Verifier {
     /// The first forged entry found. `state` is then ahead of what was checked, so this verifier must never
     /// succeed.
     forgery: Option<Flaw>,
+    /// Entries that `state` has taken, and that helpers are yet to find authentic.
+    with_helpers: Vec<Stretch>,
 }
 
 impl Verifier {
@@ -43,13 +45,15 @@ impl Verifier {
     /// A verifier on a state that has applied no block.
     pub fn with_state(state: State, roll: Roll) -> Self {
         assert_eq!(state.height(), 0, "blocks that were applied before would go unchecked");
-        let (handed_out, forgery) = Default::default();
-        Self { roll, state, handed_out, forgery }
+        let (handed_out, forgery, with_helpers) = Default::default();
+        Self { roll, state, handed_out, forgery, with_helpers }
     }
 
-    /// See [`State::end_with_answers`].
-    pub(super) fn end_with_answers(&mut self) {
+    /// After the last block of `folder`, checks that a record ends there, and that the folder holds just that.
+    pub fn end_board_of(&mut self, folder: &Folder<impl Files>) -> Result<(), Error> {
         self.state.end_with_answers();
+        require_ending(&self.state)?;
+        folder.check_names(self.state.progress())
     }
 
     /// Checks the next blocks, which the caller knows to be final, on the current rayon pool.
@@ -60,16 +64,37 @@ impl Verifier {
         reached: impl Fn(u64) + Sync,
     ) -> Result<(), Error> {
         replay(&mut self.state, blocks, |stretch| {
-            if let Err(flaw) = authenticate(&self.roll, stretch) {
-                return Err(match self.forgery.get_or_insert(flaw).clone() {
-                    // The entry is unchecked, so this verifier must never succeed, but the record may be right.
-                    Flaw::Entry { why: Invalid::Store(error), .. } => error.into(),
-                    flaw => flaw.into(),
-                });
-            }
+            authenticate(&self.roll, stretch).map_err(|flaw| remember(&mut self.forgery, flaw))?;
             reached(stretch.height);
             Ok(())
         })
+    }
+
+    /// As [`extend`](Self::extend), but leaves it to [helpers](super::Helper) to find the entries authentic.
+    /// It cannot conclude until it has [their word](Self::take_helpers_word).
+    pub fn extend_with_helpers(&mut self, blocks: &[Block]) -> Result<(), Error> {
+        let applied = replay(&mut self.state, blocks.iter().map(Ok), |stretch| {
+            self.with_helpers.push(stretch.clone());
+            Ok(())
+        });
+        if applied.is_err() {
+            // A forgery among the earlier entries is the first flaw, and may be the cause of this one.
+            self.authenticate_alone()?;
+        }
+        applied
+    }
+
+    /// Notes that every share of the entries up to block `height` was found authentic.
+    pub fn take_helpers_word(&mut self, height: u64) {
+        self.with_helpers.retain(|stretch| stretch.height > height);
+    }
+
+    /// Authenticates what it had left to helpers. A helper names no flaw, so this is how one is found.
+    pub fn authenticate_alone(&mut self) -> Result<(), Error> {
+        for stretch in std::mem::take(&mut self.with_helpers) {
+            authenticate(&self.roll, &stretch).map_err(|flaw| remember(&mut self.forgery, flaw))?;
+        }
+        Ok(())
     }
 
     /// A check for each offer that has become part of the record since the last call.
@@ -95,13 +120,17 @@ impl Verifier {
     /// convicted one wrong. Otherwise gives the first flaw, in the order of the specification.
     pub fn conclude(&self, checked: &[Checked]) -> Result<(), Flaw> {
         self.forgery.clone().map_or(Ok(()), Err)?;
+        if let Some(stretch) = self.with_helpers.first() {
+            return Err(Flaw::Missing(format!("the check of block {}", stretch.height)));
+        }
         require_ending(&self.state)?;
         judge_all(self.state.progress(), checked)
     }
 
     /// With comments apart, the answers' part of the round, once the board has all of it.
     pub fn answers(&self) -> Option<Answers> {
-        self.state.progress().answers().filter(|_| self.forgery.is_none()).cloned().map(Answers)
+        let is_authentic = self.forgery.is_none() && self.with_helpers.is_empty();
+        self.state.progress().answers().filter(|_| is_authentic).cloned().map(Answers)
     }
 }
 
@@ -148,6 +177,15 @@ impl Replay for Verifier {
 
     fn into_state(self) -> State {
         self.state
+    }
+}
+
+/// Keeps the first forgery, and gives it as an error.
+fn remember(forgery: &mut Option<Flaw>, flaw: Flaw) -> Error {
+    match forgery.get_or_insert(flaw).clone() {
+        // The entry is unchecked, so this verifier must never succeed, but the record may be right.
+        Flaw::Entry { why: Invalid::Store(error), .. } => error.into(),
+        flaw => flaw.into(),
     }
 }
 

@@ -5,6 +5,7 @@
 //! accepted offer is right, that each accused one is wrong, and that the result follows.
 
 mod check;
+mod helper;
 mod incremental;
 mod result;
 mod run;
@@ -13,23 +14,20 @@ mod spent;
 use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
-pub use check::{Check, Checked};
+pub use check::{Check, Checked, Job};
+pub use helper::{Helper, NoInputs, Share};
 pub use incremental::{Answers, Verifier};
 use parmix_crypto::{BatchId, Digest, MemberId, RoundId};
 use parmix_protocol::{
     Blob, Receipt, ReceiptError, Roll, Round, Stage, State, chain::Block, result::RoundResult,
 };
-pub use result::check_result;
+pub use result::{check_result_file, check_served_result};
 pub use run::run_as_blobs_arrive;
 use run::run_in_order;
 use serde::Serialize;
 pub use spent::Readers;
 
-use crate::{
-    Error, Flaw, Record,
-    folder::Folder,
-    replay::{Replay, require_ending},
-};
+use crate::{Error, Flaw, Record, folder::Folder, replay::Replay};
 
 /// A record that passed every check.
 pub struct Verified {
@@ -66,16 +64,14 @@ pub fn verify(
     let mut verifier = Verifier::with_state(folder.new_state(&round)?.record_from(u64::MAX), roll);
     let height = blocks.size_hint().0 as u64;
     verifier.extend(blocks, |reached| progress(Part::Board, reached, height))?;
-    verifier.end_with_answers();
-    require_ending(verifier.state())?;
-    folder.check_names(verifier.state().progress())?;
+    verifier.end_board_of(&folder)?;
     let checks = verifier.new_checks();
     let done = |done| progress(Part::Proofs, done, checks.len() as u64);
     verifier.conclude(&run_in_order(&checks, |blob| folder.unchecked_blob(blob), done)?)?;
 
     let record = Record { folder, state: verifier.into_state() };
     let result = record.result()?;
-    result::check_file(&record.folder, &result)?;
+    check_result_file(&record.folder, &result)?;
     Ok(Verified { record, result })
 }
 
@@ -142,10 +138,17 @@ impl Verified {
 
     /// Confirms that the submission in `receipt` was mixed and counted.
     pub fn confirm(&self, receipt: &Receipt) -> Result<Mixed, NotMixed> {
-        let submission = receipt.submission(self.record.round())?;
-        let found = self.record.state.inputs().find(&submission).map_err(Error::from)?;
+        Mixed::find(&self.record.state, receipt)
+    }
+}
+
+impl Mixed {
+    /// Finds the submission of `receipt` on a board. That it was counted follows once the board is verified.
+    pub fn find(state: &State, receipt: &Receipt) -> Result<Self, NotMixed> {
+        let submission = receipt.submission(state.progress().round())?;
+        let found = state.inputs().find(&submission).map_err(Error::from)?;
         let (input, _) = found.ok_or(NotMixed::Dropped)?;
-        let progress = self.record.progress();
+        let progress = state.progress();
         let mix = progress.mix().filter(|_| progress.stage() == Stage::Published);
         let track = mix.and_then(|mix| mix.tracks().next()).ok_or(NotMixed::Aborted)?;
         let batch = track.layout().batch_ids().find(|&id| track.inputs_of(id).contains(&input));

@@ -1,23 +1,25 @@
 //! Compares `result.json` with the result that the rest of the record gives.
 
-use parmix_protocol::result::RoundResult;
+use parmix_crypto::BatchId;
+use parmix_protocol::result::{Outcome, RoundResult};
 use serde_json::Value;
 
 use crate::{
     Error, Flaw,
-    folder::{Folder, RESULT},
+    folder::{Files, Folder, RESULT},
 };
 
 /// Logarithms may differ in their last digits from one machine to another.
 const TOLERANCE: f64 = 1e-9;
 
-pub(super) fn check_file(folder: &Folder, result: &RoundResult) -> Result<(), Error> {
+/// Checks that the `result.json` in `folder` agrees with `result`.
+pub fn check_result_file(folder: &Folder<impl Files>, result: &RoundResult) -> Result<(), Error> {
     let room_to_indent = 16 * result.to_bytes().len() as u64;
     Ok(check_result(&folder.read(RESULT, room_to_indent)?, result)?)
 }
 
 /// Checks that `found`, the text of a `result.json`, agrees with `result`.
-pub fn check_result(found: &[u8], result: &RoundResult) -> Result<(), Flaw> {
+fn check_result(found: &[u8], result: &RoundResult) -> Result<(), Flaw> {
     let right = result.to_bytes();
     if found == right {
         return Ok(());
@@ -60,6 +62,41 @@ fn difference(found: &Value, right: &Value) -> Option<String> {
 fn is_close(found: &Value, right: &Value) -> Option<bool> {
     let (found, right) = (found.as_f64()?, right.as_f64()?);
     Some((found - right).abs() <= TOLERANCE * right.abs().max(1.0))
+}
+
+/// Checks the result that a node serves. After a remix, an honest node may be serving that of another record.
+pub fn check_served_result(served: &[u8], right: &RoundResult) -> Result<(), Flaw> {
+    if is_of_another_attempt(served, right) { Ok(()) } else { check_result(served, right) }
+}
+
+/// Whether `served` can be the result of an earlier or a later record of the round than `right`.
+///
+/// A remix adds itself to the list, may add blame, and reports on other batches. All else must be equal.
+fn is_of_another_attempt(served: &[u8], right: &RoundResult) -> bool {
+    let Ok(served) = serde_json::from_slice::<RoundResult>(served) else { return false };
+    let is_later = served.remixes.len() > right.remixes.len();
+    let (earlier, later) = if is_later { (right, &served) } else { (&served, right) };
+    earlier.remixes.len() < later.remixes.len()
+        && later.remixes.starts_with(&earlier.remixes)
+        && earlier.blamed.iter().all(|blame| later.blamed.contains(blame))
+        && first_batches(earlier) != first_batches(later)
+        && beyond_remixes(earlier.clone()) == beyond_remixes(later.clone())
+}
+
+/// The first batch of each track of a result, which names the attempt.
+fn first_batches(result: &RoundResult) -> Vec<BatchId> {
+    let Outcome::Published { anonymity, comments, .. } = &result.outcome else { return Vec::new() };
+    let reports = [anonymity].into_iter().chain(comments.iter().map(|track| &track.anonymity));
+    reports.filter_map(|report| Some(report.first()?.figures.batches.first()?.batch)).collect()
+}
+
+/// `result` without all that a remix can change.
+fn beyond_remixes(mut result: RoundResult) -> RoundResult {
+    if let Outcome::Published { anonymity, comments, .. } = &mut result.outcome {
+        anonymity.clear();
+        comments.iter_mut().for_each(|track| track.anonymity.clear());
+    }
+    RoundResult { blamed: Vec::new(), remixes: Vec::new(), ..result }
 }
 
 #[cfg(test)]
