@@ -11,7 +11,7 @@ follows from the arguments, so the clocks must agree, and the network must be on
 --plan prints the times.
 
 A case is words joined by `+`: `new` or `old` for the build; `b18` for eighteen batches; `m36` for 36 servers; `lean`
-for no mirrors; `alone` for no auditor; `apart` for comments apart; `browsers` for
+for no mirrors; `alone` for no auditor; `apart` for comments apart; `mute` for no comments; `browsers` for
 members with browsers, whose round trip is the network's own plus --round-trip-ms; and a set of faults from bench/rounds.py. A node's machine applies its own faults, except `cut`, which
 is yours to apply. Here `step:K` is when a node has seen K shuffles accepted for each batch.
 
@@ -57,6 +57,7 @@ class Round:
     lean: bool = False
     alone: bool = False
     apart: bool = False
+    mute: bool = False
     browsers: bool = False
     faults: list = field(default_factory=list)
 
@@ -75,18 +76,19 @@ def plan(args):
                 it.build = getattr(args, word)
             elif word in FAULTS:
                 it.faults += FAULTS[word]
-            elif word in ("lean", "alone", "apart", "browsers"):
+            elif word in ("lean", "alone", "apart", "mute", "browsers"):
                 setattr(it, word, True)
             elif word[:1] in "bm" and word[1:].isdigit():
                 setattr(it, {"b": "batches", "m": "servers"}[word[0]], int(word[1:]))
             else:
-                sys.exit(f"{name}: `{word}` is not bN, mN, lean, alone, apart, browsers, a build that was given, or one of {', '.join(FAULTS)}")
+                sys.exit(f"{name}: `{word}` is not bN, mN, lean, alone, apart, mute, browsers, a build that was given, or one of {', '.join(FAULTS)}")
         yield it
 
 
 def prepare(it, args, scratch, submissions, nodes):
     shape = f"-n {submissions} --members {args.n + args.n // 24} --window-s {it.cutoff_s - it.open_s} --last-ms 0"
-    shape += f" --full-comments --servers {it.servers} --seed {it.seed}"
+    shape += " --comment-bytes 0" if it.mute else " --full-comments"
+    shape += f" --servers {it.servers} --seed {it.seed}"
     shape += f" --batches {it.batches}" if it.batches else ""
     shape += f" --give-up-s {(it.end_s - it.cutoff_s) * 0.8}" + ("" if args.surge else " --steady")
     shape += " --apart" if it.apart else ""
