@@ -1,5 +1,7 @@
 # A federation's first year
 
+2027-01-05. In force.
+
 The Debian package (commit bcf24c13) was tried independently, with nothing but its guides and `--help`. Four servers and a witness ran on one
 machine, one with PEM files and four over plain HTTP. They held four rounds, and all four records verified.
 

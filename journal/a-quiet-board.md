@@ -1,6 +1,6 @@
 # A board that rests
 
-*2027-01-05. In force. It replaces the idle blocks of [board-timeouts](board-timeouts.md) and the urgent views of [slowest-receipts](slowest-receipts.md).*
+2027-01-05. In force. It replaces the idle blocks of [board-timeouts](board-timeouts.md) and the urgent views of [slowest-receipts](slowest-receipts.md).
 
 **The problem.** An idle leader made an empty block after 0.7 s, because the others' timer was always running. That is 1.4 blocks a second for weeks: 2.3 GB of disk over the guide's
 25 days, and a minute for each restart. At the real mean of 111 ballots a second there was a block for every two or three, and a ballot cost 25.7 ms of CPU over all nodes, with browsers.

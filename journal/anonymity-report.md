@@ -1,5 +1,7 @@
 # An anonymity report that anyone can recompute
 
+2027-01-04. In force.
+
 **The problem.** The figures depend on which inputs the attacker knows, and nobody knows that. The report must assume a
 known set, must be the same for every node and verifier, and sits between the last decryption and the result.
 

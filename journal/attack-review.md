@@ -1,6 +1,6 @@
 # Reading the code as an attacker
 
-Since 2027-01-05 a [remix](remix.md) mends the loss of a blob to three liars and one disk.
+2027-01-04. In force, but a [remix](remix.md) now mends the loss of a blob to three liars and one disk.
 
 One reading, of well under an hour, by someone who had written none of it. The attacker holds three servers, perhaps a
 witness, the network's timing and many credentials. Read: the state machine, the schedule, the ledger, the mixer, blob
@@ -36,7 +36,7 @@ each other at no risk, and serve its blobs when they like. So they had most of t
 | vouches for one of its accomplices' 14 offers every 3 s | 46 s | 5 s |
 | those offers are all served just before it is late | 15 s | 5 s |
 
-That is with one step's worth of such offers (`crates/conformance/tests/stalling.rs`). They can be saved up over eight, and
+That is with one step's worth of such offers (`crates/core/tests/stalling.rs`). They can be saved up over eight, and
 each longer wait allows a higher median. Now only checks of offers that the rota asked for, of tasks still open, count.
 Not counting late deliveries at all would be simpler, but a cluster that really had slowed down would then never learn it.
 

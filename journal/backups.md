@@ -1,5 +1,7 @@
 # A backup's key is on paper, one for each round
 
+2027-01-05. In force.
+
 **The problem.** A backup held the round secret in the clear, and the guide asked the operator to destroy every copy at the end. Nobody can know
 that they have: files reach sticks, laptops and snapshots. The record is public for good, so four forgotten copies, found years apart, would open every ballot.
 

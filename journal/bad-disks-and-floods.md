@@ -1,6 +1,6 @@
 # Bad disks, floods and overload
 
-What this says of connections is replaced by [the-door](the-door.md).
+2027-01-04. In force, but [the-door](the-door.md) replaces what it says of connections.
 
 The tests are in `crates/lab/tests/rehearsals/attacks`. They were written against a server that was believed to handle all of
 this already, and five of the first nine failed.

@@ -1,5 +1,7 @@
 # One plaintext for each ballot
 
+2027-01-04. In force.
+
 **The problem.** Every cost of a round grows with the number of points in a plaintext, and a point carries 30 bytes. The
 main job has one choice of 3, up to 4 of 12, and a 140-byte comment: at five points that leaves ten bytes for everything
 but the comment. Comments may contain NUL, so zero padding cannot mark their end. And if a ballot had two plaintexts, two

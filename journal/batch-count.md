@@ -1,6 +1,6 @@
 # How many batches
 
-In force for rolls of up to 1.7 million. [one-memory-budget](one-memory-budget.md) gives larger ones more batches.
+2027-01-04. In force for rolls of up to 1.7 million. [one-memory-budget](one-memory-budget.md) gives larger ones more batches.
 
 With as many batches as servers, a survivor that takes over a step doubles its load. We expected smaller batches to spread that
 more evenly and to lose less work with each death, at some cost in anonymity. The count is a field of the manifest, so both

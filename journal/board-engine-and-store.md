@@ -1,5 +1,7 @@
 # The board: Simplex from a library, blocks in a file of our own
 
+2027-01-04. In force.
+
 **The problem.** The first design took all of commonware: Simplex to order digests, and its `marshal` to spread, store
 and deliver blocks. The board must also store 800 MB of ballots once, replay them at every start, hold a node back from
 voting until it has caught up, and turn a full or rotten disk into a clear error or a repair.

@@ -1,6 +1,6 @@
 # Coming back with an old or empty disk
 
-*In force, except for the rules for starting and the count of skips by seven, which [allowed forks](forks-after-a-lost-journal.md).*
+2027-01-04. In force, except for the rules for starting and the count of skips by seven, which [allowed forks](forks-after-a-lost-journal.md).
 
 **The problem.** Only the vote journal keeps a node from voting twice in a view, and a node cannot tell from its own disk
 that the disk is old.

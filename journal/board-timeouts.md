@@ -1,6 +1,6 @@
 # Timeouts that skip a dead leader quickly and a slow one never
 
-*The idle blocks and the engine's own timeouts are [replaced](a-quiet-board.md). The clock that slows down is in force.*
+2027-01-04. In force for the clock that slows down. [a-quiet-board](a-quiet-board.md) replaces the idle blocks and the engine's own timeouts.
 
 **The problem.** Between cutoff and result some 25 entries follow one another, so every dead leader's turn delays the
 result. The engine skips an inactive leader at once, but insists that inactivity last longer than its certification

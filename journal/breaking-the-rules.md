@@ -1,5 +1,7 @@
 # Breaking each safety rule on purpose
 
+2027-01-04. In force.
+
 ## The problem
 
 The simulation passed almost at once. That says either that the system is right or that the simulation is blind.

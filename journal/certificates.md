@@ -1,5 +1,7 @@
 # Certificates by ACME, inside the node
 
+2027-01-05. In force.
+
 **The problem.** The guide said "get a TLS certificate, from Let's Encrypt for example". For a volunteer that meant certbot, port 80, a copy of the key
 that the service can read, and a renewal hook. A node now lives for years, so a forgotten hook would show as a dead server some 90 days later.
 

@@ -1,5 +1,7 @@
 # Changing the roll, two issuers, and codes to type
 
+2027-01-05. In force.
+
 **The problem.** A lost letter was a lost vote, a late member had none, whoever made the roll could vote for every abstainer, and a member with only paper had
 to type 72 characters of mixed case. Belenios has a credential authority that can send a lost credential again. Ours cannot, by design: the seed of the letters is
 destroyed, and a lost letter may be in someone else's hands. So the key must change, in public. The rules are in

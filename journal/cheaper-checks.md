@@ -1,5 +1,7 @@
 # Cheaper checks: cached square roots, and longer digits
 
+2027-01-05. In force.
+
 ## The problem
 
 In a full-size round the mix was limited by CPU, and checking shuffles was its largest part. The auditor checked for 57 s. A check of one row of

@@ -1,5 +1,7 @@
 # A cheaper shuffle, with the secrets still in dalek
 
+2027-01-04. Replaced by [constant-time](constant-time.md).
+
 ## The problem
 
 With checks in [eight lanes](eight-lanes.md), a round still cost 2.3 to 2.6 ms a ballot against a target of 2.0. Four fifths of

@@ -1,5 +1,7 @@
 # Checking the promises independently
 
+2027-01-04. In force.
+
 A rehearsal judges its own history, but its authors also wrote the system, and share its blind spots. So `checker/` was written
 from the brief and the documents, without reading the Rust. [promises.md](../docs/promises.md) lists what it checks.
 

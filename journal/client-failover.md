@@ -1,5 +1,7 @@
 # The client: when to believe a server, and when to ask the next
 
+2027-01-04. In force for the library's client. [the-page-on-the-network](the-page-on-the-network.md) has the ballot page's rules.
+
 **The problem.** Any T servers may lie, stall or send without end, and the client also drives rehearsals at thousands of
 submissions a second, so caution must be cheap.
 

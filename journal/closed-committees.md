@@ -1,5 +1,7 @@
 # Closed committees, and keeping links and cores busy
 
+2027-01-05. In force.
+
 ## The problem
 
 In the ring, the T servers after an author checked it, so each step brought in one checker that had to download the input as well. And

@@ -1,5 +1,7 @@
 # A shuffle that leaks nothing through addresses
 
+2027-01-05. In force.
+
 ## The problem
 
 Version 1 wrote rows to secret places, picked table entries by digits of the factors, and used variable-time sums on the permutation.

@@ -1,5 +1,7 @@
 # Eight lanes for public points
 
+2027-01-04. In force.
+
 ## The problem
 
 A ballot of six points passes through 24 shuffle verifications, one `combine` and four `Claim::of`. With dalek those cost

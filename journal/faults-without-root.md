@@ -1,5 +1,7 @@
 # Faults without root, and how far to believe them
 
+2027-01-04. In force.
+
 Anyone must be able to run the fault tests, so there are no network namespaces, packet filters or device mappers. Each
 fault is made of something that an ordinary user may do, and each falls short of the real thing in a way worth knowing.
 

@@ -1,5 +1,7 @@
 # Fewer additions, with the same bytes
 
+2027-01-05. In force.
+
 ## The problem
 
 With all nodes on one host, version 2 [missed its targets](version-2-first-benchmarks.md#on-one-host), and without IFMA it had gained nothing. At full size the servers' cores were the

@@ -1,5 +1,7 @@
 # Verifying while the round runs
 
+2027-01-05. In force. [verifying-in-a-gigabyte](verifying-in-a-gigabyte.md) adds to it.
+
 ## The problem
 
 The number that matters ends when an outsider has verified the result. In version 1 a server had the result after 72 s, and an auditor had

@@ -1,5 +1,7 @@
 # From the baseline to full size
 
+2027-01-04. In force. Its figures are of version 1.
+
 Runs are on nine 8-core machines and two 2-core witnesses, with 40 ms round trips. They are virtual machines whose
 speed varies by a third from hour to hour, so only runs that took turns are compared closely.
 

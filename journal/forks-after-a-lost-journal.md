@@ -1,6 +1,6 @@
 # Three forks after one lost journal, and a model that finds them
 
-*2027-01-05. In force. It replaces the rules for starting in [board-rejoin-guard](board-rejoin-guard.md).*
+2027-01-05. In force. It replaces the rules for starting in [board-rejoin-guard](board-rejoin-guard.md).
 
 **The problem.** `docs/security.md` said that three servers and a witness cannot fork the board. With one node restored by the guide, they could.
 Three honest nodes start late. The four liars then run copies from before the start, so seven peers "remember" that nothing has happened, and the

@@ -1,5 +1,7 @@
 # Forks and secrecy
 
+2027-01-05. In force. [forks-after-a-lost-journal](forks-after-a-lost-journal.md) adds the forks that a lost disk allowed.
+
 **The problem.** The documents treated a fork as a threat to receipts only. An independent check ran the dishonest nodes twice and
 cut the network in two. Both sides decrypted, one with the victim's ballot, and the difference of the tallies was that vote. It took
 three servers and both witnesses on the default board, one server with four witnesses, and no server with seven.

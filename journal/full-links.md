@@ -1,5 +1,7 @@
 # Full links, and spare shares
 
+2027-01-04. In force.
+
 ## The problem
 
 One round at full size [choked on 100 Mbit/s links](takeover.md#full-links), and our fix for it had never been seen to act. Healthy

@@ -1,5 +1,7 @@
 # A shuffle in which dalek takes no square root
 
+2027-01-04. Replaced by [constant-time](constant-time.md).
+
 ## The problem
 
 A round cost 2.14 to 2.33 ms a ballot, or 515 to 550 decompressions, against a target of 2.0 and 460.

@@ -1,5 +1,7 @@
 # Comments that a node's page does not show
 
+2027-01-05. In force.
+
 **The problem.** In a trial, an accusation with a name and a phone number could be searched on every node's page the moment the
 result was out. It cannot be taken out of the record, which would then fail to verify.
 

@@ -1,5 +1,7 @@
 # A core, a round and a host
 
+2027-01-05. In force.
+
 ## The problem
 
 A round's decisions were spread over two crates and five modules, so the simulator had its own copies of admission and of downloading. One function

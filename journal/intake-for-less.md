@@ -1,6 +1,6 @@
 # More ballots for each machine
 
-The check together of single submissions is replaced by [the-door](the-door.md).
+2027-01-05. In force, but [the-door](the-door.md) replaces the check together of single submissions.
 
 **The problem.** Intake cost 1.4 to 1.7 ms of processor time a ballot over eleven nodes, which is more than the mix. By arithmetic, links
 of 100 Mbit/s carried only 3,500 ballots a second. The targets were 0.8 ms at 10,000 a second, and 25,000 a second on one host.

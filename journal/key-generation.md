@@ -1,5 +1,7 @@
 # Key generation
 
+2027-01-04. In force.
+
 **The problem.** Nine servers must make a key that any four can use, while three of them lie, and others may be switched off for
 hours. The libraries that we read (frost, elastic-elgamal) stop at the first bad dealer, so this part is written by hand.
 

@@ -1,5 +1,7 @@
 # Lanes without IFMA
 
+2027-01-04. In force.
+
 ## The problem
 
 [Eight lanes](eight-lanes.md) needed AVX-512 IFMA. On an AMD EPYC without it (Zen 3, 3.2 GHz, 32 virtual cores), a round of

@@ -1,5 +1,7 @@
 # Naming a lie that comes late
 
+2027-01-05. In force.
+
 **The problem.** In one checked round (`liars`, seed 9264) a server signed two shuffles in each of 20 slots and was not named. It showed one
 of each pair to the even nodes and the other to the odd ones, after the slot was taken. The board takes no offer for a task that is done, so
 every node dropped what it had seen. `a_server_whose_two_offers_both_come_too_late_for_the_board_is_named` plays that, and failed.

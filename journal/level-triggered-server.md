@@ -1,5 +1,7 @@
 # The server decides everything afresh from final state
 
+2027-01-04. In force.
+
 ## The problem
 
 A server can be killed between any two steps, and come back with its disk, an old one or none. A design that reacts to

@@ -1,5 +1,7 @@
 # Dishonest servers
 
+2027-01-04. In force.
+
 ## Where the lies live
 
 `parmix serve` must hold no dishonest code, and a liar written from scratch would spend its effort on being a node. So

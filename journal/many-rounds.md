@@ -1,5 +1,7 @@
 # Many rounds on one host
 
+2027-01-05. In force.
+
 ## The problem
 
 Every vote was a new installation. Tried as a new user would, it took each volunteer 24 commands, and 33 files passed by hand. Now a body runs

@@ -1,5 +1,7 @@
 # Naming the winners of a ranked question
 
+2027-01-05. In force.
+
 **The problem.** The result gave first preferences and a BLT file, so an organiser needed a second program to learn who had won.
 
 **The rule is Meek's method,** since it does not depend on the order of ballots or of transfers, and since `stv-rs` counts it. That library

@@ -1,5 +1,7 @@
 # A node's folder: no command may make a used key look new
 
+2027-01-04. In force, but [forks-after-a-lost-journal](forks-after-a-lost-journal.md) replaces the rules for starting.
+
 **The problem.** A new journal carries a mark that says "this key has never voted", which lets a fresh board start without the
 rejoin guard. If anything sets that mark for a key that has voted, the node can vote twice. The tempting moments are ordinary ones:
 joining again to mend a file, and restoring a backup.

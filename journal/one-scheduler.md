@@ -1,5 +1,7 @@
 # One scheduler, for the server and the simulator
 
+2027-01-05. In force.
+
 ## The problem
 
 A newcomer's reading found one piece of work passing through nine types, among 23 constants in six files. "The link is full" was decided in

@@ -1,5 +1,7 @@
 # Intake past its capacity
 
+2027-01-04. In force for the library's client. [the-door](the-door.md) says how a node sheds browsers.
+
 **The problem.** Three benchmarks at about 10,000 submissions a second collapsed on hosts that were short of processors, and two left
 over a million requests unanswered. Past its capacity a round should take in what it can. Ours took in less the more it was offered,
 and so could not recover from a hiccup. We had kept no history of those runs, and had guessed that the board was too slow.

@@ -1,5 +1,7 @@
 # A package that anyone can build again
 
+2027-01-05. In force.
+
 **The problem.** A volunteer had to install Rust, compile for minutes and run four more commands as root. Handing out a built program mends that and makes a
 new danger: whoever builds it for all eleven bodies could take every secret. So the build must be one that a second body can repeat to the byte.
 

@@ -1,5 +1,7 @@
 # Pieces, windows and starved checkers
 
+2027-01-05. In force.
+
 ## The problem
 
 On 100 Mbit/s links, 2.4 million ballots took 323 s with no auditor and 363 to 385 s with one. A server's bytes need only 138 s.

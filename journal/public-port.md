@@ -1,6 +1,6 @@
 # The public port: its description, its metrics, and searching 2.4 million comments
 
-Metrics are no longer public: see [the-door](the-door.md).
+2027-01-04. In force, but metrics are no longer public: see [the-door](the-door.md).
 
 **Search needs no index.** The worry was that a scan would be too slow, and an index too large for a server's 4 GiB. A scan was
 tried first: a case-insensitive literal from the `regex` crate, over 2.4 million made-up comments of about 133 bytes, on 8 threads

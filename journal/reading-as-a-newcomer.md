@@ -1,12 +1,14 @@
 # Version 2, read as a newcomer
 
+2027-01-05. In force.
+
 After the node was rearranged, the repository was read independently, starting from the README. The reading followed one ballot through
 the code of intake and the front of the scheduler, and then took in every comment under the crates' `src/`. It did not cover `web/`,
 `verifier/` or `checker/`, and it is no review of correctness.
 
 ## One ballot
 
-1. `server/http/intake.rs` takes a permit from a quota and parses the body. `batch_check.rs` checks its signature and proof together
+1. `server/http/intake.rs` takes a permit from a quota and parses the body. Its signature and proof are checked together
    with those of other requests. `core/ledger/admission.rs` answers "decided", "retry", "accepted" or "wait", and pools the ballot.
 2. `Ledger::tick` relays it, through `server/node/gossip.rs`. The request waits for final blocks.
 3. The `board` crate asks its `App` for a block. `ledger/proposing.rs` fills it, `ledger/voting.rs` judges it, and `Ledger::finalize`

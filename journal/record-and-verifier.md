@@ -1,5 +1,7 @@
 # The record, and a verifier that names the right culprit
 
+2027-01-04. In force.
+
 **One state machine.** `parmix verify` runs the same `State` as the servers, and then checks only what that state machine
 takes on trust: that each entry is authentic, each accepted offer right, each accused offer wrong, and the result a
 consequence. A mistake in the shared rules would fool both, so the tests do not use those rules to make records (below).

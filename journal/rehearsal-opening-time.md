@@ -1,5 +1,7 @@
 # When a rehearsal's window opens
 
+2027-01-04. In force.
+
 **The problem.** Submissions must be encrypted before the window opens, or the rehearsal measures its own encryption. But
 each proof binds the round's id, the id is the hash of the manifest, and the manifest holds the open time. The key comes
 later still, from the running nodes. So the open time is fixed before any of the work that must precede it, and that work

@@ -1,5 +1,7 @@
 # From the letter to the result, as an attacker sees it
 
+2027-01-05. In force.
+
 The federation, the credentials, backups and the rule for restored nodes were read independently. The attacker has three of nine servers with all that they
 serve and log, the network, and 40% of the members. The aim was to read, change or keep out one honest ballot. Each hole was shown by a test or a run before it was mended.
 "What held" was only read, unless it says otherwise.

@@ -1,5 +1,7 @@
 # A review of the drain, key generation and the follower
 
+2027-01-05. In force.
+
 The new parts of version 2 were checked independently, as an attacker with three of nine servers, many members and the
 network's timing. It was a reading of the code. Each hole below was then shown by a failing test, and fixed.
 

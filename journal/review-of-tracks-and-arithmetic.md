@@ -1,5 +1,7 @@
 # The two tracks, the pages and the arithmetic, checked independently
 
+2027-01-05. In force.
+
 A reader who had written none of this code went through it as an attacker with three of nine servers, the network and 40% of the
 members. It was mostly reading, in under an hour. It is no audit and no proof.
 

@@ -1,5 +1,7 @@
 # Transfers, arithmetic and changed tests, checked independently
 
+2027-01-05. In force.
+
 A reading of what changed after `2de03ec`: the [transfers](pieces-and-windows.md) as an attacker with three servers sees them, the
 [arithmetic](fewer-additions.md), and every change to an existing test.
 

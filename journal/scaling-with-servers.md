@@ -1,5 +1,7 @@
 # Scaling with servers
 
+2027-01-04. In force.
+
 With T fixed, each ballot is shuffled 8 times and checked 24 times however many servers there are. So a server's work and
 traffic should fall as 1/M. Every run of the last measurement is in [the benchmarks](version-1-benchmarks.md#more-servers).
 

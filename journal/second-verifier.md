@@ -1,5 +1,7 @@
 # The second verifier
 
+2027-01-04. In force.
+
 One verifier that shares its state machine and its proofs with the servers cannot notice a mistake that they share, and
 nothing showed that the specification was enough to write another. `verifier/` was written from `docs/spec.md` and `vectors/`
 without reading any Rust or TypeScript. Where the text was silent, `parmix verify` was run on hand-made records to find out.

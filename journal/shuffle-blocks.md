@@ -1,5 +1,7 @@
 # Bayer–Groth with eight blocks in place of one
 
+2027-01-05. In force.
+
 ## The problem
 
 With one row in the paper's matrix, [a proof](shuffle-proof.md) was 96 bytes a ciphertext: a third of a shuffle of six points, and three fifths of

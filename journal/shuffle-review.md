@@ -1,5 +1,7 @@
 # Review of the shuffle argument, and of the cryptography around it
 
+2027-01-04. In force.
+
 An independent reading of `crates/crypto`, Part 1 of `docs/spec.md` and `crates/protocol/src/state`, with a look at how
 the server's worker and the record's verifier call them. It is one short review, and no audit or formal proof.
 

@@ -1,5 +1,7 @@
 # Simulating whole rounds
 
+2027-01-04. In force.
+
 ## The problem
 
 A rehearsal with eleven processes takes some ten seconds on an idle host, cannot be replayed, and hits a crash between two

@@ -1,5 +1,7 @@
 # When to take over another server's step
 
+2027-01-04. In force, with the additions of [full-links](full-links.md) and [one-scheduler](one-scheduler.md).
+
 ## The problem
 
 Taking over too late is the whole cost of a failure. Taking over too early doubles the work of a cluster that is slow
@@ -59,7 +61,7 @@ In the timeline of 1.2 million ballots on eleven machines, with servers 2, 3 and
 phase. Four servers then made seven shuffles and seven shares while two made four, and one combined four outputs in a row. The round
 took 70 s against 49. We had [turned down even spreading](following-the-bottleneck.md#three-servers-lost) because it needs agreement on
 who is dead. But the second phase begins only when the first is final, and the board then shows who was skipped at its last step and
-vouched for nothing there. `schedule/ring.rs` deals those servers' batches evenly over the rest, and decryption follows the last author.
+vouched for nothing there. `core/scheduler/order.rs` deals those servers' batches evenly over the rest, and decryption follows the last author.
 
 Our first rule counted everyone who was skipped. A liar who won a step out of turn then made an honest server look dead, and a fault test
 failed; hence the vouches.

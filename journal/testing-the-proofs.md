@@ -1,5 +1,7 @@
 # Testing that the proofs refuse lies
 
+2027-01-04. In force.
+
 **The problem.** A flipped byte in a batch or a commitment changes the challenges, so several equations fail at once. Tests of that
 kind still pass when a verifier has lost one of its checks.
 

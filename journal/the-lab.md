@@ -1,5 +1,7 @@
 # The lab: a test rig outside the product, and one judge
 
+2027-01-05. In force.
+
 ## Keeping the rig out of `parmix`
 
 `parmix` linked the rehearsal crate, and with it every lie. Now `parmix-lab` and `parmix-liar` are programs of their own, and a

@@ -1,5 +1,7 @@
 # Threshold decryption, and keeping its shares out of the record
 
+2027-01-04. In force.
+
 **The problem.** A share is five points a ballot, and four are needed: 640 bytes a ballot, 1.5 GB for 2.4 million. Every mirror and
 every auditor would fetch them and decompress them all, and so would each server that vouches for an output.
 

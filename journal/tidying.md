@@ -1,5 +1,7 @@
 # Reading the code as a newcomer, and checking licences
 
+2027-01-04. In force.
+
 ## Logic that stood twice
 
 A search for repeated lines found 39 pairs, nearly all of them lists of derives and other boilerplate. The real twins were the
@@ -23,7 +25,7 @@ takes a rehearsal's median of 15 readings, which a busy moment moves less.
 ## Licences
 
 `cargo-deny` is the usual tool, but a fresh machine would have to compile it, and it knows nothing of npm or Python. So
-`scripts/licences.py` reads what the packages of all three declare, and evaluates each SPDX expression against a short list of
+A script of ours, which `cargo-deny` has since replaced, reads what the packages of all three declare, and evaluates each SPDX expression against a short list of
 permissive licences. It found nothing to refuse among 395 crates, 3 npm packages and 9 Python packages. It believes what a
 package declares and reads no licence text, and it leaves out npm's tools for development, of which `axe-core` is under MPL-2.0.
 

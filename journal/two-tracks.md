@@ -1,6 +1,6 @@
 # Comments apart from answers
 
-Since 2027-01-05 the rules allow tracks side by side, but servers still mix them in turn: see [tracks-side-by-side](tracks-side-by-side.md).
+2027-01-05. In force, but [tracks-side-by-side](tracks-side-by-side.md) replaces what it says of the order in which tracks are mixed.
 
 **The problem.** Each output showed a member's answers beside their comment. A comment that gives its author away gave their vote
 away, and a buyer could ask for a code word in it. `with_comments_together_the_same_attacker_reads_every_answer` plays that: an attacker

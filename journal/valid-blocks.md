@@ -1,5 +1,7 @@
 # A block holds only entries that are valid where they stand
 
+2027-01-04. In force.
+
 ## The problem
 
 A receipt is an inclusion proof and a certificate, checked offline. That proves that some bytes were *ordered*. The

@@ -1,5 +1,7 @@
 # The benchmarks of version 1
 
+2027-01-04. Replaced by [the benchmarks](../docs/benchmarks.md) of version 3.
+
 These are as they stood at `1c2db67`, and so are their commands. "Now" and "the present code" mean that version.
 [docs/benchmarks.md](../docs/benchmarks.md) has version 2.
 
@@ -16,10 +18,9 @@ The present code is `d0b8a4c`. Figures of any other commit say so.
     bench/run.py headline surge mirrors --other ../baseline/target/release/parmix
     bench/run.py lanes faults intake sizes full-size
     taskset -c 0-15 bench/run.py overload --other PATH    # a build of 56bc00a
-    bench/plot.py
 
 The baseline, `e14d684`, is the first commit that runs a whole round. [bench/run.py](../bench/run.py) holds the settings of
-each experiment, and [bench/results](../bench/results) every run, with its commit and seed.
+each experiment, and [bench/results](../bench/results) every run, with its commit and seed. The plots were drawn by a script of that commit.
 
 Each run is a [rehearsal](../docs/rehearsal.md) with a new seed: real processes, 140-byte comments, servers and options of uneven
 popularity, and 4% retries and bad requests. Ballots arrive at a constant rate, except in the rounds marked

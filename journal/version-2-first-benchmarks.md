@@ -1,5 +1,7 @@
 # Version 2, as first measured
 
+2027-01-04. Replaced by [version-2-benchmarks](version-2-benchmarks.md).
+
 These runs took turns with version 1 (`1c2db67`), and showed what was left to do. They came before [bundles](bundles.md),
 [pieces](pieces-and-windows.md) and [fewer additions](fewer-additions.md). [The benchmarks](../docs/benchmarks.md) have the present figures.
 

@@ -1,6 +1,6 @@
 # One file for each page
 
-*This describes version 1. [Servers no longer serve the ballot page](hosting-the-pages.md).*
+2027-01-04. In force for how the pages are built. Servers no longer serve the ballot page: see [hosting-the-pages](hosting-the-pages.md).
 
 **The problem.** A member must trust the script that encrypts their ballot, so others must be able to host it and compare
 it. It also has to load on a phone, and `cargo build` has to give a server with its pages and without Node.js.

@@ -1,5 +1,7 @@
 # Who verifies before decryption
 
+2027-01-04. In force.
+
 A shuffle is accepted once T+1 servers stand behind it: its author and T checkers. With at most T liars one of them is
 honest. The usual alternative is that every server verifies every shuffle before it gives a decryption share.
 

@@ -1,5 +1,7 @@
 # What members read
 
+2027-01-05. In force.
+
 Used as a federation would use it, the ballot had titles in one language and nothing else: no text of the agreement, no word about a
 candidate, nobody to ask. The page counted bytes, lost the answers on Back, refused a link that ended a sentence, and spoke of votes in a
 round that had none.
