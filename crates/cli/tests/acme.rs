@@ -56,7 +56,7 @@ fn spawn(dir: &TempDir, program: &str, args: &str, log: &str) -> Process {
     Process(child.expect("install Pebble with `scripts/install.sh pebble`"))
 }
 
-async fn until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+async fn until<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let attempts = async {
         loop {
             match attempt().await {
@@ -65,7 +65,9 @@ async fn until<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
             }
         }
     };
-    timeout(Duration::from_secs(100), attempts).await.expect("the condition comes true")
+    timeout(Duration::from_secs(100), attempts)
+        .await
+        .unwrap_or_else(|_| panic!("this never happened: {what}"))
 }
 
 impl Site {
@@ -79,7 +81,7 @@ impl Site {
             "-dns01={dns} -management={dns_management} -defaultIPv6= -http01= -https01= -tlsalpn01="
         );
         let _dns = spawn(&dir, "pebble-challtestsrv", &args, "dns.log");
-        until(async || std::net::TcpStream::connect(&dns).ok()).await;
+        until("the name server listened", async || std::net::TcpStream::connect(&dns).ok()).await;
 
         let own = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         fs::write(dir.path().join("pebble.pem"), own.cert.pem()).unwrap();
@@ -125,8 +127,12 @@ impl Site {
         let pebble = spawn(&self.dir, "pebble", &args, "pebble.log");
         let http = self.client().tls_danger_accept_invalid_certs(true).build().unwrap();
         let url = format!("https://{}/roots/0", self.management);
-        let root = until(async || http.get(&url).send().await.ok()?.bytes().await.ok()).await;
-        until(async || std::net::TcpStream::connect(self.authority).ok()).await;
+        let root = until("the authority gave its root", async || {
+            http.get(&url).send().await.ok()?.bytes().await.ok()
+        })
+        .await;
+        until("the authority listened", async || std::net::TcpStream::connect(self.authority).ok())
+            .await;
         (pebble, Certificate::from_pem(&root).unwrap())
     }
 
@@ -148,7 +154,10 @@ impl Site {
     }
 
     async fn logs(&self, words: &str) {
-        until(async || self.log("node.log").contains(words).then_some(())).await;
+        until(&format!("the node logged `{words}`"), async || {
+            self.log("node.log").contains(words).then_some(())
+        })
+        .await;
     }
 }
 
@@ -166,11 +175,20 @@ async fn a_node_waits_for_its_authority_and_keeps_the_certificate_across_a_crash
     assert_eq!(site.shown(None).await, None);
 
     let (pebble, root) = site.pebble(site.public.port(), DAY_S).await;
-    let first = until(async || site.shown(Some(&root)).await).await;
+    let first = until("the node showed the authority's certificate", async || {
+        site.shown(Some(&root)).await
+    })
+    .await;
     drop((node, pebble));
 
     let _node = site.serve();
-    assert_eq!(until(async || site.shown(Some(&root)).await).await, first);
+    assert_eq!(
+        until("the node showed the authority's certificate", async || site
+            .shown(Some(&root))
+            .await)
+        .await,
+        first
+    );
     assert!(!site.log("node.log").contains("certificate"), "it asked again");
 }
 
@@ -179,13 +197,16 @@ async fn no_connection_fails_while_a_renewal_is_put_off_and_then_made() {
     let site = Site::new().await;
     let (pebble, _) = site.pebble(site.public.port(), 6).await;
     let _node = site.serve();
-    until(async || site.shown(None).await).await;
+    until("the node showed a certificate", async || site.shown(None).await).await;
 
     let renewal = async {
         drop(pebble);
         site.logs("does not answer").await;
         let (_pebble, root) = site.pebble(site.public.port(), DAY_S).await;
-        until(async || site.shown(Some(&root)).await).await;
+        until("the node showed the authority's certificate", async || {
+            site.shown(Some(&root)).await
+        })
+        .await;
     };
     let members = futures::future::select_all(
         [(); 4].map(|()| Box::pin(async { while site.shown(None).await.is_some() {} })),
@@ -208,5 +229,6 @@ async fn a_refusal_is_explained_and_a_reload_tries_again_at_once() {
     drop(pebble);
     let (_pebble, root) = site.pebble(site.public.port(), DAY_S).await;
     kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
-    until(async || site.shown(Some(&root)).await).await;
+    until("the node showed the authority's certificate", async || site.shown(Some(&root)).await)
+        .await;
 }

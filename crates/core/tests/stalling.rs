@@ -85,6 +85,7 @@ impl Stall {
     fn relieved_ms(mut self, mut make_move: impl FnMut(&mut Self)) -> u64 {
         let relief = (Duty::Check(self.victim), ServerId(STALLER + 1));
         while !self.scheduler.pending().any(|(duty, server, _)| (duty, server) == relief) {
+            assert!(self.now_ms < 3_600_000, "no other checker was called");
             make_move(&mut self);
             self.tick();
         }

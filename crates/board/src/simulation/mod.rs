@@ -69,7 +69,9 @@ fn a_certificate_that_only_silent_nodes_hold_still_reaches_the_others() {
         (0..3).for_each(|node| world.replace(node, None, Some(Folder::empty())));
         world.start_all();
         // They rejoin before the six give up on their view. Their votes to skip it are then lost.
+        let deadline = world.now() + A_WHILE;
         while world.running().take(3).any(|process| process.node.joiner.guard.get().is_none()) {
+            assert!(world.now() < deadline, "the three did not rejoin");
             world.pass(Duration::from_millis(2)).await;
         }
         world.network.cut.extend((0..3).flat_map(|from| (3..9).map(move |to| (from, to))));

@@ -131,7 +131,9 @@ fn a_block_whose_votes_to_finalize_were_lost_still_becomes_final() {
         let view = world.running().next().unwrap().node.health().view;
         world.network.loses_finalize_votes = true;
         world.offer(1);
+        let deadline = world.now() + A_WHILE;
         while world.running().any(|it| it.node.health().view == view) {
+            assert!(world.now() < deadline, "a node did not leave its view");
             world.pass(Duration::from_millis(2)).await;
         }
         world.pass(SECOND / 10).await;

@@ -127,10 +127,12 @@ impl Cluster {
         self.until(|| self.running.values().all(|node| node.app.entries() == total));
     }
 
+    #[track_caller]
     pub fn await_all(&self, mode: Mode) {
         self.until(|| self.running.values().all(|node| node.board.health().mode == mode));
     }
 
+    #[track_caller]
     pub fn until(&self, mut holds: impl FnMut() -> bool) {
         let began = Instant::now();
         while !holds() {

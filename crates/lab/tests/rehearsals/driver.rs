@@ -13,7 +13,7 @@ use parmix_lab::generate::Shape;
 use parmix_server::unix_ms;
 use serde_json::json;
 
-use crate::harness::{PARMIX, cluster_permit, folder, lab, parmix, play, small, until};
+use crate::harness::{PARMIX, cluster_permit, eventually, folder, lab, parmix, play, small};
 
 /// A process that is killed when this is dropped.
 struct Running(Child);
@@ -45,13 +45,13 @@ fn a_rehearsal_that_is_killed_leaves_no_node_behind_not_even_a_paused_one() {
     let mut command = lab();
     command.arg("rehearse").arg(workload).arg("--out").arg(&out).stderr(Stdio::null());
     let mut rehearsal = Running(command.spawn().unwrap());
-    until(|| {
+    eventually("a node was paused", || {
         assert!(rehearsal.0.try_wait().unwrap().is_none());
         nodes_under(&out).contains(&'T').then_some(())
     });
     assert_eq!(nodes_under(&out).len(), 11);
     drop(rehearsal);
-    until(|| nodes_under(&out).is_empty().then_some(()));
+    eventually("every node ended", || nodes_under(&out).is_empty().then_some(()));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::{
     process::Command,
     sync::LazyLock,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parmix_lab::{
@@ -15,6 +15,9 @@ use parmix_lab::{
 };
 use serde_json::Value;
 use tempfile::TempDir;
+
+/// How long a test waits for anything. Only a hang takes this long.
+pub const PATIENCE: Duration = Duration::from_secs(180);
 
 /// A rehearsal that has ended with no promise broken and no node crashed.
 pub struct Played {
@@ -117,16 +120,25 @@ pub fn cluster_permit() -> File {
         let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-{number}.lock"));
         Some(File::create(path).unwrap()).filter(|file| file.try_lock().is_ok())
     };
-    until(|| (0..clusters).find_map(take))
+    // On two cores all the tests queue for one permit.
+    within(60 * PATIENCE, "another test let go of the cores", || (0..clusters).find_map(take))
 }
 
-/// Waits for a condition that nothing announces.
-pub fn until<T>(mut condition: impl FnMut() -> Option<T>) -> T {
+/// Waits for a condition that nothing announces, and says which if it never comes.
+#[track_caller]
+pub fn eventually<T>(what: &str, condition: impl FnMut() -> Option<T>) -> T {
+    within(PATIENCE, what, condition)
+}
+
+#[track_caller]
+fn within<T>(limit: Duration, what: &str, mut condition: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
     loop {
-        match condition() {
-            Some(value) => return value,
-            None => thread::sleep(Duration::from_millis(20)),
+        if let Some(value) = condition() {
+            return value;
         }
+        assert!(started.elapsed() <= limit, "this never happened: {what}");
+        thread::sleep(Duration::from_millis(20));
     }
 }
 

@@ -1,6 +1,11 @@
 //! A fetcher and a blob server, over real sockets.
 
-use std::{fs, os::unix::fs::FileExt, sync::Arc};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_core::{disk::Disk, peers::Pieces};
@@ -15,6 +20,9 @@ use super::{
     router, tree,
 };
 use crate::{clock::Clock, disk::Files, peers::SharedPeers};
+
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Nodes 1 and 2 hold a blob of several pieces, and node 0 wants it.
 struct Three {
@@ -103,7 +111,9 @@ async fn a_blob_with_a_damaged_piece_is_fetched_elsewhere_and_its_holder_drops_i
     fs::write(files[1].path(held.blob.digest), damaged).unwrap();
     fetcher.fetch(&held).await.unwrap();
     assert_eq!(fs::read(files[0].path(held.blob.digest)).unwrap(), bytes);
+    let deadline = Instant::now() + PATIENCE;
     while files[1].holds(held.blob) {
+        assert!(Instant::now() < deadline, "the damaged copy was not set aside");
         tokio::task::yield_now().await;
     }
 }
@@ -116,7 +126,9 @@ async fn false_pieces_of_the_right_length_are_neither_stored_nor_passed_on() {
         relayed.add(blob, piece, Piece::InMemory(vec![0; tree::proven_len(blob, piece)].into()));
     }
     fetcher.want(vec![held]);
+    let deadline = Instant::now() + PATIENCE;
     while !files[0].holds(blob) {
+        assert!(Instant::now() < deadline, "the blob did not arrive");
         for piece in pieces.clone() {
             let passed_on = fetcher.arriving().get(blob, piece..piece + 1).unwrap_or_default();
             for kept in passed_on {

@@ -10,7 +10,6 @@ use std::{
         atomic::{AtomicU32, Ordering},
     },
     thread,
-    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -27,14 +26,13 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::harness::{PARMIX, cluster_permit, folder, until};
+pub use crate::harness::eventually;
+use crate::harness::{PARMIX, PATIENCE, cluster_permit, folder};
 
 pub const SERVERS: usize = 4;
 pub const WITNESS: usize = 4;
 pub const MIB: u64 = 1 << 20;
 pub const HOUR_MS: u64 = 3_600_000;
-/// A timeout that only a failing test reaches.
-const PATIENCE: Duration = Duration::from_secs(180);
 
 pub struct Nodes {
     processes: Vec<Option<Process>>,
@@ -48,15 +46,6 @@ pub struct Nodes {
     next_member: AtomicU32,
     dir: TempDir,
     _permit: File,
-}
-
-/// Waits for a condition, and says which if it never comes.
-#[track_caller]
-pub fn eventually<T>(what: &str, mut condition: impl FnMut() -> Option<T>) -> T {
-    let started = Instant::now();
-    let found = until(|| condition().map(Some).or((started.elapsed() > PATIENCE).then_some(None)));
-    assert!(found.is_some(), "this never happened: {what}");
-    found.unwrap()
 }
 
 impl Nodes {
