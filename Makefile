@@ -1,8 +1,9 @@
 # Each target installs what it needs; see scripts/install.sh.
-.PHONY: demo release dist check test lint structure licences test-quick test-release test-rust test-backends test-taint \
-	test-verifier test-promises test-models test-web check-promises check-dist check-arm mutations web bins
+.PHONY: demo release dist check test soak lint structure licences test-quick test-release test-clusters test-logic \
+	test-backends test-taint test-verifier test-promises test-models test-web \
+	check-promises check-dist check-arm mutations web bins built-tests
 TARGET := $(or $(CARGO_TARGET_DIR),target)
-export PATH := $(HOME)/.cargo/bin:$(PATH):$(abspath $(TARGET))/tools/bin
+export PATH := $(HOME)/.cargo/bin:$(abspath $(TARGET))/tools/node/bin:$(PATH):$(abspath $(TARGET))/tools/bin
 
 # `make demo N=200000` is the large one. `make demo OPEN=1` lets you vote; MINUTES says for how long.
 demo: need-rust
@@ -21,20 +22,28 @@ dist: need-rust need-python need-debhelper
 # For the inner loop: all that is quick.
 check: lint structure licences test-quick
 
-# Tools are installed first, one at a time. Tests that run clusters never share the cores with a compiler.
-SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 7) / 8 )))
-test: $(addprefix need-,rust lints curl nginx pebble debhelper python deny tlc node z3 valgrind chromium firefox)
-	$(MAKE) $(SIDE_BY_SIDE) test-release test-taint lint structure licences test-backends test-models
-	$(MAKE) --no-print-directory test-rust
-	$(MAKE) $(SIDE_BY_SIDE) test-promises test-web test-verifier
+# Tools are installed first, one at a time. Then all is compiled, and then all is tested.
+# Clusters need their cores on time, so whatever only computes runs beside them at the lowest priority.
+SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+YIELDING := nice -n 19
+test: $(addprefix need-,rust lints curl nginx pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
+	$(MAKE) $(SIDE_BY_SIDE) built-tests lint release structure licences web/node_modules/.package-lock.json
+	$(MAKE) $(SIDE_BY_SIDE) test-clusters test-web test-promises test-verifier \
+		test-logic test-models test-taint test-backends test-release
 
+# Many seeds of random faults. PARMIX_SEEDS and BOARD_SEEDS ask for more.
+soak: need-rust need-nextest
+	$(NEXTEST) soak
+
+# In a folder of its own, so that it need not wait for the tests' build.
 lint: need-rust need-lints
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --workspace --all-targets --locked --target-dir $(TARGET)/lint -- -D warnings
 
 structure: need-python
 	python3 -m doctest scripts/import-circles.py
 	scripts/import-circles.py
+	scripts/check-journal.py
 	scripts/mutations.sh --only-apply
 
 # The crates, and the npm packages that go into the pages.
@@ -52,18 +61,27 @@ test-release: release bins need-python need-debhelper
 	scripts/check-release.sh $(TARGET)/release/parmix $(TARGET)/debug/parmix-liar
 	scripts/test-package.sh $(TARGET)/release/parmix
 
-test-rust: need-rust need-z3 need-curl need-nginx need-pebble
-	cargo test --workspace --locked
+# .config/nextest.toml says which tests are in each profile.
+NEXTEST := cargo nextest run --workspace --locked --profile
+built-tests: need-rust
+	cargo test --workspace --locked --no-run
+
+test-clusters: bins need-nextest need-curl need-nginx need-pebble
+	$(NEXTEST) clusters
+
+test-logic: bins need-nextest need-z3 need-curl
+	$(YIELDING) $(NEXTEST) logic
+	$(YIELDING) cargo test --workspace --locked --doc
 
 # The arithmetic that this processor would not choose by itself.
-test-backends: need-rust
-	PARMIX_SIMD=avx2 cargo test --locked --package parmix-crypto
-	PARMIX_SIMD=plain cargo test --locked --package parmix-crypto
-	PARMIX_SIMD=off cargo test --locked --package parmix-crypto
+test-backends: need-rust need-nextest
+	for backend in avx2 plain off; do \
+		PARMIX_SIMD=$$backend $(YIELDING) $(NEXTEST) logic --filterset 'package(parmix-crypto)' || exit; \
+	done
 
 # Optimised as a release is, since it is the compiler that might add a branch.
 test-taint: need-rust need-valgrind
-	cargo test --release --locked --package parmix-crypto --features taint --test taint
+	$(YIELDING) cargo test --release --locked --package parmix-crypto --features taint --test taint
 
 test-verifier: bins need-python
 	cd verifier && ls tests/test_*.py | xargs --max-args 1 --max-procs $$(( ($$(nproc) + 3) / 4 )) ./python -m unittest
@@ -73,7 +91,7 @@ test-promises: bins need-python
 
 # The TLA+ models. Some configurations break a rule on purpose, and TLC must find what goes wrong.
 test-models: need-python need-tlc
-	models/check
+	$(YIELDING) models/check
 
 test-web: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && npm test
