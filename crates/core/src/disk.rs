@@ -22,6 +22,15 @@ impl Note {
     pub const ALL: [Self; 3] = [Self::Confirmations, Self::Fork, Self::Extensions];
 }
 
+/// One of the two halves in which a shuffle is released. Each has its own entry in the journal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Release {
+    /// The ciphertexts of a batch after a step.
+    Output(BatchId, Step),
+    /// Their proof, and the offer that names both.
+    Offer(BatchId, Step),
+}
+
 /// Durable storage. A write that returns `Ok` survives a power cut.
 pub trait Disk: Send + Sync + 'static {
     /// Whether a blob is stored, without touching the disk.
@@ -33,11 +42,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Stores `bytes`, whose name the caller has computed.
     fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()>;
 
-    /// The digest of the shuffle that this server released for a batch at a step.
-    fn released(&self, batch: BatchId, step: Step) -> io::Result<Option<Digest>>;
+    /// The digest of what this server has released of a shuffle.
+    fn released(&self, release: Release) -> io::Result<Option<Digest>>;
 
-    /// Records the digest of a shuffle that is about to be released.
-    fn note_release(&self, batch: BatchId, step: Step, offer: Digest) -> io::Result<()>;
+    /// Records the digest of what is about to be released.
+    fn note_release(&self, release: Release, digest: Digest) -> io::Result<()>;
 
     /// The content of a note, without touching the disk.
     fn note(&self, note: Note) -> Option<Bytes>;

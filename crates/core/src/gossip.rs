@@ -8,7 +8,7 @@ use parmix_protocol::{
 
 use crate::{
     drain::{holdings::HeldList, reports::Report},
-    peers::{Announcement, Appeal},
+    peers::{Announcement, Appeal, EarlyOutput},
 };
 
 /// The most bytes of submissions in one message.
@@ -50,6 +50,8 @@ pub enum Gossip {
     Downloads(Announcement),
     /// The sender, a server, lacks a blob of the record.
     Appeal(Appeal),
+    /// The sender, a server, serves the output of a shuffle that it is still proving.
+    EarlyOutput(EarlyOutput),
 }
 
 impl Gossip {

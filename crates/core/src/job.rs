@@ -3,7 +3,9 @@
 use std::io;
 
 use parmix_crypto::{BatchId, Digest, ServerId, Step};
-use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task, store::StoreError};
+use parmix_protocol::{
+    Blob, Held, Mix, OfferId, Offered, Progress, Statement, Task, store::StoreError,
+};
 
 use crate::scheduler::Duty;
 
@@ -19,7 +21,12 @@ pub enum Job {
     Coin,
     /// Ask to abort, because the seal holds fewer inputs than the manifest's `min_inputs`.
     Abort,
-    /// Shuffle a batch at one step.
+    /// Make a shuffle's output, without its proof, and keep it in memory. If the input is one offer of the step
+    /// before, `after` is its author, and it need not be accepted yet.
+    Permute { batch: BatchId, step: Step, after: Option<ServerId> },
+    /// Release that output, once its input is accepted, so that it travels while it is being proved.
+    SendOutput { batch: BatchId, step: Step },
+    /// Shuffle a batch at one step, or do what is left of that, and offer it.
     Shuffle { batch: BatchId, step: Step },
     /// Shuffle the output of an offer that is still being checked, and keep the result in memory. If the
     /// offer is accepted and the next step falls to this server, that step is then ready at once.
@@ -35,10 +42,13 @@ pub enum Job {
 }
 
 impl Job {
-    /// The duty that it serves. Jobs outside the mix serve none, since every server does them.
+    /// The duty that it serves. Jobs outside the mix serve none, since every server does them. Nor does
+    /// [`Job::SendOutput`], without which the duty is still done.
     pub fn duty(&self) -> Option<Duty> {
         Some(match *self {
-            Self::Shuffle { batch, step } => Duty::Do(Task::Shuffle { batch, step }),
+            Self::Permute { batch, step, .. } | Self::Shuffle { batch, step } => {
+                Duty::Do(Task::Shuffle { batch, step })
+            }
             Self::ShuffleAhead(id) => Duty::Do(id.task.next_step()?),
             Self::Share { batch } => Duty::Do(Task::Share { batch }),
             Self::Combine { batch, .. } => Duty::Do(Task::Output { batch }),
@@ -53,6 +63,10 @@ impl Job {
         let input = |task| mix.source(task).map(|it| it.blobs().to_vec()).unwrap_or_default();
         match (self, self.duty()) {
             (&Self::ShuffleAhead(id), _) => offered(id).into_iter().take(1).collect(),
+            (&Self::Permute { batch, step: Step(step @ 1..), after: Some(author) }, _) => {
+                let task = Task::Shuffle { batch, step: Step(step - 1) };
+                Self::ShuffleAhead(OfferId { task, author }).needs(mix)
+            }
             (_, Some(Duty::Check(id))) => [offered(id), input(id.task)].concat(),
             (_, Some(Duty::Do(task))) => input(task),
             (_, None) => Vec::new(),
@@ -60,10 +74,25 @@ impl Job {
     }
 }
 
+/// What a job has made.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// To sign and send to every node.
+    pub statements: Vec<Statement>,
+    /// The blobs that [`Job::SendOutput`] has released.
+    pub sent: Vec<Blob>,
+}
+
+impl From<Vec<Statement>> for Outcome {
+    fn from(statements: Vec<Statement>) -> Self {
+        Self { statements, sent: Vec::new() }
+    }
+}
+
 /// Does jobs. They are slow, so a node runs them on threads of their own.
 pub trait Worker: Send + Sync + 'static {
     /// Does one job on final state. Whatever the statements promise to hold is on disk.
-    fn run(&self, job: &Job, progress: &Progress) -> Result<Vec<Statement>, JobError>;
+    fn run(&self, job: &Job, progress: &Progress) -> Result<Outcome, JobError>;
 }
 
 /// Why a job was not done.

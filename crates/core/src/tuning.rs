@@ -93,6 +93,8 @@ pub mod download {
     pub const REQUESTS_PER_PEER: usize = 16;
     /// The most blobs whose pieces a node announces with one heartbeat.
     pub const MOST_ANNOUNCED: usize = 32;
+    /// How many early outputs are remembered of each server. The word can come a block before its task is due here.
+    pub const EARLY_OUTPUTS_KEPT: usize = 3;
 }
 
 /// When the scheduler takes a server for late.

@@ -7,13 +7,13 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use parmix_conformance::{Plan, Play};
 use parmix_core::{
-    disk::{Disk, Note},
+    disk::{Disk, Note, Release},
     job::Job,
     mixer::{Losses, Mixer},
     peers::Contact,
     tuning::remix::PATIENCE_MS,
 };
-use parmix_crypto::{BatchId, Digest, ServerId, Step};
+use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{Blob, OfferId};
 
 /// The mixer only asks what is held. Reading and writing are its worker's.
@@ -40,11 +40,11 @@ impl Disk for HoldsAll {
         Ok(())
     }
 
-    fn released(&self, _: BatchId, _: Step) -> io::Result<Option<Digest>> {
+    fn released(&self, _: Release) -> io::Result<Option<Digest>> {
         Ok(None)
     }
 
-    fn note_release(&self, _: BatchId, _: Step, _: Digest) -> io::Result<()> {
+    fn note_release(&self, _: Release, _: Digest) -> io::Result<()> {
         Ok(())
     }
 }
@@ -56,7 +56,7 @@ fn next_check(mixer: &mut Mixer, play: &Play, now_ms: u64) -> OfferId {
     let started = mixer.poll(play.state().progress(), &contact, now_ms).start;
     let checked = |(job, _)| if let Job::Check(id) = job { Some(id) } else { None };
     let id = started.into_iter().find_map(checked).unwrap();
-    mixer.finished(Job::Check(id), Ok(Vec::new())).unwrap();
+    mixer.finished(Job::Check(id), Ok(Vec::new().into())).unwrap();
     id
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_core::{
-    disk::{Disk, Note},
+    disk::{Disk, Note, Release},
     job::{Job, JobError, Worker},
     ledger::Ledger,
     mixer::{self, Losses, Mixer},
@@ -16,7 +16,7 @@ use parmix_core::{
     tuning::remix::PATIENCE_MS,
     worker::Honest,
 };
-use parmix_crypto::{BatchId, Digest, ServerId, Step};
+use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{
     Blob, CONSENT_LIFE_MS, Loss, Progress, Remix, Signed, Statement,
     chain::{NodeId, Verdict},
@@ -39,10 +39,10 @@ impl Disk for Lacks {
     fn write(&self, _: Blob, _: &[u8]) -> io::Result<()> {
         Ok(())
     }
-    fn released(&self, _: BatchId, _: Step) -> io::Result<Option<Digest>> {
+    fn released(&self, _: Release) -> io::Result<Option<Digest>> {
         Ok(None)
     }
-    fn note_release(&self, _: BatchId, _: Step, _: Digest) -> io::Result<()> {
+    fn note_release(&self, _: Release, _: Digest) -> io::Result<()> {
         Ok(())
     }
     fn note(&self, note: Note) -> Option<Bytes> {

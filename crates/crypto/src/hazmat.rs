@@ -33,7 +33,7 @@ pub fn shuffle_in_order(
     // Rows with equal sort keys stay in their order.
     let mut mixed = Mixed::new(key, picked, vec![0; order.len()].into(), &mut randomness)?;
     mixed.order = order.to_vec().into();
-    shuffle::prove(context, randomness, key, mixed)
+    shuffle::Permuted { key: key.clone(), context, randomness, mixed }.into_shuffled()
 }
 
 /// A well-formed deal that gives false shares to `victims`, so that its proof fails.

@@ -8,8 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use parmix_core::disk::{Disk, Note};
-use parmix_crypto::{BatchId, Digest, Step};
+use parmix_core::disk::{Disk, Note, Release};
+use parmix_crypto::Digest;
 use parmix_protocol::Blob;
 
 use crate::{durable::write_durably, open_files::patiently};
@@ -179,8 +179,11 @@ impl Files {
         tracing::warn!(moved_to = %to.display(), "a stored blob has a wrong hash; fetching it again");
     }
 
-    fn release_path(&self, batch: BatchId, step: Step) -> PathBuf {
-        self.releases.join(format!("batch-{batch}-step-{step}"))
+    fn release_path(&self, release: Release) -> PathBuf {
+        self.releases.join(match release {
+            Release::Output(batch, step) => format!("batch-{batch}-step-{step}-output"),
+            Release::Offer(batch, step) => format!("batch-{batch}-step-{step}"),
+        })
     }
 }
 
@@ -208,16 +211,16 @@ impl Disk for Files {
         Ok(())
     }
 
-    fn released(&self, batch: BatchId, step: Step) -> io::Result<Option<Digest>> {
-        match patiently(|| fs::read_to_string(self.release_path(batch, step))) {
+    fn released(&self, release: Release) -> io::Result<Option<Digest>> {
+        match patiently(|| fs::read_to_string(self.release_path(release))) {
             Ok(text) => text.parse().map(Some).map_err(io::Error::other),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
     }
 
-    fn note_release(&self, batch: BatchId, step: Step, offer: Digest) -> io::Result<()> {
-        write_durably(&self.release_path(batch, step), offer.to_string().as_bytes())
+    fn note_release(&self, release: Release, digest: Digest) -> io::Result<()> {
+        write_durably(&self.release_path(release), digest.to_string().as_bytes())
             .map_err(within(&self.releases))
     }
 

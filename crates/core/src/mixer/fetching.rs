@@ -28,19 +28,21 @@ impl Mixer {
     fn for_duties(&self, progress: &Progress, mix: &Mix) -> Vec<Want> {
         let want = |(duty, server, _): (Duty, ServerId, u64)| {
             let (task, mine) = (duty.task(), server == self.me);
+            let blobs_of =
+                |id| mix.offer(id).map_or_else(|| self.early_outputs.of(id), Offered::held);
             let (place, offered) = match duty {
-                Duty::Do(_) if mine => (0, None),
+                Duty::Do(_) if mine => (0, Vec::new()),
                 Duty::Do(Task::Shuffle { .. } | Task::Output { .. }) => {
                     let id = OfferId { task, author: server };
-                    (self.place_among_checkers(progress, id)?, mix.offer(id))
+                    (self.place_among_checkers(progress, id)?, blobs_of(id))
                 }
                 Duty::Check(id) if mine && mix.is_due(task) => {
-                    (self.place_among_checkers(progress, id).unwrap_or(1), mix.offer(id))
+                    (self.place_among_checkers(progress, id).unwrap_or(1), blobs_of(id))
                 }
                 _ => return None,
             };
             let input = mix.source(task)?.blobs().to_vec();
-            Some((task, place, [input, offered.map(Offered::held).unwrap_or_default()].concat()))
+            Some((task, place, [input, offered].concat()))
         };
         self.scheduler.pending().filter_map(want).collect()
     }

@@ -4,6 +4,7 @@
 //! be remembered across a crash, and a message that is lost is simply wanted again.
 
 mod ahead;
+mod early;
 mod fetching;
 mod losses;
 mod repair;
@@ -14,6 +15,7 @@ use std::{
     sync::Arc,
 };
 
+use early::EarlyOutputs;
 pub use losses::Losses;
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task};
@@ -22,8 +24,8 @@ pub use repair::owed;
 
 use crate::{
     disk::Disk,
-    job::{Job, JobError},
-    peers::{Appeal, Contact},
+    job::{Job, JobError, Outcome},
+    peers::{Appeal, Contact, EarlyOutput},
     scheduler::{Duty, Queue, Scheduler},
     tuning::{remix::REDO_DIVISOR, repeat, timeout::FLOOR_MS},
 };
@@ -40,6 +42,8 @@ pub struct Plan {
     pub post: Vec<Statement>,
     /// To send to every node.
     pub appeal: Option<Appeal>,
+    /// To send to every node, once.
+    pub early_outputs: Vec<EarlyOutput>,
     /// The blobs that some server has named as lost, and that this one lacks. A remix may follow.
     pub missing: Vec<Held>,
 }
@@ -66,6 +70,9 @@ pub struct Mixer {
     running: BTreeMap<Option<Queue>, Job>,
     expected: Option<Mix>,
     done: BTreeMap<Job, Done>,
+    /// This server's early outputs that the others have not been told of.
+    untold: Vec<EarlyOutput>,
+    early_outputs: EarlyOutputs,
     /// Whose shares were chosen for each batch.
     combining: BTreeMap<BatchId, Vec<ServerId>>,
     /// Shares that proved false when a lost output was combined again. The round may be over by then, so
@@ -88,6 +95,8 @@ impl Mixer {
             running: BTreeMap::new(),
             expected: None,
             done: BTreeMap::new(),
+            untold: Vec::new(),
+            early_outputs: EarlyOutputs::default(),
             combining: BTreeMap::new(),
             false_shares: BTreeSet::new(),
         }
@@ -105,7 +114,7 @@ impl Mixer {
             return Plan::default();
         }
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.polled_ms, now_ms));
-        let mut plan = Plan::default();
+        let mut plan = Plan { early_outputs: std::mem::take(&mut self.untold), ..Plan::default() };
         let (mut jobs, lost) = self.repair(progress, contact, now_ms, &mut plan);
         let can_work = contact.in_step && contact.present.len() >= progress.round().threshold();
         if can_work && progress.ending().is_none() {
@@ -113,6 +122,7 @@ impl Mixer {
             self.scheduler.update(progress, contact, self.scheduler_ms);
             jobs.extend(self.ceremony(progress));
             if let Some(mix) = progress.mix() {
+                self.early_outputs.update(mix, contact);
                 plan.fetch.extend(self.wanted(
                     progress,
                     mix,
@@ -123,9 +133,9 @@ impl Mixer {
                 let (live, beaten): (Vec<_>, Vec<_>) =
                     self.spot_checks(progress, mix).into_iter().partition(is_live);
                 jobs.extend(live);
-                jobs.extend(self.duties(progress, mix, &mut plan));
-                jobs.extend(beaten);
-                jobs.extend(self.shuffles_ahead(progress, mix));
+                let duties = self.duties(progress, mix, &mut plan);
+                let ahead = self.shuffles_ahead(progress, mix);
+                jobs.extend(self.in_parts(mix, [duties, beaten, ahead].concat()));
             }
         }
         for job in jobs {
@@ -152,18 +162,23 @@ impl Mixer {
     pub fn finished(
         &mut self,
         job: Job,
-        outcome: Result<Vec<Statement>, JobError>,
+        outcome: Result<Outcome, JobError>,
     ) -> Result<(), JobError> {
         self.running.retain(|_, running| *running != job);
-        let statements = match outcome {
-            Ok(statements) => statements,
+        let Outcome { statements, sent } = match outcome {
+            Ok(outcome) => outcome,
             Err(JobError::Missing | JobError::Overtaken) => return Ok(()),
             Err(fault @ JobError::Disk(_)) => return Err(fault),
             Err(fault) => {
                 tracing::error!(?job, %fault, "leaving this to other servers");
-                Vec::new()
+                Outcome::default()
             }
         };
+        if let Job::SendOutput { batch, step } = job
+            && !sent.is_empty()
+        {
+            self.untold.push(EarlyOutput { task: Task::Shuffle { batch, step }, blobs: sent });
+        }
         self.done.insert(job, Done { statements, posted_ms: None });
         Ok(())
     }

@@ -30,7 +30,7 @@ pub use pieces::{PieceSet, Pieces};
 pub use presence::{Appeal, Contact, Presence};
 
 use crate::tuning::{
-    download::{MOST_ANNOUNCED, STARVED_NEWS_MS},
+    download::{EARLY_OUTPUTS_KEPT, MOST_ANNOUNCED, STARVED_NEWS_MS},
     remix::APPEAL_NEWS_MS,
 };
 
@@ -42,6 +42,15 @@ pub struct Announcement {
     /// The blobs of which it asks for more, and gets nothing. A hash alone would not do: a liar's offer can
     /// have an honest blob's hash with another length.
     starved: Vec<Blob>,
+}
+
+/// A server's word that it will offer a shuffle with this output. It binds nobody, and only starts a download.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EarlyOutput {
+    /// The shuffle.
+    pub task: Task,
+    /// The blobs of its offer, but for the proof.
+    pub blobs: Vec<Blob>,
 }
 
 /// One node's view of its peers.
@@ -60,6 +69,7 @@ pub struct Peers {
     appeals: BTreeMap<ServerId, (u64, Appeal)>,
     /// Every blob that this node is downloading.
     wanted: Vec<Loss>,
+    early_outputs: BTreeMap<ServerId, Vec<EarlyOutput>>,
     round: Arc<Round>,
 }
 
@@ -67,9 +77,20 @@ impl Peers {
     /// The view of node `me`, as after any start.
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let downloads = Downloads::new(me, round.nodes());
-        let (link, auditors, starved, appeals, wanted) = Default::default();
+        let (link, auditors, starved, appeals, wanted, early_outputs) = Default::default();
         let presence = Presence::new(round.clone(), me);
-        Self { presence, link, auditors, me, downloads, starved, appeals, wanted, round }
+        Self {
+            presence,
+            link,
+            auditors,
+            me,
+            downloads,
+            starved,
+            appeals,
+            wanted,
+            early_outputs,
+            round,
+        }
     }
 
     /// What the scheduler needs to know, given whether this node has caught up.
@@ -89,6 +110,7 @@ impl Peers {
             starved,
             appeals,
             downloads,
+            early_outputs: self.early_outputs.clone(),
             ..self.presence.contact(&self.link, caught_up, now_ms)
         }
     }
@@ -170,6 +192,16 @@ impl Peers {
             self.appeals.insert(server, (now_ms, appeal));
         }
         fits
+    }
+
+    /// Takes a peer's word of an early output, and returns whether an honest node could have sent it.
+    pub fn hear_early_output(&mut self, from: NodeId, early: EarlyOutput) -> bool {
+        let fits = early.blobs.len() <= self.round.manifest().batches.into();
+        let Some(server) = self.round.as_server(from).filter(|_| fits) else { return false };
+        let latest = self.early_outputs.entry(server).or_default();
+        latest.truncate(EARLY_OUTPUTS_KEPT - 1);
+        latest.insert(0, early);
+        true
     }
 
     /// Takes a peer's announcement.

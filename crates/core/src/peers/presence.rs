@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::ServerId;
 use parmix_protocol::{Blob, Loss, RemixConsent, Round, Signed, chain::NodeId};
 
-use super::link::Link;
+use super::{EarlyOutput, link::Link};
 use crate::tuning::presence::{
     ABSENT_MS, BOARD_SLOW_MS, BOARD_STALLED_MS, DELAY_FACTOR, DELAY_MEMORY_MS, HEARTBEAT_MS,
     MOST_EXTRA_MS, ROWS_PER_EXTRA_MS,
@@ -31,6 +31,8 @@ pub struct Contact {
     pub starved: BTreeSet<(NodeId, Blob)>,
     /// The blobs that it is downloading, for any purpose.
     pub downloads: Vec<Loss>,
+    /// The outputs that each server has lately sent ahead of their proofs, newest first.
+    pub early_outputs: BTreeMap<ServerId, Vec<EarlyOutput>>,
     /// What other servers have lately said of lost blobs.
     pub appeals: BTreeMap<ServerId, Appeal>,
     /// Its clock, by which it dates its consent to a remix. The driver fills this in.

@@ -4,7 +4,8 @@
 //! writes blobs, and the only one that uses the round secret.
 
 mod one_confirmation;
-pub mod one_shuffle;
+mod one_shuffle;
+mod shuffling;
 
 use std::{
     collections::VecDeque,
@@ -16,21 +17,18 @@ use parking_lot::Mutex;
 use parmix_crypto::{
     BatchId, Error, RoundSecret, ServerId, coin, decrypt,
     keygen::{self, KeyShare, RoundKeys},
-    shuffle::{self, Shuffled, Slot},
 };
 use parmix_protocol::{
     AcceptedMix, Blob, Held, Mix, Offer, OfferId, Offered, Progress, Round, Source, Statement,
     Task, concat,
 };
 
+use self::{one_shuffle::Gate, shuffling::Draft};
 use crate::{
     disk::Disk,
-    job::{Job, JobError, Worker},
+    job::{Job, JobError, Outcome, Worker},
     ledger::Ledger,
 };
-
-/// How many shuffles made in advance are kept. Only after failures is more than one of use.
-const MOST_ANTICIPATED: usize = 3;
 
 /// The [`Worker`] that follows the protocol.
 pub struct Honest {
@@ -40,12 +38,13 @@ pub struct Honest {
     disk: Arc<dyn Disk>,
     deal: OnceLock<Vec<u8>>,
     key_share: OnceLock<Option<KeyShare>>,
-    /// Shuffles of inputs that were not final, with each input's name. They never touch the disk.
-    anticipated: Mutex<VecDeque<(Slot, Blob, Shuffled)>>,
+    /// Shuffles that have not been offered, newest first.
+    drafts: Mutex<VecDeque<Arc<Draft>>>,
+    gate: Gate,
 }
 
 impl Worker for Honest {
-    fn run(&self, job: &Job, progress: &Progress) -> Result<Vec<Statement>, JobError> {
+    fn run(&self, job: &Job, progress: &Progress) -> Result<Outcome, JobError> {
         let mix = progress.mix().ok_or(JobError::NotDue);
         let statement = match *job {
             Job::Deal { part } => self.deal(progress.round(), part)?,
@@ -55,12 +54,13 @@ impl Worker for Honest {
                 Statement::Coin(coin::share(keys(progress)?, self.key_share(progress)?, &seal.root))
             }
             Job::Abort => Statement::Abort("too few inputs".to_owned()),
-            Job::Shuffle { batch, step } => {
-                let slot = Slot { round: progress.round().id(), batch, step, server: self.me };
-                self.shuffle(mix?, &slot)?
+            Job::Permute { batch, step, after } => {
+                return self.permute(mix?, (batch, step), after).map(|()| Outcome::default());
             }
+            Job::SendOutput { batch, step } => return self.send_output(mix?, batch, step),
+            Job::Shuffle { batch, step } => Statement::Offer(self.shuffle(mix?, batch, step)?),
             Job::ShuffleAhead(id) => {
-                return self.anticipate(progress, mix?, id).map(|()| Vec::new());
+                return self.shuffle_ahead(mix?, id).map(|()| Outcome::default());
             }
             Job::Confirm(digest) => one_confirmation::confirm(self.disk.as_ref(), mix?, digest)?,
             Job::Share { batch } => self.share(progress, accepted(progress, batch)?)?,
@@ -69,7 +69,7 @@ impl Worker for Honest {
             }
             Job::Check(id) => self.check(progress, mix?, id)?,
         };
-        Ok(vec![statement])
+        Ok(vec![statement].into())
     }
 }
 
@@ -85,10 +85,11 @@ impl Honest {
             me,
             secret,
             ledger,
+            gate: Gate::new(disk.clone()),
             disk,
             deal: OnceLock::new(),
             key_share: OnceLock::new(),
-            anticipated: Mutex::default(),
+            drafts: Mutex::default(),
         }
     }
 
@@ -128,47 +129,6 @@ impl Honest {
         // A deal that a hardware fault has changed would give away this server's polynomials.
         round.check_deal(self.me, deal)?;
         Statement::deal_part(deal, part).ok_or(JobError::NotDue)
-    }
-
-    fn shuffle(&self, mix: &Mix, slot: &Slot) -> Result<Statement, JobError> {
-        let source = mix.source(Task::Shuffle { batch: slot.batch, step: slot.step });
-        let shuffled = match source.as_ref().and_then(|source| self.take_anticipated(slot, source))
-        {
-            Some(shuffled) => shuffled,
-            None => self.compute(mix, slot, &self.load(mix, source)?)?,
-        };
-        one_shuffle::release(self.disk.as_ref(), mix, slot, &shuffled).map(Statement::Offer)
-    }
-
-    fn compute(&self, mix: &Mix, slot: &Slot, input: &[u8]) -> Result<Shuffled, Error> {
-        shuffle::shuffle(slot, mix.track_of(slot.batch).key(), &self.secret, input)
-    }
-
-    fn anticipate(&self, progress: &Progress, mix: &Mix, id: OfferId) -> Result<(), JobError> {
-        let Some(Task::Shuffle { batch, step }) = id.task.next_step() else {
-            return Err(JobError::NotDue);
-        };
-        let slot = Slot { round: progress.round().id(), batch, step, server: self.me };
-        let offered = mix.offer(id).ok_or(JobError::NotDue)?;
-        let blob = *offered.offer().blobs.first().ok_or(JobError::NotDue)?;
-        let input = self.disk.read(blob).ok_or(JobError::Missing)?;
-        // An input that cannot be shuffled is a false offer. Checking that offer will show it, so ignore the
-        // error.
-        if let Ok(shuffled) = self.compute(mix, &slot, &input) {
-            let mut anticipated = self.anticipated.lock();
-            anticipated.truncate(MOST_ANTICIPATED - 1);
-            anticipated.push_front((slot, blob, shuffled));
-        }
-        Ok(())
-    }
-
-    /// The shuffle made in advance for this slot, only if it is of the very input that became final.
-    fn take_anticipated(&self, slot: &Slot, source: &Source) -> Option<Shuffled> {
-        let [input] = source.blobs() else { return None };
-        let mut anticipated = self.anticipated.lock();
-        let found =
-            anticipated.iter().position(|(of, blob, _)| (of, *blob) == (slot, input.blob))?;
-        anticipated.remove(found).map(|(_, _, shuffled)| shuffled)
     }
 
     fn final_batch(

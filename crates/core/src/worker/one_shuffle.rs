@@ -2,39 +2,78 @@
 //!
 //! Two defences stand behind each other. A shuffle is a pure function of the round secret, the slot
 //! and an input that is final on the board, so doing it again gives the same bytes, even after the
-//! loss of every disk. And in case that ever fails, the digest is journalled before a byte of the
+//! loss of every disk. And in case that ever fails, a digest is journalled before a byte of the
 //! shuffle can leave, and no other is released.
+//!
+//! The output may leave before its proof is made, so each of the two has an entry in the journal.
 
-use parmix_crypto::shuffle::{Shuffled, Slot};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use parmix_crypto::{Digest, shuffle::Slot};
 use parmix_protocol::{Blob, Mix, Offer, Task};
 
-use crate::{disk::Disk, job::JobError};
+use crate::{
+    disk::{Disk, Release},
+    job::JobError,
+};
 
 /// The only way from a shuffle in memory to blobs that peers can fetch, and to an offer.
-pub fn release(
-    disk: &dyn Disk,
-    mix: &Mix,
-    slot: &Slot,
-    shuffled: &Shuffled,
-) -> Result<Offer, JobError> {
-    let Slot { batch, step, .. } = *slot;
-    let task = Task::Shuffle { batch, step };
-    let mut parts = cut(&shuffled.output, &mix.blob_lens(task));
-    parts.push(&shuffled.proof);
-    let offer = mix
-        .new_offer(task, parts.iter().map(|part| Blob::of(part)).collect())
-        .ok_or(JobError::NotDue)?;
+pub(super) struct Gate {
+    disk: Arc<dyn Disk>,
+    /// Two jobs may release the same output at once, and must not both find the journal empty.
+    journal: Mutex<()>,
+}
 
-    match disk.released(batch, step)? {
-        None => disk.note_release(batch, step, offer.digest())?,
-        Some(earlier) if earlier == offer.digest() => {}
-        Some(_) => return Err(JobError::SecondShuffle(batch, step)),
+impl Gate {
+    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, journal: Mutex::default() }
     }
 
-    for (&blob, part) in offer.blobs.iter().zip(parts) {
-        disk.write(blob, part)?;
+    /// Releases an output, and returns its blobs.
+    pub(super) fn release_output(
+        &self,
+        mix: &Mix,
+        &Slot { batch, step, .. }: &Slot,
+        output: &[u8],
+    ) -> Result<Vec<Blob>, JobError> {
+        let parts = cut(output, &mix.blob_lens(Task::Shuffle { batch, step }));
+        let blobs = Vec::from_iter(parts.iter().map(|part| Blob::of(part)));
+        let names = Vec::from_iter(blobs.iter().flat_map(|blob| blob.digest.0));
+        self.fix(Release::Output(batch, step), Digest::of(&names))?;
+        for (&blob, part) in blobs.iter().zip(parts) {
+            self.disk.write(blob, part)?;
+        }
+        Ok(blobs)
     }
-    Ok(offer)
+
+    /// Releases a whole shuffle, whether or not its output has gone ahead.
+    pub(super) fn release(
+        &self,
+        mix: &Mix,
+        slot @ &Slot { batch, step, .. }: &Slot,
+        output: &[u8],
+        proof: &[u8],
+    ) -> Result<Offer, JobError> {
+        let (mut blobs, proof_blob) = (self.release_output(mix, slot, output)?, Blob::of(proof));
+        blobs.push(proof_blob);
+        let offer = mix.new_offer(Task::Shuffle { batch, step }, blobs).ok_or(JobError::NotDue)?;
+        // Two proofs of one output could give away its permutation.
+        self.fix(Release::Offer(batch, step), offer.digest())?;
+        self.disk.write(proof_blob, proof)?;
+        Ok(offer)
+    }
+
+    /// Succeeds only once the journal has this very digest.
+    fn fix(&self, release: Release, digest: Digest) -> Result<(), JobError> {
+        let _journal = self.journal.lock();
+        let (Release::Output(batch, step) | Release::Offer(batch, step)) = release;
+        match self.disk.released(release)? {
+            None => Ok(self.disk.note_release(release, digest)?),
+            Some(earlier) if earlier == digest => Ok(()),
+            Some(_) => Err(JobError::SecondShuffle(batch, step)),
+        }
+    }
 }
 
 /// Cuts an output into the parts whose lengths come before the proof's.

@@ -75,6 +75,6 @@ fn deliver(play: &Play, ledger: &Ledger, bytes: &[u8]) {
             }
         }
         Ok(Gossip::Heartbeat { gave_up, .. }) => drop(gave_up.map(|notice| notice.check(round))),
-        Ok(Gossip::Downloads(_) | Gossip::Appeal(_)) | Err(_) => {}
+        Ok(Gossip::Downloads(_) | Gossip::Appeal(_) | Gossip::EarlyOutput(_)) | Err(_) => {}
     }
 }

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_conformance::{Parties, Plan, Play, TIMES};
 use parmix_core::{
-    disk::{Disk, Note},
+    disk::{Disk, Note, Release},
     drain::{holdings::HeldList, outage::Reading},
     gossip::{Gossip, Incoming, Outgoing},
     ledger::{Decision, Ledger, Save, Tick},
 };
-use parmix_crypto::{BatchId, Digest, Step};
+use parmix_crypto::Digest;
 use parmix_protocol::{
     Blob, Submission,
     chain::{Block, NodeId, Verdict},
@@ -215,11 +215,11 @@ impl Disk for MemoryDisk {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    fn released(&self, _: BatchId, _: Step) -> io::Result<Option<Digest>> {
+    fn released(&self, _: Release) -> io::Result<Option<Digest>> {
         Ok(None)
     }
 
-    fn note_release(&self, _: BatchId, _: Step, _: Digest) -> io::Result<()> {
+    fn note_release(&self, _: Release, _: Digest) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

@@ -60,25 +60,46 @@ pub fn shuffle(
     secret: &RoundSecret,
     input: &[u8],
 ) -> Result<Shuffled> {
-    let rows = key.rows(input)?;
-    let context = slot.context(key, input);
-    let mut randomness = secret.randomness(&context);
-    let sort_keys = randomness.draw(b'a').numbers(rows.len());
-    let mixed = rows.keeping_roots(|rows| Mixed::new(key, rows, sort_keys, &mut randomness))?;
-    prove(context, randomness, key, mixed)
+    Permuted::new(slot, key, secret, input)?.into_shuffled()
 }
 
-/// Proves that `mixed` is a shuffle. `randomness` must depend on `context` and on the order.
-pub(crate) fn prove(
-    mut context: Transcript,
-    randomness: Transcript,
-    key: &PublicKey,
-    mixed: Mixed,
-) -> Result<Shuffled> {
-    context.bulk(&mixed.output);
-    let mut prover = Prover::new(context, randomness);
-    reduction::prove(&mut prover, key, &mixed)?;
-    Ok(Shuffled { output: mixed.output, proof: prover.finish() })
+/// The first half of [`shuffle`]: the output, and the secrets that its proof needs. They are wiped on drop.
+pub struct Permuted {
+    pub(crate) key: PublicKey,
+    pub(crate) context: Transcript,
+    /// It must depend on `context` and on the order.
+    pub(crate) randomness: Transcript,
+    pub(crate) mixed: Mixed,
+}
+
+impl Permuted {
+    /// Permutes and re-encrypts `input`.
+    pub fn new(slot: &Slot, key: &PublicKey, secret: &RoundSecret, input: &[u8]) -> Result<Self> {
+        let rows = key.rows(input)?;
+        let context = slot.context(key, input);
+        let mut randomness = secret.randomness(&context);
+        let sort_keys = randomness.draw(b'a').numbers(rows.len());
+        let mixed = rows.keeping_roots(|rows| Mixed::new(key, rows, sort_keys, &mut randomness))?;
+        Ok(Self { key: key.clone(), context, randomness, mixed })
+    }
+
+    /// As many ciphertexts as went in.
+    pub fn output(&self) -> &[u8] {
+        &self.mixed.output
+    }
+
+    /// The proof. It is the same each time.
+    pub fn prove(&self) -> Result<Vec<u8>> {
+        let mut context = self.context.clone();
+        context.bulk(self.output());
+        let mut prover = Prover::new(context, self.randomness.clone());
+        reduction::prove(&mut prover, &self.key, &self.mixed)?;
+        Ok(prover.finish())
+    }
+
+    pub(crate) fn into_shuffled(self) -> Result<Shuffled> {
+        Ok(Shuffled { proof: self.prove()?, output: self.mixed.output })
+    }
 }
 
 /// Checks that `output` is a shuffle of `input`, made for `slot`.

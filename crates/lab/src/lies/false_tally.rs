@@ -15,7 +15,7 @@ impl Lie for FalseTally {
 
     fn does(&self, liar: &Liar, job: &Job, progress: &Progress) -> Said {
         let &Job::Combine { batch, .. } = job else { return Ok(None) };
-        let mut statements = liar.honest.run(job, progress)?;
+        let mut statements = liar.honest.run(job, progress)?.statements;
         if let [Statement::Offer(offer)] = statements.as_mut_slice()
             && let Some(blob) = offer.blobs.last_mut()
         {

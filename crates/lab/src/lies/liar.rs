@@ -12,7 +12,7 @@ use parmix_core::{
     disk::Disk,
     drain::reports::Report,
     gossip::{Gossip, Outgoing},
-    job::{Job, JobError, Worker},
+    job::{Job, JobError, Outcome, Worker},
     ledger::Ledger,
     worker::Honest,
 };
@@ -88,9 +88,9 @@ pub struct Liar {
 }
 
 impl Worker for Liar {
-    fn run(&self, job: &Job, progress: &Progress) -> Result<Vec<Statement>, JobError> {
+    fn run(&self, job: &Job, progress: &Progress) -> Result<Outcome, JobError> {
         if let Some(statements) = self.done.lock().get(job) {
-            return Ok(statements.clone());
+            return Ok(statements.clone().into());
         }
         let lie = match *job {
             Job::Check(id) => {
@@ -99,9 +99,13 @@ impl Worker for Liar {
             }
             _ => self.first(progress, |lie| lie.does(self, job, progress).transpose()),
         };
-        let mut statements = lie.unwrap_or_else(|| self.honest.run(job, progress))?;
+        let Outcome { mut statements, sent } = match lie {
+            Some(statements) => statements?.into(),
+            None => self.honest.run(job, progress)?,
+        };
         statements.retain(|statement| !self.betrays(statement, progress));
-        Ok(self.done.lock().entry(job.clone()).or_insert(statements).clone())
+        let statements = self.done.lock().entry(job.clone()).or_insert(statements).clone();
+        Ok(Outcome { statements, sent })
     }
 }
 
@@ -148,7 +152,7 @@ impl Liar {
             for (job, mut needs) in self.jobs_out_of_turn(&progress, mix) {
                 needs.retain(|held| !self.disk.holds(held.blob));
                 if needs.is_empty() && self.volunteered.lock().insert(job.clone()) {
-                    statements.extend(self.run(&job, &progress).unwrap_or_default());
+                    statements.extend(self.run(&job, &progress).unwrap_or_default().statements);
                 }
                 liar_plan.fetch.extend(needs);
             }

@@ -142,7 +142,12 @@ pub enum Cue {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Point {
     Started,
-    /// It is in memory, and the next writes to the disk are its own.
+    /// Its output is in memory, and the next writes to the disk are that output's.
+    Permuted,
+    OutputStored,
+    /// Peers have been told of the output.
+    OutputAnnounced,
+    /// Its proof is in memory, and the next writes to the disk are that proof's.
     Computed,
     Stored,
     Posted,

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use parmix_core::peers::EarlyOutput;
 use parmix_crypto::{Digest, MemberId, ServerId, decrypt};
 use parmix_lab::judge::{Judge, MixChange, RoundOutcome, Slot, Terms, Valid, fingerprint, slot};
 use parmix_protocol::{
@@ -40,8 +41,8 @@ pub struct Watch {
     least_cutoff_ms: u64,
     /// The offers on the board.
     offers: BTreeMap<OfferId, Offer>,
-    /// Every blob that an honest server has made fetchable or named for a slot.
-    released: BTreeMap<(usize, Slot), BTreeSet<Blob>>,
+    /// Every blob that an honest server has made fetchable or named for a slot: of outputs, and of proofs.
+    released: BTreeMap<(usize, Slot), (BTreeSet<Blob>, BTreeSet<Blob>)>,
 }
 
 impl Watch {
@@ -182,8 +183,11 @@ impl Watch {
         if self.scenario.is_liar(node) || blobs.is_empty() {
             return;
         }
-        if let Some(slot) = task.and_then(slot) {
-            return self.release(node, slot, blobs);
+        if let Some((task, slot)) = task.and_then(|task| Some((task, slot(task)?))) {
+            let proof_len = progress.mix().unwrap().blob_lens(task).pop().unwrap() as u64;
+            let (proof, output): (Vec<_>, Vec<_>) =
+                blobs.iter().partition(|it| it.len == proof_len);
+            return self.release(node, slot, &output, &proof);
         }
         assert!(
             task.is_some_and(|task| self.may_decrypt(task)),
@@ -201,13 +205,31 @@ impl Watch {
         }
     }
 
-    /// Even part of a second shuffle is one too many.
-    fn release(&mut self, node: usize, slot: Slot, blobs: &[Blob]) {
-        let is_split = slot.1 + 1 == self.phase_steps();
-        let parts = if is_split { self.judge.shuffles().batches() as usize } else { 1 };
-        let exposed = self.released.entry((node, slot)).or_default();
-        exposed.extend(blobs);
-        assert!(exposed.len() <= parts + 1, "node {node} lets out a second shuffle of {slot:?}");
+    /// Even part of a second shuffle is one too many, and so is any part before the input is accepted.
+    fn release(
+        &mut self,
+        node: usize,
+        slot @ (batch, step): Slot,
+        output: &[Blob],
+        proof: &[Blob],
+    ) {
+        let shuffles = self.judge.shuffles();
+        let has_input = step == 0 || shuffles.accepted().contains_key(&(batch, step - 1));
+        assert!(has_input, "node {node} lets out {slot:?} before its input is accepted");
+        let parts = if step + 1 == self.phase_steps() { shuffles.batches() as usize } else { 1 };
+        let (outputs, proofs) = self.released.entry((node, slot)).or_default();
+        outputs.extend(output);
+        proofs.extend(proof);
+        let is_one = outputs.len() <= parts && proofs.len() <= 1;
+        assert!(is_one, "node {node} lets out a second shuffle of {slot:?}");
+    }
+
+    /// A server tells its peers of an output that it is still proving.
+    pub fn announces(&mut self, node: usize, early: &EarlyOutput, stored: impl Fn(Blob) -> bool) {
+        if !self.scenario.is_liar(node) {
+            assert!(early.blobs.iter().copied().all(stored), "node {node} announces too soon");
+            self.release(node, slot(early.task).unwrap(), &early.blobs, &[]);
+        }
     }
 
     /// A statement leaves a server.
@@ -223,7 +245,8 @@ impl Watch {
                 );
             }
             Statement::Offer(offer @ Offer { task: Task::Shuffle { batch, step }, .. }) => {
-                self.release(node, (batch.0, step.0), &offer.blobs);
+                let (output, proof) = offer.blobs.split_at(offer.blobs.len() - 1);
+                self.release(node, (batch.0, step.0), output, proof);
                 let id = OfferId { task: offer.task, author: ServerId(node as u16) };
                 return self.tell(|judge| judge.signed(id, offer.digest()));
             }

@@ -320,6 +320,9 @@ fn start_mixing(
             for statement in plan.post.drain(..) {
                 node.gossip.post(Signed::new(node.round().id(), me, &node.key, statement));
             }
+            for early in plan.early_outputs.drain(..) {
+                node.gossip.broadcast(Gossip::EarlyOutput(early));
+            }
             if let Some(appeal) = plan.appeal.take() {
                 node.gossip.broadcast(Gossip::Appeal(appeal));
             }

@@ -74,6 +74,9 @@ impl Node {
             Gossip::Appeal(appeal) => {
                 self.peers.with(|peers, now_ms| peers.hear_appeal(from, appeal, now_ms))
             }
+            Gossip::EarlyOutput(early) => {
+                self.peers.with(|peers, _| peers.hear_early_output(from, early))
+            }
             Gossip::Fork(fork) => {
                 let keep = move || fork::keep(self.files.as_ref(), self.round().committee(), &fork);
                 tokio::task::spawn_blocking(keep).await?.map_err(JobError::Disk)?

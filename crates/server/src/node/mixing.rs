@@ -4,14 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use parmix_api::Happened;
 use parmix_core::{
-    job::{Job, JobError, Worker},
+    job::{Job, JobError, Outcome, Worker},
     ledger::Ledger,
     mixer::{Mixer, Plan},
     peers::Contact,
     scheduler::{Duty, Queue},
 };
 use parmix_crypto::shuffle;
-use parmix_protocol::{Progress, Stage, Statement};
+use parmix_protocol::{Progress, Stage};
 use tokio::task::JoinSet;
 
 use super::events::Events;
@@ -69,7 +69,7 @@ impl Mixing {
         job: &Job,
         queue: Option<Queue>,
         progress: &Progress,
-    ) -> Result<Vec<Statement>, JobError> {
+    ) -> Result<Outcome, JobError> {
         let run = || self.worker.run(job, progress);
         let (task, checking) = match job.duty() {
             None => return run(),

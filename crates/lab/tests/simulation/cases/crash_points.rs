@@ -9,30 +9,30 @@ use crate::scenario::{CUTOFF_MS, Cue, Harm, Leaves, Mishap, Point, Restart, Scen
 
 const DISKS: [Disk; 4] = [Disk::Kept, Disk::Old, Disk::Empty, Disk::Restored];
 /// Batch 0's shuffle at this step falls to the server of the same number. It ends the first phase, so
-/// its writes are the journal, a part for each of two batches, and the proof.
+/// its writes are the journal and a part for each of two batches, and then the journal and the proof.
 const STEP: u16 = 2;
 const SERVER: usize = STEP as usize;
-const WRITES: usize = 4;
+const WRITES: [(Point, usize); 2] = [(Point::Permuted, 3), (Point::Computed, 2)];
 
-/// Every way to die, and whether the shuffle's digest is in the journal by then.
+/// Every way to die, and whether a digest of the shuffle is in the journal by then.
 fn deaths(restart: Restart) -> Vec<(Point, Harm, bool)> {
     use Point::*;
-    let points = [Started, Computed, Stored, Posted, OnBoard, Vouched];
+    let early = [Started, Permuted, OutputStored, OutputAnnounced];
+    let points = early.into_iter().chain([Computed, Stored, Posted, OnBoard, Vouched]);
     let mut deaths =
-        Vec::from_iter(points.map(|point| (point, Harm::Kill(restart), point >= Stored)));
-    for writes in 0..WRITES {
-        for (leaves, kills) in [
-            (Leaves::Nothing, true),
-            (Leaves::Half, true),
-            (Leaves::Nothing, false),
-            (Leaves::All, false),
-        ] {
-            let journalled = writes > 0 || leaves == Leaves::All;
-            deaths.push((
-                Computed,
-                Harm::BadWrite(writes, Mishap { leaves, kills }, restart),
-                journalled,
-            ));
+        Vec::from_iter(points.map(|point| (point, Harm::Kill(restart), point >= OutputStored)));
+    for (point, count) in WRITES {
+        for writes in 0..count {
+            for (leaves, kills) in [
+                (Leaves::Nothing, true),
+                (Leaves::Half, true),
+                (Leaves::Nothing, false),
+                (Leaves::All, false),
+            ] {
+                let journalled = point == Computed || writes > 0 || leaves == Leaves::All;
+                let harm = Harm::BadWrite(writes, Mishap { leaves, kills }, restart);
+                deaths.push((point, harm, journalled));
+            }
         }
     }
     deaths
@@ -61,9 +61,14 @@ fn a_server_that_dies_at_any_point_of_a_shuffle_and_has_any_disk_computes_the_sa
             report.seen.keys().any(|what| what.ends_with("disk")),
             "no death by {harm:?} at {cue:?}"
         );
-        if matches!(harm, Harm::BadWrite(..)) || *cue == Cue::Shuffle(SERVER, STEP, Point::Stored) {
+        let Cue::Shuffle(.., point) = *cue else { panic!("{cue:?} is not of a shuffle") };
+        let has_written = matches!(harm, Harm::BadWrite(..)) || point >= Point::OutputStored;
+        if has_written && point < Point::Posted {
+            // A server that died before its proof has run only the job that sends the output.
+            let runs = if point < Point::Computed { &report.sent } else { &report.computed };
+            let is_proof_lost = point == Point::Computed && matches!(harm, Harm::Kill(_));
             assert!(
-                report.computed[&(SERVER, 0, STEP)] >= 2,
+                is_proof_lost || runs[&(SERVER, 0, STEP)] >= 2,
                 "nothing was redone after {harm:?} at {cue:?}"
             );
         }

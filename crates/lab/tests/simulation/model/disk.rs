@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use parmix_core::disk::{Disk, Note};
-use parmix_crypto::{BatchId, Digest, Step};
+use parmix_core::disk::{Disk, Note, Release};
+use parmix_crypto::Digest;
 use parmix_protocol::Blob;
 
 use crate::scenario::{Leaves, Mishap, Notes};
@@ -24,7 +24,7 @@ pub struct Data {
 pub struct Platter {
     pub data: Data,
     /// `None` is an entry that was torn.
-    pub journal: BTreeMap<(BatchId, Step), Option<Digest>>,
+    pub journal: BTreeMap<Release, Option<Digest>>,
     /// Part of the journal. A note is renamed into place, so it is never torn.
     pub notes: Notes,
     /// The writes to go before a mishap, and the strike that it belongs to.
@@ -104,16 +104,16 @@ impl Disk for ModelDisk {
         outcome
     }
 
-    fn released(&self, batch: BatchId, step: Step) -> io::Result<Option<Digest>> {
-        let entry = self.platter().journal.get(&(batch, step)).copied();
+    fn released(&self, release: Release) -> io::Result<Option<Digest>> {
+        let entry = self.platter().journal.get(&release).copied();
         entry.map(|entry| entry.ok_or(io::ErrorKind::InvalidData.into())).transpose()
     }
 
-    fn note_release(&self, batch: BatchId, step: Step, offer: Digest) -> io::Result<()> {
+    fn note_release(&self, release: Release, digest: Digest) -> io::Result<()> {
         let mut platter = self.platter();
         let (leaves, outcome) = platter.next_write();
         if leaves != Leaves::Nothing {
-            platter.journal.insert((batch, step), (leaves == Leaves::All).then_some(offer));
+            platter.journal.insert(release, (leaves == Leaves::All).then_some(digest));
         }
         outcome
     }

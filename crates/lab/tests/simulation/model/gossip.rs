@@ -112,6 +112,9 @@ impl World {
                 let process = self.process(to);
                 is_honest = process.peers.hear_appeal(from, appeal, process.steady_ms);
             }
+            Gossip::EarlyOutput(early) => {
+                is_honest = self.process(to).peers.hear_early_output(from, early);
+            }
             Gossip::Held(list) => is_honest = ledger.hear_held(list),
             gossip => {
                 let incoming = Incoming { from, arrived_ms, gossip };

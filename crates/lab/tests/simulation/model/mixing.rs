@@ -7,8 +7,8 @@ use parmix_core::{
     gossip::{Gossip, Outgoing},
     job::{Job, JobError},
     mixer::Plan,
-    peers::Appeal,
-    scheduler::Duty,
+    peers::{Appeal, EarlyOutput},
+    scheduler::{Duty, Queue},
 };
 use parmix_crypto::{Digest, ServerId};
 use parmix_lab::lies::{LiarPlan, TargetedStatement};
@@ -62,8 +62,11 @@ impl World {
             self.send(node, Outgoing::to_all(Gossip::Appeal(appeal)));
         }
         self.want(node, plan.fetch);
-        for (job, _) in plan.start {
-            self.begin(node, job, progress.clone());
+        for (job, queue) in plan.start {
+            self.begin(node, job, queue, progress.clone());
+        }
+        for early in plan.early_outputs {
+            self.announce(node, early);
         }
         for statement in plan.post {
             self.post(node, statement);
@@ -94,7 +97,8 @@ impl World {
             let needs = [mix.source(offered.id().task).unwrap().blobs(), &offered.held()].concat();
             let lacking = Vec::from_iter(needs.into_iter().filter(|it| !disk.holds(it.blob)));
             if lacking.is_empty() && checked_eagerly.insert(offered.id()) {
-                plan.post.extend(server.as_ref().unwrap().1.run(&job, progress).unwrap());
+                plan.post
+                    .extend(server.as_ref().unwrap().1.run(&job, progress).unwrap().statements);
             }
             plan.fetch.extend(lacking);
         }
@@ -119,13 +123,23 @@ impl World {
         }
     }
 
+    fn announce(&mut self, node: usize, early: EarlyOutput) {
+        if self.nodes[node].process.is_none() {
+            return;
+        }
+        let (task, disk) = (early.task, self.nodes[node].disk.clone());
+        self.watch.announces(node, &early, |blob| disk.ever_held(blob).is_some());
+        self.send(node, Outgoing::to_all(Gossip::EarlyOutput(early)));
+        self.reach(node, Some(task), Point::OutputAnnounced);
+    }
+
     fn reach(&mut self, node: usize, task: Option<Task>, point: Point) {
         if let Some(Task::Shuffle { step, .. }) = task {
             self.cue(Cue::Shuffle(node, step.0, point));
         }
     }
 
-    fn begin(&mut self, node: usize, job: Job, progress: Arc<Progress>) {
+    fn begin(&mut self, node: usize, job: Job, queue: Option<Queue>, progress: Arc<Progress>) {
         self.trace(format_args!("node {node} begins {job:?}"));
         match job {
             _ if self.scenario.is_liar(node) => {}
@@ -137,7 +151,9 @@ impl World {
             _ => {}
         }
         let percent = match job {
-            Job::Shuffle { .. } | Job::ShuffleAhead(_) | Job::Combine { .. } => 100,
+            Job::Permute { .. } => 35,
+            Job::Shuffle { .. } | Job::ShuffleAhead(_) if queue.is_some() => 65,
+            Job::Shuffle { .. } | Job::Combine { .. } => 100,
             Job::Check(_) | Job::Share { .. } => 60,
             _ => 1,
         };
@@ -146,7 +162,8 @@ impl World {
         let load = 100 + self.dice.between(0, self.scenario.weather.load_percent);
         let task = made(&job);
         self.in_process(node, least_ms * load / 100, move |world| {
-            world.reach(node, task, Point::Computed);
+            let is_output = matches!(job, Job::SendOutput { .. });
+            world.reach(node, task, if is_output { Point::Permuted } else { Point::Computed });
             let life = world.nodes[node].life;
             world.dispatch(node, life, Box::new(move |world| world.work(node, job, &progress)));
         });
@@ -165,10 +182,10 @@ impl World {
         let exposed = std::mem::take(&mut disk.platter().exposed);
         self.trace(format_args!(
             "node {node} stores {exposed:?} for {job:?}: {:?}",
-            outcome.as_ref().map(Vec::len)
+            outcome.as_ref().map(|it| it.statements.len())
         ));
         self.watch.exposes(node, made(&job), &exposed, progress, |blob| disk.ever_held(blob));
-        for statement in outcome.iter().flatten() {
+        for statement in outcome.iter().flat_map(|it| &it.statements) {
             self.watch.promises(node, statement, |blob| disk.holds(blob));
         }
         if let Job::Shuffle { batch, step } = job
@@ -176,13 +193,16 @@ impl World {
         {
             *self.report.computed.entry((node, batch.0, step.0)).or_default() += 1;
         }
+        if let Job::SendOutput { batch, step } = job {
+            *self.report.sent.entry((node, batch.0, step.0)).or_default() += 1;
+        }
         if matches!(outcome, Err(JobError::SecondShuffle(..))) {
             self.count("second shuffle held back");
         }
         if disk.platter().blown.is_some_and(|(mishap, _)| mishap.kills) {
             return self.stop_for_disk(node);
         }
-        let task = made(&job);
+        let (task, is_output) = (made(&job), matches!(job, Job::SendOutput { .. }));
         self.in_process(node, 1, move |world| {
             let (mixer, _) = world.process(node).server.as_mut().unwrap();
             match mixer.finished(job, outcome) {
@@ -190,15 +210,16 @@ impl World {
                 Err(_) => world.stop_for_disk(node),
             }
         });
-        self.reach(node, task, Point::Stored);
+        self.reach(node, task, if is_output { Point::OutputStored } else { Point::Stored });
     }
 }
 
 /// The task that a job does, as opposed to checks or anticipates. Those must let nothing out.
 fn made(job: &Job) -> Option<Task> {
-    match (job, job.duty()?) {
-        (Job::ShuffleAhead(_), _) | (_, Duty::Check(_)) => None,
-        (_, Duty::Do(task)) => Some(task),
+    match *job {
+        Job::Permute { .. } | Job::ShuffleAhead(_) | Job::Check(_) => None,
+        Job::SendOutput { batch, step } => Some(Task::Shuffle { batch, step }),
+        _ => job.duty().map(Duty::task),
     }
 }
 

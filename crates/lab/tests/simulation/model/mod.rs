@@ -83,6 +83,8 @@ pub struct Report {
     pub authors: BTreeMap<(u32, u16), usize>,
     /// How often each honest server computed each batch and step.
     pub computed: BTreeMap<(usize, u32, u16), usize>,
+    /// How often each tried to send the output ahead.
+    pub sent: BTreeMap<(usize, u32, u16), usize>,
     /// How often honest servers began to combine shares.
     pub combined: usize,
     /// How many decryption shares honest servers began.

@@ -1,0 +1,79 @@
+//! A shuffle's output travels while it is being proved: what its author does, and what its checkers make of that.
+
+use std::collections::BTreeMap;
+
+use parmix_crypto::Step;
+use parmix_protocol::{Held, Mix, OfferId, Task};
+
+use super::Mixer;
+use crate::{job::Job, peers::Contact, scheduler::follows_on};
+
+impl Mixer {
+    /// Replaces each shuffle among `jobs` by the parts of it that can be done now.
+    ///
+    /// A shuffle whose output is made goes first, so that the worker has few of them in memory.
+    pub(super) fn in_parts(&self, mix: &Mix, jobs: Vec<Job>) -> Vec<Job> {
+        let (mut begun, mut others) = (Vec::new(), Vec::new());
+        for job in jobs {
+            match permutation_for(mix, &job) {
+                Some(permute) if self.done.contains_key(&permute) => {
+                    // Only a duty has an accepted input. A shuffle in advance lets nothing out.
+                    if let Job::Shuffle { batch, step } = job {
+                        begun.push(Job::SendOutput { batch, step });
+                    }
+                    begun.push(job);
+                }
+                Some(permute) => others.push(permute),
+                None => others.push(job),
+            }
+        }
+        [begun, others].concat()
+    }
+}
+
+/// The job that makes the output of a shuffle. It is the same for a shuffle in advance and for the duty that follows.
+fn permutation_for(mix: &Mix, job: &Job) -> Option<Job> {
+    let task @ Task::Shuffle { batch, step } = job.duty()?.task() else { return None };
+    let after = match job {
+        Job::ShuffleAhead(input) => Some(input.author),
+        Job::Shuffle { .. } if follows_on(mix, task) => {
+            let before = Task::Shuffle { batch, step: Step(step.0 - 1) };
+            Some(mix.accepted_offer(before)?.id().author)
+        }
+        Job::Shuffle { .. } => None,
+        _ => return None,
+    };
+    Some(Job::Permute { batch, step, after })
+}
+
+/// The outputs that other servers have sent ahead, for the shuffles that are due.
+#[derive(Default)]
+pub(super) struct EarlyOutputs(BTreeMap<OfferId, Vec<Held>>);
+
+impl EarlyOutputs {
+    pub(super) fn update(&mut self, mix: &Mix, contact: &Contact) {
+        self.0.retain(|id, _| mix.is_due(id.task));
+        for (&author, latest) in &contact.early_outputs {
+            for early in latest {
+                let task = early.task;
+                if !matches!(task, Task::Shuffle { .. }) || !mix.is_due(task) {
+                    continue;
+                }
+                // A liar's word costs its checkers one download of the usual size. So the lengths must be
+                // right, and only the first word counts.
+                let mut lens = mix.blob_lens(task);
+                lens.pop();
+                if early.blobs.iter().map(|blob| blob.len).eq(lens.into_iter().map(|it| it as u64))
+                {
+                    let held = |&blob| Held { blob, task, holders: vec![author] };
+                    let id = OfferId { task, author };
+                    self.0.entry(id).or_insert_with(|| early.blobs.iter().map(held).collect());
+                }
+            }
+        }
+    }
+
+    pub(super) fn of(&self, id: OfferId) -> Vec<Held> {
+        self.0.get(&id).cloned().unwrap_or_default()
+    }
+}

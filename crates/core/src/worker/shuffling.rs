@@ -1,0 +1,134 @@
+//! The jobs that make a shuffle. What they have made so far stays in memory, until the gate releases it.
+
+use std::sync::{Arc, OnceLock};
+
+use parmix_crypto::{
+    BatchId, ServerId, Step,
+    shuffle::{Permuted, Slot},
+};
+use parmix_protocol::{Blob, Mix, Offer, OfferId, Source, Task};
+
+use super::Honest;
+use crate::job::{JobError, Outcome};
+
+/// How many unreleased shuffles are kept. Only after failures are more than two of use.
+const MOST_DRAFTS: usize = 4;
+
+/// A shuffle that has not been offered. Its input need not be final.
+pub(super) struct Draft {
+    slot: Slot,
+    input: Vec<Blob>,
+    permuted: Permuted,
+    proof: OnceLock<Vec<u8>>,
+}
+
+impl Draft {
+    fn proof(&self) -> Result<&[u8], JobError> {
+        if let Some(proof) = self.proof.get() {
+            return Ok(proof);
+        }
+        let proof = self.permuted.prove()?;
+        Ok(self.proof.get_or_init(|| proof))
+    }
+}
+
+impl Honest {
+    /// Makes the output, from the offer of `after` at the step before, or else from the accepted input.
+    pub(super) fn permute(
+        &self,
+        mix: &Mix,
+        (batch, step): (BatchId, Step),
+        after: Option<ServerId>,
+    ) -> Result<(), JobError> {
+        let source = match after {
+            Some(author) => offered_input(mix, batch, step, author)?,
+            None => final_input(mix, batch, step)?,
+        };
+        ignore_false_input(self.draft(mix, self.slot(batch, step), source).map(drop))
+    }
+
+    /// Makes the output and the proof, from an offer that is still being checked.
+    pub(super) fn shuffle_ahead(&self, mix: &Mix, id: OfferId) -> Result<(), JobError> {
+        let Some(Task::Shuffle { batch, step }) = id.task.next_step() else {
+            return Err(JobError::NotDue);
+        };
+        let source = offered_input(mix, batch, step, id.author)?;
+        let draft = self.draft(mix, self.slot(batch, step), source);
+        ignore_false_input(draft.and_then(|draft| draft.proof().map(drop)))
+    }
+
+    /// Releases the output ahead of its proof, if it is still in memory.
+    pub(super) fn send_output(
+        &self,
+        mix: &Mix,
+        batch: BatchId,
+        step: Step,
+    ) -> Result<Outcome, JobError> {
+        let slot = self.slot(batch, step);
+        let Some(draft) = self.kept_draft(slot, &final_input(mix, batch, step)?) else {
+            return Ok(Outcome::default());
+        };
+        let sent = self.gate.release_output(mix, &slot, draft.permuted.output())?;
+        Ok(Outcome { statements: Vec::new(), sent })
+    }
+
+    /// Does whatever is left of a shuffle, and releases it.
+    pub(super) fn shuffle(&self, mix: &Mix, batch: BatchId, step: Step) -> Result<Offer, JobError> {
+        let slot = self.slot(batch, step);
+        let draft = self.draft(mix, slot, final_input(mix, batch, step)?)?;
+        let offer = self.gate.release(mix, &slot, draft.permuted.output(), draft.proof()?);
+        self.drafts.lock().retain(|draft| draft.slot != slot);
+        offer
+    }
+
+    fn slot(&self, batch: BatchId, step: Step) -> Slot {
+        Slot { round: self.ledger.round().id(), batch, step, server: self.me }
+    }
+
+    fn draft(&self, mix: &Mix, slot: Slot, source: Source) -> Result<Arc<Draft>, JobError> {
+        if let Some(draft) = self.kept_draft(slot, &source) {
+            return Ok(draft);
+        }
+        self.drafts.lock().truncate(MOST_DRAFTS - 1);
+        let (key, input) = (mix.track_of(slot.batch).key(), names(&source));
+        let permuted = Permuted::new(&slot, key, &self.secret, &self.load(mix, Some(source))?)?;
+        let draft = Arc::new(Draft { slot, input, permuted, proof: OnceLock::new() });
+        self.drafts.lock().push_front(draft.clone());
+        Ok(draft)
+    }
+
+    /// The draft for this slot, only if it is of this very input. One that was made from an offer that then lost
+    /// must never leave.
+    fn kept_draft(&self, slot: Slot, source: &Source) -> Option<Arc<Draft>> {
+        let (drafts, input) = (self.drafts.lock(), names(source));
+        drafts.iter().find(|draft| draft.slot == slot && draft.input == input).cloned()
+    }
+}
+
+fn final_input(mix: &Mix, batch: BatchId, step: Step) -> Result<Source, JobError> {
+    mix.source(Task::Shuffle { batch, step }).ok_or(JobError::NotDue)
+}
+
+fn offered_input(
+    mix: &Mix,
+    batch: BatchId,
+    step: Step,
+    author: ServerId,
+) -> Result<Source, JobError> {
+    let step = Step(step.0.checked_sub(1).ok_or(JobError::NotDue)?);
+    let offered = mix.offer(OfferId { task: Task::Shuffle { batch, step }, author });
+    let output = offered.and_then(|offered| offered.held_at(0)).ok_or(JobError::NotDue)?;
+    Ok(Source::Blobs(vec![output]))
+}
+
+fn names(source: &Source) -> Vec<Blob> {
+    source.blobs().iter().map(|held| held.blob).collect()
+}
+
+/// An input that cannot be shuffled is a false offer, and checking that offer will show it.
+fn ignore_false_input(outcome: Result<(), JobError>) -> Result<(), JobError> {
+    match outcome {
+        Err(JobError::Crypto(_)) => Ok(()),
+        outcome => outcome,
+    }
+}
