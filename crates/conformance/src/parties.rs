@@ -90,6 +90,12 @@ impl Plan {
     /// As [`Plan::SMALL`], with two issuers.
     pub const TWO_ISSUERS: Self = Self { issuers: 2, ..Self::SMALL };
 
+    /// Two issuers, who may each mark two members for paper.
+    pub const PAPER: Self = Self { paper: 2, ..Self::TWO_ISSUERS };
+
+    /// As [`Plan::SMALL`], with an embargo that ends before the latest cutoff.
+    pub const EMBARGOED: Self = Self { reveal_ms: TIMES.cutoff_ms + 50_000, ..Self::SMALL };
+
     /// The default board: nine servers and two witnesses, T = 3.
     pub const fn nine(inputs: u32) -> Self {
         let small = Self { assumed_known: 0, min_inputs: 1, inputs, ..Self::SMALL };

@@ -121,7 +121,7 @@ fn two_issuers() -> Vec<Case> {
 }
 
 /// Makes cases that go on from `start` with one block, and then honestly to the end.
-fn with_block(start: &Play) -> impl Fn(&str, &'static str, &[Bytes]) -> Case + use<> {
+pub(super) fn with_block(start: &Play) -> impl Fn(&str, &'static str, &[Bytes]) -> Case + use<> {
     let start = start.clone();
     move |name, says, entries| {
         Case::refused("entry", name, says, start.clone().submit_among(entries).finish().files())

@@ -29,6 +29,7 @@ pub fn cases() -> Vec<Case> {
         .flat_map(|stage| stage(Play::new(Plan::SMALL)))
         .chain(tracks())
         .chain(super::changed::forged())
+        .chain(super::declared::forged())
         .chain(super::remixed::forged())
         .collect()
 }

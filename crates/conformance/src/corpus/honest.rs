@@ -69,6 +69,7 @@ pub fn cases() -> Vec<Case> {
     ];
     cases.extend(other_valid_forms());
     cases.extend(super::changed::honest());
+    cases.extend(super::declared::honest());
     cases.extend(super::remixed::honest());
     cases
 }

@@ -1,6 +1,7 @@
 //! Records that every verifier must accept, and records that it must refuse for the stated reason.
 
 mod changed;
+mod declared;
 mod forged;
 mod honest;
 mod remixed;

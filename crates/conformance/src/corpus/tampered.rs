@@ -99,7 +99,9 @@ fn wordings() -> Vec<Case> {
     };
     let (title, help) = ("\"fr\": \"Un scrutin\",\n    ", "\"help@example.org\"");
     let in_order = "\"fr\",\n    \"en-GB\"";
-    let with_seats = "\"max\": 3,\n            \"seats\": 5";
+    let ranked = "\"max\": 3\n          }\n        }";
+    let rule = ",\n        \"rule\": {\n          \"decides\": {\n            \"seats\": 5\n          }\n        }";
+    let with_seats = &format!("{ranked}{rule}");
     let changes = [
         ("translation-missing", "each of those", title, ""),
         ("translations-out-of-order", "each of those", in_order, "\"en-GB\",\n    \"fr\""),
@@ -109,7 +111,7 @@ fn wordings() -> Vec<Case> {
         ("title-of-two-lines", "reorder text", "A vote", "A\\nvote"),
         ("description-with-an-escape", "reorder text", "Read this.", "Read \\u001b[2K"),
         ("help-is-null", "reformatted", help, "null"),
-        ("a-seat-for-every-option", "5 seats", "\"max\": 3", with_seats),
+        ("a-seat-for-every-option", "fewer seats", ranked, with_seats),
     ];
     changes.map(changed).into()
 }

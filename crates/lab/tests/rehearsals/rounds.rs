@@ -35,6 +35,17 @@ fn batches(played: &Played) -> usize {
 }
 
 #[test]
+fn an_auditor_waits_out_an_embargo_and_then_verifies_the_result() {
+    let round = json!({"members": 10, "window_s": 4, "servers": 4, "tolerate": 1, "comment_bytes": 20,
+        "reveal_s": 6, "give_up_s": 180});
+    let submit =
+        json!({"id": 0, "at_ms": 0, "via": 0, "do": "submit", "member": 0, "comment": "a"});
+    let played = by_hand(&round, &[submit]).published();
+    // The nodes' clocks and the lab's may be a few milliseconds apart.
+    assert!(played.summary.close_to_result_s > Some(5.9) && played.summary.blamed.is_empty());
+}
+
+#[test]
 fn nine_servers_and_two_witnesses_publish_a_record_that_verifies_with_no_node_running() {
     let played = rehearse(&Shape { ranked: true, ..small() }, []).published();
     assert_eq!((batches(&played), played.summary.mirrors_verified), (9, 11));

@@ -39,6 +39,8 @@ pub struct Watch {
     extension_holders: BTreeMap<u64, BTreeSet<usize>>,
     /// The latest cutoff that is certain.
     least_cutoff_ms: u64,
+    /// Whether no final block has reached the end of an embargo.
+    is_embargoed: bool,
     /// The offers on the board.
     offers: BTreeMap<OfferId, Offer>,
     /// Every blob that an honest server has made fetchable or named for a slot: of outputs, and of proofs.
@@ -65,6 +67,7 @@ impl Watch {
             refused_changes: BTreeSet::new(),
             extension_holders: BTreeMap::new(),
             least_cutoff_ms: CUTOFF_MS,
+            is_embargoed: scenario.embargo_ms.is_some(),
             offers: BTreeMap::new(),
             released: BTreeMap::new(),
         }
@@ -89,7 +92,7 @@ impl Watch {
     }
 
     fn may_decrypt(&self, task: Task) -> bool {
-        self.judge.shuffles().may_decrypt(task.batch().0)
+        !self.is_embargoed && self.judge.shuffles().may_decrypt(task.batch().0)
     }
 
     pub fn sends(&mut self, bytes: Bytes, member: MemberId, content: Content, at_ms: u64) {
@@ -150,6 +153,13 @@ impl Watch {
         let is_early = self.judge.is_sealed()
             && (now_ms + DRIFT_MS < cutoff_ms || cutoff_ms < self.least_cutoff_ms);
         assert!(!is_early, "sealed early, at {now_ms} ms");
+        if let Some(embargo_ms) = self.scenario.embargo_ms
+            && block.header().time_ms >= round.manifest().times.reveal_ms
+        {
+            let is_early = now_ms + DRIFT_MS < CUTOFF_MS + embargo_ms;
+            assert!(!is_early, "the embargo ended early, at {now_ms} ms");
+            self.is_embargoed = false;
+        }
         let mut cues = Vec::new();
         for change in changes {
             let reaches = |id: OfferId, point| {

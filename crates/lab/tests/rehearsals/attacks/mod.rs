@@ -3,6 +3,7 @@
 mod answers;
 mod changes;
 mod disks;
+mod embargo;
 mod host;
 mod nodes;
 mod outage;

@@ -3,6 +3,7 @@
 mod crash_points;
 mod cutoff;
 mod drain;
+mod embargo;
 mod lies;
 mod losses;
 mod opening;

@@ -1,0 +1,95 @@
+//! The embargo, marks for paper, and who counts as entitled.
+
+use parmix_conformance::{Plan, Play, TIMES};
+use parmix_crypto::BatchId;
+use parmix_protocol::{
+    Electorate, Invalid, Reason, Round, Stage, Statement, Task,
+    manifest::{MAX_EMBARGO_MS, ManifestError},
+};
+
+use crate::{judge, progress, stage};
+
+const REVEAL_MS: u64 = Plan::EMBARGOED.reveal_ms;
+
+#[test]
+fn under_an_embargo_nothing_is_due_and_nothing_can_be_decrypted_until_a_block_reaches_its_end() {
+    let mut play = Play::new(Plan::EMBARGOED);
+    let held = progress(play.mix().at(REVEAL_MS - 1).post([]));
+    let mix = held.mix().unwrap();
+    assert_eq!((held.stage(), held.next_deadline_ms()), (Stage::Embargoed, Some(REVEAL_MS)));
+    assert!(mix.due().next().is_none() && mix.to_confirm().is_empty());
+    assert!(mix.accepted(BatchId(0)).is_none());
+    // An output that is not on the board cannot be endorsed there either.
+    let guess = play.output(0, 1);
+    let not_due = Invalid::NotDue(Task::Output { batch: BatchId(0) });
+    assert_eq!(judge(&play, 1, Statement::Offer(guess.offer())), Err(not_due));
+    assert_eq!(judge(&play, 2, guess.vouch(2)), Err(Invalid::UnknownOffer(guess.id)));
+
+    let lifted = progress(play.at(REVEAL_MS).post([]));
+    assert_eq!((lifted.stage(), lifted.next_deadline_ms()), (Stage::Decrypting, None));
+    assert_eq!(stage(play.finish()), Stage::Published);
+}
+
+#[test]
+fn one_block_can_seal_and_end_the_embargo() {
+    let mut play = Play::new(Plan::EMBARGOED);
+    let sealed = progress(play.open().intake().at(REVEAL_MS).post([]));
+    assert!(sealed.seal().is_some() && !sealed.is_embargoed());
+}
+
+#[test]
+fn an_embargo_ends_after_the_cutoff_and_within_ninety_days() {
+    let error = |reveal_ms| {
+        let mut manifest = Play::new(Plan::SMALL).round().manifest().clone();
+        manifest.times.reveal_ms = TIMES.cutoff_ms + reveal_ms;
+        Round::new(manifest).err()
+    };
+    let refused = || Some(ManifestError::Embargo);
+    let found = [0, 1, MAX_EMBARGO_MS, MAX_EMBARGO_MS + 1].map(error);
+    assert_eq!(found, [refused(), None, None, refused()]);
+}
+
+#[test]
+fn either_issuers_mark_voids_a_code_and_ends_all_changes() {
+    for issuer in 0..2 {
+        let mut play = Play::new(Plan::PAPER);
+        let p = play.parties.clone();
+        play.open().post([p.mark(11, issuer, 0)]);
+        let changes =
+            (0..2).flat_map(|by| [p.issue(11, by, 0), p.revoke(11, by, 0), p.mark(11, by, 0)]);
+        for entry in changes.chain([play.submission(11, 0)]) {
+            assert_eq!(play.judge(entry), Err(Reason::OnPaper.into()));
+        }
+        let changes = progress(&play).credentials().changes().unwrap();
+        assert_eq!((changes.on_paper, changes.revoked), (1, 0));
+    }
+}
+
+#[test]
+fn an_issuer_marks_only_whole_members_who_have_not_voted_and_only_so_many() {
+    let mut play = Play::new(Plan::PAPER);
+    let p = play.parties.clone();
+    let ballot = play.open().submission(3, 0);
+    play.submit(&[ballot]).post([p.issue(14, 0, 0)]);
+    assert_eq!(play.judge(p.mark(3, 0, 0)), Err(Reason::AlreadySubmitted.into()));
+    assert_eq!(play.judge(p.mark(14, 0, 1)), Err(Invalid::Early));
+    play.post([p.issue(14, 1, 0), p.mark(14, 0, 1), p.mark(11, 0, 0)]);
+    assert_eq!(play.judge(p.mark(12, 0, 0)), Err(Reason::TooManyMarks.into()));
+    assert_eq!(play.judge(p.mark(12, 1, 0)), Ok(()));
+}
+
+#[test]
+fn the_electorate_has_late_and_marked_members_but_no_revoked_one_and_no_spare_slot() {
+    let mut play = Play::new(Plan::PAPER);
+    let p = play.parties.clone();
+    play.post([p.revoke(1, 0, 0), p.revoke(1, 1, 0), p.revoke(2, 0, 0), p.mark(9, 1, 0)]);
+    play.post([p.issue(14, 0, 0), p.issue(15, 0, 0), p.issue(15, 1, 0)]);
+    let progress = progress(&play);
+    let credentials = progress.credentials();
+    assert_eq!(credentials.electorate(), Electorate { entitled: 14, on_paper: 1 });
+    assert_eq!(credentials.electorate_in(&[0..5, 14..15]), Electorate { entitled: 4, on_paper: 0 });
+    assert_eq!(
+        credentials.electorate_in(&[5..14, 15..16]),
+        Electorate { entitled: 10, on_paper: 1 }
+    );
+}
