@@ -21,7 +21,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let client = Client::connect(Some(credential.round()), &[url], options).await?;
 
     let form = &client.round().manifest().form;
-    let plaintext = form.encode(&Ballot { choices: Vec::new(), comment: message })?;
+    let plaintext =
+        form.encode(&Ballot { choices: Vec::new(), comment: message, local: vec![] })?;
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
     let submission = credential.submission(client.key().await?, &plaintext, &seed)?;

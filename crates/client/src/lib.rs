@@ -14,8 +14,8 @@
 //! # async fn vote(credential: Credential, fresh_seed: [u8; 32]) -> Result<(), Box<dyn std::error::Error>> {
 //! let urls = ["https://north.example".to_owned()];
 //! let client = Client::connect(Some(credential.round()), &urls, Options::default()).await?;
-//! let ballot = Ballot { choices: vec![vec![1]], comment: String::new() };
-//! let plaintext = client.round().manifest().form.encode(&ballot)?;
+//! let ballot = Ballot { choices: vec![vec![1]], ..Ballot::default() };
+//! let plaintext = client.round().encode(credential.member(), &ballot)?;
 //! let submission = credential.submission(client.key().await?, &plaintext, &fresh_seed)?;
 //! match client.submit(submission, ServerId(0)).await {
 //!     Outcome::Receipt(receipt) => std::fs::write("receipt.bin", receipt.to_bytes())?,

@@ -17,5 +17,5 @@ mod parties;
 mod play;
 
 pub use files::Files;
-pub use parties::{Parties, Plan, TIMES};
+pub use parties::{Parties, Plan, Region, TIMES};
 pub use play::{Attempt, Play};

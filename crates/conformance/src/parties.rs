@@ -9,6 +9,7 @@ use parmix_protocol::{
     ServerSignature, Signed, Statement,
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::{Certificate, Finality, Header, NodeId},
+    constituency::Constituency,
     manifest::{IssuerInfo, Issuing, Manifest, NodeInfo, Times, VERSION},
     outcome::Rule,
     text::Text,
@@ -55,6 +56,20 @@ pub struct Plan {
     pub translated: bool,
     pub comment_bytes: u16,
     pub comments: Comments,
+    pub constituencies: &'static [Region],
+    pub by_constituency: bool,
+}
+
+/// A constituency of a played round.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the fields are the manifest's")]
+pub struct Region {
+    pub members: u32,
+    pub late_members: u32,
+    pub assumed_known: u32,
+    pub min_inputs: u32,
+    /// The options of its one local question, of which a member may choose any; or 0 if it has none.
+    pub options: u16,
 }
 
 impl Plan {
@@ -79,6 +94,29 @@ impl Plan {
         translated: false,
         comment_bytes: 140,
         comments: Comments::Together,
+        constituencies: &[],
+        by_constituency: false,
+    };
+
+    /// Four constituencies with 8, 2, 3 and 4 inputs, and results for each. The second is short, and is pooled with the
+    /// third. The local question of the last takes two points. The late slots are 20 in the first, and 21 in the second.
+    ///
+    /// | track | answers 0 | answers 1 and 2 | answers 3 | local 0 | local 3 | comments |
+    /// |---|---|---|---|---|---|---|
+    /// | batches | 0, 1 | 2 | 3 | 4, 5 | 6 | 7 to 9 |
+    pub const REGIONS: Self = Self {
+        servers: 4,
+        tolerate: 1,
+        inputs: 17,
+        comment_bytes: 20,
+        constituencies: &[
+            Region { members: 8, late_members: 1, assumed_known: 1, min_inputs: 3, options: 4 },
+            Region { members: 2, late_members: 1, assumed_known: 0, min_inputs: 3, options: 4 },
+            Region { members: 3, late_members: 0, assumed_known: 0, min_inputs: 2, options: 0 },
+            Region { members: 7, late_members: 0, assumed_known: 1, min_inputs: 3, options: 240 },
+        ],
+        by_constituency: true,
+        ..Self::APART
     };
 
     /// The same, with comments apart.
@@ -102,7 +140,7 @@ impl Plan {
         Self { servers: 9, witnesses: 2, tolerate: 3, batches: 9, ..small }
     }
 
-    fn form(&self) -> Form {
+    pub(crate) fn form(&self) -> Form {
         let question = |title: &str, options: u16, kind| {
             Question::new(title, (0..options).map(|option| format!("Option {option}")), kind)
         };
@@ -115,18 +153,36 @@ impl Plan {
             question.rule = rule;
         }
         questions.retain(|_| self.questions);
-        Form { questions, comment_bytes: self.comment_bytes, comments: self.comments }
+        let constituency = |(number, region): (u32, &Region)| {
+            let local = question("Choose any", region.options, Kind::UpTo { max: region.options });
+            Constituency {
+                name: format!("Region {number}").into(),
+                members: region.members,
+                late_members: region.late_members,
+                assumed_known: region.assumed_known,
+                min_inputs: region.min_inputs,
+                questions: if region.options > 0 { vec![local] } else { vec![] },
+            }
+        };
+        Form {
+            questions,
+            comment_bytes: self.comment_bytes,
+            comments: self.comments,
+            constituencies: (0..).zip(self.constituencies).map(constituency).collect(),
+            by_constituency: self.by_constituency,
+        }
     }
 
-    /// What a member votes. Member 4 spoils their ballot, and member 5 leaves it blank.
+    /// What a member votes, but for local questions. Member 4 spoils their ballot, and member 5 leaves it blank.
     pub fn ballot(&self, MemberId(member): MemberId) -> Option<Ballot> {
         let n = (member % 60) as u16;
         let mut ballot = Ballot {
             choices: vec![vec![n % 3], vec![n % 4, 4 + n % 5, 11], vec![n % 5, (n + 2) % 5]],
             comment: format!("№\0{member}"),
+            local: vec![],
         };
         if member == 5 {
-            ballot = Ballot { choices: vec![vec![]; 3], comment: String::new() };
+            ballot = Ballot { choices: vec![vec![]; 3], comment: String::new(), local: vec![] };
         }
         ballot.choices.retain(|_| self.questions);
         (member != 4).then_some(ballot)
@@ -216,6 +272,16 @@ impl Parties {
         }
         let round = Arc::new(Round::new(manifest).unwrap());
         Self { plan, roll: Roll::new(&round, roll).unwrap(), round }
+    }
+
+    /// [`Plan::ballot`], with an answer to any local question.
+    pub fn ballot(&self, member: MemberId) -> Option<Ballot> {
+        let mut ballot = self.plan.ballot(member)?;
+        let constituency = self.round.constituencies().of(member).unwrap_or_default();
+        for question in self.round.manifest().form.local_questions(constituency) {
+            ballot.local.push(vec![(member.0 % 3) as u16, question.options.len() as u16 - 1]);
+        }
+        Some(ballot)
     }
 
     /// The seed of a party's `number`th secret of some kind.

@@ -133,7 +133,7 @@ impl Published {
 
         let mut right = [0.0; 4];
         for &victim in &victims {
-            let Ballot { choices, comment } = ballot(victim);
+            let Ballot { choices, comment, .. } = ballot(victim);
             let place = place_of[&comment];
             let commonest = (0..3).max_by_key(|&option| unknown[place.0][usize::from(option)]);
             let alike = comments_permutation.get(&unmoved[&victim]).and_then(|&it| answer_at(it));

@@ -11,10 +11,13 @@ use hex::encode as hex;
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_crypto::{Digest, MemberId, ServerId};
 use parmix_protocol::{
-    Entry, GiveUp, Reason, Refusal, Signed, Statement, anonymity,
+    Entry, GiveUp, Reason, Refusal, Round, Signed, Statement, anonymity,
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::NodeId,
+    constituency::{Constituency, ConstituencyId, Turnout},
     layout::Layout,
+    manifest::Manifest,
+    partition::{self, TrackPlan},
 };
 use serde_json::{Value, json};
 
@@ -53,10 +56,12 @@ fn ballots() {
         question(9, Kind::UpTo { max: 2 }),
         question(4, Kind::Ranked { max: 3 }),
     ];
-    let form = Form { questions, comment_bytes: 26, comments: Comments::Together };
+    let form =
+        Form { questions, comment_bytes: 26, comments: Comments::Together, ..Form::default() };
     let ballot = |choices: [&[u16]; 4], comment: &str| Ballot {
         choices: choices.map(Vec::from).into(),
         comment: comment.into(),
+        local: vec![],
     };
     let valid = [
         ballot([&[], &[], &[], &[]], ""),
@@ -87,8 +92,13 @@ fn ballots() {
         json!({"name": name, "plaintext": hex(plaintext)})
     });
 
-    let board = Form { questions: vec![], comment_bytes: 30, comments: Comments::Together };
-    let message = Ballot { choices: vec![], comment: "hello".into() };
+    let board = Form {
+        questions: vec![],
+        comment_bytes: 30,
+        comments: Comments::Together,
+        ..Form::default()
+    };
+    let message = Ballot { choices: vec![], comment: "hello".into(), local: vec![] };
     let mut spare_bit = board.encode(&message).unwrap();
     let board_valid = [json!({"plaintext": hex(&spare_bit), "ballot": message})];
     spare_bit[0] |= 1;
@@ -130,6 +140,131 @@ fn batches() {
         })
     });
     pin("batches.json", json!(rounds));
+}
+
+/// The settings of one constituency, and its inputs: `assumed_known`, `min_inputs`, inputs, late inputs.
+type Sealed = [u32; 4];
+type Pool = Option<&'static [u16]>;
+
+/// Each case has the pool that the rule gives, worked out by hand, or `None` if the round aborts.
+const POOLS: [(&str, &[Sealed], Pool); 14] = [
+    ("none is short", &[[0, 5, 5, 0], [2, 9, 700, 0]], Some(&[])),
+    ("the short ones are enough", &[[0, 5, 3, 0], [0, 5, 6, 0], [0, 5, 2, 0]], Some(&[0, 2])),
+    ("the short ones lack one", &[[0, 5, 2, 0], [0, 5, 6, 0], [0, 5, 2, 0]], Some(&[0, 1, 2])),
+    ("the smallest other is added", &[[0, 5, 9, 0], [0, 5, 4, 0], [0, 5, 6, 0]], Some(&[1, 2])),
+    (
+        "the first of two equals is added",
+        &[[0, 5, 6, 0], [0, 5, 6, 0], [0, 5, 1, 0]],
+        Some(&[0, 2]),
+    ),
+    (
+        "two others are added",
+        &[[0, 9, 1, 0], [0, 2, 4, 0], [0, 2, 50, 0], [0, 2, 4, 0]],
+        Some(&[0, 1, 3]),
+    ),
+    ("nobody voted in one", &[[0, 5, 0, 0], [0, 5, 5, 0], [0, 5, 8, 0]], Some(&[0, 1])),
+    ("known inputs hide nobody", &[[3, 8, 7, 0], [3, 8, 3, 0], [0, 1, 20, 0]], Some(&[0, 1, 2])),
+    (
+        "a deficit is not taken off",
+        &[[9, 10, 1, 0], [0, 2, 1, 0], [0, 2, 1, 0], [0, 1, 9, 0]],
+        Some(&[0, 1, 2]),
+    ),
+    (
+        "the largest need decides",
+        &[[0, 3, 2, 0], [0, 7, 2, 0], [0, 1, 3, 0], [0, 1, 9, 0]],
+        Some(&[0, 1, 2]),
+    ),
+    ("late slots leave it short", &[[0, 5, 9, 5], [0, 5, 5, 0]], Some(&[0, 1])),
+    ("late slots make none larger", &[[0, 5, 4, 0], [0, 5, 6, 0], [0, 5, 14, 9]], Some(&[0, 2])),
+    ("all together are too few", &[[0, 9, 3, 0], [0, 2, 5, 0]], None),
+    ("late slots fill no pool", &[[0, 9, 9, 6], [0, 2, 5, 0]], None),
+];
+
+/// A round with these constituencies, each but the third with a local question, and its turnout.
+fn divided(sealed: &[Sealed], by_constituency: bool) -> (Round, Vec<Turnout>) {
+    let mut manifest = Parties::new(Plan::APART).round.manifest().clone();
+    let mut turnout = Vec::new();
+    for (number, &[assumed_known, min_inputs, inputs, late_inputs]) in sealed.iter().enumerate() {
+        let question = Question::new("?", ["", ""], Kind::One);
+        manifest.form.constituencies.push(Constituency {
+            name: number.to_string().into(),
+            members: 100_000,
+            late_members: 10,
+            assumed_known,
+            min_inputs,
+            questions: if number == 2 { vec![] } else { vec![question] },
+        });
+        turnout.push(Turnout { inputs, late_inputs });
+    }
+    manifest.members = 100_000 * sealed.len() as u32;
+    manifest.issuing.late_members = 10 * sealed.len() as u32;
+    manifest.form.by_constituency = by_constituency;
+    (manifest.batches, manifest.assumed_known, manifest.min_inputs) = (9, 4, 5);
+    (Round::new(manifest).unwrap(), turnout)
+}
+
+#[test]
+fn constituencies() {
+    let mut cases = Vec::new();
+    for (name, sealed, pool) in POOLS {
+        let (round, turnout) = divided(sealed, true);
+        let pool = pool.map(|pool| Vec::from_iter(pool.iter().copied().map(ConstituencyId)));
+        assert_eq!(partition::pool(round.constituencies(), &turnout), pool, "{name}");
+        cases.push((name, (round, turnout)));
+    }
+    let uneven = [[50, 99, 61_003, 7], [0, 5, 9_000, 0], [0, 5, 4, 0], [3, 5, 800, 0]];
+    cases.extend([
+        ("each track gets its share of the batches", divided(&uneven, true)),
+        ("the common questions are counted together", divided(&uneven, false)),
+        ("counted together, and still too few", divided(&[[0, 9, 3, 0], [0, 2, 5, 0]], false)),
+        (
+            "too few for the round, though none is short",
+            divided(&[[0, 2, 2, 0], [0, 2, 3, 1]], true),
+        ),
+    ]);
+
+    let coin = Digest([5; 32]);
+    let track = |plan: &TrackPlan| {
+        let assigned = plan.layout.assign(&coin).remove(0);
+        json!({
+            "track": plan.layout.track(), "constituencies": plan.constituencies,
+            "inputs": plan.layout.inputs(), "assumed_known": plan.assumed_known,
+            "first_batch": plan.layout.first_batch(), "batches": plan.layout.batches(),
+            "tag": hex(plan.layout.tag()), "first_assigned": assigned[..assigned.len().min(3)],
+        })
+    };
+    let cases = cases.into_iter().map(|(name, (round, turnout))| {
+        let Manifest { form, assumed_known, min_inputs, batches, min_cell, .. } = round.manifest();
+        let tracks = partition::tracks(&round, &turnout);
+        json!({
+            "name": name, "form": Form { questions: vec![], ..form.clone() }, "assumed_known": assumed_known,
+            "min_inputs": min_inputs, "batches": batches, "min_cell": min_cell, "coin": coin, "turnout": turnout,
+            "pool": partition::pool(round.constituencies(), &turnout),
+            "tracks": tracks.map(|tracks| Vec::from_iter(tracks.iter().map(track))),
+        })
+    });
+    pin("tracks.json", json!(Vec::from_iter(cases)));
+}
+
+#[test]
+fn ballots_with_local_questions() {
+    let plans = [Plan::REGIONS, Plan { comments: Comments::Together, ..Plan::REGIONS }];
+    let rounds = plans.map(|plan| {
+        let parties = Parties::new(plan);
+        let (round, mut valid) = (&parties.round, Vec::new());
+        for member in [0, 9, 10, 19, 20, 21].map(MemberId) {
+            let ballot = parties.ballot(member).unwrap();
+            let plaintext = round.encode(member, &ballot).unwrap();
+            assert_eq!(round.decode(member, &plaintext).as_ref(), Some(&ballot));
+            let constituency = round.constituencies().of(member);
+            valid.push(json!({
+                "member": member, "constituency": constituency, "ballot": ballot, "plaintext": hex(plaintext),
+            }));
+        }
+        let manifest = String::from_utf8(round.manifest().to_bytes()).unwrap();
+        json!({"manifest": manifest, "width": round.width(), "valid": valid})
+    });
+    pin("local-ballots.json", json!(rounds));
 }
 
 #[test]

@@ -10,7 +10,9 @@ use std::{
 use anyhow::Result;
 use parmix_api::Mirror;
 use parmix_crypto::{BatchId, Digest, ServerId};
-use parmix_protocol::{Progress, Task, Track, anonymity, ballot::Comments};
+use parmix_protocol::{
+    Progress, Task, Track, anonymity, ballot::Comments, constituency::ConstituencyId,
+};
 use parmix_record::{Input, Output, Record};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -30,8 +32,12 @@ struct Written {
     batch: BatchId,
     #[serde(skip_serializing_if = "Option::is_none")]
     track: Option<Track>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    constituencies: Vec<ConstituencyId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     choices: Option<Vec<Vec<u16>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    local: Option<Vec<Vec<u16>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     comment: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -39,14 +45,17 @@ struct Written {
 }
 
 impl From<Output> for Written {
-    fn from(Output { batch, track, ballot }: Output) -> Self {
+    fn from(Output { batch, track, constituencies, ballot }: Output) -> Self {
         let spoiled = ballot.is_none();
         let (choices, comment) = ballot.map(|it| (it.choices, it.comment)).unzip();
+        let local = if track == Track::Local { choices.clone() } else { None };
         Self {
             batch,
             track: Some(track).filter(|&track| track != Track::Ballots),
-            choices: choices.filter(|_| track != Track::Comments),
-            comment: comment.filter(|_| track != Track::Answers),
+            constituencies: constituencies.to_vec(),
+            choices: choices.filter(|_| track.is_common()),
+            local,
+            comment: comment.filter(|_| matches!(track, Track::Ballots | Track::Comments)),
             spoiled,
         }
     }

@@ -109,6 +109,7 @@ pub fn form(round: &workload::Round) -> Form {
         questions: round.wording.as_ref().map_or_else(numbered, |it| it.questions.clone()),
         comment_bytes: round.comment_bytes,
         comments: round.comments,
+        ..Form::default()
     }
 }
 

@@ -1,4 +1,4 @@
-//! How a round's inputs are divided into batches, and dealt again between the two phases.
+//! How a track's inputs are divided into batches, and dealt again between the two phases.
 //!
 //! Lay the batches end to end and number the rows from 0. As many rows of a batch go to batch `j`
 //! as have a number that is `j` modulo the number of batches. That deals each batch evenly, and
@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use parmix_crypto::{BatchId, Digest, permutation};
 
-use crate::Track;
+use crate::{Track, constituency::ConstituencyId};
 
 /// The sizes of one track's batches, and of the parts that they exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub struct Layout {
     inputs: u32,
     batches: u16,
     track: Track,
+    /// The first of its constituencies, which tells it from the other tracks of its kind.
+    constituency: ConstituencyId,
     attempt: u32,
     first: BatchId,
 }
@@ -38,16 +40,16 @@ impl Layout {
             inputs,
             batches: batches.max(1),
             track: Track::Ballots,
+            constituency: ConstituencyId(0),
             attempt: 0,
             first: BatchId(0),
         }
     }
 
-    /// The same sizes, for the first attempt at another track.
+    /// The same sizes, for the first attempt at a track with this kind, first constituency and first batch.
     #[must_use]
-    pub fn of(self, track: Track) -> Self {
-        let first = BatchId(if track == Track::Comments { self.batches.into() } else { 0 });
-        Self { track, attempt: 0, first, ..self }
+    pub fn of(self, track: Track, constituency: ConstituencyId, first: BatchId) -> Self {
+        Self { track, constituency, attempt: 0, first, ..self }
     }
 
     /// The layout of a remix, in a round whose tracks have `all_batches` together. The numbers last for
@@ -67,17 +69,33 @@ impl Layout {
         self.first
     }
 
-    /// What sets this attempt at this track apart in each use of the coin.
-    pub fn tag(self) -> Vec<u8> {
-        [&[self.track.tag()][..], &self.attempt.to_le_bytes()].concat()
+    /// The number after that of its last batch.
+    pub fn end(self) -> BatchId {
+        BatchId(self.numbers().end)
     }
 
-    /// Its track.
+    /// What sets this attempt at this track apart in each use of the coin.
+    pub fn tag(self) -> Vec<u8> {
+        let constituency = self.constituency.0.to_le_bytes();
+        [&[self.track.tag()][..], &constituency, &self.attempt.to_le_bytes()].concat()
+    }
+
+    /// The first of its track's constituencies.
+    pub fn constituency(self) -> ConstituencyId {
+        self.constituency
+    }
+
+    /// Whether `other` is an attempt at the same track.
+    pub fn has_track_of(self, other: Self) -> bool {
+        (self.track, self.constituency) == (other.track, other.constituency)
+    }
+
+    /// Its track's kind.
     pub fn track(self) -> Track {
         self.track
     }
 
-    /// The number of inputs in the round.
+    /// The number of inputs in the track.
     pub fn inputs(self) -> u32 {
         self.inputs
     }
@@ -116,7 +134,7 @@ impl Layout {
     }
 
     /// The inputs of each batch, by its [position](Self::position), as the coin orders them.
-    /// Inputs are numbered in board order.
+    /// The track's own inputs are numbered from 0, in board order.
     pub fn assign(self, coin: &Digest) -> Vec<Vec<u32>> {
         let seed = Digest::tagged("parmix v3 assignment", &[&coin.0, &self.tag()]);
         let mut order = permutation::from_seed(&seed, self.inputs as usize).into_iter();
@@ -162,17 +180,22 @@ mod tests {
         assert_ne!(layout.assign(&Digest::of(b"heads")), layout.assign(&Digest::of(b"tails")));
     }
 
+    fn track(kind: Track, constituency: u16, first_batch: u32) -> Layout {
+        Layout::new(82, 9).of(kind, ConstituencyId(constituency), BatchId(first_batch))
+    }
+
     #[test]
     fn each_track_has_batches_and_an_assignment_of_its_own() {
-        let [answers, comments] =
-            [Track::Answers, Track::Comments].map(|it| Layout::new(82, 9).of(it));
+        let (answers, comments) = (track(Track::Answers, 0, 0), track(Track::Comments, 0, 9));
         assert!(answers.batch_ids().chain(comments.batch_ids()).eq((0..18).map(BatchId)));
-        assert_ne!(answers.assign(&Digest::of(b"heads")), comments.assign(&Digest::of(b"heads")));
+        let coin = Digest::of(b"heads");
+        assert_ne!(answers.assign(&coin), comments.assign(&coin));
+        assert_ne!(answers.assign(&coin), track(Track::Answers, 1, 9).assign(&coin));
     }
 
     #[test]
     fn each_attempt_has_batches_and_an_assignment_of_its_own() {
-        let first = [Track::Answers, Track::Comments].map(|it| Layout::new(82, 9).of(it));
+        let first = [track(Track::Answers, 0, 0), track(Track::Comments, 0, 9)];
         let second = first.map(|it| it.next_attempt(18).unwrap());
         let numbers = first.into_iter().chain(second).flat_map(Layout::batch_ids);
         assert!(numbers.eq((0..36).map(BatchId)));

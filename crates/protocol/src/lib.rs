@@ -22,6 +22,7 @@ pub mod federation;
 pub mod layout;
 pub mod manifest;
 pub mod outcome;
+pub mod partition;
 pub mod result;
 pub mod store;
 pub mod tally;
@@ -44,7 +45,7 @@ mod state;
 mod submission;
 mod task;
 
-pub use ballot::Track;
+pub use ballot::{Track, constituency};
 pub use change::{Action, Change, IssuerId, MAX_VERSION, SignedChange};
 pub use entry::{DEAL_PART_BYTES, Entry, GiveUp, MAX_REASON_BYTES, Statement};
 pub use extension::{BadExtension, Consent, Extension, ExtensionState, ServerSignature};

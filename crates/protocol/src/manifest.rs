@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ballot::Form,
     chain::overlap_for,
+    constituency::{Constituencies, Constituency, MAX_CONSTITUENCIES},
     text::{Lines, Text, TextError, check_languages},
 };
 
@@ -74,7 +75,7 @@ pub struct Manifest {
     pub servers: Vec<NodeInfo>,
     /// The nodes that only store and vote. They are numbered after the servers.
     pub witnesses: Vec<NodeInfo>,
-    /// The questions and the comment limit.
+    /// The questions, the comment limit and the constituencies.
     pub form: Form,
     /// The size of the roll.
     pub members: u32,
@@ -86,7 +87,7 @@ pub struct Manifest {
     pub times: Times,
     /// How many inputs an attacker is assumed to know.
     pub assumed_known: u32,
-    /// With fewer inputs than this, the round aborts undecrypted.
+    /// With fewer inputs from the roll than this, the round aborts undecrypted.
     pub min_inputs: u32,
     /// The most batches to use.
     pub batches: u16,
@@ -232,6 +233,11 @@ pub enum ManifestError {
     Embargo,
     #[error("min_inputs must be greater than assumed_known")]
     MinInputs,
+    #[error(
+        "a round has at most {MAX_CONSTITUENCIES} constituencies, and their members and late members must add \
+         up to the round's; results by constituency need at least one"
+    )]
+    Constituencies,
     #[error("batches must be from 1 to {MAX_BATCHES}, and min_cell at least 1")]
     Batches,
 }
@@ -274,7 +280,9 @@ impl Manifest {
 
     /// Every text that members read.
     pub fn texts(&self) -> impl Iterator<Item = (&Text, Lines)> {
-        let asked = self.form.questions.iter().flat_map(|question| {
+        let constituencies = &self.form.constituencies;
+        let local = constituencies.iter().flat_map(|constituency| &constituency.questions);
+        let asked = self.form.questions.iter().chain(local).flat_map(|question| {
             let options = question.options.iter().map(|it| (&it.title, &it.description));
             [(&question.title, &question.description)].into_iter().chain(options)
         });
@@ -282,7 +290,23 @@ impl Manifest {
         let texts = titled.flat_map(|(title, description)| {
             [(title, Lines::One)].into_iter().chain(description.iter().map(|it| (it, Lines::Many)))
         });
-        texts.chain(self.help.iter().map(|it| (it, Lines::Many)))
+        let names = constituencies.iter().map(|constituency| (&constituency.name, Lines::One));
+        texts.chain(names).chain(self.help.iter().map(|it| (it, Lines::Many)))
+    }
+
+    /// The constituencies that it lists, or else the one that holds everybody. It must have passed its check.
+    pub(crate) fn constituencies(&self) -> Constituencies {
+        if !self.form.constituencies.is_empty() {
+            return Constituencies::new(self.form.constituencies.clone());
+        }
+        Constituencies::new(vec![Constituency {
+            name: self.title.clone(),
+            members: self.members,
+            late_members: self.issuing.late_members,
+            assumed_known: self.assumed_known,
+            min_inputs: self.min_inputs,
+            questions: Vec::new(),
+        }])
     }
 
     /// The one form in which this manifest is written, and hashed.
@@ -327,7 +351,27 @@ impl Manifest {
         if !(1..=MAX_BATCHES).contains(&self.batches) || self.min_cell == 0 {
             return Err(ManifestError::Batches);
         }
-        Ok(())
+        self.check_constituencies()
+    }
+
+    fn check_constituencies(&self) -> Result<(), ManifestError> {
+        let listed = &self.form.constituencies;
+        let (mut members, mut late_members) = (0, 0);
+        for constituency in listed {
+            if constituency.min_inputs <= constituency.assumed_known {
+                return Err(ManifestError::MinInputs);
+            }
+            members += u64::from(constituency.members);
+            late_members += u64::from(constituency.late_members);
+        }
+        // A slot in no constituency would get a receipt, and be in no track.
+        let cover_every_slot =
+            (members, late_members) == (self.members.into(), self.issuing.late_members.into());
+        let fit = match listed.len() {
+            0 => !self.form.by_constituency,
+            count => count <= MAX_CONSTITUENCIES && cover_every_slot,
+        };
+        if fit { Ok(()) } else { Err(ManifestError::Constituencies) }
     }
 
     fn check_keys(&self) -> Result<(), ManifestError> {

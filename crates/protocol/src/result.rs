@@ -10,7 +10,9 @@ use crate::{
     Attempt, Blamed, Blob, Changes, Ending, Evidence, Extension, Mix, MixTrack, Progress, Remixed,
     Task, Track,
     anonymity::{self, Scenario},
+    constituency::ConstituencyId,
     outcome::Declaration,
+    partition::is_short,
     tally::Tally,
 };
 
@@ -21,6 +23,9 @@ pub struct RoundResult {
     pub round: RoundId,
     /// The submissions that the board admitted.
     pub inputs: u32,
+    /// The turnout of each constituency, if the manifest lists any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constituencies: Vec<ConstituencyReport>,
     /// How it ended.
     #[serde(flatten)]
     pub outcome: Outcome,
@@ -40,11 +45,46 @@ pub struct RoundResult {
     pub remixes: Vec<RemixReport>,
 }
 
+/// The turnout of one constituency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct ConstituencyReport {
+    /// Its members on the roll, with those added and without those revoked.
+    pub electorate: u32,
+    /// Its submissions that the board admitted.
+    pub inputs: u32,
+    /// Those of them that came from late slots, which do not count towards its `min_inputs`.
+    pub late_inputs: u32,
+    /// Whether it has fewer than its `min_inputs`.
+    pub short: bool,
+}
+
+impl ConstituencyReport {
+    /// One for each constituency that the manifest lists, as the board stands.
+    pub fn all(progress: &Progress) -> Vec<Self> {
+        let round = progress.round();
+        let (all, listed) = (round.constituencies(), round.manifest().form.constituencies.len());
+        let mut reports = Vec::new();
+        for ((id, constituency), &turnout) in all.iter().zip(progress.turnout()).take(listed) {
+            let slots = [all.slots(id), all.late_slots(id)];
+            reports.push(Self {
+                electorate: progress.credentials().electorate_in(&slots).entitled,
+                inputs: turnout.inputs,
+                late_inputs: turnout.late_inputs,
+                short: is_short(constituency, turnout),
+            });
+        }
+        reports
+    }
+}
+
 /// A remix, without its signatures.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct RemixReport {
-    /// The track that was mixed again.
+    /// The kind of the track that was mixed again.
     pub track: Track,
+    /// Its constituencies, if the manifest lists any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constituencies: Vec<ConstituencyId>,
     /// The number of the attempt that it began. A track's first is 0.
     pub attempt: u32,
     /// The task whose blob was lost.
@@ -66,6 +106,7 @@ impl RemixReport {
     fn of(Remixed { lost, servers, replaced, .. }: &Remixed) -> Self {
         Self {
             track: replaced.track().name(),
+            constituencies: replaced.track().listed_constituencies(),
             attempt: replaced.track().layout().attempt() + 1,
             task: lost.task,
             blob: lost.blob.digest,
@@ -80,8 +121,11 @@ impl RemixReport {
 /// It is no part of a result, since a record need not hold the earlier tallies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TalliesDiffer {
-    /// The track.
+    /// The track's kind.
     pub track: Track,
+    /// Its constituencies, if the manifest lists any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constituencies: Vec<ConstituencyId>,
     /// The number of the earlier attempt.
     pub attempt: u32,
     /// Who signed for its tallies.
@@ -106,13 +150,15 @@ impl TalliesDiffer {
         };
         let mut found = Vec::new();
         for earlier in mix.remixes().iter().map(|remix| remix.replaced.as_ref()) {
-            let (track, attempt) = (earlier.track().name(), earlier.track().layout().attempt());
-            let latest = mix.attempts().find(|it| it.track().name() == track);
+            let layout = earlier.track().layout();
+            let latest = mix.attempts().find(|it| it.track().layout().has_track_of(layout));
             if let Some(((first, signers), (last, later_signers))) =
                 total(earlier).zip(latest.and_then(total))
                 && first != last
             {
-                found.push(Self { track, attempt, signers, later_signers });
+                let (track, attempt) = (layout.track(), layout.attempt());
+                let constituencies = earlier.track().listed_constituencies();
+                found.push(Self { track, constituencies, attempt, signers, later_signers });
             }
         }
         found
@@ -161,17 +207,20 @@ impl Blame {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(tag = "outcome", rename_all = "kebab-case")]
 pub enum Outcome {
-    /// Every input was mixed and decrypted.
+    /// Every track was mixed and decrypted.
     Published {
-        /// The tracks that this result covers. The answers have a result before the comments are decrypted.
+        /// The kinds of track that this result covers. The answers have a result before the comments are decrypted.
         tracks: Vec<Track>,
-        /// The counts of the first track: whole ballots, or the answers.
+        /// The counts of the common questions, over all constituencies.
         tally: Tally,
-        /// The first track's [`anonymity::report`].
+        /// The [`anonymity::report`] of their track. If they have several, it is that of the smallest.
         anonymity: Vec<Scenario>,
         /// The same for the comments, if they are apart and this result covers them.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         comments: Option<TrackResult>,
+        /// Every track of questions, if the manifest lists constituencies: the common ones, then the local ones.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        by_track: Vec<TrackReport>,
     },
     /// Nothing was decrypted.
     Aborted {
@@ -194,11 +243,85 @@ impl Outcome {
     /// A copy whose size does not grow with the turnout.
     #[must_use]
     pub fn without_rankings(&self) -> Self {
-        let Self::Published { tracks, tally, anonymity, comments } = self else {
+        let Self::Published { tracks, tally, anonymity, comments, by_track } = self else {
             return self.clone();
         };
         let (tracks, anonymity, comments) = (tracks.clone(), anonymity.clone(), comments.clone());
-        Self::Published { tracks, tally: tally.without_rankings(), anonymity, comments }
+        let by_track = by_track.iter().map(TrackReport::without_rankings).collect();
+        Self::Published { tracks, tally: tally.without_rankings(), anonymity, comments, by_track }
+    }
+
+    fn published<B: AsRef<[u8]>, E>(
+        progress: &Progress,
+        mix: &Mix,
+        mut read: impl FnMut(Blob) -> Result<B, E>,
+    ) -> Result<Self, E> {
+        let form = &progress.round().manifest().form;
+        let (mut total, mut smallest) = (Tally::new(form), None);
+        let (mut comments, mut by_track) = (None, Vec::new());
+        for track in mix.published_tracks() {
+            let TrackResult { tally, anonymity } = TrackResult::of(mix, track, &mut read)?;
+            let inputs = track.layout().inputs();
+            if track.name() == Track::Comments {
+                comments = Some(TrackResult { tally, anonymity });
+                continue;
+            }
+            if track.name().is_common() && smallest.as_ref().is_none_or(|&(it, _)| inputs < it) {
+                smallest = Some((inputs, anonymity.clone()));
+            }
+            if !form.constituencies.is_empty() {
+                let outcome = TrackOutcome::Published { tally: tally.clone(), anonymity };
+                let constituencies = track.constituencies().to_vec();
+                by_track.push(TrackReport { track: track.name(), constituencies, inputs, outcome });
+            }
+            if track.name().is_common() {
+                total = total.merge(tally);
+            }
+        }
+        by_track.extend(TrackReport::aborted(progress));
+        by_track.sort_by_key(|it| (it.track, it.constituencies.first().copied()));
+
+        let mut tracks = Vec::from_iter(mix.published_tracks().map(MixTrack::name));
+        tracks.dedup();
+        let anonymity = smallest.map(|(_, anonymity)| anonymity).unwrap_or_default();
+        Ok(Self::Published { tracks, tally: total, anonymity, comments, by_track })
+    }
+}
+
+impl TrackReport {
+    /// The local questions of each short constituency that has any.
+    fn aborted(progress: &Progress) -> Vec<Self> {
+        let mut reports = Vec::new();
+        for ((id, constituency), &turnout) in
+            progress.round().constituencies().iter().zip(progress.turnout())
+        {
+            if !constituency.questions.is_empty() && is_short(constituency, turnout) {
+                reports.push(Self {
+                    track: Track::Local,
+                    constituencies: vec![id],
+                    inputs: turnout.inputs,
+                    outcome: TrackOutcome::Aborted { reason: AbortReason::TooFewInputs },
+                });
+            }
+        }
+        reports
+    }
+
+    /// Its counts, unless it was aborted.
+    pub fn tally(&self) -> Option<&Tally> {
+        match &self.outcome {
+            TrackOutcome::Published { tally, .. } => Some(tally),
+            TrackOutcome::Aborted { .. } => None,
+        }
+    }
+
+    fn without_rankings(&self) -> Self {
+        let TrackOutcome::Published { tally, anonymity } = &self.outcome else {
+            return self.clone();
+        };
+        let (tally, anonymity) = (tally.without_rankings(), anonymity.clone());
+        let outcome = TrackOutcome::Published { tally, anonymity };
+        Self { outcome, constituencies: self.constituencies.clone(), ..*self }
     }
 }
 
@@ -211,7 +334,39 @@ pub struct TrackResult {
     pub anonymity: Vec<Scenario>,
 }
 
-/// The rule by which a round was aborted.
+/// One track of questions, in a round with constituencies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct TrackReport {
+    /// Its kind.
+    pub track: Track,
+    /// Whose inputs it holds, in ascending order.
+    pub constituencies: Vec<ConstituencyId>,
+    /// How many those are.
+    pub inputs: u32,
+    /// What became of them.
+    #[serde(flatten)]
+    pub outcome: TrackOutcome,
+}
+
+/// What became of one track.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(tag = "outcome", rename_all = "kebab-case")]
+pub enum TrackOutcome {
+    /// It was mixed and decrypted.
+    Published {
+        /// The counts of its outputs.
+        tally: Tally,
+        /// See [`anonymity::report`].
+        anonymity: Vec<Scenario>,
+    },
+    /// It holds the local answers of a short constituency, which are never decrypted.
+    Aborted {
+        /// Always too few inputs.
+        reason: AbortReason,
+    },
+}
+
+/// The rule by which a round, or a constituency's local questions, were aborted.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, utoipa::ToSchema,
 )]
@@ -242,7 +397,6 @@ impl RoundResult {
         progress: &Progress,
         mut read: impl FnMut(Blob) -> Result<B, E>,
     ) -> Result<Option<Self>, E> {
-        let assumed_known = progress.round().manifest().assumed_known;
         let aborted = |reason| {
             let requests = progress.abort_requests().iter();
             let requests =
@@ -250,16 +404,7 @@ impl RoundResult {
             Outcome::Aborted { reason, requests: requests.collect() }
         };
         let outcome = match (progress.ending(), progress.mix()) {
-            (Some(Ending::Published), Some(mix)) => {
-                let of = |track| TrackResult::of(mix, track, assumed_known, &mut read);
-                let mut results = mix.published_tracks().map(of);
-                let Some(TrackResult { tally, anonymity }) = results.next().transpose()? else {
-                    return Ok(None);
-                };
-                let comments = results.next().transpose()?;
-                let tracks = mix.published_tracks().map(MixTrack::name).collect();
-                Outcome::Published { tracks, tally, anonymity, comments }
-            }
+            (Some(Ending::Published), Some(mix)) => Outcome::published(progress, mix, &mut read)?,
             (Some(Ending::TooFewInputs), _) => aborted(AbortReason::TooFewInputs),
             (Some(Ending::Requested(_)), _) => aborted(AbortReason::Requested),
             _ => return Ok(None),
@@ -269,6 +414,7 @@ impl RoundResult {
             round,
             inputs,
             declarations: outcome.declarations(progress),
+            constituencies: ConstituencyReport::all(progress),
             outcome,
             blamed: Blame::all(progress.blamed()),
             extensions: progress.extensions().iter().map(Extended::from).collect(),
@@ -289,12 +435,12 @@ impl TrackResult {
     fn of<B: AsRef<[u8]>, E>(
         mix: &Mix,
         track: &MixTrack,
-        assumed_known: u32,
         mut read: impl FnMut(Blob) -> Result<B, E>,
     ) -> Result<Self, E> {
         let (form, layout) = (track.form(), track.layout());
         let mut tally = Tally::new(form);
-        for (batch, plaintexts) in mix.outputs().filter(|&(batch, _)| layout.contains(batch)) {
+        for batch in layout.batch_ids() {
+            let Some(plaintexts) = mix.output(batch) else { continue };
             let stated = mix.tally(batch).map(|held| read(held.blob)).transpose()?;
             tally = tally.merge(match stated.and_then(|it| Tally::from_bytes(form, it.as_ref())) {
                 Some(stated) => stated,
@@ -304,7 +450,7 @@ impl TrackResult {
         let earlier = mix.decrypted_before(track);
         Ok(Self {
             tally,
-            anonymity: anonymity::report(layout, &earlier, &mix.coin(), assumed_known),
+            anonymity: anonymity::report(layout, &earlier, &mix.coin(), track.assumed_known()),
         })
     }
 }

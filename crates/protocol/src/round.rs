@@ -4,19 +4,22 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use parmix_crypto::{
-    Digest, Error, RoundId, ServerId,
+    Digest, Error, MemberId, RoundId, ServerId,
     keygen::{Deal, Setup},
     sign::VerifyingKey,
 };
 
 use crate::{
+    ballot::{Ballot, BallotError},
     chain::{Committee, NodeId, overlap_for, quorum_for},
+    constituency::Constituencies,
     manifest::{Manifest, ManifestError, NodeInfo, witnesses_fit},
 };
 
 /// A manifest that passed every check, with its id.
 pub struct Round {
     manifest: Manifest,
+    constituencies: Constituencies,
     committee: Committee,
     setup: Setup,
     /// The hash of the deal that was last checked for each dealer, and the verdict on it.
@@ -38,7 +41,8 @@ impl Round {
             width: manifest.form.width(),
             box_keys: manifest.servers.iter().filter_map(|node| node.box_key).collect(),
         };
-        Ok(Self { manifest, committee, setup, checked_deals: Mutex::default() })
+        let constituencies = manifest.constituencies();
+        Ok(Self { manifest, constituencies, committee, setup, checked_deals: Mutex::default() })
     }
 
     /// Reads and checks `manifest.json`. Only the canonical form is taken, so that no two parsers can
@@ -77,6 +81,24 @@ impl Round {
     /// The manifest itself.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// Its constituencies. If the manifest lists none, there is one that holds everybody.
+    pub fn constituencies(&self) -> &Constituencies {
+        &self.constituencies
+    }
+
+    /// The one plaintext of a member's ballot.
+    pub fn encode(&self, member: MemberId, ballot: &Ballot) -> Result<Vec<u8>, BallotError> {
+        match self.constituencies.of(member) {
+            Some(constituency) => self.manifest.form.encode_in(constituency, ballot),
+            None => self.manifest.form.encode(ballot),
+        }
+    }
+
+    /// The ballot in a member's plaintext, or `None` if any part of it is spoiled.
+    pub fn decode(&self, member: MemberId, plaintext: &[u8]) -> Option<Ballot> {
+        self.manifest.form.decode_in(self.constituencies.of(member)?, plaintext)
     }
 
     /// The board's voters.

@@ -212,6 +212,7 @@ mod tests {
             questions: kinds.map(question).into(),
             comment_bytes: 40,
             comments: Comments::Together,
+            ..Form::default()
         }
     }
 
@@ -219,7 +220,7 @@ mod tests {
     fn batch() -> Vec<u8> {
         let ballot = |choices: [&[u16]; 3], comment: &str| {
             let choices = choices.map(Vec::from).into();
-            form().encode(&Ballot { choices, comment: comment.into() }).unwrap()
+            form().encode(&Ballot { choices, comment: comment.into(), local: vec![] }).unwrap()
         };
         let plaintexts = [
             ballot([&[2], &[0, 2], &[2, 0, 1]], "yes"),
@@ -251,7 +252,11 @@ mod tests {
     #[test]
     fn answers_under_any_counter_but_the_least_are_spoiled() {
         let form = Form { comment_bytes: 0, ..form() };
-        let ballot = Ballot { choices: vec![vec![1], vec![], vec![]], comment: String::new() };
+        let ballot = Ballot {
+            choices: vec![vec![1], vec![], vec![]],
+            comment: String::new(),
+            local: vec![],
+        };
         let least = encoding::encode(&form.encode(&ballot).unwrap()).unwrap()[0].compress();
         let mut rows = Vec::new();
         for (low, high) in (0..128).flat_map(|low| [0, 1, 127].map(|high| (low, high))) {
@@ -291,7 +296,11 @@ mod tests {
     #[test]
     fn a_batch_of_full_and_distinct_rankings_reaches_the_limit() {
         let ballot = |ranking: [u16; 3]| {
-            Some(Ballot { choices: vec![vec![], vec![], ranking.into()], comment: String::new() })
+            Some(Ballot {
+                choices: vec![vec![], vec![], ranking.into()],
+                comment: String::new(),
+                local: vec![],
+            })
         };
         let tally = Tally::new(&form()).count(ballot([0, 1, 2])).count(ballot([2, 1, 0]));
         assert_eq!(tally.to_bytes().len(), Tally::limit(&form(), 2));

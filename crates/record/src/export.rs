@@ -64,7 +64,8 @@ mod tests {
         let options = ["Ann \"A\"", "=Bo"];
         let question = |kind| Question::new("Chair, 2030", options, kind);
         let questions = vec![question(Kind::One), question(Kind::Ranked { max: 2 })];
-        let form = Form { questions, comment_bytes: 0, comments: Comments::Together };
+        let form =
+            Form { questions, comment_bytes: 0, comments: Comments::Together, ..Form::default() };
         let answers = [[vec![1], vec![1, 0]], [vec![], vec![1, 0]], [vec![1], vec![0]]];
         let ballots =
             answers.map(|choices| Some(Ballot { choices: choices.into(), ..<_>::default() }));

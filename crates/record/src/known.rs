@@ -45,6 +45,10 @@ pub enum KnownError {
         "{outputs} outputs have the comment of known submission {submission}; give its output_batch instead"
     )]
     NotUnique { submission: Digest, outputs: usize },
+    #[error(
+        "the comments are in several tracks; list the known inputs of one, each with its output_batch"
+    )]
+    SeveralTracks,
     #[error(transparent)]
     TooMany(#[from] TooManyKnown),
     #[error(transparent)]
@@ -60,7 +64,14 @@ impl Record {
         let mix = mix.ok_or(KnownError::Aborted)?;
         let track = match known.first().map(|known| &known.output) {
             Some(&Recognized::OutputBatch(batch)) => mix.track_of(batch),
-            _ => mix.tracks().last().ok_or(KnownError::Aborted)?,
+            _ => {
+                let mut with_comments = mix.tracks().filter(|it| it.form().comment_bytes > 0);
+                match (with_comments.next(), with_comments.next()) {
+                    (Some(track), None) => track,
+                    (None, _) => mix.tracks().next().ok_or(KnownError::Aborted)?,
+                    (Some(_), Some(_)) => return Err(KnownError::SeveralTracks),
+                }
+            }
         };
         let layout = track.layout();
 

@@ -4,7 +4,8 @@ use std::{path::Path, sync::Arc};
 
 use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
-    Progress, Round, State, Track, ballot::Ballot, chain::Block, result::RoundResult,
+    Progress, Round, State, Track, ballot::Ballot, chain::Block, constituency::ConstituencyId,
+    result::RoundResult,
 };
 use rayon::prelude::*;
 use serde::Serialize;
@@ -28,6 +29,9 @@ pub struct Input {
     pub submission: Digest,
     /// Where the coin put it, unless the round was aborted before the coin.
     pub batch: Option<BatchId>,
+    /// Where the coin put its local answers, if they are mixed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub local_batch: Option<BatchId>,
     /// With comments apart, where the coin put its comment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub comment_batch: Option<BatchId>,
@@ -38,16 +42,22 @@ pub struct Input {
 pub struct Output {
     /// The batch that it came out in.
     pub batch: BatchId,
-    /// That batch's track. An output has only its own track's part of a ballot.
+    /// The kind of that batch's track. An output has only its own track's [part](Ballot::part) of a ballot.
     pub track: Track,
+    /// The track's constituencies, if the manifest lists any.
+    pub constituencies: Arc<[ConstituencyId]>,
     /// What it says, or `None` if it is spoiled.
     pub ballot: Option<Ballot>,
 }
 
 impl Input {
-    /// The batch in which it entered `track`.
+    /// The batch in which it entered its track of this kind.
     pub fn batch_in(&self, track: Track) -> Option<BatchId> {
-        if track == Track::Comments { self.comment_batch } else { self.batch }
+        match track {
+            Track::Ballots | Track::Answers => self.batch,
+            Track::Local => self.local_batch,
+            Track::Comments => self.comment_batch,
+        }
     }
 
     /// The inputs of a board, in its order.
@@ -55,18 +65,17 @@ impl Input {
         let mut inputs = Vec::new();
         for number in 0..state.progress().inputs() {
             let submission = state.inputs().digest(number)?;
-            inputs.push(Input { submission, batch: None, comment_batch: None });
+            inputs.push(Input { submission, batch: None, local_batch: None, comment_batch: None });
         }
         let Some(mix) = state.progress().mix() else { return Ok(inputs) };
         for track in mix.tracks() {
             for batch in track.layout().batch_ids() {
-                for &number in track.inputs_of(batch) {
-                    match inputs.get_mut(number as usize) {
-                        Some(input) if track.name() == Track::Comments => {
-                            input.comment_batch = Some(batch)
-                        }
-                        Some(input) => input.batch = Some(batch),
-                        None => {}
+                for &number in state.inputs().assigned(track, batch)? {
+                    let Some(input) = inputs.get_mut(number as usize) else { continue };
+                    match track.name() {
+                        Track::Ballots | Track::Answers => input.batch = Some(batch),
+                        Track::Local => input.local_batch = Some(batch),
+                        Track::Comments => input.comment_batch = Some(batch),
                     }
                 }
             }
@@ -115,11 +124,14 @@ impl Record {
         let blobs = mix
             .flat_map(|mix| mix.outputs().map(|(batch, blob)| (mix.track_of(batch), batch, blob)));
         blobs.map(move |(track, batch, blob)| {
+            let constituencies = Arc::<[_]>::from(track.listed_constituencies());
             let (form, track) = (track.form(), track.name());
             let plaintexts = self.folder.blob(blob)?;
             let parts = plaintexts.par_chunks(2048 * form.row_len());
             let ballots = parts.flat_map_iter(|rows| form.decode_rows(rows));
-            Ok(ballots.map(|ballot| Output { batch, track, ballot }).collect())
+            let output =
+                |ballot| Output { batch, track, constituencies: constituencies.clone(), ballot };
+            Ok(ballots.map(output).collect())
         })
     }
 

@@ -32,7 +32,7 @@ impl Size {
             let width = form.columns(track).len();
             let layer = inputs * ciphertext_len(width) as u64;
             let proofs = shuffle::proof_len(inputs as usize, width) as u64;
-            size.record += steps * (layer + proofs) + inputs * form.part(track).row_len() as u64;
+            size.record += steps * (layer + proofs) + inputs * 32 * width as u64;
             // One layer waits for the next step, and about as much again is being checked.
             size.scratch += 2 * layer;
         }

@@ -30,10 +30,12 @@ impl Election {
             rule: Some(Rule::seats(seats)),
             ..Question::new("Council", names, kind)
         }];
-        let form = Form { questions, comment_bytes: 0, comments: Comments::Together };
+        let form =
+            Form { questions, comment_bytes: 0, comments: Comments::Together, ..Form::default() };
         let mut tally = Tally::new(&form);
         for &(ballots, ranking) in piles {
-            let ballot = Ballot { choices: vec![ranking.into()], comment: String::new() };
+            let ballot =
+                Ballot { choices: vec![ranking.into()], comment: String::new(), local: vec![] };
             let mut pile = Tally::new(&form).count(Some(ballot));
             let question = &mut pile.questions[0];
             let rankings = question.rankings.as_mut().unwrap().0.values_mut();

@@ -41,6 +41,19 @@ export interface Form {
   comment_bytes: number;
   /** With "apart", answers and comments are mixed and published as two tracks. */
   comments: "together" | "apart";
+  constituencies?: Constituency[];
+  /** Whether the common questions are counted in each constituency. */
+  by_constituency?: boolean;
+}
+
+/** The roll runs through the constituencies in order, and so do the late slots after it. */
+export interface Constituency {
+  name: Text;
+  members: number;
+  late_members: number;
+  assumed_known: number;
+  min_inputs: number;
+  questions?: Question[];
 }
 
 export interface ManifestNode {
@@ -138,8 +151,8 @@ export interface TaskStatus {
   accepted: number | null;
 }
 
-/** A round mixes whole ballots, or else the answers and then the comments. */
-export type Track = "ballots" | "answers" | "comments";
+/** The kind of a track. Common answers are mixed with their comments ("ballots") or without. */
+export type Track = "ballots" | "answers" | "local" | "comments";
 
 export interface BatchStatus {
   batch: number;

@@ -4,7 +4,7 @@ import { Reader, concat, ensure, fromBase64Url, toBase64Url, u32 } from "../cryp
 import { type Encrypted, type PublicKey, encrypt, open } from "../crypto/encryption.ts";
 import { WORD } from "../crypto/group.ts";
 import type { Credential } from "./credential.ts";
-import { type Ballot, decode, encode } from "./form.ts";
+import { type Ballot, constituencyOf, decode, encode } from "./form.ts";
 import type { Round } from "./round.ts";
 import { ballotCode, signSubmission } from "./submission.ts";
 
@@ -19,7 +19,7 @@ export class SealedBallot {
   constructor(round: Round, key: PublicKey, credential: Credential, ballot: Ballot) {
     const { member } = credential;
     const seed = crypto.getRandomValues(new Uint8Array(32));
-    const plaintext = encode(round.manifest.form, ballot);
+    const plaintext = encode(round.manifest.form, ballot, constituencyOf(round.manifest, member));
     this.#credential = credential;
     this.#encrypted = encrypt({ round: round.id, key, member }, plaintext, seed);
     this.code = ballotCode(round, { member, body: this.#encrypted.body });
@@ -60,5 +60,6 @@ export function readOpening(text: string): Opening {
 /** What would have been counted, or nothing if it would have been spoiled. */
 export function openedBallot(round: Round, key: PublicKey, opening: Opening): Ballot | undefined {
   const context = { round: round.id, key, member: opening.member };
-  return decode(round.manifest.form, open(context, opening));
+  const constituency = constituencyOf(round.manifest, opening.member);
+  return decode(round.manifest.form, open(context, opening), constituency);
 }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import ballots from "../../../vectors/ballots.json";
+import localBallots from "../../../vectors/local-ballots.json";
 import board from "../../../vectors/board.json";
 import changes from "../../../vectors/changes.json";
 import encoding from "../../../vectors/encoding.json";
@@ -22,7 +23,7 @@ import { hash, xof } from "../../src/crypto/hash.ts";
 import { publicKey, sign, verify } from "../../src/crypto/signature.ts";
 import type { Form } from "../../src/protocol/api.ts";
 import { codeLetters, linkOfCode, readCredential } from "../../src/protocol/credential.ts";
-import { decode, encode, width } from "../../src/protocol/form.ts";
+import { constituencyOf, decode, encode, width } from "../../src/protocol/form.ts";
 import { checkInclusion, checkKey, checkReceipt } from "../../src/protocol/receipt.ts";
 import { checkRefusal } from "../../src/protocol/refusal.ts";
 import { readRound } from "../../src/protocol/round.ts";
@@ -101,6 +102,18 @@ test("ballots encode to their plaintexts and back, and the spoiled ones are no b
     }
     for (const { name, plaintext } of vector.spoiled) {
       assert.equal(decode(form, fromHex(plaintext)), undefined, name);
+    }
+  }
+});
+
+test("a ballot with local answers is encoded for its member's constituency", () => {
+  for (const vector of localBallots) {
+    const { manifest, width } = readRound(new TextEncoder().encode(vector.manifest));
+    assert.equal(width, vector.width);
+    for (const { member, constituency, ballot, plaintext } of vector.valid) {
+      assert.equal(constituencyOf(manifest, member), constituency);
+      assert.equal(toHex(encode(manifest.form, ballot, constituency)), plaintext);
+      assert.deepEqual(decode(manifest.form, fromHex(plaintext), constituency), ballot);
     }
   }
 });

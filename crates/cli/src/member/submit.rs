@@ -10,10 +10,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use parmix_client::{Client, Credential, Options, Outcome, printable};
-use parmix_crypto::ServerId;
+use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::{
     Receipt, Round, Submission,
-    ballot::{Ballot, Form, Kind, Question},
+    ballot::{Ballot, Kind, Question},
+    constituency::Constituency,
 };
 use serde_json::json;
 use zeroize::Zeroizing;
@@ -37,6 +38,9 @@ pub struct Args {
     /// `parmix explain`); "" leaves it blank
     #[arg(long, value_name = "CHOICES")]
     answer: Vec<String>,
+    /// The same for each question that only your constituency is asked
+    #[arg(long, value_name = "CHOICES")]
+    local: Vec<String>,
     /// Free text: a comment, or the message in a round with no questions. It is published as
     /// written, and can identify you
     #[arg(long, visible_alias = "message", value_name = "TEXT", default_value = "")]
@@ -138,8 +142,8 @@ async fn encrypt(
     other: Option<&Credential>,
     args: &Args,
 ) -> Result<Bytes> {
-    let form = &client.round().manifest().form;
-    let plaintext = Zeroizing::new(form.encode(&ballot(form, args)?)?);
+    let (round, member) = (client.round(), credential.member());
+    let plaintext = Zeroizing::new(round.encode(member, &ballot(round, member, args)?)?);
     let Terms { ballot, cast, .. } = Terms::of(client.round().manifest());
     let key = client.key().await.context(format!("your {ballot} is NOT {cast}"))?;
     Ok(credential.submission_with(other, key, &plaintext, &*files::random_seed()?)?)
@@ -178,7 +182,9 @@ async fn send(
     }
 }
 
-fn ballot(form: &Form, args: &Args) -> Result<Ballot> {
+fn ballot(round: &Round, member: MemberId, args: &Args) -> Result<Ballot> {
+    let form = &round.manifest().form;
+    let local = local_answers(round, member, &args.local)?;
     let (given, asked) = (args.answer.len(), form.questions.len());
     ensure!(given == 0 || asked > 0, "this round has no questions; give your text with --message");
     ensure!(
@@ -187,7 +193,24 @@ fn ballot(form: &Form, args: &Args) -> Result<Ballot> {
          each, as listed by `parmix explain`"
     );
     let choices = form.questions.iter().zip(&args.answer).map(|(to, text)| choices(to, text));
-    Ok(Ballot { choices: choices.collect::<Result<_>>()?, comment: args.comment.clone() })
+    Ok(Ballot { choices: choices.collect::<Result<_>>()?, comment: args.comment.clone(), local })
+}
+
+fn local_answers(round: &Round, member: MemberId, given: &[String]) -> Result<Vec<Vec<u16>>> {
+    let constituencies = round.constituencies();
+    let own = constituencies.of(member).and_then(|id| constituencies.get(id));
+    let Constituency { name, questions, .. } = own.context("this credential is for no member")?;
+    let titles = Vec::from_iter(questions.iter().map(|question| &*question.title));
+    ensure!(
+        given.is_empty() || !titles.is_empty(),
+        "you have no local questions; leave out --local"
+    );
+    ensure!(
+        given.len() == titles.len(),
+        "members in {} are also asked {titles:?}; give --local once for each",
+        printable(name)
+    );
+    questions.iter().zip(given).map(|(question, text)| choices(question, text)).collect()
 }
 
 /// An option's text comes before a number, since options may be numbers themselves.

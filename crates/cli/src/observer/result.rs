@@ -72,10 +72,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if !args.comments || record.progress().stage() == Stage::Aborted {
         return show(&args, record.round(), &record.result()?);
     }
-    let has_comments = record
-        .progress()
-        .mix()
-        .is_some_and(|it| it.tracks().any(|track| track.name() != Track::Answers));
+    let has_comments = record.progress().mix().is_some_and(|it| {
+        it.tracks().any(|track| matches!(track.name(), Track::Ballots | Track::Comments))
+    });
     ensure!(has_comments, "this record holds only the answers; fetch it without --answers");
     let mut out = BufWriter::new(io::stdout());
     out.write_all(export::COMMENTS_HEADING.as_bytes())?;
@@ -133,7 +132,7 @@ impl fmt::Display for Words<'_> {
                     writeln!(f, "  {who}: {}", printable(&request.reason))?;
                 }
             }
-            Outcome::Published { tracks, tally, anonymity, comments: apart } => {
+            Outcome::Published { tracks, tally, anonymity, comments: apart, .. } => {
                 let (ballots, spoiled, comments) = (tally.ballots, tally.spoiled, tally.comments);
                 let has_questions = !round.manifest().form.questions.is_empty();
                 let what = if has_questions { "Ballots" } else { "Messages" };
@@ -145,7 +144,7 @@ impl fmt::Display for Words<'_> {
                     Some(_) => {
                         writeln!(f, "\nThis covers both tracks: the answers and the comments.")?
                     }
-                    None if tracks == &[Track::Answers] => {
+                    None if tracks.contains(&Track::Answers) => {
                         writeln!(f, "\nThis covers the answers only, and not the comments.")?
                     }
                     None => writeln!(f, ", comments {comments}")?,

@@ -191,7 +191,9 @@ struct Report {
 impl Report {
     fn json(&self) -> Value {
         let receipt = self.receipt.as_ref().map(|receipt| match receipt {
-            Ok(mixed) => json!({"mixed": true, "input": mixed}),
+            Ok(mixed) => {
+                json!({"mixed": true, "local_aborted": mixed.local_aborted, "input": mixed})
+            }
             Err(why) => json!({"mixed": false, "error": why.to_string()}),
         });
         json!({
@@ -222,6 +224,13 @@ impl fmt::Display for Report {
             )?;
         }
         match &self.receipt {
+            Some(Ok(Mixed { member, input, batch, local_aborted: true, .. })) => writeln!(
+                f,
+                "The submission of member {member} is input {input}. It entered the mix in batch \
+                 {batch}, and its answers to the common questions are among the outputs.\n\
+                 Its answers to the local questions were NOT counted: too few voted in that \
+                 constituency to keep them secret, so those questions were aborted."
+            ),
             Some(Ok(Mixed { member, input, batch, .. })) => writeln!(
                 f,
                 "The submission of member {member} is input {input}. It entered the mix in batch \

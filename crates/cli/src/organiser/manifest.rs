@@ -152,7 +152,8 @@ impl Plan {
             self.comments.unwrap_or(if has_both { Comments::Apart } else { Comments::Together });
         let questions = self.question.into_iter().map(|it| it.question(&self.languages));
         let questions = questions.collect::<Result<_>>()?;
-        let form = Form { questions, comment_bytes: self.comment_bytes, comments };
+        let form =
+            Form { questions, comment_bytes: self.comment_bytes, comments, ..Form::default() };
         let slots = members.saturating_add(issuing.late_members);
         let batches = default_batches(&form, slots, servers.len().try_into()?);
         Ok(Manifest {

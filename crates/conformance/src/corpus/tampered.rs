@@ -166,14 +166,16 @@ fn blob_cases(kind: &str, blob: &[u8], files: &Files, other: &Files) -> [Case; 5
     let path = blob_name(Digest::of(blob));
     let case = |how, says, files| Case::refused("files", &format!("{kind}-{how}"), says, files);
     let edited = |change: &dyn Fn(&mut Vec<u8>)| files.clone().edit(&path, change);
-    let foreign = other.0.values().filter(|bytes| *bytes != blob && bytes.len() <= blob.len());
-    let foreign = foreign.max_by_key(|bytes| bytes.len()).unwrap();
+    let foreign = other.0.values().filter(|bytes| *bytes != blob);
+    let mut foreign = foreign.min_by_key(|bytes| bytes.len().abs_diff(blob.len())).unwrap().clone();
+    // A tally's length depends on its batch, and a longer file would be refused for that alone.
+    foreign.truncate(blob.len());
     [
         case("missing", "is missing", files.clone().without(&path)),
         case("changed", "not the blob", edited(&|bytes| bytes[33] ^= 2)),
         case("extended", "larger", edited(&|bytes| bytes.push(0))),
         case("reordered", "not the blob", edited(&|bytes| bytes.rotate_left(32))),
-        case("of-another-round", "not the blob", edited(&|bytes| bytes.clone_from(foreign))),
+        case("of-another-round", "not the blob", edited(&|bytes| bytes.clone_from(&foreign))),
     ]
 }
 

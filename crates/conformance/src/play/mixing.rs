@@ -11,8 +11,8 @@ use parmix_crypto::{
     shuffle::{self, Shuffled, Slot},
 };
 use parmix_protocol::{
-    Blob, Evidence, Loss, MixTrack, Offer, OfferId, Remix, Signed, Source, Statement, Task, Track,
-    TwoOffers, layout::Layout, result::RemixReport,
+    Blob, Evidence, Loss, MixTrack, Offer, OfferId, Remix, Signed, Source, Statement, Submission,
+    Task, Track, TwoOffers, layout::Layout, result::RemixReport,
 };
 
 use super::Play;
@@ -21,9 +21,11 @@ use crate::Parties;
 #[derive(Clone)]
 pub(super) struct Mixing {
     pub coin: Digest,
-    /// The latest attempt at each track that has begun.
-    pub tracks: BTreeMap<Track, Run>,
-    current: Track,
+    /// The first attempt at every track, in order.
+    planned: Vec<Arc<MixTrack>>,
+    /// The latest attempt at each track that has begun, by its position.
+    pub tracks: BTreeMap<usize, Run>,
+    current: usize,
     pub batches: BTreeMap<BatchId, Batch>,
 }
 
@@ -37,6 +39,8 @@ pub(super) struct Run {
     /// The author and the digest of each shuffle that the play went on from.
     shuffles: BTreeMap<Task, (ServerId, Digest)>,
     confirmed: BTreeSet<u16>,
+    /// Whether its decryption was allowed before some remix.
+    released: bool,
     /// The blobs of the record, each with its task.
     kept: Vec<(Task, Blob)>,
 }
@@ -48,6 +52,12 @@ impl Mixing {
 
     fn layout(&self) -> Layout {
         self.run().track.layout()
+    }
+
+    /// The positions of the tracks that are decrypted together with the current one.
+    fn group(&self) -> Vec<usize> {
+        let is_comments = |&position: &usize| self.planned[position].name() == Track::Comments;
+        (0..self.planned.len()).filter(|it| is_comments(it) == is_comments(&self.current)).collect()
     }
 }
 
@@ -120,10 +130,12 @@ impl Attempt {
 impl Play {
     /// Assigns the inputs to batches as the coin says, whether or not it is on the board.
     pub fn assign(&mut self) -> &mut Self {
-        let (coin, current) = (self.coin(), self.round().manifest().form.tracks()[0]);
-        let (tracks, batches) = Default::default();
-        self.mixing = Some(Mixing { coin, tracks, current, batches });
-        self.work_on(current)
+        let coin = self.coin();
+        let planned = MixTrack::all(self.round(), self.keys(), coin, &self.track_plans());
+        let (planned, (tracks, batches)) =
+            (planned.into_iter().map(Arc::new).collect(), Default::default());
+        self.mixing = Some(Mixing { coin, planned, tracks, current: 0, batches });
+        self.work_on_nth(0)
     }
 
     /// Goes on to the comments, whether or not the answers are published.
@@ -131,32 +143,38 @@ impl Play {
         self.work_on(Track::Comments)
     }
 
-    /// Makes `track` the one that is played from here on, and begins it if need be.
+    /// Makes the first track of this kind the one that is played from here on, and begins it if need be.
     pub fn work_on(&mut self, track: Track) -> &mut Self {
-        self.mixing.as_mut().unwrap().current = track;
-        if self.mixing().tracks.contains_key(&track) {
-            return self;
-        }
-        let (plan, inputs) = (self.parties.plan, self.inputs.len() as u32);
-        let batches = Layout::batches_for(inputs, plan.assumed_known, plan.batches, plan.min_cell);
-        self.begin(Layout::new(inputs, batches).of(track), Vec::new())
+        self.work_on_nth(self.mixing().planned.iter().position(|it| it.name() == track).unwrap())
     }
 
-    fn begin(&mut self, layout: Layout, decrypted_before: Vec<Layout>) -> &mut Self {
-        let track = Arc::new(MixTrack::new(self.round(), self.keys(), self.mixing().coin, layout));
+    /// The same for the track at this position.
+    pub fn work_on_nth(&mut self, position: usize) -> &mut Self {
+        self.mixing.as_mut().unwrap().current = position;
+        if self.mixing().tracks.contains_key(&position) {
+            return self;
+        }
+        self.begin(self.mixing().planned[position].clone(), Vec::new())
+    }
+
+    /// Begins an attempt at the current track.
+    fn begin(&mut self, track: Arc<MixTrack>, decrypted_before: Vec<Layout>) -> &mut Self {
+        let (layout, constituencies) = (track.layout(), self.parties.round.constituencies());
+        let is_in_track = |input: &&Submission| {
+            track.constituencies().contains(&constituencies.of(input.member()).unwrap_or_default())
+        };
+        let inputs = Vec::from_iter(self.inputs.iter().filter(is_in_track));
         let mixing = self.mixing.as_mut().unwrap();
         for (id, numbers) in layout.batch_ids().zip(layout.assign(&mixing.coin)) {
             let mut batch = Batch::default();
             for number in numbers {
-                let columns = self.parties.round.manifest().form.columns(track.name());
-                self.inputs[number as usize].push_row(&columns, &mut batch.rows);
+                inputs[number as usize].push_row(track.columns(), &mut batch.rows);
             }
             mixing.batches.insert(id, batch);
         }
-        let (distributed, shuffles, confirmed, kept) = Default::default();
-        let run = Run { track, decrypted_before, distributed, shuffles, confirmed, kept };
-        mixing.tracks.insert(layout.track(), run);
-        mixing.current = layout.track();
+        let (distributed, shuffles, confirmed, released, kept) = Default::default();
+        let run = Run { track, decrypted_before, distributed, shuffles, confirmed, released, kept };
+        mixing.tracks.insert(mixing.current, run);
         self
     }
 
@@ -175,30 +193,48 @@ impl Play {
 
     /// Posts a remix, valid or not, and begins the next attempt at the track that it names.
     pub fn remix_with(&mut self, remix: Remix) -> &mut Self {
-        let (Loss { batch, blob }, round) = (remix.0[0].body.loss, self.round().clone());
-        let old = self.run_of(batch).clone();
-        let layout = old.track.layout();
-        let steps = 2 * round.threshold();
-        let is_mixed = old.shuffles.len() == steps * usize::from(layout.batches());
-        let decrypted = is_mixed && old.confirmed.len() >= round.confirmations_needed();
+        let Loss { batch, blob } = remix.0[0].body.loss;
+        let mut runs = self.mixing().tracks.iter();
+        let (&position, _) = runs.find(|(_, run)| run.track.layout().contains(batch)).unwrap();
+        let old = self.work_on_nth(position).settle_group().mixing().run().clone();
+        let (layout, decrypted) = (old.track.layout(), old.released);
         let lost = old.kept.iter().find(|(task, kept)| task.batch() == batch && *kept == blob);
         self.remixes.push(RemixReport {
             track: layout.track(),
+            constituencies: old.track.listed_constituencies(),
             attempt: layout.attempt() + 1,
             task: lost.map_or(Task::Share { batch }, |&(task, _)| task),
             blob: blob.digest,
             servers: remix.0.iter().map(|consent| consent.server).collect(),
             decrypted,
         });
-        let all_batches = round.manifest().form.tracks().len() as u32 * u32::from(layout.batches());
+        let all_batches = self.mixing().planned.last().unwrap().layout().end().0;
         let earlier = old.decrypted_before.iter().copied().chain(decrypted.then_some(layout));
-        self.begin(layout.next_attempt(all_batches).unwrap(), earlier.collect());
+        self.begin(old.track.next_attempt(all_batches).unwrap().into(), earlier.collect());
         self.drop_unrecorded_blobs().say(1, Statement::Remix(remix))
+    }
+
+    /// Notes whether the current group was released, before a remix makes its confirmations void.
+    fn settle_group(&mut self) -> &mut Self {
+        let (steps, needed) = (2 * self.round().threshold(), self.round().confirmations_needed());
+        let mixing = self.mixing.as_mut().unwrap();
+        let is_ready = |run: &Run| {
+            run.shuffles.len() == steps * usize::from(run.track.layout().batches())
+                && run.confirmed.len() >= needed
+        };
+        let group = mixing.group();
+        let is_released = group.iter().all(|it| mixing.tracks.get(it).is_some_and(is_ready));
+        for (_, run) in mixing.tracks.iter_mut().filter(|(it, _)| group.contains(it)) {
+            run.released |= is_released;
+            run.confirmed.clear();
+        }
+        self
     }
 
     /// Leaves the comments out of the record and the result, as the answers' record does.
     pub fn without_comments(&mut self) -> &mut Self {
-        self.work_on(Track::Answers).mixing.as_mut().unwrap().tracks.remove(&Track::Comments);
+        let tracks = &mut self.work_on(Track::Answers).mixing.as_mut().unwrap().tracks;
+        tracks.retain(|_, run| run.track.name() != Track::Comments);
         self.drop_unrecorded_blobs()
     }
 
@@ -385,42 +421,56 @@ impl Play {
         self.mix_until(2 * (self.parties.plan.tolerate + 1))
     }
 
-    /// The confirmation of the mix as it now stands.
+    /// Plays the current track, and all that are decrypted together with it, honestly up to decryption.
+    pub fn mix_group(&mut self) -> &mut Self {
+        let current = self.start_mixing().mixing().current;
+        for position in self.mixing().group() {
+            self.work_on_nth(position).mix();
+        }
+        self.work_on_nth(current)
+    }
+
+    /// The confirmation of the current group's mix as it now stands.
     pub fn confirmation(&self) -> Statement {
-        let (coin, shuffles) = (self.mixing().coin, &self.mixing().run().shuffles);
-        let shuffles = borsh::to_vec(&Vec::from_iter(shuffles.values())).unwrap();
-        Statement::Confirm(Digest::tagged("parmix v3 mix", &[&coin.0, &shuffles]))
+        let mixing = self.mixing();
+        let runs = mixing.group().into_iter().filter_map(|position| mixing.tracks.get(&position));
+        let shuffles = Vec::from_iter(runs.flat_map(|run| run.shuffles.values()));
+        let shuffles = borsh::to_vec(&shuffles).unwrap();
+        Statement::Confirm(Digest::tagged("parmix v3 mix", &[&mixing.coin.0, &shuffles]))
     }
 
     /// Posts a confirmation from each of these servers.
     pub fn confirm(&mut self, servers: impl IntoIterator<Item = u16>) -> &mut Self {
         for server in servers {
-            let batch = self.mixing().layout().first_batch();
-            self.say(server, self.confirmation()).run_mut(batch).confirmed.insert(server);
+            let mixing = self.say(server, self.confirmation()).mixing.as_mut().unwrap();
+            let group = mixing.group();
+            for (_, run) in mixing.tracks.iter_mut().filter(|(it, _)| group.contains(it)) {
+                run.confirmed.insert(server);
+            }
         }
         self
     }
 
     /// Plays honestly to the end.
     pub fn finish(&mut self) -> &mut Self {
-        while self.finish_track().mixing().tracks.len()
-            < self.round().manifest().form.tracks().len()
-        {
-            self.begin_comments();
+        if self.finish_track().mixing().tracks.len() < self.mixing().planned.len() {
+            self.begin_comments().finish_track();
         }
         self
     }
 
-    /// Plays honestly until the current track is published. Servers confirm its mix if they must, unless
-    /// any has done so already.
+    /// Plays honestly until the current track is published, with all of its group. Servers confirm their mix if they
+    /// must, unless any has done so already.
     pub fn finish_track(&mut self) -> &mut Self {
-        if self.mix().mixing().run().confirmed.is_empty() {
+        if self.mix_group().mixing().run().confirmed.is_empty() {
             self.confirm(0..self.round().confirmations_needed() as u16);
         }
-        for batch in self.mixing().layout().batch_ids() {
-            if self.batch(batch).plaintexts.is_none() {
-                let author = self.able_from(batch.0 as u16).next().unwrap();
-                self.accept(&self.output(batch.0, author));
+        for position in self.mixing().group() {
+            for batch in self.mixing().tracks[&position].track.layout().batch_ids() {
+                if self.batch(batch).plaintexts.is_none() {
+                    let author = self.able_from(batch.0 as u16).next().unwrap();
+                    self.accept(&self.output(batch.0, author));
+                }
             }
         }
         self

@@ -14,7 +14,11 @@ use parmix_crypto::{
     submission::encrypt,
 };
 use parmix_protocol::{
-    Blamed, Changes, Extension, Round, Statement, Submission, Track, chain::Block,
+    Blamed, Changes, Extension, Round, Statement, Submission, Track,
+    chain::Block,
+    constituency::Turnout,
+    manifest::Manifest,
+    partition::{self, TrackPlan},
     result::RemixReport,
 };
 use rayon::prelude::*;
@@ -38,10 +42,16 @@ pub struct Play {
     pub blamed: Blamed,
     /// The changes to the roll that the result will state.
     pub changes: Option<Changes>,
+    /// What those changes add to the electorate of a constituency, by its number.
+    pub electorate_changes: BTreeMap<usize, i32>,
     /// The remixes that the result will state.
     pub remixes: Vec<RemixReport>,
     /// The deals that the key will be made of.
     pub deals: BTreeMap<ServerId, Vec<u8>>,
+    /// For a forgery: the settings by which the inputs are divided into tracks, in place of the round's.
+    pub divided_as: Option<Plan>,
+    /// For a forgery: whether late slots count towards `min_inputs`.
+    pub counts_late_slots: bool,
     keys: Option<Arc<RoundKeys>>,
     key_shares: BTreeMap<ServerId, KeyShare>,
     extensions: Vec<Extension>,
@@ -61,8 +71,11 @@ impl Play {
             blobs: BTreeMap::new(),
             blamed: Blamed::new(),
             changes: None,
+            electorate_changes: BTreeMap::new(),
             remixes: Vec::new(),
             deals: BTreeMap::new(),
+            divided_as: None,
+            counts_late_slots: false,
             keys: None,
             key_shares: BTreeMap::new(),
             extensions: Vec::new(),
@@ -180,13 +193,15 @@ impl Play {
     /// The same, signed with the keys of these versions.
     pub fn submission_at(&self, member: u32, attempt: u32, versions: &[u8]) -> Bytes {
         let (member, form) = (MemberId(member), &self.round().manifest().form);
-        let ballot = self.parties.plan.ballot(member);
-        let mut plaintext = ballot.map_or(form.spoiled(), |ballot| form.encode(&ballot).unwrap());
+        let ballot = self.parties.ballot(member);
+        let mut plaintext =
+            ballot.map_or(form.spoiled(), |it| self.round().encode(member, &it).unwrap());
         // With comments apart, members 6 and 7 spoil only their answers, and member 8 only the comment.
-        // Member 6 does it by tagging the answers with a counter.
+        // Member 6 does it by tagging the answers with a counter. Member 3 spoils only the local answers.
         let tags = member.0 == 6 && form.tracks().contains(&Track::Answers);
         let encrypt = if tags { parmix_crypto::hazmat::encrypt_tagged } else { encrypt };
         let spoiled = match member.0 {
+            3 => Some(Track::Local),
             7 => Some(Track::Answers),
             8 => Some(Track::Comments),
             _ => None,
@@ -285,6 +300,36 @@ impl Play {
             self.open_coin();
         }
         self
+    }
+
+    /// The inputs of each constituency.
+    pub fn turnout(&self) -> Vec<Turnout> {
+        let constituencies = self.round().constituencies();
+        let mut turnout = vec![Turnout::default(); constituencies.count()];
+        for member in self.inputs.iter().map(Submission::member) {
+            let id = constituencies.of(member).unwrap_or_default();
+            let is_late = constituencies.late_slots(id).contains(&member.0);
+            turnout[id.index()].inputs += 1;
+            turnout[id.index()].late_inputs += u32::from(is_late && !self.counts_late_slots);
+        }
+        turnout
+    }
+
+    /// The tracks of the inputs so far. If those are too few, a forgery goes on as if any number would do.
+    fn track_plans(&self) -> Vec<TrackPlan> {
+        let plan = self.divided_as.unwrap_or(self.parties.plan);
+        let mut manifest = Manifest { form: plan.form(), ..self.round().manifest().clone() };
+        let divide = |manifest: &Manifest| {
+            partition::tracks(&Round::new(manifest.clone()).unwrap(), &self.turnout())
+        };
+        if let Some(plans) = divide(&manifest) {
+            return plans;
+        }
+        (manifest.assumed_known, manifest.min_inputs) = (0, 1);
+        for constituency in &mut manifest.form.constituencies {
+            (constituency.assumed_known, constituency.min_inputs) = (0, 1);
+        }
+        divide(&manifest).unwrap()
     }
 
     fn key_share(&self, server: u16) -> &KeyShare {

@@ -2,10 +2,14 @@
 
 use bytes::Bytes;
 use parmix_protocol::{
-    Entry, Invalid, Receipt, State, anonymity,
+    Entry, Invalid, Receipt, State, Track, anonymity,
     chain::Finality,
     outcome::Declaration,
-    result::{AbortReason, AbortRequest, Outcome, RoundResult, TrackResult},
+    partition,
+    result::{
+        AbortReason, AbortRequest, ConstituencyReport, Outcome, RoundResult, TrackOutcome,
+        TrackReport, TrackResult,
+    },
     result::{Blame, electorate},
     tally::Tally,
 };
@@ -17,44 +21,7 @@ use crate::Files;
 impl Play {
     /// The result as the play works it out: published if any batch has an output.
     pub fn result(&self) -> RoundResult {
-        let (plan, inputs) = (self.parties.plan, self.inputs.len() as u32);
-        let published = self.mixing.iter().flat_map(|mixing| {
-            mixing.tracks.values().filter_map(move |run| {
-                let track = &run.track;
-                let batches = track.layout().batch_ids().map(|it| &mixing.batches[&it]);
-                let outputs: Vec<_> = batches.filter_map(|it| it.plaintexts.as_deref()).collect();
-                let result = TrackResult {
-                    tally: Tally::of(track.form(), &outputs.concat()),
-                    anonymity: anonymity::report(
-                        track.layout(),
-                        &run.decrypted_before,
-                        &mixing.coin,
-                        plan.assumed_known,
-                    ),
-                };
-                (!outputs.is_empty()).then_some((track.name(), result))
-            })
-        });
-        let (tracks, results): (Vec<_>, Vec<_>) = published.unzip();
-        let outcome = match results.first().cloned() {
-            Some(TrackResult { tally, anonymity }) => {
-                Outcome::Published { tracks, tally, anonymity, comments: results.get(1).cloned() }
-            }
-            _ => {
-                let too_few = self.seal.is_some() && inputs < plan.min_inputs;
-                let requests = self.abort_requests.clone().into_iter();
-                Outcome::Aborted {
-                    reason: if too_few {
-                        AbortReason::TooFewInputs
-                    } else {
-                        AbortReason::Requested
-                    },
-                    requests: requests
-                        .map(|(server, reason)| AbortRequest { server, reason })
-                        .collect(),
-                }
-            }
-        };
+        let outcome = self.published().unwrap_or_else(|| self.aborted());
         let manifest = self.round().manifest();
         let entitled = electorate(manifest.members, self.changes.as_ref()).into();
         let declarations = match &outcome {
@@ -66,12 +33,88 @@ impl Play {
         RoundResult {
             declarations,
             round: self.round().id(),
-            inputs,
+            inputs: self.inputs.len() as u32,
+            constituencies: self.constituency_reports(),
             outcome,
             blamed: Blame::all(&self.blamed),
             extensions: self.extensions.iter().map(Into::into).collect(),
             changes: self.changes.clone(),
             remixes: self.remixes.clone(),
+        }
+    }
+
+    fn constituency_reports(&self) -> Vec<ConstituencyReport> {
+        let mut reports = Vec::new();
+        let listed = &self.round().manifest().form.constituencies;
+        for (position, (constituency, turnout)) in listed.iter().zip(self.turnout()).enumerate() {
+            let change = self.electorate_changes.get(&position).copied().unwrap_or(0);
+            reports.push(ConstituencyReport {
+                electorate: constituency.members.saturating_add_signed(change),
+                inputs: turnout.inputs,
+                late_inputs: turnout.late_inputs,
+                short: turnout.counted() < constituency.min_inputs,
+            });
+        }
+        reports
+    }
+
+    fn published(&self) -> Option<Outcome> {
+        let (mixing, form) = (self.mixing.as_ref()?, &self.round().manifest().form);
+        let (mut tracks, mut by_track, mut common, mut comments) = (vec![], vec![], vec![], None);
+        for run in mixing.tracks.values() {
+            let (track, layout) = (&run.track, run.track.layout());
+            let batches = layout.batch_ids().map(|it| &mixing.batches[&it]);
+            let outputs: Vec<_> = batches.filter_map(|it| it.plaintexts.as_deref()).collect();
+            if outputs.is_empty() {
+                continue;
+            }
+            let tally = Tally::of(track.form(), &outputs.concat());
+            let anonymity = anonymity::report(
+                layout,
+                &run.decrypted_before,
+                &mixing.coin,
+                track.assumed_known(),
+            );
+            tracks.push(track.name());
+            if track.name() == Track::Comments {
+                comments = Some(TrackResult { tally, anonymity });
+                continue;
+            }
+            if track.name().is_common() {
+                common.push((layout.inputs(), tally.clone(), anonymity.clone()));
+            }
+            by_track.push(TrackReport {
+                track: track.name(),
+                constituencies: track.constituencies().to_vec(),
+                inputs: layout.inputs(),
+                outcome: TrackOutcome::Published { tally, anonymity },
+            });
+        }
+        for ((id, constituency), turnout) in
+            self.round().constituencies().iter().zip(self.turnout())
+        {
+            let is_own = |it: &TrackReport| it.track == Track::Local && it.constituencies == [id];
+            if !constituency.questions.is_empty() && !by_track.iter().any(is_own) {
+                let outcome = TrackOutcome::Aborted { reason: AbortReason::TooFewInputs };
+                let (constituencies, inputs) = (vec![id], turnout.inputs);
+                by_track.push(TrackReport { track: Track::Local, constituencies, inputs, outcome });
+            }
+        }
+        by_track.sort_by_key(|it| (it.track, it.constituencies[0]));
+        by_track.retain(|_| !form.constituencies.is_empty());
+        tracks.dedup();
+        let anonymity = common.iter().min_by_key(|(inputs, ..)| *inputs)?.2.clone();
+        let tally = common.into_iter().map(|(_, tally, _)| tally).reduce(Tally::merge)?;
+        Some(Outcome::Published { tracks, tally, anonymity, comments, by_track })
+    }
+
+    fn aborted(&self) -> Outcome {
+        let too_few =
+            self.seal.is_some() && partition::tracks(self.round(), &self.turnout()).is_none();
+        let requests = self.abort_requests.clone().into_iter();
+        Outcome::Aborted {
+            reason: if too_few { AbortReason::TooFewInputs } else { AbortReason::Requested },
+            requests: requests.map(|(server, reason)| AbortRequest { server, reason }).collect(),
         }
     }
 

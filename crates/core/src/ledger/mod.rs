@@ -228,7 +228,7 @@ impl Ledger {
         let track = mix.attempt_of(batch).ok_or(JobError::NotDue)?.track();
         // The state's lock is not held while the rows are read, or blocks would wait for that.
         let inputs = self.state.read().inputs().clone();
-        Ok(inputs.rows(track.name(), track.inputs_of(batch))?)
+        Ok(inputs.rows(track, batch)?)
     }
 }
 

@@ -97,7 +97,7 @@ impl Tastes {
     /// A vote whose comment, given a `mark`, is the only one with that mark.
     pub fn vote(&self, rng: &mut ChaCha8Rng, mark: Option<u32>) -> Ballot {
         let choices = self.questions.iter().map(|(q, options)| choose(rng, q, options)).collect();
-        Ballot { choices, comment: self.comment(rng, mark) }
+        Ballot { choices, comment: self.comment(rng, mark), local: vec![] }
     }
 
     fn comment(&self, rng: &mut ChaCha8Rng, mark: Option<u32>) -> String {

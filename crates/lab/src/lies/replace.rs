@@ -7,7 +7,11 @@ use super::shuffling::Cheat;
 
 pub fn shuffle(cheat: &Cheat<'_>) -> Result<Shuffled, Error> {
     let form = cheat.track().form();
-    let ballot = Ballot { choices: vec![vec![0]; form.questions.len()], comment: String::new() };
+    let ballot = Ballot {
+        choices: vec![vec![0]; form.questions.len()],
+        comment: String::new(),
+        local: vec![],
+    };
     let plaintext = form.encode(&ballot).unwrap_or_else(|_| form.spoiled());
     let own =
         submission::encrypt(cheat.slot.round, cheat.key(), MemberId(0), &plaintext, &[1; 32])?;

@@ -66,6 +66,8 @@ pub enum Action {
 struct Vote {
     #[serde(default)]
     choices: Vec<Vec<u16>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    local: Vec<Vec<u16>>,
     #[serde(default)]
     comment: String,
 }

@@ -2,11 +2,12 @@
 //!
 //! A plaintext is a set bit, the answers as bit fields, zero bits up to a byte boundary, the
 //! comment, and `0xFF` to the end. UTF-8 never contains `0xFF`, so the comment needs no length.
-//! Each ballot has one plaintext, and every other plaintext is spoiled. With comments apart it is two
-//! such plaintexts, one for each [`Track`].
+//! Each ballot has one plaintext, and every other plaintext is spoiled. With comments apart or local
+//! questions it is several such plaintexts, one for each kind of [`Track`].
 
 mod bits;
 mod choice;
+pub mod constituency;
 pub(crate) mod rule;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     bits::{BitReader, BitWriter},
+    constituency::{Constituency, ConstituencyId},
     rule::{Decides, Rule, RuleError},
 };
 pub use self::{
@@ -82,23 +84,32 @@ pub struct Question {
     pub rule: Option<Rule>,
 }
 
-/// What a round asks. With no questions it is a message board.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+/// What a round asks, and of whom. With no questions it is a message board.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Form {
-    /// The questions, in the order in which they are answered.
+    /// The common questions, in the order in which they are answered.
     pub questions: Vec<Question>,
     /// The longest comment, in bytes of UTF-8.
     pub comment_bytes: u16,
     /// Whether comments are mixed apart from the answers.
     pub comments: Comments,
+    /// The parts of the roll, in its order, if it is divided.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constituencies: Vec<Constituency>,
+    /// Whether the common questions are counted in each constituency.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_constituency: bool,
 }
 
 /// One member's answers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
-    /// The chosen options of each question; none for a blank answer.
+    /// The chosen options of each common question; none for a blank answer.
     pub choices: Vec<Vec<u16>>,
+    /// The same for the questions of the member's constituency.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub local: Vec<Vec<u16>>,
     /// Free text, possibly empty.
     pub comment: String,
 }
@@ -121,6 +132,8 @@ pub enum FormError {
         "a ballot takes {0} points, and the limit is {MAX_WIDTH}; shorten the comment or ask less"
     )]
     TooWide(usize),
+    #[error("among the questions of {constituency}, {error}")]
+    Local { constituency: String, error: Box<FormError> },
 }
 
 /// Why a ballot does not fit its form.
@@ -141,29 +154,29 @@ pub enum BallotError {
     Unsorted { question: usize },
     #[error("the text takes {bytes} bytes; shorten it to {limit}")]
     Comment { bytes: usize, limit: u16 },
+    #[error("among the local questions, {0}")]
+    Local(Box<BallotError>),
+    #[error(
+        "the questions depend on the constituency; encode the ballot for a member of this round"
+    )]
+    NoConstituency,
 }
 
 impl Form {
     /// Checks that the form can be used in a round.
     pub fn check(&self) -> Result<(), FormError> {
-        if self.questions.is_empty() && self.comment_bytes == 0 {
+        let has_questions = !self.questions.is_empty() || self.has_local_questions();
+        if !has_questions && self.comment_bytes == 0 {
             return Err(FormError::Empty);
         }
-        if self.comments == Comments::Apart
-            && (self.questions.is_empty() || self.comment_bytes == 0)
-        {
+        if self.comments == Comments::Apart && (!has_questions || self.comment_bytes == 0) {
             return Err(FormError::NothingApart);
         }
-        for (question, Question { options, kind, rule, .. }) in self.questions.iter().enumerate() {
-            let (options, max) = (options.len(), kind.max());
-            if !(1..=MAX_OPTIONS).contains(&options) {
-                return Err(FormError::Options { question, options });
-            }
-            if !(1..=options).contains(&max) {
-                return Err(FormError::Max { question, max, options });
-            }
-            if let Some(rule) = rule {
-                rule.check(*kind, options).map_err(|why| FormError::Rule { question, why })?;
+        check_questions(&self.questions)?;
+        for Constituency { name, questions, .. } in &self.constituencies {
+            if let Err(error) = check_questions(questions) {
+                let (constituency, error) = (name.to_string(), Box::new(error));
+                return Err(FormError::Local { constituency, error });
             }
         }
         match self.width() {
@@ -174,18 +187,71 @@ impl Form {
 
     /// The number of points in a plaintext.
     pub fn width(&self) -> usize {
-        match self.comments {
-            Comments::Together => points_for(&self.questions, self.comment_bytes),
-            Comments::Apart => self.answers_width() + points_for(&[], self.comment_bytes),
+        // The comments' columns come last, even if there are none.
+        self.columns(Track::Comments).end
+    }
+
+    /// The one plaintext of `ballot`, if every member is asked the same. [`Round::encode`](crate::Round::encode)
+    /// serves for any round.
+    pub fn encode(&self, ballot: &Ballot) -> Result<Vec<u8>, BallotError> {
+        if self.has_local_questions() {
+            return Err(BallotError::NoConstituency);
+        }
+        self.encode_in(ConstituencyId(0), ballot)
+    }
+
+    /// The one plaintext of a ballot of `constituency`.
+    pub fn encode_in(
+        &self,
+        constituency: ConstituencyId,
+        ballot: &Ballot,
+    ) -> Result<Vec<u8>, BallotError> {
+        let (answers, questions) = (ballot.local.len(), self.local_questions(constituency).len());
+        if answers != questions {
+            return Err(BallotError::Local(Box::new(BallotError::Answers { answers, questions })));
+        }
+        let mut plaintext = Vec::with_capacity(self.plaintext_len());
+        for track in self.tracks_in(constituency) {
+            // Local columns that this constituency does not need are filled.
+            plaintext.resize(self.columns(track).start * BYTES_PER_POINT, FILL);
+            match self.part(track, constituency).encode_part(&ballot.part(track)) {
+                Ok(part) => plaintext.extend(part),
+                Err(error) if track == Track::Local => {
+                    return Err(BallotError::Local(error.into()));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        plaintext.resize(self.plaintext_len(), FILL);
+        Ok(plaintext)
+    }
+
+    /// The ballot that `plaintext` encodes, if every member is asked the same, and no part of it is spoiled.
+    pub fn decode(&self, plaintext: &[u8]) -> Option<Ballot> {
+        match self.tracks() {
+            [_] => self.decode_part(plaintext),
+            _ if self.has_local_questions() => None,
+            _ => self.decode_in(ConstituencyId(0), plaintext),
         }
     }
 
-    /// The one plaintext of `ballot`.
-    pub fn encode(&self, ballot: &Ballot) -> Result<Vec<u8>, BallotError> {
-        if self.comments == Comments::Apart {
-            let parts = self.tracks().iter().map(|&it| self.part(it).encode(&ballot.part(it)));
-            return Ok(parts.collect::<Result<Vec<_>, _>>()?.concat());
+    /// The ballot of `constituency` that `plaintext` encodes, or `None` if any part of it is spoiled.
+    pub fn decode_in(&self, constituency: ConstituencyId, plaintext: &[u8]) -> Option<Ballot> {
+        let mut ballot = Ballot::default();
+        for track in self.tracks_in(constituency) {
+            let form = self.part(track, constituency);
+            let start = self.columns(track).start * BYTES_PER_POINT;
+            let part = form.decode_part(plaintext.get(start..start + form.plaintext_len())?)?;
+            let answers =
+                if track == Track::Local { &mut ballot.local } else { &mut ballot.choices };
+            answers.extend(part.choices);
+            ballot.comment += &part.comment;
         }
+        (self.encode_in(constituency, &ballot).ok()? == plaintext).then_some(ballot)
+    }
+
+    /// The plaintext for a form of one part.
+    fn encode_part(&self, ballot: &Ballot) -> Result<Vec<u8>, BallotError> {
         let (answers, questions) = (ballot.choices.len(), self.questions.len());
         if answers != questions {
             return Err(BallotError::Answers { answers, questions });
@@ -207,22 +273,15 @@ impl Form {
         Ok(plaintext)
     }
 
-    /// The ballot that `plaintext` encodes, or `None` if any part of it is spoiled.
-    pub fn decode(&self, plaintext: &[u8]) -> Option<Ballot> {
-        if self.comments == Comments::Apart {
-            let (answers, comment) =
-                plaintext.split_at_checked(self.answers_width() * BYTES_PER_POINT)?;
-            let choices = self.part(Track::Answers).decode(answers)?.choices;
-            let comment = self.part(Track::Comments).decode(comment)?.comment;
-            return Some(Ballot { choices, comment });
-        }
+    fn decode_part(&self, plaintext: &[u8]) -> Option<Ballot> {
         let mut bits = BitReader::new(plaintext);
         bits.read(1)?;
         let choices = self.questions.iter().map(|q| q.read(&mut bits)).collect::<Option<_>>()?;
         let comment = bits.rest().split(|&byte| byte == FILL).next()?;
-        let ballot = Ballot { choices, comment: str::from_utf8(comment).ok()?.to_owned() };
+        let comment = str::from_utf8(comment).ok()?.to_owned();
+        let ballot = Ballot { choices, comment, local: Vec::new() };
         // Reading is lenient. This one comparison enforces every rule of the encoding.
-        (self.encode(&ballot).ok()? == plaintext).then_some(ballot)
+        (self.encode_part(&ballot).ok()? == plaintext).then_some(ballot)
     }
 
     /// The number of bytes in one row of a decrypted batch.
@@ -264,10 +323,22 @@ impl Form {
     fn plaintext_len(&self) -> usize {
         self.width() * BYTES_PER_POINT
     }
+}
 
-    fn answers_width(&self) -> usize {
-        points_for(&self.questions, 0)
+fn check_questions(questions: &[Question]) -> Result<(), FormError> {
+    for (question, Question { options, kind, rule, .. }) in questions.iter().enumerate() {
+        let (options, max) = (options.len(), kind.max());
+        if !(1..=MAX_OPTIONS).contains(&options) {
+            return Err(FormError::Options { question, options });
+        }
+        if !(1..=options).contains(&max) {
+            return Err(FormError::Max { question, max, options });
+        }
+        if let Some(rule) = rule {
+            rule.check(*kind, options).map_err(|why| FormError::Rule { question, why })?;
+        }
     }
+    Ok(())
 }
 
 fn points_for(questions: &[Question], comment_bytes: u16) -> usize {

@@ -8,11 +8,15 @@ fn question(options: usize, kind: Kind) -> Question {
 
 fn main_form() -> Form {
     let questions = vec![question(3, Kind::One), question(12, Kind::UpTo { max: 4 })];
-    Form { questions, comment_bytes: 140, comments: Comments::Together }
+    Form { questions, comment_bytes: 140, comments: Comments::Together, ..Form::default() }
 }
 
 fn ballot(choices: &[&[u16]], comment: &str) -> Ballot {
-    Ballot { choices: choices.iter().map(|c| c.to_vec()).collect(), comment: comment.into() }
+    Ballot {
+        choices: choices.iter().map(|c| c.to_vec()).collect(),
+        comment: comment.into(),
+        local: vec![],
+    }
 }
 
 fn any_answered_question() -> impl Strategy<Value = (Question, Vec<u16>)> {
@@ -35,8 +39,8 @@ fn any_filled_form() -> impl Strategy<Value = (Form, Ballot)> {
         let (questions, choices) = answered.into_iter().unzip();
         let comment_bytes = comment.len() as u16 + spare / 2 + u16::from(comment.is_empty());
         (
-            Form { questions, comment_bytes, comments: Comments::Together },
-            Ballot { choices, comment },
+            Form { questions, comment_bytes, comments: Comments::Together, ..Form::default() },
+            Ballot { choices, comment, local: vec![] },
         )
     })
 }
@@ -61,7 +65,8 @@ fn every_ballot_of_a_small_form_has_exactly_one_plaintext() {
         question(3, Kind::Ranked { max: 2 }),
         question(9, Kind::UpTo { max: 1 }),
     ];
-    let form = Form { questions, comment_bytes: 0, comments: Comments::Together };
+    let form =
+        Form { questions, comment_bytes: 0, comments: Comments::Together, ..Form::default() };
     let mut plaintext = [FILL; 30];
     let mut ballots = Vec::new();
     for fields in 0..=u16::MAX {
@@ -97,7 +102,7 @@ fn ballots_that_break_the_form_are_refused_with_the_reason() {
 fn unusable_forms_are_refused_with_the_reason() {
     use FormError::*;
     let check = |questions, comment_bytes| {
-        Form { questions, comment_bytes, comments: Comments::Together }.check()
+        Form { questions, comment_bytes, comments: Comments::Together, ..Form::default() }.check()
     };
     assert_eq!(check(vec![], 0), Err(Empty));
     assert_eq!(check(vec![question(0, Kind::One)], 0), Err(Options { question: 0, options: 0 }));
@@ -143,14 +148,14 @@ fn with_comments_apart_each_track_has_whole_points_and_is_spoiled_alone() {
     let form = Form { comments: Comments::Apart, ..main_form() };
     assert_eq!([Track::Answers, Track::Comments].map(|track| form.columns(track)), [0..1, 1..6]);
     let choices = form.questions.iter().map(|_| vec![1]).collect();
-    let ballot = Ballot { choices, comment: "a word".into() };
+    let ballot = Ballot { choices, comment: "a word".into(), local: vec![] };
     let mut plaintext = form.encode(&ballot).unwrap();
     assert_eq!(form.decode(&plaintext), Some(ballot.clone()));
 
     plaintext[30..].fill(0);
     assert_eq!(form.decode(&plaintext), None);
     assert_eq!(
-        form.part(Track::Answers).decode(&plaintext[..30]),
+        form.part(Track::Answers, ConstituencyId(0)).decode(&plaintext[..30]),
         Some(ballot.part(Track::Answers))
     );
     for lacking in [Form { comment_bytes: 0, ..form.clone() }, Form { questions: vec![], ..form }] {

@@ -1,14 +1,15 @@
-//! Tracks: the columns of a ballot that are mixed and decrypted together.
+//! The kinds of track, which are the columns of a ballot that are mixed and decrypted together.
 //!
-//! With comments apart, a submission is still one ciphertext with one proof. Its plaintext is that of a
-//! form with only the questions, followed by that of a form with only the comment. After the seal the two
-//! parts are mixed independently, so that a comment which gives its author away tells nothing of their vote.
+//! A submission is always one ciphertext with one proof. Its plaintext is that of the common questions, then that
+//! of the member's local questions, and then, with comments apart, that of the comment. After the seal the parts are
+//! mixed independently, so that a comment or a local answer which gives its author away tells nothing of the rest.
+//! [`partition`](crate::partition) says which inputs each track has.
 
 use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, Form};
+use super::{Ballot, Form, Question, constituency::ConstituencyId, points_for};
 
 /// Whether a comment stays beside its answers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -21,7 +22,7 @@ pub enum Comments {
     Apart,
 }
 
-/// The part of every input that one mix carries.
+/// The kind of a track: the part of its inputs that it carries.
 #[derive(
     Clone,
     Copy,
@@ -37,18 +38,25 @@ pub enum Comments {
 )]
 #[serde(rename_all = "kebab-case")]
 pub enum Track {
-    /// Whole ballots: the only track of a round with comments together.
+    /// With comments together: the answers to the common questions, each with its comment.
     Ballots = 0,
-    /// The answers, which are published first.
+    /// With comments apart: the answers to the common questions.
     Answers = 1,
     /// The comments, empty ones included.
     Comments = 2,
+    /// The answers to one constituency's own questions.
+    Local = 3,
 }
 
 impl Track {
     /// Its number, which enters every use of the coin.
     pub fn tag(self) -> u8 {
         self as u8
+    }
+
+    /// Whether it carries the answers to the questions that every member is asked.
+    pub fn is_common(self) -> bool {
+        matches!(self, Self::Ballots | Self::Answers)
     }
 }
 
@@ -58,46 +66,77 @@ impl fmt::Display for Track {
             Self::Ballots => "ballots",
             Self::Answers => "answers",
             Self::Comments => "comments",
+            Self::Local => "local",
         })
     }
 }
 
 impl Form {
-    /// The round's tracks, in the order of their columns. Their batches are numbered in this order.
+    /// The kinds of track that the round has, in the order of their columns.
     pub fn tracks(&self) -> &'static [Track] {
-        match self.comments {
-            Comments::Together => &[Track::Ballots],
-            Comments::Apart => &[Track::Answers, Track::Comments],
+        match (self.comments, self.has_local_questions()) {
+            (Comments::Together, false) => &[Track::Ballots],
+            (Comments::Together, true) => &[Track::Ballots, Track::Local],
+            (Comments::Apart, false) => &[Track::Answers, Track::Comments],
+            (Comments::Apart, true) => &[Track::Answers, Track::Local, Track::Comments],
         }
     }
 
-    /// The form of a track's outputs.
-    pub fn part(&self, track: Track) -> Self {
-        let (questions, comment_bytes) = match track {
-            Track::Ballots => return self.clone(),
-            Track::Answers => (self.questions.clone(), 0),
-            Track::Comments => (Vec::new(), self.comment_bytes),
-        };
-        Self { questions, comment_bytes, comments: Comments::Together }
+    /// Those in which a ballot of `constituency` has a part.
+    pub fn tracks_in(&self, constituency: ConstituencyId) -> impl Iterator<Item = Track> + use<> {
+        let has_local = !self.local_questions(constituency).is_empty();
+        self.tracks().iter().copied().filter(move |&track| track != Track::Local || has_local)
     }
 
-    /// The points of a plaintext that a track carries.
+    /// Whether any constituency has questions of its own.
+    pub fn has_local_questions(&self) -> bool {
+        self.constituencies.iter().any(|constituency| !constituency.questions.is_empty())
+    }
+
+    /// A constituency's own questions.
+    pub fn local_questions(&self, constituency: ConstituencyId) -> &[Question] {
+        self.constituencies.get(constituency.index()).map_or(&[], |it| &it.questions)
+    }
+
+    /// The form of the outputs of a track that holds `constituency`.
+    pub fn part(&self, track: Track, constituency: ConstituencyId) -> Self {
+        let (questions, comment_bytes) = match track {
+            Track::Ballots => (self.questions.clone(), self.comment_bytes),
+            Track::Answers => (self.questions.clone(), 0),
+            Track::Local => (self.local_questions(constituency).to_vec(), 0),
+            Track::Comments => (Vec::new(), self.comment_bytes),
+        };
+        Self { questions, comment_bytes, ..Self::default() }
+    }
+
+    /// The points of a plaintext that are for this kind of track. There are as many local ones as the widest
+    /// constituency needs, so that every submission has one length. The others' tracks carry only the first of them.
     pub fn columns(&self, track: Track) -> Range<usize> {
+        let (common, comment) = match self.comments {
+            Comments::Together => (points_for(&self.questions, self.comment_bytes), 0),
+            Comments::Apart => {
+                (points_for(&self.questions, 0), points_for(&[], self.comment_bytes))
+            }
+        };
+        let with_questions = self.constituencies.iter().filter(|it| !it.questions.is_empty());
+        let local = with_questions.map(|it| points_for(&it.questions, 0)).max().unwrap_or(0);
         match track {
-            Track::Ballots => 0..self.width(),
-            Track::Answers => 0..self.answers_width(),
-            Track::Comments => self.answers_width()..self.width(),
+            Track::Ballots | Track::Answers => 0..common,
+            Track::Local => common..common + local,
+            Track::Comments => common + local..common + local + comment,
         }
     }
 }
 
 impl Ballot {
-    /// What a track's output shows of this ballot.
+    /// What a track's output shows of this ballot. That of a local track has the local answers as its `choices`.
     pub fn part(&self, track: Track) -> Self {
-        match track {
-            Track::Ballots => self.clone(),
-            Track::Answers => Self { choices: self.choices.clone(), comment: String::new() },
-            Track::Comments => Self { choices: Vec::new(), comment: self.comment.clone() },
-        }
+        let (choices, comment) = match track {
+            Track::Ballots => (self.choices.clone(), self.comment.clone()),
+            Track::Answers => (self.choices.clone(), String::new()),
+            Track::Local => (self.local.clone(), String::new()),
+            Track::Comments => (Vec::new(), self.comment.clone()),
+        };
+        Self { choices, comment, local: Vec::new() }
     }
 }

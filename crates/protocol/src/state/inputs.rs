@@ -2,10 +2,10 @@
 
 use std::{collections::HashSet, sync::Arc};
 
-use parmix_crypto::{Digest, MemberId};
+use parmix_crypto::{BatchId, Digest, MemberId};
 
 use crate::{
-    Invalid, Place, Reason, Submission, Track,
+    Invalid, MixTrack, Place, Reason, Submission,
     store::{InputStore, StoreError},
 };
 
@@ -32,9 +32,29 @@ impl Inputs {
         Ok(self.0.get(number)?.0)
     }
 
-    /// The ciphertexts that these inputs have in a track, in the order given. It may use the current rayon pool.
-    pub fn rows(&self, track: Track, numbers: &[u32]) -> Result<Vec<u8>, StoreError> {
-        self.0.rows(track, numbers)
+    /// The inputs that the coin gives to a batch of `track`, row by row. Inputs are numbered in board order.
+    pub fn assigned<'a>(
+        &self,
+        track: &'a MixTrack,
+        batch: BatchId,
+    ) -> Result<&'a [u32], StoreError> {
+        track.assigned(self.0.as_ref(), batch)
+    }
+
+    /// The ciphertexts of a batch before its first shuffle. It may use the current rayon pool.
+    pub fn rows(&self, track: &MixTrack, batch: BatchId) -> Result<Vec<u8>, StoreError> {
+        let numbers = self.assigned(track, batch)?;
+        let rows = self.0.rows(track.name(), numbers)?;
+        let (stored_len, own_len) = (rows.len() / numbers.len().max(1), track.ciphertext_len());
+        if stored_len <= own_len {
+            return Ok(rows);
+        }
+        // The store has every local column, and this constituency's questions take fewer.
+        let mut narrower = Vec::with_capacity(numbers.len() * own_len);
+        for row in rows.chunks(stored_len) {
+            narrower.extend_from_slice(row.split_at(own_len).0);
+        }
+        Ok(narrower)
     }
 
     pub(super) fn has_member(&self, member: MemberId) -> Result<bool, StoreError> {

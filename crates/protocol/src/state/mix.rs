@@ -27,7 +27,8 @@ use parmix_crypto::{
 pub use self::{attempt::Attempt, confirming::ToConfirm, remixing::Remixed, track::MixTrack};
 use super::Offered;
 use crate::{
-    Blob, Held, Invalid, Offer, OfferId, Round, Source, Task, concat, layout::Layout, tally::Tally,
+    Blob, Held, Invalid, Offer, OfferId, Round, Source, Task, concat, partition::TrackPlan,
+    tally::Tally,
 };
 
 /// Every offer since the coin, and which were accepted.
@@ -37,6 +38,8 @@ pub struct Mix {
     coin: Digest,
     /// The latest attempt at each track. A copy of the mix shares those that it does not change.
     attempts: Vec<Arc<Attempt>>,
+    /// For each batch number of the first attempts, the position of its track. Later attempts repeat that pattern.
+    track_of_batch: Arc<[usize]>,
     remixes: Vec<Arc<Remixed>>,
     confirmations: BTreeMap<Digest, BTreeSet<ServerId>>,
     questions_were_mixed: bool,
@@ -71,24 +74,23 @@ impl<'a> AcceptedMix<'a> {
 }
 
 impl Mix {
-    pub(super) fn new(round: Arc<Round>, keys: &RoundKeys, coin: Digest, inputs: u32) -> Self {
-        let manifest = round.manifest();
-        let batches = Layout::batches_for(
-            inputs,
-            manifest.assumed_known,
-            manifest.batches,
-            manifest.min_cell,
-        );
+    pub(super) fn new(
+        round: Arc<Round>,
+        keys: &RoundKeys,
+        coin: Digest,
+        plans: &[TrackPlan],
+    ) -> Self {
         let last_step = Step(2 * round.threshold() as u16 - 1);
-        let mut attempts = Vec::new();
-        for &name in manifest.form.tracks() {
-            let layout = Layout::new(inputs, batches).of(name);
-            attempts.push(Attempt::begin(MixTrack::new(&round, keys, coin, layout), last_step));
+        let (mut attempts, mut track_of_batch) = (Vec::new(), Vec::new());
+        for (position, track) in MixTrack::all(&round, keys, coin, plans).into_iter().enumerate() {
+            track_of_batch.resize(track.layout().end().index(), position);
+            attempts.push(Attempt::begin(track, last_step));
         }
         Self {
             round,
             coin,
             attempts,
+            track_of_batch: track_of_batch.into(),
             remixes: Vec::new(),
             confirmations: BTreeMap::new(),
             questions_were_mixed: false,
@@ -104,7 +106,7 @@ impl Mix {
 
     /// The attempt that `batch` belongs to, unless a remix has replaced it.
     pub fn attempt_of(&self, batch: BatchId) -> Option<&Attempt> {
-        self.attempts().find(|attempt| attempt.track.layout().contains(batch))
+        self.attempts.get(self.position_of(batch)?).map(Arc::as_ref)
     }
 
     /// Every track, in order.
@@ -205,7 +207,7 @@ impl Mix {
         self.questions().all(Attempt::is_published)
     }
 
-    /// The mix as the answers' record has it.
+    /// The mix as the answers' record has it. The comments are the last track, so the others keep their positions.
     pub(super) fn without_comments(&self) -> Self {
         let mut answers = self.clone();
         answers.attempts.retain(|attempt| attempt.has_questions());
@@ -321,7 +323,15 @@ impl Mix {
     }
 
     fn attempt_mut(&mut self, batch: BatchId) -> Option<&mut Arc<Attempt>> {
-        self.attempts.iter_mut().find(|attempt| attempt.track.layout().contains(batch))
+        let position = self.position_of(batch)?;
+        self.attempts.get_mut(position)
+    }
+
+    /// Where in `attempts` the one with `batch` is.
+    fn position_of(&self, batch: BatchId) -> Option<usize> {
+        let position =
+            *self.track_of_batch.get(batch.index().checked_rem(self.track_of_batch.len())?)?;
+        self.attempts.get(position)?.track.layout().contains(batch).then_some(position)
     }
 
     fn author_of(&self, task: Task) -> Option<ServerId> {

@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::{Blamed, Credentials, Keygen, Mix, Offered, Place};
 use crate::{
     BadExtension, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round, Signed,
-    SignedChange, Statement, Submission, manifest::Times,
+    SignedChange, Statement, Submission,
+    constituency::Turnout,
+    manifest::Times,
+    partition::{self, TrackPlan},
 };
 
 /// The stage of a round, for people. A remix never takes it back.
@@ -65,7 +68,7 @@ pub struct Seal {
 pub enum Ending {
     /// With every output accepted.
     Published,
-    /// Sealed with fewer than `min_inputs`.
+    /// Sealed with fewer than `min_inputs`, or with short constituencies that no pool can hide.
     TooFewInputs,
     /// At the request of a majority of the servers, each with its reason.
     Requested(BTreeMap<ServerId, String>),
@@ -81,7 +84,10 @@ pub struct Progress {
     extensions: Vec<Extension>,
     credentials: Credentials,
     inputs: u32,
+    turnout: Vec<Turnout>,
     seal: Option<Seal>,
+    /// The tracks that follow from the seal, unless it holds too few inputs.
+    plans: Option<Arc<[TrackPlan]>>,
     coin_shares: BTreeMap<ServerId, CoinShare>,
     mix: Option<Mix>,
     blamed: Blamed,
@@ -96,6 +102,7 @@ impl Progress {
     pub(super) fn new(round: Arc<Round>) -> Self {
         Self {
             credentials: Credentials::new(&round),
+            turnout: vec![Turnout::default(); round.constituencies().count()],
             round,
             passed_ms: 0,
             keygen: Keygen::default(),
@@ -103,6 +110,7 @@ impl Progress {
             extensions: Vec::new(),
             inputs: 0,
             seal: None,
+            plans: None,
             coin_shares: BTreeMap::new(),
             mix: None,
             blamed: Blamed::new(),
@@ -188,6 +196,11 @@ impl Progress {
         self.inputs
     }
 
+    /// The inputs of each constituency so far.
+    pub fn turnout(&self) -> &[Turnout] {
+        &self.turnout
+    }
+
     /// Whether no input will ever be added.
     pub fn closed(&self) -> bool {
         self.seal.is_some() || self.ending.is_some()
@@ -200,7 +213,7 @@ impl Progress {
 
     /// Whether the seal holds too few inputs to mix.
     pub fn too_few_inputs(&self) -> bool {
-        self.seal.is_some_and(|seal| seal.inputs < self.round.manifest().min_inputs)
+        self.seal.is_some() && self.plans.is_none()
     }
 
     /// Whether `server`'s share of the coin is on the board.
@@ -291,8 +304,9 @@ impl Progress {
             return;
         }
         self.keygen.advance(&self.round, self.passed_ms);
-        if self.passed_ms >= self.cutoff_ms() {
-            self.seal.get_or_insert(Seal { root: parent, inputs: self.inputs });
+        if self.passed_ms >= self.cutoff_ms() && self.seal.is_none() {
+            self.seal = Some(Seal { root: parent, inputs: self.inputs });
+            self.plans = partition::tracks(&self.round, &self.turnout).map(Arc::from);
         }
         self.lift_embargo_if_over();
     }
@@ -313,6 +327,12 @@ impl Progress {
             _ => return Err(Reason::Closed.into()),
         }
         self.credentials.count_input(submission);
+        let member = submission.member();
+        let constituency = self.round.constituencies().of(member);
+        if let Some(turnout) = constituency.and_then(|id| self.turnout.get_mut(id.index())) {
+            turnout.inputs += 1;
+            turnout.late_inputs += u32::from(member.0 >= self.round.manifest().members);
+        }
         Ok(())
     }
 
@@ -393,8 +413,8 @@ impl Progress {
     }
 
     fn add_coin_share(&mut self, server: ServerId, share: &[u8]) -> Result<(), Invalid> {
-        let due = self.mix.is_none() && !self.too_few_inputs();
-        let (seal, keys) = (self.seal.filter(|_| due).ok_or(Invalid::OutOfTurn)?, self.keys()?);
+        let due = self.seal.zip(self.plans.clone()).filter(|_| self.mix.is_none());
+        let ((seal, plans), keys) = (due.ok_or(Invalid::OutOfTurn)?, self.keys()?);
         if self.has_coin_share(server) {
             return Err(Invalid::Repeated);
         }
@@ -404,7 +424,7 @@ impl Progress {
         if self.coin_shares.len() == self.round.threshold() {
             let shares: Vec<_> = self.coin_shares.values().cloned().collect();
             let coin = coin::open(&keys, &shares).expect("T+1 checked shares of distinct servers");
-            self.mix = Some(Mix::new(self.round.clone(), &keys, coin, seal.inputs));
+            self.mix = Some(Mix::new(self.round.clone(), &keys, coin, &plans));
             self.lift_embargo_if_over();
         }
         Ok(())

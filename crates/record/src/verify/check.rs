@@ -93,10 +93,7 @@ impl Check {
         };
         let input = match self.source() {
             Source::Blobs(parts) => concat(&read_all(&parts)?),
-            Source::Board(batch) => {
-                let track = self.mix.track_of(batch);
-                self.inputs.rows(track.name(), track.inputs_of(batch))?.into()
-            }
+            Source::Board(batch) => self.inputs.rows(self.mix.track_of(batch), batch)?.into(),
         };
         let offered = self.offered();
         Ok(Job { id: self.id, digest: offered.digest(), input, blobs: read_all(&offered.held())? })

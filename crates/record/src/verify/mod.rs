@@ -19,7 +19,8 @@ pub use helper::{Helper, NoInputs, Share};
 pub use incremental::{Answers, Verifier};
 use parmix_crypto::{BatchId, Digest, MemberId, RoundId};
 use parmix_protocol::{
-    Blob, Receipt, ReceiptError, Roll, Round, Stage, State, chain::Block, result::RoundResult,
+    Blob, Receipt, ReceiptError, Roll, Round, Stage, State, Track, chain::Block,
+    result::RoundResult,
 };
 pub use result::{check_result_file, check_served_result};
 pub use run::run_as_blobs_arrive;
@@ -101,6 +102,8 @@ pub struct Mixed {
     pub input: u32,
     /// The batch in which it entered the mix.
     pub batch: BatchId,
+    /// Whether its constituency was short, so that its answers to the local questions were never decrypted.
+    pub local_aborted: bool,
 }
 
 /// Why a receipt's submission is not among the outputs.
@@ -150,9 +153,20 @@ impl Mixed {
         let (input, _) = found.ok_or(NotMixed::Dropped)?;
         let progress = state.progress();
         let mix = progress.mix().filter(|_| progress.stage() == Stage::Published);
-        let track = mix.and_then(|mix| mix.tracks().next()).ok_or(NotMixed::Aborted)?;
-        let batch = track.layout().batch_ids().find(|&id| track.inputs_of(id).contains(&input));
-        let batch = batch.ok_or(NotMixed::Aborted)?;
-        Ok(Mixed { member: submission.member(), submission: submission.digest(), input, batch })
+        let (mix, member) = (mix.ok_or(NotMixed::Aborted)?, submission.member());
+        let constituency = progress.round().constituencies().of(member).ok_or(NotMixed::Dropped)?;
+        let own_tracks = || mix.tracks().filter(|it| it.constituencies().contains(&constituency));
+
+        let has_local = !progress.round().manifest().form.local_questions(constituency).is_empty();
+        let local_aborted = has_local && own_tracks().all(|track| track.name() != Track::Local);
+        let common = own_tracks().next().ok_or(NotMixed::Dropped)?;
+        for batch in common.layout().batch_ids() {
+            let inputs = state.inputs().assigned(common, batch).map_err(Error::from)?;
+            if inputs.contains(&input) {
+                let submission = submission.digest();
+                return Ok(Mixed { member, submission, input, batch, local_aborted });
+            }
+        }
+        Err(NotMixed::Dropped)
     }
 }

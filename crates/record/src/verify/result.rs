@@ -1,7 +1,7 @@
 //! Compares `result.json` with the result that the rest of the record gives.
 
 use parmix_crypto::BatchId;
-use parmix_protocol::result::{Outcome, RoundResult};
+use parmix_protocol::result::{Outcome, RoundResult, TrackOutcome};
 use serde_json::Value;
 
 use crate::{
@@ -85,16 +85,32 @@ fn is_of_another_attempt(served: &[u8], right: &RoundResult) -> bool {
 
 /// The first batch of each track of a result, which names the attempt.
 fn first_batches(result: &RoundResult) -> Vec<BatchId> {
-    let Outcome::Published { anonymity, comments, .. } = &result.outcome else { return Vec::new() };
-    let reports = [anonymity].into_iter().chain(comments.iter().map(|track| &track.anonymity));
-    reports.filter_map(|report| Some(report.first()?.figures.batches.first()?.batch)).collect()
+    let Outcome::Published { anonymity, comments, by_track, .. } = &result.outcome else {
+        return Vec::new();
+    };
+    let mut reports = vec![anonymity];
+    reports.extend(comments.iter().map(|track| &track.anonymity));
+    for track in by_track {
+        if let TrackOutcome::Published { anonymity, .. } = &track.outcome {
+            reports.push(anonymity);
+        }
+    }
+    reports
+        .iter()
+        .filter_map(|report| Some(report.first()?.figures.batches.first()?.batch))
+        .collect()
 }
 
 /// `result` without all that a remix can change.
 fn beyond_remixes(mut result: RoundResult) -> RoundResult {
-    if let Outcome::Published { anonymity, comments, .. } = &mut result.outcome {
+    if let Outcome::Published { anonymity, comments, by_track, .. } = &mut result.outcome {
         anonymity.clear();
         comments.iter_mut().for_each(|track| track.anonymity.clear());
+        for track in by_track {
+            if let TrackOutcome::Published { anonymity, .. } = &mut track.outcome {
+                anonymity.clear();
+            }
+        }
     }
     RoundResult { blamed: Vec::new(), remixes: Vec::new(), ..result }
 }

@@ -22,7 +22,7 @@ use parmix_api::Problem;
 use parmix_core::disk::Disk;
 use parmix_crypto::Digest;
 use parmix_protocol::{
-    Changes, Progress, Track,
+    Changes, Progress,
     result::{Outcome, RoundResult},
     tally::Tally,
 };
@@ -357,7 +357,7 @@ fn write_comments(
 ) -> io::Result<Comments> {
     let mut writer = comments::Writer::new(tempfile::tempfile_in(scratch)?, moderation);
     let mix = progress.mix().ok_or(io::ErrorKind::NotFound)?;
-    for (batch, blob) in mix.outputs().filter(|it| mix.track_of(it.0).name() != Track::Answers) {
+    for (batch, blob) in mix.outputs().filter(|it| mix.track_of(it.0).form().comment_bytes > 0) {
         let plaintexts = node.files.read(blob).ok_or(io::ErrorKind::NotFound)?;
         writer.add_batch(mix.track_of(batch).form(), &plaintexts)?;
     }

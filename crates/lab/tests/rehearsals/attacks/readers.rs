@@ -70,7 +70,11 @@ fn comment(nodes: &Nodes) {
     let (round, key) = (&nodes.stage.round, nodes.runtime.block_on(nodes.client.key()).unwrap());
     let vote = |number: u8| {
         let comment = if number.is_multiple_of(2) { RUDE.into() } else { format!("word {number}") };
-        let plaintext = round.manifest().form.encode(&Ballot { choices: vec![], comment }).unwrap();
+        let plaintext = round
+            .manifest()
+            .form
+            .encode(&Ballot { choices: vec![], comment, local: vec![] })
+            .unwrap();
         let credential =
             nodes.stage.issuer.credential(round.id(), MemberId(900 + u32::from(number)));
         let submission = credential.submission(key, &plaintext, &[number; 32]).unwrap();

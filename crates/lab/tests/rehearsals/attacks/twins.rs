@@ -40,7 +40,7 @@ fn before_the_cut(strict_secrecy: bool) -> Nodes {
 
 fn vote(nodes: &Nodes, member: u32, option: u16) {
     let round = &nodes.stage.round;
-    let ballot = Ballot { choices: vec![vec![option]], comment: String::new() };
+    let ballot = Ballot { choices: vec![vec![option]], comment: String::new(), local: vec![] };
     let plaintext = round.manifest().form.encode(&ballot).unwrap();
     let key = nodes.runtime.block_on(nodes.client.key()).unwrap();
     let credential = nodes.stage.issuer.credential(round.id(), MemberId(member));

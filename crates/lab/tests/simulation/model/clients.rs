@@ -169,7 +169,7 @@ impl World {
         let Client { member, kind, .. } = self.clients[number];
         let (round, seed) = (self.setup.round.clone(), self.dice.bytes());
         let choices = vec![vec![number as u16 % 3]; round.manifest().form.questions.len()];
-        let ballot = Ballot { choices, comment: format!("ballot {number}") };
+        let ballot = Ballot { choices, comment: format!("ballot {number}"), local: vec![] };
         let (body, content) = match kind {
             Kind::Ballot | Kind::Changed(_) => {
                 let plaintext = round.manifest().form.encode(&ballot).unwrap();

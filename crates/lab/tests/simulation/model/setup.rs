@@ -62,6 +62,7 @@ impl Setup {
                 questions: Vec::from_iter(question),
                 comment_bytes: 16,
                 comments: scenario.comments,
+                ..Form::default()
             },
             members: members.len() as u32,
             roll: Digest::of(&roll),

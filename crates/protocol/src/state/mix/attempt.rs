@@ -70,7 +70,8 @@ impl Attempt {
         self.outputs == self.track.layout().batches()
     }
 
-    pub(super) fn has_questions(&self) -> bool {
+    /// Whether it is of any track but the comments'.
+    pub fn has_questions(&self) -> bool {
         self.track.name() != Track::Comments
     }
 

@@ -36,8 +36,8 @@ impl Mix {
     /// The replaced attempts at `track` that may have been decrypted.
     pub fn decrypted_before(&self, track: &MixTrack) -> Vec<Layout> {
         let replaced = self.remixes.iter().map(|remix| &remix.replaced);
-        let decrypted = replaced.filter(|it| it.may_decrypt && it.track.name() == track.name());
-        decrypted.map(|attempt| attempt.track.layout()).collect()
+        let decrypted = replaced.filter(|it| it.may_decrypt).map(|it| it.track.layout());
+        decrypted.filter(|layout| layout.has_track_of(track.layout())).collect()
     }
 
     /// The offers whose blobs belong to the record: those accepted, and those that are evidence. Nothing of a
@@ -70,7 +70,7 @@ impl Mix {
         let loss = remix.check(&self.round)?;
         // A replaced attempt has no recorded blobs, so one set of consents serves only once.
         let lost = self.find_recorded(loss, blamed).ok_or(Invalid::NotRecorded)?;
-        let all_batches = self.tracks().map(|track| u32::from(track.layout().batches())).sum();
+        let all_batches = self.track_of_batch.len() as u32;
         let last_step = Step(self.steps() - 1);
         let attempt = self.attempt_mut(loss.batch).ok_or(Invalid::NotRecorded)?;
         let track = attempt.track.next_attempt(all_batches).ok_or(Invalid::OutOfTurn)?;

@@ -1,35 +1,68 @@
 //! What is fixed about one attempt at one track once the coin is open.
 
-use std::{ops::Range, sync::OnceLock};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
-use parmix_crypto::{BatchId, Digest, PublicKey, ciphertext_len, keygen::RoundKeys};
+use parmix_crypto::{BatchId, Digest, MemberId, PublicKey, ciphertext_len, keygen::RoundKeys};
 
-use crate::{Round, Track, ballot::Form, layout::Layout, tally::Tally};
+use crate::{
+    Round, Track,
+    ballot::Form,
+    constituency::ConstituencyId,
+    layout::Layout,
+    partition::TrackPlan,
+    store::{InputStore, StoreError},
+    tally::Tally,
+};
 
-/// Some columns of the inputs, with batches of their own for one attempt. Its mix is that of a round with only
-/// these columns.
+/// Some columns of some inputs, with batches of their own for one attempt. Its mix is that of a round with only
+/// these columns and these inputs.
 pub struct MixTrack {
-    layout: Layout,
+    round: Arc<Round>,
+    plan: TrackPlan,
     form: Form,
     columns: Range<usize>,
-    keys: RoundKeys,
+    keys: Arc<RoundKeys>,
     coin: Digest,
     assignment: OnceLock<Vec<Vec<u32>>>,
 }
 
 impl MixTrack {
-    /// The track of `layout`, in a round with these keys and this coin.
-    pub fn new(round: &Round, keys: &RoundKeys, coin: Digest, layout: Layout) -> Self {
-        let (form, track) = (&round.manifest().form, layout.track());
-        let columns = form.columns(track);
-        let keys = keys.for_columns(columns.clone()).expect("the key is as wide as the form");
-        Self { layout, form: form.part(track), columns, keys, coin, assignment: OnceLock::new() }
+    /// The first attempt at each of the planned tracks, in a round with these keys and this coin.
+    pub fn all(
+        round: &Arc<Round>,
+        keys: &RoundKeys,
+        coin: Digest,
+        plans: &[TrackPlan],
+    ) -> Vec<Self> {
+        let mut tracks = Vec::<Self>::new();
+        for plan in plans {
+            let (kind, whole) = (plan.layout.track(), &round.manifest().form);
+            let (form, start) =
+                (whole.part(kind, plan.layout.constituency()), whole.columns(kind).start);
+            let columns = start..start + form.width();
+            // A key has tables, which are large and slow to make, so tracks of the same columns share one.
+            let keys = match tracks.iter().find(|track| track.columns == columns) {
+                Some(track) => track.keys.clone(),
+                None => keys
+                    .for_columns(columns.clone())
+                    .expect("the key is as wide as the form")
+                    .into(),
+            };
+            let (round, plan, assignment) = (round.clone(), plan.clone(), OnceLock::new());
+            tracks.push(Self { round, plan, form, columns, keys, coin, assignment });
+        }
+        tracks
     }
 
     /// The same columns of the same inputs, in new batches. See [`Layout::next_attempt`].
-    pub(super) fn next_attempt(&self, all_batches: u32) -> Option<Self> {
+    pub fn next_attempt(&self, all_batches: u32) -> Option<Self> {
+        let layout = self.layout().next_attempt(all_batches)?;
         Some(Self {
-            layout: self.layout.next_attempt(all_batches)?,
+            round: self.round.clone(),
+            plan: TrackPlan { layout, ..self.plan.clone() },
             form: self.form.clone(),
             columns: self.columns.clone(),
             keys: self.keys.clone(),
@@ -38,21 +71,83 @@ impl MixTrack {
         })
     }
 
-    /// The inputs that the coin gives to a batch, row by row. Inputs are numbered in board order.
-    pub fn inputs_of(&self, batch: BatchId) -> &[u32] {
-        let assignment = self.assignment.get_or_init(|| self.layout.assign(&self.coin));
-        let inputs = assignment.get(self.layout.position(batch));
-        inputs.filter(|_| self.layout.contains(batch)).map_or(&[], Vec::as_slice)
+    /// The inputs that the coin gives to a batch, row by row, by their numbers on the board.
+    pub(crate) fn assigned(
+        &self,
+        store: &dyn InputStore,
+        batch: BatchId,
+    ) -> Result<&[u32], StoreError> {
+        let layout = self.layout();
+        let assignment = match self.assignment.get() {
+            Some(assignment) => assignment,
+            None => {
+                let own_inputs = self.own_inputs(store)?;
+                self.assignment.get_or_init(|| self.assign(own_inputs))
+            }
+        };
+        let inputs = assignment.get(layout.position(batch)).filter(|_| layout.contains(batch));
+        Ok(inputs.map_or(&[], Vec::as_slice))
     }
 
-    /// Which track it is.
+    /// The board's numbers for its inputs, in order. A track of everybody's inputs needs no such list.
+    fn own_inputs(&self, store: &dyn InputStore) -> Result<Option<Vec<u32>>, StoreError> {
+        let all = self.round.constituencies();
+        if self.constituencies().len() == all.count() {
+            return Ok(None);
+        }
+        let mut numbers = Vec::with_capacity(self.layout().inputs() as usize);
+        for &constituency in self.constituencies() {
+            for slot in all.slots(constituency).chain(all.late_slots(constituency)) {
+                numbers.extend(store.number_of(MemberId(slot))?);
+            }
+        }
+        // A store that lags behind the seal must give an error, and never a batch of other inputs.
+        if numbers.len() != self.layout().inputs() as usize {
+            return Err(StoreError::NoSuchInput(numbers.len() as u32));
+        }
+        numbers.sort_unstable();
+        Ok(Some(numbers))
+    }
+
+    fn assign(&self, own_inputs: Option<Vec<u32>>) -> Vec<Vec<u32>> {
+        let mut batches = self.layout().assign(&self.coin);
+        if let Some(numbers) = own_inputs {
+            for row in batches.iter_mut().flatten() {
+                *row = *numbers.get(*row as usize).expect("there is a number for each input");
+            }
+        }
+        batches
+    }
+
+    /// Whose inputs it mixes, in ascending order.
+    pub fn constituencies(&self) -> &[ConstituencyId] {
+        &self.plan.constituencies
+    }
+
+    /// The same as a report gives them: none, if the manifest lists none.
+    pub fn listed_constituencies(&self) -> Vec<ConstituencyId> {
+        let are_listed = !self.round.manifest().form.constituencies.is_empty();
+        if are_listed { self.constituencies().to_vec() } else { Vec::new() }
+    }
+
+    /// How many of its inputs an attacker is assumed to know.
+    pub fn assumed_known(&self) -> u32 {
+        self.plan.assumed_known
+    }
+
+    /// The points of a plaintext that it carries.
+    pub fn columns(&self) -> &Range<usize> {
+        &self.columns
+    }
+
+    /// Its kind.
     pub fn name(&self) -> Track {
-        self.layout.track()
+        self.layout().track()
     }
 
     /// The numbers and sizes of its batches.
     pub fn layout(&self) -> Layout {
-        self.layout
+        self.plan.layout
     }
 
     /// The form of its outputs.
@@ -60,7 +155,7 @@ impl MixTrack {
         &self.form
     }
 
-    /// The keys of its own columns. They decrypt nothing of another track.
+    /// The keys of its own columns. They decrypt no other columns.
     pub fn keys(&self) -> &RoundKeys {
         &self.keys
     }

@@ -1,0 +1,147 @@
+//! Which inputs are mixed together: a round's tracks, as a function of the manifest and the seal alone.
+//!
+//! No column of an input is in two tracks. If it were, the difference of their tallies would show the votes of those
+//! who are in only one. A constituency that is *short* of inputs gets no track of its own. Its common answers go into
+//! a pool with others', and its local answers are never decrypted.
+
+use parmix_crypto::BatchId;
+
+use crate::{
+    Round, Track,
+    constituency::{Constituencies, Constituency, ConstituencyId, Turnout},
+    layout::Layout,
+};
+
+/// One track, before the coin has assigned its inputs to its batches.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrackPlan {
+    /// Its kind, its size and its batches.
+    pub layout: Layout,
+    /// Whose inputs it mixes, in ascending order.
+    pub constituencies: Vec<ConstituencyId>,
+    /// How many of its inputs an attacker is assumed to know.
+    pub assumed_known: u32,
+}
+
+/// Whether a constituency has too few inputs to hide its members by itself.
+pub fn is_short(constituency: &Constituency, turnout: Turnout) -> bool {
+    turnout.counted() < constituency.min_inputs
+}
+
+/// The tracks of a round with this `turnout` in each constituency, in the order of their batch numbers. There are
+/// none if the round has too few inputs, and must abort.
+pub fn tracks(round: &Round, turnout: &[Turnout]) -> Option<Vec<TrackPlan>> {
+    let (manifest, constituencies) = (round.manifest(), round.constituencies());
+    if turnout.iter().map(|it| it.counted()).sum::<u32>() < manifest.min_inputs {
+        return None;
+    }
+    let pool = pool(constituencies, turnout)?;
+    let everybody = Vec::from_iter(constituencies.iter().map(|(id, _)| id));
+
+    let mut tracks = Vec::new();
+    for &kind in manifest.form.tracks() {
+        let groups = match kind {
+            Track::Ballots | Track::Answers if manifest.form.by_constituency => {
+                alone_or_pooled(&everybody, &pool)
+            }
+            Track::Ballots | Track::Answers | Track::Comments => vec![everybody.clone()],
+            Track::Local => with_local_tracks(constituencies, turnout),
+        };
+        for group in groups {
+            let first_batch = tracks.last().map_or(BatchId(0), |it: &TrackPlan| it.layout.end());
+            tracks.push(plan(round, turnout, kind, group, first_batch));
+        }
+    }
+    Some(tracks)
+}
+
+/// The short constituencies, and as many of the smallest others as it takes to hide them, in ascending order. It is
+/// empty if none is short, and `None` if not even all together are enough.
+pub fn pool(constituencies: &Constituencies, turnout: &[Turnout]) -> Option<Vec<ConstituencyId>> {
+    let (mut pool, mut others) = (Pool::default(), Vec::new());
+    for ((id, constituency), &turnout) in constituencies.iter().zip(turnout) {
+        if is_short(constituency, turnout) {
+            pool.add(id, constituency, turnout);
+        } else {
+            others.push((id, constituency, turnout));
+        }
+    }
+    others.sort_by_key(|&(id, _, turnout)| (turnout.counted(), id));
+    let mut smallest_first = others.into_iter();
+    while pool.unknown < pool.needed {
+        let (id, constituency, turnout) = smallest_first.next()?;
+        pool.add(id, constituency, turnout);
+    }
+    pool.members.sort_unstable();
+    Some(pool.members)
+}
+
+#[derive(Default)]
+struct Pool {
+    members: Vec<ConstituencyId>,
+    /// The inputs that an attacker is not assumed to know.
+    unknown: u32,
+    /// The largest crowd that any of its constituencies was promised.
+    needed: u32,
+}
+
+impl Pool {
+    fn add(&mut self, id: ConstituencyId, constituency: &Constituency, turnout: Turnout) {
+        let &Constituency { assumed_known, min_inputs, .. } = constituency;
+        self.members.push(id);
+        self.unknown += turnout.counted().saturating_sub(assumed_known);
+        self.needed = self.needed.max(min_inputs - assumed_known);
+    }
+}
+
+/// Each constituency by itself, but for those of the pool, which takes the place of its first.
+fn alone_or_pooled(all: &[ConstituencyId], pool: &[ConstituencyId]) -> Vec<Vec<ConstituencyId>> {
+    let mut groups = Vec::new();
+    for id in all {
+        if pool.first() == Some(id) {
+            groups.push(pool.to_vec());
+        } else if !pool.contains(id) {
+            groups.push(vec![*id]);
+        }
+    }
+    groups
+}
+
+fn with_local_tracks(all: &Constituencies, turnout: &[Turnout]) -> Vec<Vec<ConstituencyId>> {
+    let mut groups = Vec::new();
+    for ((id, constituency), &turnout) in all.iter().zip(turnout) {
+        // Nobody else answers a constituency's own questions, so no pool could hide those answers.
+        if !constituency.questions.is_empty() && !is_short(constituency, turnout) {
+            groups.push(vec![id]);
+        }
+    }
+    groups
+}
+
+fn plan(
+    round: &Round,
+    turnout: &[Turnout],
+    kind: Track,
+    constituencies: Vec<ConstituencyId>,
+    first_batch: BatchId,
+) -> TrackPlan {
+    let manifest = round.manifest();
+    let (mut inputs, mut assumed_known, mut all_inputs) = (0, 0, 0);
+    for ((id, constituency), turnout) in round.constituencies().iter().zip(turnout) {
+        all_inputs += turnout.inputs;
+        if constituencies.binary_search(&id).is_ok() {
+            inputs += turnout.inputs;
+            assumed_known += constituency.assumed_known.min(turnout.inputs);
+        }
+    }
+    if constituencies.len() == round.constituencies().count() {
+        assumed_known = assumed_known.max(manifest.assumed_known);
+    }
+    // A track gets its share of the round's batches. Its batches are then no larger than those of an undivided
+    // round, and many small tracks do not make many times as much work for the board.
+    let share = (u64::from(manifest.batches) * u64::from(inputs)).div_ceil(all_inputs.into());
+    let batches = Layout::batches_for(inputs, assumed_known, share as u16, manifest.min_cell);
+    let first = constituencies.first().copied().unwrap_or_default();
+    let layout = Layout::new(inputs, batches).of(kind, first, first_batch);
+    TrackPlan { layout, constituencies, assumed_known }
+}
