@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, io, path::Path};
 
-use parmix_protocol::chain::{Block, Finality};
+use parmix_protocol::chain::{Block, Extent, Finality};
 use parmix_record::{folder, log::LogWriter};
 
 /// Each file of a record, by its path within the folder.
@@ -35,7 +35,8 @@ impl Files {
     #[must_use]
     pub fn with_board(self, blocks: &[Block], finality: &Finality) -> Self {
         let mut bytes = Vec::new();
-        let mut log = LogWriter::new(&mut bytes).unwrap();
+        let extent = blocks.first().map_or(Extent::Whole, Block::extent);
+        let mut log = LogWriter::new(&mut bytes, extent).unwrap();
         blocks.iter().for_each(|block| log.push(block).unwrap());
         log.end(finality).unwrap();
         self.with(folder::BOARD, bytes)

@@ -87,7 +87,7 @@ fn block(_: &Play, valid: &[u8], bytes: &[u8]) {
 }
 
 fn log(play: &Play, valid: &[u8], bytes: &[u8]) {
-    let reader = LogReader::new(Cursor::new(bytes), folder::BOARD.into(), play.round().committee());
+    let reader = LogReader::new(Cursor::new(bytes), folder::BOARD.into(), play.round());
     assert_eq!(reader.and_then(Iterator::collect::<Result<Vec<_>, _>>).is_ok(), bytes == valid);
 }
 

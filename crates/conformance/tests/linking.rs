@@ -77,11 +77,12 @@ fn publish_with(
 impl Published {
     fn outputs(&self, track: &MixTrack) -> BTreeMap<Place, Ballot> {
         let batches = track.layout().batch_ids().enumerate().flat_map(|(position, batch)| {
-            let rows = self.play.blobs[&self.mix.output(batch).unwrap().digest]
-                .chunks(track.form().row_len());
-            rows.enumerate().filter_map(move |(row, points)| {
-                Some(((position, row), track.form().decode_row(points)?))
-            })
+            let packed = &self.play.blobs[&self.mix.output(batch).unwrap().digest];
+            let ballots = track.form().decode_rows(&track.unpack(batch, packed).unwrap());
+            ballots
+                .into_iter()
+                .enumerate()
+                .filter_map(move |(row, ballot)| Some(((position, row), ballot?)))
         });
         batches.collect()
     }

@@ -7,7 +7,7 @@ use std::{fs, sync::Arc};
 use parmix_conformance::{Plan, Play};
 use parmix_crypto::{BatchId, Digest, MemberId};
 use parmix_protocol::{
-    Blob, anonymity,
+    Blob, State, anonymity,
     chain::{Block, Finality},
     layout::Layout,
 };
@@ -80,6 +80,45 @@ fn a_streamed_record_verifies_and_leaves_out_the_blocks_after_the_end() {
     }
     writer.finish().unwrap();
     assert_eq!(*verified(&dir).result(), play.result());
+}
+
+#[test]
+fn the_answers_record_confirms_a_receipt_but_not_that_of_another_comment() {
+    let mut play = Play::new(Plan::APART);
+    let (mut fork, dir) = (play.open().clone(), tempdir().unwrap());
+    play.finish_track().short_files().write(dir.path()).unwrap();
+    let (verified, input) = (verified(&dir), play.inputs[0].bytes());
+    let mixed = verified.confirm(&play.receipt(input)).unwrap();
+    assert_eq!((mixed.input, mixed.submission), (0, play.inputs[0].digest()));
+
+    let mut other = input.to_vec();
+    other[input.len() - 129] ^= 1;
+    let receipt = fork.post([other.clone().into()]).receipt(&other);
+    assert!(matches!(verified.confirm(&receipt), Err(NotMixed::Dropped)));
+}
+
+#[test]
+fn a_short_block_never_passes_for_the_whole_one_even_at_the_same_length() {
+    let mut play = Play::new(Plan { comment_bytes: 29, ..Plan::APART });
+    let submission = play.open().submission(0, 0);
+    let block = play.submit(&[submission]).blocks.last().unwrap().clone();
+    let short = block.shortened(play.round().answers_extent());
+    assert_eq!(short.encoded_len(), block.encoded_len());
+    assert!(Block::from_bytes(&borsh::to_vec(&short).unwrap().into()).is_err());
+    assert!(play.judge(short.entries()[0].clone()).is_err());
+}
+
+#[test]
+fn a_download_of_everything_starts_afresh_in_a_folder_with_short_blocks() {
+    let (play, dir) = (finished(Plan::APART), tempdir().unwrap());
+    let open = |answers_only: bool| {
+        let new = |state: State, _| if answers_only { state.answers_only() } else { state };
+        Writer::open(dir.path(), play.round(), play.parties.roll.clone(), new).unwrap()
+    };
+    let short = [play.blocks[0].shortened(play.round().answers_extent())];
+    push(&mut open(true), &short, &play.parties.certify(short[0].header())).unwrap();
+    assert_eq!(open(true).tip().height, 1);
+    assert_eq!(open(false).tip().height, 0);
 }
 
 #[test]

@@ -287,6 +287,24 @@ fn changes() {
 }
 
 #[test]
+fn short_blocks() {
+    let rounds = [1, 2].map(|issuers| {
+        let mut play = Play::new(Plan { issuers, ..Plan::APART });
+        play.open();
+        let submissions = [0, 1].map(|member| play.submission(member, 0));
+        let block = play.submit(&submissions).blocks.last().unwrap().clone();
+        let (round, encoded) = (play.round(), |block| hex(borsh::to_vec(&block).unwrap()));
+        let short = block.shortened(round.answers_extent());
+        json!({
+            "manifest": String::from_utf8(round.manifest().to_bytes()).unwrap(), "round": round.id(),
+            "roll": hex(play.parties.roll.to_bytes().unwrap()), "key": hex(play.key().to_bytes()),
+            "name": block.digest(), "block": encoded(block.clone()), "short_block": encoded(short),
+        })
+    });
+    pin("short.json", json!(rounds));
+}
+
+#[test]
 fn a_round() {
     let mut play = Play::new(Plan::SMALL);
     let shuffle = play.mix_until(2).shuffle(1, 2, 6);
@@ -332,7 +350,8 @@ fn a_round() {
             "submission": hex(&submission), "receipt": hex(receipt.to_bytes()), "refusals": refusals,
             "give_up": Signed::new(round, ServerId(2), &key, GiveUp { reason: "No quorum".into() }),
             "statements": statements, "board_log_hash": Digest::of(&files.0["board.log"]),
-            "tally": hex(&output.blobs[1]), "plaintexts": hex(&output.blobs[0]),
+            "tally": hex(&output.blobs[1]), "plaintexts": hex(play.plaintexts(2)),
+            "packed": hex(&output.blobs[0]),
             "result": play.result(),
         }),
     );

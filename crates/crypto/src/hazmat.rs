@@ -125,6 +125,21 @@ pub fn encrypt_with_shared_factor(
     submission::encrypt_points(round, key, member, &vec![*G.point(); key.width()], &r)
 }
 
+/// A ciphertext whose last 32 bytes are no point, with a proof that holds.
+pub fn encrypt_with_invalid_end(
+    round: RoundId,
+    key: &PublicKey,
+    member: MemberId,
+    seed: &[u8; 32],
+) -> Result<Vec<u8>> {
+    let r = submission::randomizer(round, key, member, &[], seed);
+    let mut ciphertext =
+        submission::encrypt_points(round, key, member, &vec![*G.point(); key.width()], &r)?;
+    ciphertext.truncate(crate::ciphertext_len(key.width() - 1));
+    ciphertext.extend([0xff; 32]);
+    submission::with_proof(round, key, member, ciphertext, &r)
+}
+
 /// A whole key generation in one process, from secrets that anyone can compute.
 #[derive(Clone, Debug)]
 pub struct LocalKeys {

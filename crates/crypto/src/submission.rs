@@ -3,21 +3,80 @@
 //! The proof shows knowledge of `r`, and its challenge takes in the round, the key, the member and
 //! the whole ciphertext. So nobody can submit a ciphertext that is related to another's, and
 //! later look for the related plaintexts in the output.
+//!
+//! The ciphertext enters the challenge by its [`chain`], so the proof can be checked without its last points.
 
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::Identity};
 use zeroize::Zeroizing;
 
 use crate::{
-    Error, MemberId, PublicKey, Result, RoundId, bulk, ciphertext_len,
+    Digest, Error, MemberId, PublicKey, Result, RoundId, bulk, ciphertext_len,
     dlog::{self, KnowledgeBatch, Statement},
     encoding,
-    group::{self, Element, Reader, WORD, require},
+    group::{self, Element, Reader, WORD, Word, require},
     transcript::Transcript,
 };
 
 /// The size of a ciphertext of this width followed by its proof.
 pub const fn len(width: usize) -> usize {
     ciphertext_len(width) + dlog::proof_len(1, 1)
+}
+
+/// Hashes `points` onto `link`, from the last to the first.
+///
+/// From the zero digest, a ciphertext's points give its digest. So do its first points, from the link that the
+/// others give.
+pub fn chain(points: &[[u8; 32]], mut link: Digest) -> Digest {
+    for &point in points.iter().rev() {
+        link = Digest::of([point, link.0].as_flattened());
+    }
+    link
+}
+
+/// A ciphertext and its proof, as they were received.
+#[derive(Clone, Copy)]
+pub struct Encrypted<'a> {
+    first: &'a Word,
+    others: &'a [Word],
+    /// What [`chain`] gives for the points that are left out.
+    link: Digest,
+    proof: &'a [Word; 2],
+}
+
+impl<'a> Encrypted<'a> {
+    /// Reads all of a ciphertext of this width, and its proof.
+    pub fn whole(width: usize, bytes: &'a [u8]) -> Result<Self> {
+        let words = Reader::new(bytes, len(width))?.words(bytes.len() / WORD)?;
+        let (ciphertext, proof) = words.split_last_chunk().ok_or(Error::Length)?;
+        let (first, others) = ciphertext.split_first().ok_or(Error::Length)?;
+        Ok(Self { first, others, link: Digest::default(), proof })
+    }
+
+    /// Reads `C₀` and `width` more points, the link of the [`chain`] for the rest, and the proof.
+    ///
+    /// No check of it can tell whether the link stands for valid points.
+    pub fn short(width: usize, bytes: &'a [u8]) -> Result<Self> {
+        let all = Self::whole(width + 1, bytes)?;
+        let (link, others) = all.others.split_last().ok_or(Error::Length)?;
+        Ok(Self { others, link: Digest(*link), ..all })
+    }
+
+    /// The digest of the whole ciphertext.
+    pub fn digest(&self) -> Digest {
+        chain(&[*self.first], chain(self.others, self.link))
+    }
+
+    /// The proof's bytes.
+    pub fn proof(&self) -> &'a [u8] {
+        self.proof.as_flattened()
+    }
+
+    /// Checks the points that it has, and the proof. The error is [`Error::Point`] or [`Error::Proof`].
+    pub fn check(&self, round: RoundId, key: &PublicKey, member: MemberId) -> Result<()> {
+        let first = Element::decode(self.first)?.nonzero()?;
+        bulk::check_points(self.others)?;
+        statement(round, key, member, &self.digest(), first).verify(self.proof())
+    }
 }
 
 /// Encrypts `plaintext`, which has 30 bytes for each component of `key`.
@@ -52,30 +111,23 @@ pub fn opening(
 ///
 /// The error is [`Error::Length`], [`Error::Point`] or [`Error::Proof`]: the first that applies.
 pub fn check(round: RoundId, key: &PublicKey, member: MemberId, bytes: &[u8]) -> Result<()> {
-    let mut reader = Reader::new(bytes, len(key.width()))?;
-    let ciphertext = reader.words(key.width() + 1)?;
-    let (first, others) = ciphertext.split_first().ok_or(Error::Length)?;
-    let first = Element::decode(first)?.nonzero()?;
-    bulk::check_points(others)?;
-    statement(round, key, member, ciphertext.as_flattened(), first).verify(reader.rest())
+    Encrypted::whole(key.width(), bytes)?.check(round, key, member)
 }
 
-/// Accepts if [`check`] accepts each, for a fraction of the work. The error does not say which is false.
+/// Accepts if [`Encrypted::check`] accepts each, for a fraction of the work. The error does not say which is false.
 pub fn check_all<'a>(
     round: RoundId,
     key: &PublicKey,
-    all: impl IntoIterator<Item = (MemberId, &'a [u8])>,
+    all: impl IntoIterator<Item = (MemberId, Encrypted<'a>)>,
 ) -> Result<()> {
     let (mut proofs, mut other_points) = (KnowledgeBatch::default(), Vec::new());
-    for (member, bytes) in all {
-        let words = Reader::new(bytes, len(key.width()))?.words(bytes.len() / WORD)?;
-        let (ciphertext, proof) = words.split_last_chunk().ok_or(Error::Length)?;
-        let (first, others) = ciphertext.split_first().ok_or(Error::Length)?;
+    for (member, encrypted) in all {
+        let Encrypted { first, others, proof, .. } = encrypted;
         if *first == [0; WORD] {
             return Err(Error::Point);
         }
         other_points.extend_from_slice(others);
-        proofs.push(proof_context(round, key, member, ciphertext.as_flattened()), first, proof);
+        proofs.push(proof_context(round, key, member, &encrypted.digest()), first, proof);
     }
     bulk::check_points(&other_points)?;
     proofs.verify()
@@ -119,8 +171,19 @@ pub(crate) fn encrypt_points(
         return Err(Error::Length);
     }
     let ciphertext = key.mask([RistrettoPoint::identity()].iter().chain(message).copied(), r);
+    with_proof(round, key, member, ciphertext, r)
+}
+
+pub(crate) fn with_proof(
+    round: RoundId,
+    key: &PublicKey,
+    member: MemberId,
+    ciphertext: Vec<u8>,
+    r: &Scalar,
+) -> Result<Vec<u8>> {
     let first = Reader::new(&ciphertext, ciphertext.len())?.element()?;
-    let proof = statement(round, key, member, &ciphertext, first).prove(std::slice::from_ref(r));
+    let digest = chain(ciphertext.as_chunks().0, Digest::default());
+    let proof = statement(round, key, member, &digest, first).prove(std::slice::from_ref(r));
     Ok([ciphertext, proof].concat())
 }
 
@@ -134,7 +197,7 @@ fn statement(
     round: RoundId,
     key: &PublicKey,
     member: MemberId,
-    ciphertext: &[u8],
+    ciphertext: &Digest,
     first: Element,
 ) -> Statement<1> {
     Statement::knowledge(proof_context(round, key, member, ciphertext), [first])
@@ -144,9 +207,9 @@ fn proof_context(
     round: RoundId,
     key: &PublicKey,
     member: MemberId,
-    ciphertext: &[u8],
+    ciphertext: &Digest,
 ) -> Transcript {
     let mut context = context(round, key, member);
-    context.bulk(ciphertext);
+    context.digest(ciphertext);
     context
 }

@@ -64,7 +64,7 @@ impl Submission {
             return all.iter().all(|one| one.check(roll, board).is_ok());
         };
         let mut signings = Vec::with_capacity(all.len() * board.round().issuer_count());
-        let bodies = all.iter().map(|one| (one.member(), one.body()));
+        let bodies = all.iter().map(|one| (one.member(), one.encrypted()));
         all.iter().all(|one| one.push_signings(roll, board, &mut signings).is_ok())
             && sign::verify_all(&signings).is_ok()
             && encrypted::check_all(board.round().id(), key, bodies).is_ok()

@@ -6,7 +6,7 @@ use parmix_crypto::Digest;
 
 use crate::{
     Extension, Invalid, Offer, OfferId, Remix, Round, Signable, Signed, SignedChange, Submission,
-    TwoOffers, change, encode::encode,
+    TwoOffers, chain::Extent, change, encode::encode,
 };
 
 const STATEMENT_TAG: u8 = 1;
@@ -94,9 +94,14 @@ impl Signed<Statement> {
 impl Entry {
     /// Checks the shape only.
     pub fn parse(round: &Round, bytes: Bytes) -> Result<Self, Invalid> {
+        Self::parse_in(round, Extent::Whole, bytes)
+    }
+
+    /// The same for an entry of a block of this extent.
+    pub fn parse_in(round: &Round, extent: Extent, bytes: Bytes) -> Result<Self, Invalid> {
         match bytes.split_first() {
             Some((first, _)) if first % 2 == 0 => {
-                Ok(Self::Submission(Submission::parse(round, bytes)?))
+                Ok(Self::Submission(Submission::parse_in(round, extent, bytes)?))
             }
             Some((&change::TAG, _)) => {
                 SignedChange::parse(&bytes).map(Self::Change).map_err(|_| Invalid::Malformed)

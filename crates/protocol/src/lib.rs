@@ -23,6 +23,7 @@ pub mod layout;
 pub mod manifest;
 pub mod outcome;
 pub mod partition;
+pub mod plaintexts;
 pub mod result;
 pub mod store;
 pub mod tally;

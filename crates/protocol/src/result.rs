@@ -444,7 +444,11 @@ impl TrackResult {
             let stated = mix.tally(batch).map(|held| read(held.blob)).transpose()?;
             tally = tally.merge(match stated.and_then(|it| Tally::from_bytes(form, it.as_ref())) {
                 Some(stated) => stated,
-                None => Tally::of(form, read(plaintexts)?.as_ref()),
+                // If these are malformed too, the check of the output reports it.
+                None => Tally::of(
+                    form,
+                    &track.unpack(batch, read(plaintexts)?.as_ref()).unwrap_or_default(),
+                ),
             });
         }
         let earlier = mix.decrypted_before(track);

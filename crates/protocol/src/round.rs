@@ -10,8 +10,9 @@ use parmix_crypto::{
 };
 
 use crate::{
-    ballot::{Ballot, BallotError},
-    chain::{Committee, NodeId, overlap_for, quorum_for},
+    Track,
+    ballot::{Ballot, BallotError, Comments},
+    chain::{Committee, Extent, NodeId, overlap_for, quorum_for},
     constituency::Constituencies,
     manifest::{Manifest, ManifestError, NodeInfo, witnesses_fit},
 };
@@ -159,6 +160,15 @@ impl Round {
     /// The bytes in a ciphertext.
     pub fn ciphertext_len(&self) -> usize {
         parmix_crypto::ciphertext_len(self.width())
+    }
+
+    /// How much of each submission the answers' record holds: with comments apart, no comment.
+    pub fn answers_extent(&self) -> Extent {
+        let form = &self.manifest.form;
+        match form.comments {
+            Comments::Together => Extent::Whole,
+            Comments::Apart => Extent::Short { points: 1 + form.columns(Track::Comments).start },
+        }
     }
 
     /// How many issuers there are, and so how many keys a member has.

@@ -2,18 +2,22 @@
 //!
 //! With two issuers, the version of the second half follows the proof, and each half signs. The two keys are never
 //! added up, so neither issuer can choose its key to cancel the other's.
+//!
+//! The signatures take the ciphertext by its digest, so they hold for a [short](Extent) submission too.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use parmix_crypto::{
-    Digest, Error, MemberId, PublicKey, RoundId, ciphertext_len, sign::SigningKey,
-    submission as encrypted,
+    Digest, Error, MemberId, PublicKey, RoundId, ciphertext_len,
+    sign::SigningKey,
+    submission::{self as encrypted, Encrypted},
 };
 
-use crate::{MAX_VERSION, Reason, Round, manifest::MAX_ISSUERS};
+use crate::{MAX_VERSION, Reason, Round, chain::Extent, manifest::MAX_ISSUERS};
 
 const HEAD_LEN: usize = 1 + 4;
+const PROOF_LEN: usize = 64;
 const SIGNATURE_LEN: usize = 64;
 
 /// A submission of the right shape. [`Submission::check`] says whether it is genuine.
@@ -25,7 +29,9 @@ pub struct Submission {
     issuers: u8,
     randomness: [u8; 32],
     digest: Digest,
-    ciphertext_len: usize,
+    /// The message points that it holds.
+    width: u8,
+    is_short: bool,
 }
 
 impl Submission {
@@ -34,7 +40,12 @@ impl Submission {
 
     /// The length of every submission of a round.
     pub fn len(round: &Round) -> usize {
-        HEAD_LEN + encrypted::len(round.width()) + tail_len(round.issuer_count())
+        Self::len_in(round, Extent::Whole)
+    }
+
+    /// The same in blocks of this extent.
+    pub fn len_in(round: &Round, extent: Extent) -> usize {
+        HEAD_LEN + body_len(round, extent) + tail_len(round.issuer_count())
     }
 
     /// Wraps and signs a ciphertext with its proof, for a member whose one key is on the roll.
@@ -53,21 +64,29 @@ impl Submission {
         let first = versions.next().unwrap_or(0) << 1;
         let mut bytes = [&[first][..], &member.0.to_le_bytes(), body].concat();
         bytes.extend(versions);
-        let digest = signed_digest(round, &bytes);
+        let (head, rest) = bytes.split_at(HEAD_LEN);
+        let (ciphertext, rest) = rest.split_at(body.len().saturating_sub(PROOF_LEN));
+        let ciphertext = encrypted::chain(ciphertext.as_chunks().0, Digest::default());
+        let digest = signed_digest(round, head, ciphertext, rest);
         bytes.extend(halves.iter().flat_map(|(_, key)| key.sign(&digest.0).0));
         bytes.into()
     }
 
     /// Checks the shape only.
     pub fn parse(round: &Round, bytes: Bytes) -> Result<Self, Reason> {
+        Self::parse_in(round, Extent::Whole, bytes)
+    }
+
+    /// The same for an entry of a block of this extent.
+    pub fn parse_in(round: &Round, extent: Extent, bytes: Bytes) -> Result<Self, Reason> {
         let (&[first, member @ ..], body) =
             bytes.split_first_chunk::<HEAD_LEN>().ok_or(Reason::Malformed)?;
         let (randomness, issuers) =
             (*body.first_chunk().ok_or(Reason::Malformed)?, round.issuer_count());
-        let second = body.get(encrypted::len(round.width())).filter(|_| issuers > 1);
+        let second = body.get(body_len(round, extent)).filter(|_| issuers > 1);
         let versions = [first / 2, second.copied().unwrap_or(0)];
         let fits = first % 2 == 0 && versions.iter().all(|&version| version <= MAX_VERSION);
-        if !fits || bytes.len() != Self::len(round) {
+        if !fits || bytes.len() != Self::len_in(round, extent) {
             return Err(Reason::Malformed);
         }
         Ok(Self {
@@ -76,7 +95,11 @@ impl Submission {
             issuers: issuers as u8,
             randomness,
             digest: Digest::of(&bytes),
-            ciphertext_len: round.ciphertext_len(),
+            width: match extent {
+                Extent::Whole => round.width(),
+                Extent::Short { points } => points.saturating_sub(1),
+            } as u8,
+            is_short: extent != Extent::Whole,
             bytes,
         })
     }
@@ -85,12 +108,19 @@ impl Submission {
     pub(crate) fn signed(&self, round: RoundId) -> (Digest, &[[u8; SIGNATURE_LEN]]) {
         let unsigned_len = self.bytes.len() - SIGNATURE_LEN * usize::from(self.issuers);
         let (unsigned, signatures) = self.bytes.split_at(unsigned_len);
-        (signed_digest(round, unsigned), signatures.as_chunks().0)
+        let (head, rest) = unsigned.split_at(HEAD_LEN);
+        let (_, rest) = rest.split_at(self.body().len() - PROOF_LEN);
+        (signed_digest(round, head, self.encrypted().digest(), rest), signatures.as_chunks().0)
+    }
+
+    pub(crate) fn encrypted(&self) -> Encrypted<'_> {
+        let read = if self.is_short { Encrypted::short } else { Encrypted::whole };
+        read(self.width.into(), self.body()).expect("its length was checked")
     }
 
     /// Checks the points and the proof, which needs no roll, so a client can do it too.
     pub fn check_proof(&self, round: &Round, key: &PublicKey) -> Result<(), Reason> {
-        encrypted::check(round.id(), key, self.member, self.body()).map_err(|error| match error {
+        self.encrypted().check(round.id(), key, self.member).map_err(|error| match error {
             Error::Proof => Reason::BadProof,
             _ => Reason::BadPoint,
         })
@@ -106,7 +136,7 @@ impl Submission {
         self.versions.get(..self.issuers.into()).unwrap_or_default()
     }
 
-    /// The plain hash of its bytes.
+    /// The plain hash of its bytes. A short submission has another than the whole one.
     pub fn digest(&self) -> Digest {
         self.digest
     }
@@ -124,11 +154,16 @@ impl Submission {
 
     /// The part that is mixed.
     pub fn ciphertext(&self) -> &[u8] {
-        self.body().get(..self.ciphertext_len).unwrap_or_default()
+        self.body().get(..ciphertext_len(self.width.into())).unwrap_or_default()
     }
 
     /// Appends its ciphertext in a track of these columns to `rows`: the first point, and then those columns.
+    ///
+    /// A short submission has no row in the comments' track, and appends nothing.
     pub fn push_row(&self, columns: &Range<usize>, rows: &mut Vec<u8>) {
+        if columns.end > self.width.into() {
+            return;
+        }
         let own = ciphertext_len(columns.start)..ciphertext_len(columns.end);
         for part in [0..ciphertext_len(0), own] {
             rows.extend_from_slice(self.ciphertext().get(part).unwrap_or_default());
@@ -141,11 +176,20 @@ impl Submission {
     }
 }
 
+/// The ciphertext and its proof. The link of a short ciphertext takes the room of one point.
+fn body_len(round: &Round, extent: Extent) -> usize {
+    match extent {
+        Extent::Whole => encrypted::len(round.width()),
+        Extent::Short { points } => encrypted::len(points),
+    }
+}
+
 /// What follows the proof: a version for each issuer but the first, and a signature for each.
 fn tail_len(issuers: usize) -> usize {
     issuers * (1 + SIGNATURE_LEN) - 1
 }
 
-fn signed_digest(round: RoundId, unsigned: &[u8]) -> Digest {
-    Digest::tagged("parmix v3 submission signature", &[&round.0.0, unsigned])
+/// `rest` is the proof, and any second version.
+fn signed_digest(round: RoundId, head: &[u8], ciphertext: Digest, rest: &[u8]) -> Digest {
+    Digest::tagged("parmix v3 submission signature", &[&round.0.0, head, &ciphertext.0, rest])
 }

@@ -121,7 +121,7 @@ impl<F: Files> Folder<F> {
 
     /// The board's blocks, which a quorum has certified.
     pub fn board(&self, round: &Round) -> Result<LogReader<F::Reader>, Error> {
-        LogReader::new(self.open(BOARD)?, self.path(BOARD), round.committee())
+        LogReader::new(self.open(BOARD)?, self.path(BOARD), round)
     }
 
     /// Checks that the folder holds the record's files and nothing else.

@@ -6,6 +6,7 @@ use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
     Stage,
     anonymity::{self, Figures, TooManyKnown},
+    chain::Extent,
 };
 use serde::Deserialize;
 
@@ -37,6 +38,8 @@ pub enum Recognized {
 pub enum KnownError {
     #[error("the round was aborted, so it has no outputs to recognize")]
     Aborted,
+    #[error("the answers' record lacks the digests of whole submissions; use the whole record")]
+    Short,
     #[error("known submission {0} is not an input of this round; leave it out")]
     NotAnInput(Digest),
     #[error("known submission {0} repeats the submission or the comment of an earlier one")]
@@ -62,6 +65,9 @@ impl Record {
         let progress = self.progress();
         let mix = progress.mix().filter(|_| progress.stage() == Stage::Published);
         let mix = mix.ok_or(KnownError::Aborted)?;
+        if self.extent() != Extent::Whole {
+            return Err(KnownError::Short);
+        }
         let track = match known.first().map(|known| &known.output) {
             Some(&Recognized::OutputBatch(batch)) => mix.track_of(batch),
             _ => {

@@ -1,5 +1,7 @@
 //! `board.log`: a magic string, each block after its length, a zero length, and the proof that the
 //! last block is final. The blocks form a hash chain, so that one proof covers them all.
+//!
+//! The log of the answers' record has another magic string, and short blocks.
 
 use std::{
     io::{self, BufReader, ErrorKind, Read, Seek, Write},
@@ -8,20 +10,29 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, ChainError, Committee, Finality, Header};
+use parmix_protocol::{
+    Round,
+    chain::{Block, ChainError, Extent, Finality, Header},
+};
 
 use crate::{Error, Flaw, error::at};
 
-const MAGIC: [u8; 16] = *b"parmix v3 board\n";
 const MAX_FINALITY_BYTES: u64 = 16 << 20;
+
+fn magic(extent: Extent) -> [u8; 16] {
+    match extent {
+        Extent::Whole => *b"parmix v3 board\n",
+        Extent::Short { .. } => *b"parmix v3 short\n",
+    }
+}
 
 /// Writes a log, and checks nothing.
 pub struct LogWriter<W>(W);
 
 impl<W: Write> LogWriter<W> {
-    /// Begins a log.
-    pub fn new(mut sink: W) -> io::Result<Self> {
-        sink.write_all(&MAGIC)?;
+    /// Begins a log of blocks of this extent.
+    pub fn new(mut sink: W, extent: Extent) -> io::Result<Self> {
+        sink.write_all(&magic(extent))?;
         Ok(Self(sink))
     }
 
@@ -60,6 +71,7 @@ impl LogWriter<Vec<u8>> {
 /// Reads a log that a quorum certified.
 pub struct LogReader<R> {
     source: Source<R>,
+    extent: Extent,
     /// The digests of the blocks that are certified and not yet read.
     certified: std::vec::IntoIter<Digest>,
 }
@@ -67,9 +79,9 @@ pub struct LogReader<R> {
 impl<R: Read + Seek> LogReader<R> {
     /// Checks the chain of headers and its finality before any entry is read. A flaw in an entry is then the
     /// fault of the quorum that certified it, and not of whoever held the copy.
-    pub fn new(reader: R, path: PathBuf, committee: &Committee) -> Result<Self, Error> {
+    pub fn new(reader: R, path: PathBuf, round: &Round) -> Result<Self, Error> {
         let mut source = Source { reader: BufReader::new(reader), path, height: 0 };
-        source.start()?;
+        let (committee, extent) = (round.committee(), source.start(round)?);
         let (mut digests, mut last) = (Vec::new(), None);
         while let Some(len) = source.next_len()? {
             let header: Header = source.read(Header::deserialize_reader)?;
@@ -89,14 +101,19 @@ impl<R: Read + Seek> LogReader<R> {
         let (finality, last) = proven.ok_or_else(|| source.uncertified(ChainError::Malformed))?;
         finality.verify(committee, &last).map_err(|why| source.uncertified(why))?;
 
-        source.start()?;
-        Ok(Self { source, certified: digests.into_iter() })
+        source.start(round)?;
+        Ok(Self { source, extent, certified: digests.into_iter() })
+    }
+
+    /// How much of each submission its blocks hold.
+    pub fn extent(&self) -> Extent {
+        self.extent
     }
 
     fn read_block(&mut self, digest: Digest) -> Result<Block, Error> {
         let mut bytes = vec![0; self.source.next_len()?.unwrap_or(0)];
         self.source.read(|reader| reader.read_exact(&mut bytes))?;
-        match Block::from_bytes(&bytes.into()) {
+        match Block::with_extent(&bytes.into(), self.extent) {
             Ok(block) if block.digest() == digest => Ok(block),
             Ok(_) => Err(self.source.uncertified(ChainError::BrokenChain(self.source.height))),
             Err(why) => Err(self.source.uncertified(why)),
@@ -124,13 +141,13 @@ struct Source<R> {
 }
 
 impl<R: Read + Seek> Source<R> {
-    fn start(&mut self) -> Result<(), Error> {
+    fn start(&mut self, round: &Round) -> Result<Extent, Error> {
         self.height = 0;
         self.read(Seek::rewind)?;
-        if self.read(<[u8; 16]>::deserialize_reader)? != MAGIC {
-            return Err(self.uncertified(ChainError::Malformed));
-        }
-        Ok(())
+        let found = self.read(<[u8; 16]>::deserialize_reader)?;
+        let extent =
+            [Extent::Whole, round.answers_extent()].into_iter().find(|&it| magic(it) == found);
+        extent.ok_or_else(|| self.uncertified(ChainError::Malformed))
     }
 
     /// The length of the next block, or `None` at the end of the blocks.

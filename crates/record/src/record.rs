@@ -4,7 +4,10 @@ use std::{path::Path, sync::Arc};
 
 use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
-    Progress, Round, State, Track, ballot::Ballot, chain::Block, constituency::ConstituencyId,
+    Progress, Round, State, Track,
+    ballot::Ballot,
+    chain::{Block, Extent},
+    constituency::ConstituencyId,
     result::RoundResult,
 };
 use rayon::prelude::*;
@@ -25,7 +28,7 @@ pub struct Record {
 /// An input of the sealed board.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Input {
-    /// The plain hash of the submission.
+    /// The plain hash of the submission, as the record holds it.
     pub submission: Digest,
     /// Where the coin put it, unless the round was aborted before the coin.
     pub batch: Option<BatchId>,
@@ -108,6 +111,11 @@ impl Record {
         self.state.progress()
     }
 
+    /// How much of each submission it holds. A short record is of the answers alone.
+    pub fn extent(&self) -> Extent {
+        self.state.extent()
+    }
+
     /// The board's blocks, read again from the folder.
     pub fn blocks(&self) -> Result<impl Iterator<Item = Result<Block, Error>>, Error> {
         self.folder.board(self.round())
@@ -125,8 +133,9 @@ impl Record {
             .flat_map(|mix| mix.outputs().map(|(batch, blob)| (mix.track_of(batch), batch, blob)));
         blobs.map(move |(track, batch, blob)| {
             let constituencies = Arc::<[_]>::from(track.listed_constituencies());
+            let plaintexts = track.unpack(batch, &self.folder.blob(blob)?);
+            let plaintexts = plaintexts.ok_or(Flaw::Blob(blob.digest))?;
             let (form, track) = (track.form(), track.name());
-            let plaintexts = self.folder.blob(blob)?;
             let parts = plaintexts.par_chunks(2048 * form.row_len());
             let ballots = parts.flat_map_iter(|rows| form.decode_rows(rows));
             let output =

@@ -1,12 +1,12 @@
 //! How large a record will be.
 
 use parmix_crypto::{ciphertext_len, shuffle};
-use parmix_protocol::{Roll, Round, Submission, Track};
+use parmix_protocol::{Roll, Round, Submission, Track, chain::Extent};
 
 /// The sizes of a record's parts, in bytes. They leave out what does not grow with the turnout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Size {
-    /// The whole record.
+    /// The whole record, if every comment is as long as it may be.
     pub record: u64,
     /// About the most that a verifier has on its disk at once, if it keeps no record.
     pub scratch: u64,
@@ -20,8 +20,9 @@ impl Size {
         let (form, inputs) = (&round.manifest().form, u64::from(inputs));
         let steps = 2 * round.threshold() as u64;
         let (roll, index) = (Roll::file_len(round), parmix_store::DiskInputs::disk_bytes(round));
+        let extent = if answers_only { round.answers_extent() } else { Extent::Whole };
         let mut size = Self {
-            record: roll + inputs * (4 + Submission::len(round) as u64),
+            record: roll + inputs * (4 + Submission::len_in(round, extent) as u64),
             scratch: roll + index,
             index,
         };
@@ -32,7 +33,7 @@ impl Size {
             let width = form.columns(track).len();
             let layer = inputs * ciphertext_len(width) as u64;
             let proofs = shuffle::proof_len(inputs as usize, width) as u64;
-            size.record += steps * (layer + proofs) + inputs * 32 * width as u64;
+            size.record += steps * (layer + proofs) + inputs * form.packed_len(track) as u64;
             // One layer waits for the next step, and about as much again is being checked.
             size.scratch += 2 * layer;
         }

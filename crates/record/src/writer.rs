@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parmix_protocol::{
     Blob, Progress, Roll, Round, State,
-    chain::{Block, Finality},
+    chain::{Block, Extent, Finality},
     result::RoundResult,
 };
 
@@ -83,9 +83,10 @@ impl<R: Replay> Writer<R> {
         if let Some(writer) = Self::resume(&folder, round, new_replay()?, lock.clone()) {
             return Ok(writer);
         }
-        let file = File::create(folder.path(BOARD)).map(BufWriter::new);
-        let log = file.and_then(LogWriter::new).map_err(at(folder.path(BOARD)))?;
-        Ok(Self { board: new_replay()?, folder, log, keeps_record: true, _lock: lock })
+        let (board, file) = (new_replay()?, File::create(folder.path(BOARD)).map(BufWriter::new));
+        let log = file.and_then(|file| LogWriter::new(file, board.state().extent()));
+        let log = log.map_err(at(folder.path(BOARD)))?;
+        Ok(Self { board, folder, log, keeps_record: true, _lock: lock })
     }
 
     /// Makes it write no blocks and no result, and miss no blob at the end. The folder is then only scratch space.
@@ -105,7 +106,9 @@ impl<R: Replay> Writer<R> {
             Some(LogWriter::resume(BufWriter::new(file)))
         };
         cut_to_blocks()?.end(&finality).ok()?;
-        board.replay(folder.board(round).ok()?).ok()?;
+        // The earlier download may have been of the answers alone, and this one of everything.
+        let blocks = folder.board(round).ok().filter(|it| it.extent() == board.state().extent())?;
+        board.replay(blocks).ok()?;
         let (folder, log) = (folder.clone(), cut_to_blocks()?);
         let mut writer = Self { folder, board, log, keeps_record: true, _lock: lock };
         if writer.ended() {
@@ -117,6 +120,11 @@ impl<R: Replay> Writer<R> {
     /// The last block written.
     pub fn tip(&self) -> Tip {
         Tip::of(self.board.state())
+    }
+
+    /// How much of each submission its blocks must hold.
+    pub fn extent(&self) -> Extent {
+        self.board.state().extent()
     }
 
     /// What the blocks so far have decided.
@@ -242,15 +250,11 @@ impl Blobs {
 
 fn write_roll(folder: &Folder, roll: Roll) -> Result<(), Error> {
     let path = folder.path(ROLL);
-    // `roll` may be reading this very file, so it is never truncated to less.
-    let file = File::options().write(true).create(true).truncate(false).open(&path);
-    let (mut file, mut len) = (file.map_err(at(&path))?, 0);
+    let mut file = File::create(&path).map_err(at(&path))?;
     for piece in roll.pieces() {
-        let piece = piece?;
-        file.write_all(&piece).map_err(at(&path))?;
-        len += piece.len() as u64;
+        file.write_all(&piece?).map_err(at(&path))?;
     }
-    file.set_len(len).map_err(at(path))
+    Ok(())
 }
 
 fn write(folder: &Folder, name: &str, bytes: &[u8]) -> Result<(), Error> {

@@ -44,6 +44,13 @@ export function readKey(bytes: Uint8Array): PublicKey {
   return { points, digest: hash(bytes) };
 }
 
+/** A ciphertext's digest. The chain runs from its last point, so an auditor can do without the comment. */
+export function chain(ciphertext: Uint8Array): Uint8Array {
+  let link: Uint8Array = new Uint8Array(WORD);
+  for (const point of chunks(ciphertext, WORD).reverse()) link = hash(concat(point, link));
+  return link;
+}
+
 /** `seed` must be 32 fresh random bytes. */
 export function encrypt(context: Context, plaintext: Uint8Array, seed: Uint8Array): Encrypted {
   const { points } = context.key;
@@ -88,7 +95,7 @@ export function open(context: Context, { body, r }: Encrypted): Uint8Array {
 const prefix = ({ round, key, member }: Context) => concat(round, key.digest, u32(member));
 
 function statement(context: Context, ciphertext: Uint8Array): Uint8Array {
-  return concat(prefix(context), hash(ciphertext), G.toBytes(), ciphertext.subarray(0, WORD));
+  return concat(prefix(context), chain(ciphertext), G.toBytes(), ciphertext.subarray(0, WORD));
 }
 
 function challenge(transcript: Uint8Array, commitment: Uint8Array): bigint {

@@ -5,7 +5,7 @@ import { type PublicKey, readKey } from "../crypto/encryption.ts";
 import { tagged } from "../crypto/hash.ts";
 import { SIGNATURE_LEN, verify } from "../crypto/signature.ts";
 import type { Round } from "./round.ts";
-import { type Unsigned, readSubmission } from "./submission.ts";
+import { type Unsigned, leaf, readSubmission } from "./submission.ts";
 
 const HEADER_LEN = 92;
 const STATEMENT_TAG = 1;
@@ -93,7 +93,7 @@ function readHeader(from: Reader) {
 
 function rootOfPath(entry: Uint8Array, index: number, count: number, path: Uint8Array[]) {
   ensure(index < count, "not included");
-  let digest = tagged("parmix v3 leaf", entry);
+  let digest = leaf(entry);
   let used = 0;
   for (; count > 1; index >>>= 1, count = Math.ceil(count / 2)) {
     if (index % 2 === 0 && index + 1 === count) continue;

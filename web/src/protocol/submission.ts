@@ -2,13 +2,17 @@
 // second half's version follows the proof, and each half signs.
 
 import { Reader, concat, ensure, u32 } from "../crypto/bytes.ts";
-import { bodyLength } from "../crypto/encryption.ts";
+import { bodyLength, chain } from "../crypto/encryption.ts";
 import { tagged } from "../crypto/hash.ts";
 import { SIGNATURE_LEN, sign } from "../crypto/signature.ts";
 import { ALPHABET, type Credential, halvesOf } from "./credential.ts";
 import type { Round } from "./round.ts";
 
 const CODE_LEN = 24;
+const HEAD_LEN = 1 + 4;
+const PROOF_LEN = 64;
+/** What follows the ciphertext, with one issuer and with two. */
+const TAIL_LENS = [PROOF_LEN + SIGNATURE_LEN, PROOF_LEN + 1 + 2 * SIGNATURE_LEN];
 
 /** A submission without its signature. */
 export interface Unsigned {
@@ -20,8 +24,26 @@ export function signSubmission(credential: Credential, body: Uint8Array): Uint8A
   const { version, member, second } = credential;
   const versions = Uint8Array.from(second ? [second.version] : []);
   const unsigned = concat(Uint8Array.of(2 * version), u32(member), body, versions);
-  const digest = tagged("parmix v3 submission signature", credential.round, unsigned);
+  const signed = withChain(unsigned, PROOF_LEN + versions.length);
+  const digest = tagged("parmix v3 submission signature", credential.round, signed);
   return concat(unsigned, ...halvesOf(credential).map((half) => sign(half.signingSeed, digest)));
+}
+
+/** An entry's leaf in its block (section 2.2 of the specification). */
+export function leaf(entry: Uint8Array): Uint8Array {
+  const fits = (tail: number) => {
+    const points = (entry.length - HEAD_LEN - tail) / 32;
+    return Number.isInteger(points) && points >= 2 && entry[0]! % 2 === 0;
+  };
+  const tail = TAIL_LENS.find(fits);
+  if (tail === undefined) return tagged("parmix v3 leaf", entry);
+  return tagged("parmix v3 submission leaf", withChain(entry, tail));
+}
+
+/** `bytes`, with the digest of their ciphertext in its place. */
+function withChain(bytes: Uint8Array, tail: number): Uint8Array {
+  const ciphertext = bytes.subarray(HEAD_LEN, -tail);
+  return concat(bytes.subarray(0, HEAD_LEN), chain(ciphertext), bytes.subarray(-tail));
 }
 
 /** Checks the shape only. */
@@ -36,7 +58,7 @@ export function readSubmission(round: Round, bytes: Uint8Array): Unsigned {
 
 /** The version that a submission names for each half. */
 export function versionsOf(round: Round, bytes: Uint8Array): { version: number }[] {
-  const versions = [bytes[0]! / 2, bytes[1 + 4 + bodyLength(round.width)]!];
+  const versions = [bytes[0]! / 2, bytes[HEAD_LEN + bodyLength(round.width)]!];
   return round.manifest.issuing.issuers.map((_, issuer) => ({ version: versions[issuer]! }));
 }
 

@@ -10,6 +10,7 @@ import { consentDigest } from "../../src/protocol/extension.ts";
 import { voteMessage } from "../../src/protocol/receipt.ts";
 import { type Reason, refusalDigest } from "../../src/protocol/refusal.ts";
 import { readRound } from "../../src/protocol/round.ts";
+import { leaf } from "../../src/protocol/submission.ts";
 
 /** Every kind of question, with a set in each of its two encodings. */
 export const FORM = {
@@ -83,7 +84,7 @@ export const credential = {
 /** A receipt for the only entry of a block, signed by the first `signers` nodes. */
 export function certify(entry: Uint8Array, signers = round.quorum): Uint8Array {
   const [one, zeros] = [fromHex("0100000000000000"), (length: number) => new Uint8Array(length)];
-  const header = concat(one, one, zeros(32), one, u32(1), tagged("parmix v3 leaf", entry));
+  const header = concat(one, one, zeros(32), one, u32(1), leaf(entry));
   const message = voteMessage(round.id, 1n, 0n, tagged("parmix v3 header", header));
   const votes = Array.from({ length: signers }, (_, n) => concat(u16(n), sign(seed(n), message)));
   const certificate = concat(one, zeros(8), u32(signers), ...votes);

@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::{DecimalBytes, MultiProgress, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use parmix_client::{Fetched, NodeError, printable};
-use parmix_protocol::{Round, Stage};
+use parmix_protocol::{Round, Stage, chain::Extent};
 use parmix_record::Size;
 
 use super::{result::Words, status::stage_name};
@@ -16,10 +16,15 @@ use crate::output::utc;
 pub fn forecast(round: &Round, answers_only: bool, keeps_record: bool) -> String {
     let members = round.manifest().members;
     let Size { record, scratch, index } = Size::of(round, members, answers_only);
-    let what = if answers_only { "the record of the answers" } else { "the whole record" };
+    let is_short = answers_only && round.answers_extent() != Extent::Whole;
+    let what = if is_short {
+        "the record of the answers, which has no comment"
+    } else {
+        "the whole record"
+    };
     let disk = DecimalBytes(if keeps_record { record + index } else { scratch });
     format!(
-        "Fetching {what}. If all {members} members take part, that is about {}, and needs {disk} of disk.",
+        "Fetching {what}. If all {members} members take part, that is up to about {}, and needs {disk} of disk.",
         DecimalBytes(record)
     )
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parmix_client::{Fetched, Options, printable};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Receipt, anonymity::Figures};
+use parmix_protocol::{Receipt, anonymity::Figures, chain::Extent};
 use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, Verified};
 use parmix_server::memory::Budget;
 use parmix_stv::Count;
@@ -217,6 +217,13 @@ impl fmt::Display for Report {
             result.inputs,
             record.progress().recorded().len()
         )?;
+        if record.extent() != Extent::Whole {
+            writeln!(
+                f,
+                "It holds the answers alone. Each comment is there only as a hash that its member signed. Not \
+                 checked: that the comments are well formed, mixed or decrypted."
+            )?;
+        }
         if !self.id_compared {
             writeln!(
                 f,

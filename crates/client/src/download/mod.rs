@@ -20,7 +20,7 @@ use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnorder
 use parking_lot::Mutex;
 use parmix_protocol::{
     Blob, Progress, Roll, Stage, State,
-    chain::{Block, Finality, NodeId},
+    chain::{Block, Extent, Finality, NodeId},
     result::RoundResult,
 };
 use parmix_record::{
@@ -63,7 +63,8 @@ impl Client {
         node: NodeId,
         from: u64,
     ) -> Result<Vec<(Block, Finality)>, NodeError> {
-        parse_blocks(&self.endpoint(node)?.get(&blocks_path(from), MAX_PAGE_BYTES).await?)
+        let path = blocks_path(from, Extent::Whole);
+        parse_blocks(&self.endpoint(node)?.get(&path, MAX_PAGE_BYTES).await?, Extent::Whole)
     }
 
     /// Writes the record of a round that has ended into `dir`, which must be new or empty, or hold what an

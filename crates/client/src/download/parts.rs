@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_protocol::{
     Blob, Held, Roll, Round,
-    chain::{Block, Finality},
+    chain::{Block, Extent, Finality, read_page},
 };
 use parmix_record::{Blobs, Page, Replay, Tip, Writer};
 use tokio::{
@@ -71,7 +71,7 @@ impl<'a> Parts<'a> {
         mut grown: impl FnMut(&mut Writer<R>),
     ) -> Result<Writer<R>, Error> {
         let (downloaded, mut pages) = mpsc::channel(PAGES_AHEAD);
-        let download = self.pages(writer.tip(), downloaded);
+        let download = self.pages(writer.tip(), writer.extent(), downloaded);
         let write = async {
             grown(&mut writer);
             while !writer.ended()
@@ -92,13 +92,14 @@ impl<'a> Parts<'a> {
     async fn pages(
         &self,
         mut tip: Tip,
+        extent: Extent,
         downloaded: mpsc::Sender<Result<Page, Error>>,
     ) -> std::convert::Infallible {
         const WHAT: &str = "the rest of the board";
         let (mut last_block, mut last_entry) = (Instant::now(), Instant::now());
         let mut empty_answers = 0;
         loop {
-            let outcome = self.page(WHAT, tip).await;
+            let outcome = self.page(WHAT, tip, extent).await;
             let is_behind = matches!(&outcome, Ok(Some((_, len))) if *len >= PAGE_BYTES / 2);
             match outcome {
                 Ok(Some((page, _))) => {
@@ -123,12 +124,17 @@ impl<'a> Parts<'a> {
 
     /// The blocks after `tip` and their size, or `None` if the node that answered has none yet. Nodes take
     /// turns, so one that holds blocks back costs one pause.
-    async fn page(&self, what: &'static str, tip: Tip) -> Result<Option<(Page, u64)>, Error> {
+    async fn page(
+        &self,
+        what: &'static str,
+        tip: Tip,
+        extent: Extent,
+    ) -> Result<Option<(Page, u64)>, Error> {
         let wanted =
-            self.of_any_node(what, blocks_path(tip.height + 1), PAGE_BYTES, MAX_PAGE_BYTES);
+            self.of_any_node(what, blocks_path(tip.height + 1, extent), PAGE_BYTES, MAX_PAGE_BYTES);
         let accept = |bytes: Bytes| {
             let (blocks, mut finalities): (Vec<Block>, Vec<Finality>) =
-                parse_blocks(&bytes)?.into_iter().unzip();
+                parse_blocks(&bytes, extent)?.into_iter().unzip();
             let Some(finality) = finalities.pop() else {
                 // The preferred node would be asked again for ever, so an empty page counts as a failure.
                 let declined =
@@ -187,12 +193,18 @@ impl<'a> Parts<'a> {
     }
 }
 
-pub(super) fn blocks_path(from: u64) -> String {
-    format!("/v1/blocks?from={from}")
+pub(super) fn blocks_path(from: u64, extent: Extent) -> String {
+    match extent {
+        Extent::Whole => format!("/v1/blocks?from={from}"),
+        Extent::Short { .. } => format!("/v1/blocks?from={from}&short=true"),
+    }
 }
 
-pub(super) fn parse_blocks(bytes: &[u8]) -> Result<Vec<(Block, Finality)>, NodeError> {
-    borsh::from_slice(bytes).map_err(NodeError::lie)
+pub(super) fn parse_blocks(
+    bytes: &[u8],
+    extent: Extent,
+) -> Result<Vec<(Block, Finality)>, NodeError> {
+    read_page(bytes, extent).map_err(NodeError::lie)
 }
 
 /// Runs slow work on another thread, so that downloads go on meanwhile.

@@ -11,14 +11,16 @@ use std::{
 };
 
 use axum::{http::StatusCode, response::Response};
-use borsh::BorshDeserialize;
 use futures::{StreamExt, stream};
 use parmix_client::{Client, Error, Fetched, Options};
 use parmix_conformance::{
     Files, Plan, Play,
     corpus::{self, Case},
 };
-use parmix_protocol::chain::{Block, Finality};
+use parmix_protocol::{
+    Round,
+    chain::{Block, Extent, Finality, read_page},
+};
 use parmix_record::{
     Verified,
     folder::{BOARD, MANIFEST, RESULT, ROLL},
@@ -31,7 +33,7 @@ use crate::nodes::{Nodes, PLAY, Request, endless, honest, say, unfinished, untim
 
 /// Damage that only a folder can have: a live board goes on after the ending, for one. A follower never
 /// sees it as damage, and writes the undamaged record.
-const NOT_SERVED: [&str; 7] = [
+const NOT_SERVED: [&str; 9] = [
     "files-added",
     "files-blob-added",
     "files-result-missing",
@@ -39,6 +41,8 @@ const NOT_SERVED: [&str; 7] = [
     "ending-block-added",
     "files-blobs-of-a-replaced-attempt",
     "ending-remix-in-a-block-after-an-abort",
+    "board-short-with-comments-together",
+    "ending-short-after-the-answers",
 ];
 
 /// The frames of a `board.log` as one page, each with the log's finality, however damaged they are.
@@ -64,10 +68,16 @@ fn page(log: &[u8], from: usize) -> Option<Vec<u8>> {
     )
 }
 
+fn is_short(files: &Files) -> bool {
+    files.0.get(BOARD).is_some_and(|log| log.starts_with(b"parmix v3 short"))
+}
+
 /// Says that the record ends with its last block.
 fn records(files: &Files) -> Option<Vec<u8>> {
     let page = page(files.0.get(BOARD)?, 1)?;
-    let blocks = Vec::<(Block, Finality)>::try_from_slice(&page).ok()?;
+    let round = Round::parse(files.0.get(MANIFEST)?).ok()?;
+    let extent = if is_short(files) { round.answers_extent() } else { Extent::Whole };
+    let blocks = read_page(&page, extent).ok()?;
     let entries = blocks.iter().flat_map(|(block, _)| block.entries());
     let remixes = entries.filter(|entry| matches!(entry[..], [1, _, _, 10, ..])).count();
     serde_json::to_vec(&serde_json::json!({"remixes": remixes, "end_height": blocks.len()})).ok()
@@ -81,7 +91,10 @@ fn serve(files: &Files, request: &Request) -> Option<Response> {
         blob => blob,
     };
     let bytes = match name.strip_prefix("blocks?from=") {
-        Some(from) => files.0.get(BOARD).and_then(|log| page(log, from.parse().unwrap())),
+        Some(from) => files
+            .0
+            .get(BOARD)
+            .and_then(|log| page(log, from.trim_end_matches("&short=true").parse().unwrap())),
         None if name == "records" => records(files),
         None => files.0.get(name).cloned(),
     };
@@ -99,7 +112,7 @@ async fn client_of(files: Files, answers_only: bool) -> Result<Client, Error> {
 }
 
 async fn follow_case(case: &Case, dir: &Path) -> Result<Verified, Error> {
-    let client = client_of(case.files.clone(), case.name.contains("alone")).await?;
+    let client = client_of(case.files.clone(), is_short(&case.files)).await?;
     client.follow_record(None, dir, |_| ()).await
 }
 
@@ -255,7 +268,7 @@ async fn the_answers_get_a_verdict_of_their_own_but_never_with_a_false_shuffle()
 #[tokio::test(flavor = "multi_thread")]
 async fn streaming_accepts_every_valid_record_and_names_the_signer_of_every_false_proof() {
     let disagreement = async |case: Case| {
-        let client = client_of(case.files.clone(), case.name.contains("alone")).await;
+        let client = client_of(case.files.clone(), is_short(&case.files)).await;
         let scratch = tempdir().unwrap();
         let verdict = client.unwrap().stream_record(None, scratch.path(), |_| ()).await;
         let agrees = match &verdict {
@@ -300,7 +313,7 @@ async fn streaming_fetches_each_blob_once_and_ends_with_only_the_tallies_on_disk
 fn the_forecast_of_a_records_size_is_within_a_fiftieth() {
     let round = PLAY.round();
     let (width, inputs) = (round.width() as u64, 2_400_000);
-    // The specification's sizes: an entry, each step's rows and 20 bytes a row of proof, and the plaintexts.
+    // The specification's sizes: an entry, each step's rows and 20 bytes a row of proof, and full plaintexts.
     let steps = 2 * round.threshold() as u64;
     let each = 4 + 32 * width + 165 + steps * (32 * (width + 1) + 20) + 32 * width;
     let forecast = parmix_record::Size::of(round, inputs, false).record;

@@ -28,6 +28,7 @@ pub fn cases() -> Vec<Case> {
         .into_iter()
         .flat_map(|stage| stage(Play::new(Plan::SMALL)))
         .chain(tracks())
+        .chain(super::short::forged())
         .chain(super::changed::forged())
         .chain(super::declared::forged())
         .chain(super::remixed::forged())
@@ -346,11 +347,15 @@ fn proofs(mut play: Play) -> Vec<Case> {
         on_changed_input("assignment-steered", 0, &swap_between_batches),
         on_changed_input("distribution-steered", 3, &swap_between_batches),
         lie("output-marked", 6, &|p| p.output(0, 6).marked()),
-        lie("output-reordered", 6, &|p| p.output(0, 6).edit(0, |rows| rows.rotate_left(row - 32))),
+        lie("output-reordered", 6, &|p| {
+            p.output(0, 6).edit_points(|rows| rows.rotate_left(row - 32))
+        }),
         lie("tally-of-a-ballot-more", 6, &|p| p.output(0, 6).edit(1, |tally| tally[0] += 1)),
         lie("tally-of-another-vote", 6, &|p| p.output(0, 6).edit(1, |tally| tally[16] ^= 1)),
         lie("tally-empty", 6, &|p| p.output(0, 6).edit(1, Vec::clear)),
-        lie("output-not-canonical", 6, &|p| p.output(0, 6).edit(0, |rows| rows[31] |= 0x80)),
+        lie("output-not-canonical", 6, &|p| p.output(0, 6).edit_points(|rows| rows[31] |= 0x80)),
+        lie("output-with-its-padding", 6, &|p| p.output(0, 6).with_padding()),
+        lie("output-with-a-byte-more", 6, &|p| p.output(0, 6).edit(0, |packed| packed.push(0))),
     ]
 }
 

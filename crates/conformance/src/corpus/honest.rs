@@ -1,7 +1,7 @@
 //! Valid records: at most T servers lie in each, and the board names them rightly.
 
 use parmix_crypto::{ServerId, hazmat};
-use parmix_protocol::{Evidence, Track};
+use parmix_protocol::{Evidence, Track, plaintexts::pack};
 use parmix_record::folder;
 
 use super::Case;
@@ -23,7 +23,7 @@ pub fn cases() -> Vec<Case> {
         whole("strict-secrecy", Plan { strict_secrecy: true, witnesses: 9, ..Plan::SMALL }),
         whole("comments-apart", Plan::APART),
         whole("comments-apart-with-strict-secrecy", Plan { strict_secrecy: true, ..Plan::APART }),
-        Case::valid("answers-alone", Play::new(Plan::APART).finish_track().files()),
+        Case::valid("answers-alone", Play::new(Plan::APART).finish_track().short_files()),
         Case::valid(
             "blame-in-both-tracks",
             lies_in_both_tracks(&mut Play::new(Plan::APART)).files(),
@@ -31,7 +31,7 @@ pub fn cases() -> Vec<Case> {
         Case::valid("tracks-side-by-side", side_by_side().begin_comments().finish().files()),
         Case::valid(
             "answers-alone-with-comments-under-way",
-            side_by_side().without_comments().files(),
+            side_by_side().without_comments().short_files(),
         ),
         whole("one-server", alone),
         whole("two-languages", Plan { translated: true, ..Plan::SMALL }),
@@ -54,6 +54,15 @@ pub fn cases() -> Vec<Case> {
         played("blame-for-a-vouch-and-an-accusation", false_judgements),
         played("blame-for-a-share-and-an-output", false_share_and_output),
         played("blame-for-accused-outputs", accused_outputs),
+        played("blame-for-plaintexts-with-their-padding", |p| {
+            p.mix();
+            p.convict(&p.output(0, 1).with_padding()).finish()
+        }),
+        played("blame-for-long-plaintexts", |p| {
+            let limit = 33 * p.mix().plaintexts(0).len() / 32;
+            let output = p.output(0, 1).edit(0, |plaintexts| plaintexts.resize(limit + 1, 0));
+            p.offer(&output, 0).blame(1, Evidence::Misshapen { task: output.id.task }).finish()
+        }),
         played("blame-for-a-tally", |p| {
             p.mix();
             p.convict(&p.output(0, 1).edit(1, |tally| tally[0] += 1)).finish()
@@ -68,6 +77,7 @@ pub fn cases() -> Vec<Case> {
         }),
     ];
     cases.extend(other_valid_forms());
+    cases.extend(super::short::honest());
     cases.extend(super::changed::honest());
     cases.extend(super::declared::honest());
     cases.extend(super::remixed::honest());
@@ -180,7 +190,7 @@ fn accused_outputs(play: &mut Play) -> &mut Play {
     reversed.reverse();
     play.convict(&play.output_of(0, 1, reversed.concat()));
     let misclaimed =
-        play.output_of(0, 4, reversed.concat()).edit(0, |blob| blob.clone_from(&plaintexts));
+        play.output_of(0, 4, reversed.concat()).edit(0, |blob| *blob = pack(&plaintexts));
     play.convict(&misclaimed).finish()
 }
 

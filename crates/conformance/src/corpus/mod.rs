@@ -5,6 +5,7 @@ mod declared;
 mod forged;
 mod honest;
 mod remixed;
+mod short;
 mod tampered;
 
 use std::{fs, io, path::Path};

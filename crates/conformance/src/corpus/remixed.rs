@@ -45,9 +45,10 @@ pub(super) fn honest() -> Vec<Case> {
         played("answers-remixed-after-the-comments", Plan::APART, &|p| {
             p.finish().remix(0).finish()
         }),
-        played("answers-remixed-and-alone", Plan::APART, &|p| {
-            p.finish_track().remix(0).finish_track()
-        }),
+        Case::valid(
+            "answers-remixed-and-alone",
+            Play::new(Plan::APART).finish_track().remix(0).finish_track().short_files(),
+        ),
         played("both-tracks-remixed", Plan::APART, &|p| {
             p.finish().remix(5).remix(0).finish_track().work_on(Track::Comments).finish()
         }),

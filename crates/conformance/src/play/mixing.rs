@@ -12,7 +12,10 @@ use parmix_crypto::{
 };
 use parmix_protocol::{
     Blob, Evidence, Loss, MixTrack, Offer, OfferId, Remix, Signed, Source, Statement, Submission,
-    Task, Track, TwoOffers, layout::Layout, result::RemixReport,
+    Task, Track, TwoOffers,
+    layout::Layout,
+    plaintexts::{pack, unpack},
+    result::RemixReport,
 };
 
 use super::Play;
@@ -97,7 +100,30 @@ impl Attempt {
     /// Adds `G` to the last point of its first blob.
     #[must_use]
     pub fn marked(self) -> Self {
-        self.edit(0, |points| hazmat::mark(points).unwrap())
+        self.edit_points(|points| hazmat::mark(points).unwrap())
+    }
+
+    /// Changes the points of its first blob. Plaintexts are unpacked for that, and packed again.
+    #[must_use]
+    pub fn edit_points(self, change: impl FnOnce(&mut Vec<u8>)) -> Self {
+        if !matches!(self.id.task, Task::Output { .. }) {
+            return self.edit(0, change);
+        }
+        self.edit(0, |packed| {
+            let mut points = (1..=packed.len()).find_map(|count| unpack(packed, count)).unwrap();
+            change(&mut points);
+            *packed = pack(&points);
+        })
+    }
+
+    /// Gives the first point of an output one byte of its padding, which changes no plaintext.
+    #[must_use]
+    pub fn with_padding(self) -> Self {
+        self.edit(0, |packed| {
+            let len = usize::from(packed[0]);
+            packed.insert(1 + len, if len == 31 { 0 } else { 0xff });
+            packed[0] += 1;
+        })
     }
 
     /// Its offer.
@@ -312,18 +338,14 @@ impl Play {
     pub fn output_of(&self, batch: u32, author: u16, plaintexts: Vec<u8>) -> Attempt {
         let batch = BatchId(batch);
         let tally = self.track_of(batch).count(&plaintexts);
-        let mut attempt = self.attempt(Task::Output { batch }, author, vec![plaintexts, tally]);
+        let mut attempt =
+            self.attempt(Task::Output { batch }, author, vec![pack(&plaintexts), tally]);
         attempt.endorsements.resize(self.round().server_count(), Vec::new());
         for server in self.able_from(author).take(self.round().threshold()) {
             let (share, rows) = (self.key_share(server), &self.batch(batch).rows);
-            let (claim, endorsement) = decrypt::endorse(
-                self.track_of(batch).keys(),
-                share,
-                batch,
-                rows,
-                &attempt.blobs[0],
-            )
-            .unwrap();
+            let (claim, endorsement) =
+                decrypt::endorse(self.track_of(batch).keys(), share, batch, rows, &plaintexts)
+                    .unwrap();
             attempt.claim = claim.to_bytes();
             attempt.endorsements[usize::from(server)] = endorsement;
         }
@@ -354,7 +376,9 @@ impl Play {
 
     /// Makes an attempt the input of the batch's next task, whether or not the board accepts it.
     pub fn adopt(&mut self, attempt: &Attempt) -> &mut Self {
-        let batch = self.keep(attempt).batch_mut(attempt.id.task.batch());
+        let id = attempt.id.task.batch();
+        let plaintexts = self.track_of(id).unpack(id, &attempt.blobs[0]);
+        let batch = self.keep(attempt).batch_mut(id);
         if let Task::Shuffle { step, .. } = attempt.id.task {
             batch.rows = attempt.blobs.split_last().unwrap().1.concat();
             batch.source = attempt.offer().blobs.split_last().unwrap().1.to_vec();
@@ -363,7 +387,7 @@ impl Play {
             let OfferId { task, author } = attempt.id;
             self.run_mut(task.batch()).shuffles.insert(task, (author, attempt.offer().digest()));
         } else {
-            batch.plaintexts = Some(attempt.blobs[0].clone());
+            batch.plaintexts = Some(plaintexts.unwrap_or_default());
         }
         self
     }

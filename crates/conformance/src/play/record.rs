@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use parmix_protocol::{
     Entry, Invalid, Receipt, State, Track, anonymity,
-    chain::Finality,
+    chain::{Extent, Finality},
     outcome::Declaration,
     partition,
     result::{
@@ -132,6 +132,17 @@ impl Play {
             .with(folder::ROLL, self.parties.roll.to_bytes().unwrap())
             .with(folder::RESULT, self.result().to_bytes())
             .with_board(&self.blocks, &self.finality())
+    }
+
+    /// The same with short blocks, as the answers' record has them.
+    pub fn short_files(&self) -> Files {
+        self.files_with(self.round().answers_extent())
+    }
+
+    /// The same with blocks of any extent.
+    pub fn files_with(&self, extent: Extent) -> Files {
+        let blocks = Vec::from_iter(self.blocks.iter().map(|block| block.shortened(extent)));
+        self.files().with_board(&blocks, &self.finality())
     }
 
     /// The receipt for an entry on the board.

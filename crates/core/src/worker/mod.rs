@@ -20,7 +20,7 @@ use parmix_crypto::{
 };
 use parmix_protocol::{
     AcceptedMix, Blob, Held, Mix, Offer, OfferId, Offered, Progress, Round, Source, Statement,
-    Task, concat,
+    Task, concat, plaintexts::pack,
 };
 
 use self::{one_shuffle::Gate, shuffling::Draft};
@@ -169,7 +169,7 @@ impl Honest {
         let (claim, endorsement) =
             decrypt::endorse(keys, self.key_share(progress)?, batch, &rows, &plaintexts)?;
         let tally = accepted.track().count(&plaintexts);
-        let blobs = [self.store(&plaintexts)?, self.store(&tally)?].concat();
+        let blobs = [self.store(&pack(&plaintexts))?, self.store(&tally)?].concat();
         let offer = new_offer(progress, Task::Output { batch }, blobs)?;
         Ok(Statement::Offer(Offer { claim: claim.to_bytes(), endorsement, ..offer }))
     }
@@ -178,13 +178,14 @@ impl Honest {
         let offered = mix.offer(id).ok_or(JobError::NotDue)?;
         let (input, blobs) = (self.load(mix, mix.source(id.task))?, self.read(&offered.held())?);
         let endorsement = if let Task::Output { batch } = id.task {
-            let [plaintexts, tally] = blobs.as_slice() else { return Ok(accuse(offered)) };
-            // Endorsing an output computes its claim, so that also serves as the check of it.
+            let [packed, tally] = blobs.as_slice() else { return Ok(accuse(offered)) };
             let track = accepted(progress, batch)?.track();
-            decrypt::endorse(track.keys(), self.key_share(progress)?, batch, &input, plaintexts)
+            let Some(plaintexts) = track.unpack(batch, packed) else { return Ok(accuse(offered)) };
+            // Endorsing an output computes its claim, so that also serves as the check of it.
+            decrypt::endorse(track.keys(), self.key_share(progress)?, batch, &input, &plaintexts)
                 .ok()
                 .filter(|(claim, _)| claim.to_bytes() == offered.offer().claim)
-                .filter(|_| track.count(plaintexts) == *tally)
+                .filter(|_| track.count(&plaintexts) == *tally)
                 .map(|(_, endorsement)| endorsement)
         } else {
             mix.check_blobs(offered, &input, &blobs).then(Vec::new)

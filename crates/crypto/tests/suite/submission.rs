@@ -1,4 +1,7 @@
-use parmix_crypto::{Error, MemberId, PublicKey, encoding, hazmat, submission};
+use parmix_crypto::{
+    Error, MemberId, PublicKey, encoding, hazmat,
+    submission::{self, Encrypted},
+};
 use proptest::prelude::*;
 
 use crate::model::{keygen::World, *};
@@ -10,10 +13,14 @@ fn start(world: &World) -> Transcript {
     world.start("parmix v3 submission", &[&MEMBER.0.to_le_bytes()])
 }
 
+fn chain(points: &[u8]) -> [u8; 32] {
+    points.rchunks(32).fold([0; 32], |link, point| hash(&[point, &link].concat()))
+}
+
 /// `ciphertext`, and the proof of a member who believes that its randomizer is `r`.
 fn with_proof(world: &World, ciphertext: &[u8], r: Scalar) -> Vec<u8> {
     let mut t = start(world);
-    t.append(&hash(ciphertext));
+    t.append(&chain(ciphertext));
     [ciphertext, &prove(t, &[G], &decode(&ciphertext[..32]), &[r])].concat()
 }
 
@@ -75,7 +82,8 @@ pub fn forgeries(world: &World) -> Vec<(&'static str, Vec<u8>, Error)> {
 /// A proof that holds if the challenge ignores the commitment.
 fn simulated(world: &World, ciphertext: &[u8]) -> Vec<u8> {
     let first = decode(ciphertext)[0];
-    let c = start(world).append(&hash(ciphertext)).append(&encode(&[G, first])).draw(b'c').scalar();
+    let c =
+        start(world).append(&chain(ciphertext)).append(&encode(&[G, first])).draw(b'c').scalar();
     [ciphertext, &encode(&[G - first * c]), Scalar::ONE.as_bytes()].concat()
 }
 
@@ -116,13 +124,31 @@ fn related_and_malformed_inputs_are_refused_with_their_reason() {
     }
 }
 
+#[test]
+fn without_its_last_points_every_forgery_is_still_refused_but_an_invalid_point_among_them() {
+    let world = World::of_width(5);
+    let shorten = |bytes: &[u8]| {
+        let (ciphertext, proof) = bytes.split_at(bytes.len() - 64);
+        [&ciphertext[..64], &chain(&ciphertext[64..]), proof].concat()
+    };
+    let check =
+        |member, short: &[u8]| Encrypted::short(1, short)?.check(ROUND, world.key(), member);
+    assert_eq!(check(MemberId(2), &shorten(&world.submission(2))), Ok(()));
+    for (name, bytes, error) in forgeries(&world).into_iter().filter(|it| it.2 != Error::Length) {
+        let expected = if name == "the top bit in the last point" { Ok(()) } else { Err(error) };
+        assert_eq!(check(MEMBER, &shorten(&bytes)), expected, "{name}");
+    }
+}
+
 /// Checks `own`, which [`MEMBER`] sent, in the middle of so many honest submissions.
 fn check_among(world: &World, honest: u32, own: &[&[u8]]) -> Result<(), Error> {
     let others = Vec::from_iter((0..honest).map(|n| (MemberId(n), world.submission(n as usize))));
     let mut all = Vec::from_iter(others.iter().map(|(member, bytes)| (*member, &bytes[..])));
     let middle = all.len() / 2;
     all.splice(middle..middle, own.iter().map(|bytes| (MEMBER, *bytes)));
-    submission::check_all(ROUND, world.key(), all)
+    let read = |(member, bytes)| Ok((member, Encrypted::whole(world.setup.width, bytes)?));
+    let all: Result<Vec<_>, Error> = all.into_iter().map(read).collect();
+    submission::check_all(ROUND, world.key(), all?)
 }
 
 #[test]

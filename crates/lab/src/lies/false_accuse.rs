@@ -2,7 +2,7 @@
 
 use parmix_core::job::{Job, JobError};
 use parmix_crypto::{BatchId, decrypt};
-use parmix_protocol::{Offer, Offered, Progress, Stage, Statement, Task};
+use parmix_protocol::{Offer, Offered, Progress, Stage, Statement, Task, plaintexts::pack};
 
 use super::{Liar, Lie, Said};
 
@@ -51,7 +51,7 @@ fn false_output(liar: &Liar, progress: &Progress, batch: BatchId) -> Result<Offe
     if liar.me.0 % 4 == 3 {
         parmix_crypto::hazmat::mark(&mut plaintexts)?;
     }
-    let blobs = vec![liar.store(&plaintexts)?, liar.store(&track.count(&plaintexts))?];
+    let blobs = vec![liar.store(&pack(&plaintexts))?, liar.store(&track.count(&plaintexts))?];
     let offer = mix.new_offer(task, blobs).ok_or(JobError::NotDue)?;
     Ok(Offer { claim: claim.to_bytes(), endorsement, ..offer })
 }

@@ -313,7 +313,9 @@ impl Watch {
         let (mix, mut outputs) = (progress.mix().unwrap(), Vec::new());
         assert_eq!(results.len(), mix.tracks().count(), "a track has no result");
         for (track, TrackResult { tally, anonymity }) in mix.tracks().zip(results) {
-            let blobs = track.layout().batch_ids().map(|batch| read(mix.output(batch).unwrap()));
+            let blobs = track.layout().batch_ids().map(|batch| {
+                track.unpack(batch, read(mix.output(batch).unwrap()).as_ref()).unwrap()
+            });
             let (form, plaintexts) = (track.form(), Vec::from_iter(blobs).concat());
             let rows = plaintexts.chunks(form.row_len());
             outputs

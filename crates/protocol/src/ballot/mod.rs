@@ -284,6 +284,17 @@ impl Form {
         (self.encode_part(&ballot).ok()? == plaintext).then_some(ballot)
     }
 
+    /// The most that a ballot takes in a [packed](crate::plaintexts) batch of this kind of track.
+    pub fn packed_len(&self, track: Track) -> usize {
+        let mut most = 0;
+        for constituency in (0..self.constituencies.len().max(1) as u16).map(ConstituencyId) {
+            let part = self.part(track, constituency);
+            // Each point adds its length and the low byte of its counter.
+            most = most.max(bytes_for(&part.questions, part.comment_bytes) + 2 * part.width());
+        }
+        most
+    }
+
     /// The number of bytes in one row of a decrypted batch.
     pub fn row_len(&self) -> usize {
         32 * self.width()
@@ -342,8 +353,12 @@ fn check_questions(questions: &[Question]) -> Result<(), FormError> {
 }
 
 fn points_for(questions: &[Question], comment_bytes: u16) -> usize {
+    bytes_for(questions, comment_bytes).div_ceil(BYTES_PER_POINT)
+}
+
+fn bytes_for(questions: &[Question], comment_bytes: u16) -> usize {
     let bits = 1 + questions.iter().map(Question::bits).sum::<usize>();
-    (bits.div_ceil(8) + usize::from(comment_bytes)).div_ceil(BYTES_PER_POINT)
+    bits.div_ceil(8) + usize::from(comment_bytes)
 }
 
 impl Question {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parmix_crypto::Digest;
 
-use super::{ChainError, Tree};
+use super::{ChainError, Extent, Tree};
 
 /// The most that a block's entries may take, each counted with [`ENTRY_OVERHEAD`].
 pub const MAX_BLOCK_BYTES: usize = 1 << 20;
@@ -60,6 +60,7 @@ pub struct Block {
     header: Header,
     digest: Digest,
     entries: Vec<Bytes>,
+    extent: Extent,
 }
 
 impl Block {
@@ -69,23 +70,41 @@ impl Block {
     /// A block whose view is its height. It decodes again only if [`Block::check_size`] passes.
     pub fn new(height: u64, parent: Digest, time_ms: u64, entries: Vec<Bytes>) -> Self {
         let count = u32::try_from(entries.len()).unwrap_or(u32::MAX);
-        let root = Tree::new(&entries).root();
+        let root = Tree::new(&entries, Extent::Whole).root();
         let header = Header { height, view: height, parent, time_ms, count, root };
-        Self { header, digest: header.digest(), entries }
+        Self { header, digest: header.digest(), entries, extent: Extent::Whole }
     }
 
     /// The same block, proposed in `view`.
     pub fn in_view(self, view: u64) -> Self {
         let header = Header { view, ..self.header };
-        Self { header, digest: header.digest(), entries: self.entries }
+        Self { header, digest: header.digest(), ..self }
     }
 
-    /// Decodes exactly one block. Its entries share the memory of `bytes`.
+    /// The copy of this whole block that has `extent`.
+    pub fn shortened(&self, extent: Extent) -> Self {
+        debug_assert_eq!(self.extent, Extent::Whole);
+        let entries = self.entries.iter().map(|entry| extent.shorten(entry)).collect();
+        Self { entries, extent, ..*self }
+    }
+
+    /// Decodes exactly one whole block. Its entries share the memory of `bytes`.
     pub fn from_bytes(bytes: &Bytes) -> Result<Self, ChainError> {
+        Self::with_extent(bytes, Extent::Whole)
+    }
+
+    /// The same for a copy that has `extent`.
+    pub fn with_extent(bytes: &Bytes, extent: Extent) -> Result<Self, ChainError> {
         let mut rest = bytes.as_ref();
-        let block =
-            Self::decode(&mut rest, |rest, len| Some(bytes.slice_ref(rest.split_off(..len)?)))?;
+        let block = Self::decode(&mut rest, extent, |rest, len| {
+            Some(bytes.slice_ref(rest.split_off(..len)?))
+        })?;
         if rest.is_empty() { Ok(block) } else { Err(ChainError::Malformed) }
+    }
+
+    /// How much of each submission it holds.
+    pub fn extent(&self) -> Extent {
+        self.extent
     }
 
     /// The header.
@@ -105,7 +124,7 @@ impl Block {
 
     /// Hashes the entries again, to give their paths.
     pub fn tree(&self) -> Tree {
-        Tree::new(&self.entries)
+        Tree::new(&self.entries, self.extent)
     }
 
     /// The length of the block's encoding.
@@ -119,8 +138,17 @@ impl Block {
         self.entries.iter().try_for_each(|entry| room.take(entry.len()))
     }
 
+    pub(super) fn read(reader: &mut impl Read, extent: Extent) -> Result<Self, ChainError> {
+        Self::decode(reader, extent, |reader, len| {
+            let mut entry = vec![0; len];
+            reader.read_exact(&mut entry).ok()?;
+            Some(entry.into())
+        })
+    }
+
     fn decode<R: Read>(
         reader: &mut R,
+        extent: Extent,
         read_entry: impl Fn(&mut R, usize) -> Option<Bytes>,
     ) -> Result<Self, ChainError> {
         let header = Header::deserialize_reader(reader).map_err(|_| ChainError::Malformed)?;
@@ -131,10 +159,11 @@ impl Block {
             room.take(len)?;
             entries.push(read_entry(reader, len).ok_or(ChainError::Malformed)?);
         }
-        if Tree::new(&entries).root() != header.root {
+        let fits = entries.iter().all(|entry| extent.fits(entry));
+        if !fits || Tree::new(&entries, extent).root() != header.root {
             return Err(ChainError::WrongEntries);
         }
-        Ok(Self { header, digest: header.digest(), entries })
+        Ok(Self { header, digest: header.digest(), entries, extent })
     }
 }
 
@@ -164,11 +193,7 @@ impl BorshSerialize for Block {
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Self::decode(reader, |reader, len| {
-            let mut entry = vec![0; len];
-            reader.read_exact(&mut entry).ok()?;
-            Some(entry.into())
-        })
-        .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        Self::read(reader, Extent::Whole)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }

@@ -1,13 +1,15 @@
 //! The board's blocks, and the proofs that a block is final and that an entry is in it.
 //!
-//! Entries are opaque here. Nothing in this module depends on the consensus engine, so that
-//! a receipt can be checked from the specification alone.
+//! Entries are opaque here, but for the shape of a submission: see [`Extent`]. Nothing in this module depends on
+//! the consensus engine, so that a receipt can be checked from the specification alone.
 
 mod block;
 mod certificate;
 mod committee;
 mod fork;
+mod page;
 mod proposal;
+mod short;
 mod tree;
 
 #[cfg(test)]
@@ -19,7 +21,9 @@ pub use block::{
 pub use certificate::{Certificate, Finality, Inclusion};
 pub use committee::{Committee, NodeId, overlap_for, quorum_for};
 pub use fork::{FinalHeader, Fork};
+pub use page::read_page;
 pub use proposal::{Proposal, Verdict, Work};
+pub use short::Extent;
 pub use tree::Tree;
 
 /// Why a block or a proof about the board was refused.

@@ -10,8 +10,12 @@ use blake3::{
 };
 use parmix_crypto::Digest;
 
+use super::{Extent, short::Cut};
+
 // Leaves and branches are hashed as by `Digest::tagged`, but each tag is hashed only once.
 static LEAF: LazyLock<ContextKey> = LazyLock::new(|| hash_derive_key_context("parmix v3 leaf"));
+static SUBMISSION_LEAF: LazyLock<ContextKey> =
+    LazyLock::new(|| hash_derive_key_context("parmix v3 submission leaf"));
 static BRANCH: LazyLock<ContextKey> = LazyLock::new(|| hash_derive_key_context("parmix v3 branch"));
 
 /// Every level of one block's tree, from which any entry's path can be read.
@@ -23,9 +27,9 @@ pub struct Tree {
 
 impl Tree {
     /// Hashes `entries`.
-    pub fn new(entries: &[impl AsRef<[u8]>]) -> Self {
+    pub(super) fn new(entries: &[impl AsRef<[u8]>], extent: Extent) -> Self {
         let mut levels = Vec::new();
-        let mut level: Vec<_> = entries.iter().map(|entry| leaf(entry.as_ref())).collect();
+        let mut level: Vec<_> = entries.iter().map(|entry| leaf(entry.as_ref(), extent)).collect();
         while level.len() > 1 {
             let (pairs, left_over) = level.as_chunks();
             let parents = pairs.iter().map(|[left, right]| branch(left, right));
@@ -64,7 +68,7 @@ pub(super) fn root_of_path(
         return None;
     }
     let mut siblings = path.iter();
-    let mut digest = leaf(entry);
+    let mut digest = leaf(entry, Extent::Whole);
     while count > 1 {
         if index % 2 == 1 {
             digest = branch(siblings.next()?, &digest);
@@ -77,8 +81,12 @@ pub(super) fn root_of_path(
     siblings.next().is_none().then_some(digest)
 }
 
-fn leaf(entry: &[u8]) -> Digest {
-    Digest(Hasher::new_from_context_key(&LEAF).update(entry).finalize().into())
+fn leaf(entry: &[u8], extent: Extent) -> Digest {
+    let Some(cut) = Cut::of(entry) else {
+        return Digest(Hasher::new_from_context_key(&LEAF).update(entry).finalize().into());
+    };
+    let mut hasher = Hasher::new_from_context_key(&SUBMISSION_LEAF);
+    Digest(hasher.update(cut.head).update(&cut.digest(extent).0).update(cut.tail).finalize().into())
 }
 
 fn branch(left: &Digest, right: &Digest) -> Digest {

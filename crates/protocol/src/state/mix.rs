@@ -28,7 +28,7 @@ pub use self::{attempt::Attempt, confirming::ToConfirm, remixing::Remixed, track
 use super::Offered;
 use crate::{
     Blob, Held, Invalid, Offer, OfferId, Round, Source, Task, concat, partition::TrackPlan,
-    tally::Tally,
+    plaintexts, tally::Tally,
 };
 
 /// Every offer since the coin, and which were accepted.
@@ -171,7 +171,7 @@ impl Mix {
         self.attempts().flat_map(Attempt::accepted_offers)
     }
 
-    /// A batch's plaintext points, once its output is accepted.
+    /// A batch's [packed](plaintexts) plaintexts, once its output is accepted.
     pub fn output(&self, batch: BatchId) -> Option<Blob> {
         self.accepted_offer(Task::Output { batch })?.offer().blobs.first().copied()
     }
@@ -181,7 +181,7 @@ impl Mix {
         self.accepted_offer(Task::Output { batch })?.held_at(1)
     }
 
-    /// Each batch whose output is accepted, with its plaintext points, in order.
+    /// Each batch whose output is accepted, with its packed plaintexts, in order.
     pub fn outputs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
         self.batch_ids().filter_map(|batch| Some((batch, self.output(batch)?)))
     }
@@ -273,7 +273,7 @@ impl Mix {
         Ok(())
     }
 
-    /// The length of each blob in an offer for a task of this round. A tally may be shorter.
+    /// The length of each blob in an offer for a task of this round. Those of an output may be shorter.
     pub fn blob_lens(&self, task: Task) -> Vec<usize> {
         let track = self.track_of(task.batch());
         let (layout, width, row_len) = (track.layout(), track.width(), track.ciphertext_len());
@@ -286,7 +286,7 @@ impl Mix {
             Task::Shuffle { .. } => vec![rows * row_len, shuffle::proof_len(rows, width)],
             Task::Share { .. } => vec![decrypt::share_len(rows, width)],
             Task::Output { .. } => {
-                vec![rows * 32 * width, Tally::limit(track.form(), rows)]
+                vec![plaintexts::limit(rows * width), Tally::limit(track.form(), rows)]
             }
         }
     }
@@ -310,7 +310,7 @@ impl Mix {
                 decrypt::verify_share(keys, author, batch, input, last).is_ok()
             }
             Task::Output { batch } => {
-                let plaintexts = concat(parts);
+                let Some(plaintexts) = track.unpack(batch, &concat(parts)) else { return false };
                 Claim::of(keys, batch, input, &plaintexts)
                     .is_ok_and(|claim| claim.to_bytes() == offered.offer().claim)
                     && track.count(&plaintexts) == *last

@@ -26,7 +26,7 @@ pub use progress::{Ending, Progress, Seal, Stage};
 
 use crate::{
     BadBlock, Change, Entry, Invalid, Place, Reason, Round, Submission,
-    chain::Block,
+    chain::{Block, Extent},
     store::{InputStore, MemoryInputs},
 };
 
@@ -61,7 +61,7 @@ impl State {
     }
 
     /// Makes this the state of a reader who wants only the answers. With comments apart, its round ends
-    /// with the block that publishes them: see [`Progress::answers`].
+    /// with the block that publishes them: see [`Progress::answers`]. It takes blocks of its [`extent`](Self::extent).
     #[must_use]
     pub fn answers_only(self) -> Self {
         Self { answers_only: true, ..self }
@@ -74,6 +74,11 @@ impl State {
         Self { record_from: height, ..self }
     }
 
+    /// How much of each submission its reader needs.
+    pub fn extent(&self) -> Extent {
+        if self.answers_only { self.progress.round().answers_extent() } else { Extent::Whole }
+    }
+
     /// Whether its reader wants only the answers, and they are yet to be published.
     pub fn awaits_answers(&self) -> bool {
         self.answers_only && self.record_end().is_none()
@@ -81,15 +86,19 @@ impl State {
 
     /// The last block of the record that this reader wants, once it has been applied.
     pub fn record_end(&self) -> Option<u64> {
+        if self.answers_only && self.progress.answers().is_some() {
+            // It has passed over those answers. The round's own ending would need the comments.
+            return None;
+        }
         let may_go_on = self.progress.ending() == Some(&Ending::Published);
         self.progress.end_height().filter(|&end| end >= self.record_from || !may_go_on)
     }
 
-    /// Ends the round here if the last block applied is the one that published the answers.
+    /// For a reader who wants only the answers, ends the round where they were last published, or where it was
+    /// aborted. Nothing of the comments' mix is then left in it.
     pub fn end_with_answers(&mut self) {
-        let answers = self.progress.answers().filter(|it| it.end_height() == Some(self.height));
-        if let Some(answers) = answers.filter(|_| self.progress.ending().is_none()) {
-            self.progress = Progress::clone(answers);
+        if let Some(answers) = self.progress.record_of_answers().filter(|_| self.answers_only) {
+            self.progress = answers;
         }
     }
 
@@ -138,7 +147,11 @@ impl State {
         let Draft { next, tip, progress, added, .. } = draft;
         self.inputs.0.append(&added.in_order)?;
         (self.height, self.tip, self.progress) = (next.height, tip, progress);
-        if self.answers_only && self.height >= self.record_from {
+        // Without the comments' ciphertexts, nobody can check their mix.
+        self.answers_only |= block.extent() != Extent::Whole;
+        let has_new_answers =
+            self.progress.answers().is_some_and(|it| it.end_height() == Some(self.height));
+        if (has_new_answers && self.height >= self.record_from) || self.record_end().is_some() {
             self.end_with_answers();
         }
         Ok(entries)
@@ -196,7 +209,8 @@ impl Draft<'_> {
                     why,
                 })
             };
-            let entry = Entry::parse(&round, bytes.clone()).map_err(|why| bad(None, why))?;
+            let entry = Entry::parse_in(&round, block.extent(), bytes.clone())
+                .map_err(|why| bad(None, why))?;
             self.apply(&entry).map_err(|why| match (why, &entry) {
                 (Invalid::Store(error), _) => BadBlock::Store(error),
                 (why, Entry::Statement(signed)) => bad(Some(signed.server), why),

@@ -13,6 +13,7 @@ use super::{Blamed, Credentials, Keygen, Mix, Offered, Place};
 use crate::{
     BadExtension, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round, Signed,
     SignedChange, Statement, Submission,
+    ballot::Comments,
     constituency::Turnout,
     manifest::Times,
     partition::{self, TrackPlan},
@@ -251,7 +252,7 @@ impl Progress {
         if self.ending.is_some() { Some(self) } else { self.reopened.as_deref() }
     }
 
-    /// With comments apart, the round as it stood when the answers were last published ahead of the comments.
+    /// With comments apart, the round as it stood when the answers were last published.
     ///
     /// It looks like a round that ended there, so it has a result and a record of its own. Both are final,
     /// whatever becomes of the comments, since no abort is valid any more.
@@ -367,9 +368,21 @@ impl Progress {
         self.keygen.advance(&self.round, self.passed_ms);
         self.ending = self.reached_ending().map(|ending| (ending, at.height));
         if !had_answers && self.mix.as_ref().is_some_and(Mix::answers_are_published) {
-            self.answers = self.ending.is_none().then(|| Arc::new(self.answers_alone(at)));
+            let is_apart = self.round.manifest().form.comments == Comments::Apart;
+            self.answers = is_apart.then(|| Arc::new(self.answers_alone(at)));
         }
         Ok(())
+    }
+
+    /// The round as the answers' record has it, once they are published or it is aborted.
+    pub(super) fn record_of_answers(&self) -> Option<Self> {
+        if self.stage() == Stage::Aborted {
+            return Some(Self {
+                mix: self.mix.as_ref().map(Mix::without_comments),
+                ..self.clone()
+            });
+        }
+        self.answers.as_deref().cloned()
     }
 
     /// The round as if it had no comments, and ended here.

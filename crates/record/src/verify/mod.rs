@@ -19,7 +19,7 @@ pub use helper::{Helper, NoInputs, Share};
 pub use incremental::{Answers, Verifier};
 use parmix_crypto::{BatchId, Digest, MemberId, RoundId};
 use parmix_protocol::{
-    Blob, Receipt, ReceiptError, Roll, Round, Stage, State, Track, chain::Block,
+    Blob, Receipt, ReceiptError, Roll, Round, Stage, State, Submission, Track, chain::Block,
     result::RoundResult,
 };
 pub use result::{check_result_file, check_served_result};
@@ -148,8 +148,11 @@ impl Verified {
 impl Mixed {
     /// Finds the submission of `receipt` on a board. That it was counted follows once the board is verified.
     pub fn find(state: &State, receipt: &Receipt) -> Result<Self, NotMixed> {
-        let submission = receipt.submission(state.progress().round())?;
-        let found = state.inputs().find(&submission).map_err(Error::from)?;
+        let (round, extent) = (state.progress().round(), state.extent());
+        let submission = receipt.submission(round)?;
+        let recorded = Submission::parse_in(round, extent, extent.shorten(submission.bytes()));
+        let recorded = recorded.map_err(|_| ReceiptError::Malformed)?;
+        let found = state.inputs().find(&recorded).map_err(Error::from)?;
         let (input, _) = found.ok_or(NotMixed::Dropped)?;
         let progress = state.progress();
         let mix = progress.mix().filter(|_| progress.stage() == Stage::Published);

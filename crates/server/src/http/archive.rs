@@ -15,7 +15,10 @@ use futures::{
     Stream, StreamExt,
     stream::{self, BoxStream},
 };
-use parmix_protocol::{Held, Roll, chain::Finality};
+use parmix_protocol::{
+    Held, Roll,
+    chain::{Extent, Finality},
+};
 use parmix_record::{
     folder::{BOARD, MANIFEST, RESULT, ROLL, blob_name},
     log::LogWriter,
@@ -162,7 +165,7 @@ impl BoardLog {
     fn content(&self, node: Arc<Node>) -> impl Stream<Item = io::Result<Bytes>> + use<> {
         let Self { end_height, finality, .. } = self.clone();
         try_stream! {
-            let mut log = LogWriter::new(Vec::new())?;
+            let mut log = LogWriter::new(Vec::new(), Extent::Whole)?;
             for height in 1..=end_height {
                 let found = node.board.finalized(height).await;
                 log.push(&found.ok_or(io::ErrorKind::NotFound)?.0)?;

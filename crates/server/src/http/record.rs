@@ -17,7 +17,9 @@ use parmix_core::{
     peers::may_fetch_for_public,
 };
 use parmix_crypto::Digest;
-use parmix_protocol::{Held, Roll, Round, Task, manifest::Manifest, result::RoundResult};
+use parmix_protocol::{
+    Held, Roll, Round, Task, chain::Extent, manifest::Manifest, result::RoundResult,
+};
 use serde::Deserialize;
 use tokio::task::spawn_blocking;
 
@@ -191,11 +193,16 @@ pub(super) fn unrefuted<'a>(
 #[derive(Deserialize)]
 pub(super) struct Page {
     from: u64,
+    #[serde(default)]
+    short: bool,
 }
 
 /// A few MB of blocks, each with its finality, up to the record's end at most.
 #[utoipa::path(get, path = "/v1/blocks", tag = "record",
-    params(("from" = u64, Query, description = "The first height.")),
+    params(
+        ("from" = u64, Query, description = "The first height."),
+        ("short" = Option<bool>, Query, description = "With comments apart, leave them out."),
+    ),
     responses(
         (status = OK, content_type = "application/octet-stream", body = Binary),
         Unavailable,
@@ -213,6 +220,7 @@ pub(super) async fn blocks(
     }
     let snapshot = node.ledger.snapshot();
     let last = snapshot.progress.end_height().unwrap_or(snapshot.height);
+    let extent = if page.short { node.round().answers_extent() } else { Extent::Whole };
     let (mut blocks, mut len) = (Vec::new(), 0);
     for height in (page.from.max(1)..=last).take(PAGE_BLOCKS) {
         let (block, finality) = node.board.finalized(height).await.ok_or(BUSY)?;
@@ -221,6 +229,7 @@ pub(super) async fn blocks(
             let cost = block.encoded_len().max(LEAST_BLOCK_BYTES);
             api.record.pages.admit(cost as u64, PAGES_RATE).await;
         }
+        let block = block.shortened(extent);
         len += block.encoded_len();
         blocks.push((block, finality));
         if len >= PAGE_BYTES {

@@ -358,8 +358,10 @@ fn write_comments(
     let mut writer = comments::Writer::new(tempfile::tempfile_in(scratch)?, moderation);
     let mix = progress.mix().ok_or(io::ErrorKind::NotFound)?;
     for (batch, blob) in mix.outputs().filter(|it| mix.track_of(it.0).form().comment_bytes > 0) {
-        let plaintexts = node.files.read(blob).ok_or(io::ErrorKind::NotFound)?;
-        writer.add_batch(mix.track_of(batch).form(), &plaintexts)?;
+        let packed = node.files.read(blob).ok_or(io::ErrorKind::NotFound)?;
+        let track = mix.track_of(batch);
+        let plaintexts = track.unpack(batch, &packed).ok_or(io::ErrorKind::InvalidData)?;
+        writer.add_batch(track.form(), &plaintexts)?;
     }
     writer.finish()
 }

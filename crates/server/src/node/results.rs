@@ -123,9 +123,9 @@ impl Results {
         let Some(ended) = progress.ended().cloned().map(Arc::new) else { return Ok(None) };
         if !self.published.is_of(&ended) {
             let result = self.add_up(&ended, at_seal).await?;
-            if ended.answers().is_none() && self.answers.get().is_some() {
-                // The answers were mixed again after the comments, so their own record is out of date.
-                self.answers.set(self.add_up(&ended, at_seal).await?);
+            if let Some(answers) = ended.answers().filter(|it| !self.answers.is_of(it)) {
+                // The answers were mixed again, and that has ended the round.
+                self.answers.set(self.add_up(answers, at_seal).await?);
             }
             if self.published.get().is_some() {
                 self.mirror.begin_again();

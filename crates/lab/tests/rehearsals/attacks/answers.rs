@@ -61,4 +61,9 @@ fn the_answers_are_served_fetched_and_verified_while_the_comments_are_stalled() 
     nodes.until_status(0, |status| status.mirror == Mirror::Verified);
     let blobs = |record: &str| fs::read_dir(nodes.path(record).join("blobs")).unwrap().count();
     assert!(blobs("later") == blobs("answers") && blobs("answers") < blobs("whole"));
+    let log = |record: &str| fs::read(nodes.path(record).join("board.log")).unwrap();
+    assert!(
+        log("answers").starts_with(b"parmix v3 short")
+            && log("whole").starts_with(b"parmix v3 board")
+    );
 }

@@ -55,7 +55,11 @@ impl World {
         let batch_bytes = BYTES_A_SECOND * links.batch_ms / 1000;
         let mix = self.board.progress.as_ref().and_then(|it| it.mix()).unwrap();
         let lens = mix.blob_lens(held.task);
+        let is_first_blob =
+            |it: &parmix_protocol::Offered| it.offer().blobs.first() == Some(&held.blob);
         match held.task {
+            // Plaintexts have no fixed length.
+            Task::Output { .. } if mix.offers_for(held.task).any(is_first_blob) => batch_bytes,
             _ if held.blob.len != lens[0] as u64 => PROOF_BYTES,
             Task::Shuffle { .. } => batch_bytes / (lens.len() as u64 - 1),
             _ => batch_bytes,

@@ -47,10 +47,10 @@ impl Mix {
     fn shape(&self, author: ServerId, offer: &Offer) -> Option<Offered> {
         let mut expected: Vec<_> =
             self.blob_lens(offer.task).iter().map(|&len| len as u64).collect();
-        if let (Task::Output { .. }, [_, limit], [_, tally]) =
-            (offer.task, expected.as_mut_slice(), offer.blobs.as_slice())
-        {
-            *limit = tally.len.min(*limit);
+        if matches!(offer.task, Task::Output { .. }) {
+            for (limit, blob) in expected.iter_mut().zip(&offer.blobs) {
+                *limit = blob.len.min(*limit);
+            }
         }
         if !offer.blobs.iter().map(|blob| blob.len).eq(expected) {
             return None;

@@ -13,6 +13,7 @@ use crate::{
     constituency::ConstituencyId,
     layout::Layout,
     partition::TrackPlan,
+    plaintexts,
     store::{InputStore, StoreError},
     tally::Tally,
 };
@@ -173,6 +174,11 @@ impl MixTrack {
     /// The bytes in one of its ciphertexts.
     pub fn ciphertext_len(&self) -> usize {
         ciphertext_len(self.width())
+    }
+
+    /// The plaintext points in the first blob of a batch's output, unless it is malformed.
+    pub fn unpack(&self, batch: BatchId, blob: &[u8]) -> Option<Vec<u8>> {
+        plaintexts::unpack(blob, self.layout().size(batch) * self.width())
     }
 
     /// The bytes that an output with these plaintexts must give as its tally.
