@@ -76,6 +76,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 
 - [credentials](credentials.md): a link of 72 characters, for 2.4 million members
 - [changing-the-roll](changing-the-roll.md): lost letters, late members, two issuers and codes to type
+- [declaring-the-outcome](declaring-the-outcome.md): majorities, seats and ties by rules in the manifest; the report; a new kind of question does not compile
+- [the-embargo](the-embargo.md): one more deadline on the board, and when a secret may then be destroyed
+- [paper-beside-online](paper-beside-online.md): a mark that voids a code, why it has a limit, and totals that the record cannot prove
 - [client-failover](client-failover.md): when to believe a server, and when to ask the next
 - [web-pages](web-pages.md): one committed file for each page
 - [the-page-on-the-network](the-page-on-the-network.md): two connections a member, and retries that do not deepen an overload

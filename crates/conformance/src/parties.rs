@@ -11,7 +11,7 @@ use parmix_protocol::{
     chain::{Certificate, Finality, Header, NodeId},
     constituency::Constituency,
     manifest::{IssuerInfo, Issuing, Manifest, NodeInfo, Times, VERSION},
-    outcome::Rule,
+    outcome::{Base, Comparison, Decides, Fraction, Motion, Rule, Turnout},
     text::Text,
 };
 use rayon::prelude::*;
@@ -50,6 +50,7 @@ pub struct Plan {
     pub paper: u32,
     /// The rules of the three questions.
     pub rules: [Option<Rule>; 3],
+    pub local_rule: Option<Rule>,
     /// Whether the form has questions, or only a comment.
     pub questions: bool,
     /// Whether the manifest has two languages, descriptions and a help contact.
@@ -90,6 +91,7 @@ impl Plan {
         reveal_ms: 0,
         paper: 0,
         rules: [None; 3],
+        local_rule: None,
         questions: true,
         translated: false,
         comment_bytes: 140,
@@ -134,6 +136,22 @@ impl Plan {
     /// As [`Plan::SMALL`], with an embargo that ends before the latest cutoff.
     pub const EMBARGOED: Self = Self { reveal_ms: TIMES.cutoff_ms + 50_000, ..Self::SMALL };
 
+    /// As [`Plan::REGIONS`], with paper and a rule for every question. A local one needs three quarters of its members.
+    pub const MEETING: Self = {
+        const fn rule(decides: Decides, least_turnout: Option<Turnout>) -> Option<Rule> {
+            Some(Rule { decides, least_turnout })
+        }
+        let half = Fraction { numerator: 1, denominator: 2 };
+        let motion = Motion { needs: Comparison::MoreThan, share: half, of: Base::Votes };
+        let quorum = Turnout::Share(Fraction { numerator: 3, denominator: 4 });
+        let rules = [
+            rule(Decides::Motion(motion), None),
+            rule(Decides::Seats(3), None),
+            rule(Decides::Seats(2), None),
+        ];
+        Self { paper: 2, rules, local_rule: rule(Decides::Seats(2), Some(quorum)), ..Self::REGIONS }
+    };
+
     /// The default board: nine servers and two witnesses, T = 3.
     pub const fn nine(inputs: u32) -> Self {
         let small = Self { assumed_known: 0, min_inputs: 1, inputs, ..Self::SMALL };
@@ -155,6 +173,7 @@ impl Plan {
         questions.retain(|_| self.questions);
         let constituency = |(number, region): (u32, &Region)| {
             let local = question("Choose any", region.options, Kind::UpTo { max: region.options });
+            let local = Question { rule: self.local_rule, ..local };
             Constituency {
                 name: format!("Region {number}").into(),
                 members: region.members,

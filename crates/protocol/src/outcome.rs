@@ -11,6 +11,7 @@ pub use crate::ballot::rule::{
 };
 use crate::{
     ballot::{Kind, Question},
+    constituency::ConstituencyId,
     tally::{QuestionTally, Tally},
 };
 
@@ -19,7 +20,7 @@ use crate::{
 pub struct Declaration {
     /// The constituency whose local question it is. A common question has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub constituency: Option<u16>,
+    pub constituency: Option<ConstituencyId>,
     /// The question's position among the common questions, or among that constituency's.
     pub question: usize,
     /// The members who were entitled to answer it.
@@ -69,33 +70,43 @@ pub struct Majority {
 impl Declaration {
     /// The declarations of those `questions` that have a rule. `tally` counts all who answered them.
     pub fn all(
-        constituency: Option<u16>,
+        constituency: Option<ConstituencyId>,
         questions: &[Question],
         tally: &Tally,
         electorate: u64,
     ) -> Vec<Self> {
         let turnout = tally.ballots + tally.spoiled;
         let mut declarations = Vec::new();
-        for (number, (question, counted)) in questions.iter().zip(&tally.questions).enumerate() {
-            let Some(rule) = question.rule else { continue };
-            let needed = rule.least_turnout.map_or(0, |least| least.needed(electorate));
-            let finding = match (rule.decides, question.kind) {
-                _ if turnout < needed => Finding::Inquorate { needed },
-                (Decides::Motion(motion), _) => decide(motion, counted, tally.ballots, electorate),
-                (Decides::Seats(seats), Kind::One | Kind::UpTo { .. }) => {
-                    elect(seats.into(), &counted.counts)
-                }
-                (Decides::Seats(_), Kind::Ranked { .. }) => Finding::Transferable,
-            };
-            declarations.push(Self {
-                constituency,
-                question: number,
-                electorate,
-                turnout,
-                finding,
-            });
+        for (question, (asked, counted)) in questions.iter().zip(&tally.questions).enumerate() {
+            if let Some(finding) = Finding::of(asked, counted, tally.ballots, turnout, electorate) {
+                declarations.push(Self { constituency, question, electorate, turnout, finding });
+            }
         }
         declarations
+    }
+}
+
+impl Finding {
+    /// What a question's rule makes of its counts, if it has a rule. `turnout` is `ballots` with the spoiled ones.
+    pub fn of(
+        question: &Question,
+        counted: &QuestionTally,
+        ballots: u64,
+        turnout: u64,
+        electorate: u64,
+    ) -> Option<Self> {
+        let rule = question.rule?;
+        let needed = rule.least_turnout.map_or(0, |least| least.needed(electorate));
+        if turnout < needed {
+            return Some(Self::Inquorate { needed });
+        }
+        Some(match (rule.decides, question.kind) {
+            (Decides::Motion(motion), _) => decide(motion, counted, ballots, electorate),
+            (Decides::Seats(seats), Kind::One | Kind::UpTo { .. }) => {
+                elect(seats.into(), &counted.counts)
+            }
+            (Decides::Seats(_), Kind::Ranked { .. }) => Self::Transferable,
+        })
     }
 }
 

@@ -11,6 +11,7 @@ use crate::{
     Task, Track,
     anonymity::{self, Scenario},
     constituency::ConstituencyId,
+    manifest::Manifest,
     outcome::Declaration,
     partition::is_short,
     tally::Tally,
@@ -232,12 +233,11 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// What each question that has a rule has decided.
-    fn declarations(&self, progress: &Progress) -> Vec<Declaration> {
-        let Self::Published { tally, .. } = self else { return Vec::new() };
-        let questions = &progress.round().manifest().form.questions;
-        let entitled = progress.credentials().electorate().entitled;
-        Declaration::all(None, questions, tally, entitled.into())
+    /// The counts of the common questions, or else of a constituency's own. What was aborted has none.
+    pub fn tally_of(&self, constituency: Option<ConstituencyId>) -> Option<&Tally> {
+        let Self::Published { tally, by_track, .. } = self else { return None };
+        let Some(id) = constituency else { return Some(tally) };
+        by_track.iter().find(|it| it.track == Track::Local && it.constituencies == [id])?.tally()
     }
 
     /// A copy whose size does not grow with the turnout.
@@ -410,17 +410,45 @@ impl RoundResult {
             _ => return Ok(None),
         };
         let (round, inputs) = (progress.round().id(), progress.inputs());
-        Ok(Some(Self {
+        let result = Self {
             round,
             inputs,
-            declarations: outcome.declarations(progress),
+            declarations: Vec::new(),
             constituencies: ConstituencyReport::all(progress),
             outcome,
             blamed: Blame::all(progress.blamed()),
             extensions: progress.extensions().iter().map(Extended::from).collect(),
             changes: progress.credentials().changes(),
             remixes: RemixReport::all(progress),
-        }))
+        };
+        Ok(Some(result.declared(progress.round().manifest())))
+    }
+
+    /// This result, with the declarations that follow from the rest of it.
+    #[must_use]
+    pub fn declared(self, manifest: &Manifest) -> Self {
+        let mut declarations = Vec::new();
+        for (constituency, entitled) in self.electorates(manifest) {
+            if let Some(tally) = self.outcome.tally_of(constituency) {
+                let questions = manifest.form.questions_of(constituency);
+                declarations.extend(Declaration::all(
+                    constituency,
+                    questions,
+                    tally,
+                    entitled.into(),
+                ));
+            }
+        }
+        Self { declarations, ..self }
+    }
+
+    /// How many were entitled to answer the common questions, and then each constituency's own.
+    pub fn electorates(&self, manifest: &Manifest) -> Vec<(Option<ConstituencyId>, u32)> {
+        let mut all = vec![(None, electorate(manifest.members, self.changes.as_ref()))];
+        for (id, report) in (0..).zip(&self.constituencies) {
+            all.push((Some(ConstituencyId(id)), report.electorate));
+        }
+        all
     }
 
     /// The file's bytes. They are not indented: a ranked question can list a million rankings.

@@ -181,7 +181,8 @@ impl QuestionTally {
         }
     }
 
-    fn merge(&mut self, other: Self) {
+    /// Adds the counts of other ballots.
+    pub fn merge(&mut self, other: Self) {
         self.blank += other.blank;
         for (count, more) in self.counts.iter_mut().zip(other.counts) {
             *count += more;

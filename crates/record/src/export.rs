@@ -1,22 +1,62 @@
 //! A result in the formats that spreadsheets and counting programs read.
 
-use parmix_protocol::{ballot::Form, tally::Tally};
+use parmix_protocol::{
+    Track,
+    ballot::{Form, Question},
+    constituency::ConstituencyId,
+    result::{RoundResult, TrackReport},
+    tally::Tally,
+};
 
 /// The first line of a file of [`comment_csv`] lines.
 pub const COMMENTS_HEADING: &str = "comment\r\n";
 
 /// A line for each option, and one without an option for each question's blank answers.
 /// For a ranked question the counts are first preferences.
-pub fn counts_csv(form: &Form, tally: &Tally) -> String {
-    let mut csv = String::from("question,title,option,text,count\r\n");
-    for (number, (question, tally)) in (1..).zip(form.questions.iter().zip(&tally.questions)) {
-        let title = cell(&question.title);
-        for (option, (text, count)) in (1..).zip(question.options.iter().zip(&tally.counts)) {
-            csv += &format!("{number},{title},{option},{},{count}\r\n", cell(&text.title));
-        }
-        csv += &format!("{number},{title},,\"(blank)\",{}\r\n", tally.blank);
+///
+/// With constituencies there are two more columns. `scope` is `all`, `region` for a region's part of a common
+/// question, or `local`; and `constituencies` names the region.
+pub fn counts_csv(form: &Form, tally: &Tally, by_track: &[TrackReport]) -> String {
+    let (heading, scope) =
+        if by_track.is_empty() { ("", "") } else { (",scope,constituencies", ",all,") };
+    let mut csv = format!("question,title,option,text,count{heading}\r\n");
+    write_counts(&mut csv, &form.questions, tally, scope);
+    for track in by_track {
+        let (scope, local) = match track.track {
+            Track::Local => ("local", track.constituencies.first().copied()),
+            _ if form.by_constituency => ("region", None),
+            _ => continue,
+        };
+        let Some(tally) = track.tally() else { continue };
+        let listed =
+            track.constituencies.iter().filter_map(|id| form.constituencies.get(id.index()));
+        let names = cell(&Vec::from_iter(listed.map(|it| &*it.name)).join(" + "));
+        write_counts(&mut csv, form.questions_of(local), tally, &format!(",{scope},{names}"));
     }
     csv
+}
+
+fn write_counts(csv: &mut String, questions: &[Question], tally: &Tally, more_cells: &str) {
+    for (number, (question, tally)) in (1..).zip(questions.iter().zip(&tally.questions)) {
+        let title = cell(&question.title);
+        for (option, (text, count)) in (1..).zip(question.options.iter().zip(&tally.counts)) {
+            *csv +=
+                &format!("{number},{title},{option},{},{count}{more_cells}\r\n", cell(&text.title));
+        }
+        *csv += &format!("{number},{title},,\"(blank)\",{}{more_cells}\r\n", tally.blank);
+    }
+}
+
+/// [`blt`] for a common question of a result, or for a local one.
+pub fn blt_of(
+    form: &Form,
+    result: &RoundResult,
+    constituency: Option<ConstituencyId>,
+    question: usize,
+    seats: Option<usize>,
+) -> Option<String> {
+    let local = constituency.map(|id| form.part(Track::Local, id));
+    blt(local.as_ref().unwrap_or(form), result.outcome.tally_of(constituency)?, question, seats)
 }
 
 /// One comment as a line of CSV.
@@ -56,7 +96,7 @@ fn cell(text: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use parmix_protocol::ballot::{Ballot, Comments, Kind, Question};
+    use parmix_protocol::ballot::{Ballot, Comments, Kind};
 
     use super::*;
 
@@ -76,7 +116,7 @@ mod tests {
     #[test]
     fn counts_are_listed_by_question_and_option() {
         let (form, tally) = example();
-        let csv = counts_csv(&form, &tally);
+        let csv = counts_csv(&form, &tally, &[]);
         let expected = [
             "question,title,option,text,count",
             r#"1,"Chair, 2030",1,"Ann ""A""",0"#,

@@ -4,13 +4,18 @@
 //! parameters. Winners are not part of the record: they follow from its verified rankings, so any
 //! program for Meek's method can count them again from the BLT file.
 
+mod stages;
+
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use num::BigInt;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    ballot::{Choice, Form, Question},
-    tally::{Rankings, Tally},
+    ballot::{Form, Question},
+    constituency::ConstituencyId,
+    outcome::Finding,
+    result::RoundResult,
+    tally::{QuestionTally, Rankings},
 };
 use serde::Serialize;
 use stv_rs::{
@@ -20,13 +25,18 @@ use stv_rs::{
     types::{Ballot, Candidate, Election},
 };
 
+pub use crate::stages::Stage;
+
 /// Surpluses are passed on until less than 10⁻⁶ of a vote is left, as in the reference rule.
 const OMEGA_EXPONENT: usize = 6;
 
 /// The count of one question.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, utoipa::ToSchema)]
 pub struct Count {
-    /// The question's position on the form.
+    /// The constituency whose local question it is. A common question has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub constituency: Option<ConstituencyId>,
+    /// The question's position among the common questions, or among that constituency's.
     pub question: usize,
     /// The options that won a seat, in the order in which they won it. Empty if nobody ranked any.
     pub winners: Vec<u16>,
@@ -37,6 +47,9 @@ pub struct Count {
     /// Every stage of the count, for people to read.
     #[serde(skip)]
     pub sheet: String,
+    /// The same in short.
+    #[serde(skip)]
+    pub stages: Vec<Stage>,
 }
 
 /// The library gave up on these ballots.
@@ -44,21 +57,46 @@ pub struct Count {
 #[error("question {number} could not be counted; give its BLT file to another program", number = .0 + 1)]
 pub struct Uncountable(usize);
 
-/// Counts every question that has seats.
-pub fn count(round: RoundId, form: &Form, tally: &Tally) -> Result<Vec<Count>, Uncountable> {
-    let questions = form.questions.iter().zip(&tally.questions).enumerate();
-    let counts = questions.filter_map(|(number, (question, tally))| {
-        let (seats, rankings) = question.seats().zip(tally.rankings.as_ref())?;
-        let lot = draw_lot(round, number, &tally.counts);
-        // The library asserts its invariants, and the ballots are anybody's.
-        let count = AssertUnwindSafe(|| count_one(number, question, seats, rankings, lot));
-        Some(catch_unwind(count).ok().flatten().ok_or(Uncountable(number)))
-    });
-    counts.collect()
+/// Counts every question that the result leaves to a single transferable vote, common or local.
+pub fn count_all(form: &Form, result: &RoundResult) -> Result<Vec<Count>, Uncountable> {
+    let mut counts = Vec::new();
+    for declared in result.declarations.iter().filter(|it| it.finding == Finding::Transferable) {
+        let (constituency, number) = (declared.constituency, declared.question);
+        let tally = result.outcome.tally_of(constituency).and_then(|it| it.questions.get(number));
+        let question = form.questions_of(constituency).get(number);
+        let (question, tally) = question.zip(tally).ok_or(Uncountable(number))?;
+        let lot = draw_lot(result.round, number, &tally.counts);
+        counts.push(Count { constituency, ..count(number, question, tally, lot)? });
+    }
+    Ok(counts)
+}
+
+/// Counts one ranked question that has seats.
+pub fn count(
+    number: usize,
+    question: &Question,
+    tally: &QuestionTally,
+    lot: Vec<u16>,
+) -> Result<Count, Uncountable> {
+    let (seats, rankings) =
+        question.seats().zip(tally.rankings.as_ref()).ok_or(Uncountable(number))?;
+    // The library asserts its invariants, and the ballots are anybody's.
+    let count = AssertUnwindSafe(|| count_one(number, question, seats, rankings, lot));
+    catch_unwind(count).ok().flatten().ok_or(Uncountable(number))
+}
+
+impl Count {
+    /// A sentence or two for each option that was elected or excluded, in the order of the count.
+    pub fn in_words(&self, question: &Question) -> Vec<String> {
+        let numbered = (1..).zip(&self.stages);
+        numbered
+            .map(|(place, stage)| stage.in_words(question, place == self.stages.len()))
+            .collect()
+    }
 }
 
 /// Nobody knows the first preferences before the count, so nobody can arrange the lot.
-fn draw_lot(round: RoundId, question: usize, first_preferences: &[u64]) -> Vec<u16> {
+pub fn draw_lot(round: RoundId, question: usize, first_preferences: &[u64]) -> Vec<u16> {
     let counts = Vec::from_iter(first_preferences.iter().flat_map(|count| count.to_le_bytes()));
     let question = (question as u32).to_le_bytes();
     let mut options = Vec::from_iter(0..first_preferences.len() as u16);
@@ -75,13 +113,12 @@ fn count_one(
     Rankings(rankings): &Rankings,
     lot: Vec<u16>,
 ) -> Option<Count> {
-    let mut count =
-        Count { question: number, winners: Vec::new(), lot, tied: false, sheet: String::new() };
+    let mut count = Count { question: number, lot, ..Count::default() };
     if rankings.is_empty() {
         return Some(count);
     }
-    let candidate = |option: &Choice| {
-        let name = option.title.to_string();
+    let candidate = |option| {
+        let name = stages::token(option);
         Candidate { nickname: name.clone(), name, is_withdrawn: false }
     };
     let ballot = |(ranking, &count): (&Vec<u16>, &u64)| {
@@ -90,7 +127,7 @@ fn count_one(
     let election = Election::builder()
         .title(&question.title)
         .num_seats(seats)
-        .candidates(Vec::from_iter(question.options.iter().map(candidate)))
+        .candidates(Vec::from_iter((0..question.options.len()).map(candidate)))
         .ballots(Vec::from_iter(rankings.iter().map(ballot)))
         .tie_order(Vec::from_iter(count.lot.iter().map(|&option| usize::from(option))))
         .build();
@@ -109,7 +146,9 @@ fn count_one(
         equalize,
     );
     count.winners = result.ok()?.elected.into_iter().map(|option| option as u16).collect();
-    count.sheet = String::from_utf8(sheet).ok()?;
-    count.tied = count.sheet.lines().any(|line| line.starts_with("Action: Break tie"));
+    let sheet = String::from_utf8(sheet).ok()?;
+    count.stages = stages::read(&sheet);
+    count.tied = count.stages.iter().any(Stage::used_the_lot);
+    count.sheet = stages::with_titles(&sheet, question);
     Some(count)
 }

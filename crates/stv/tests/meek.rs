@@ -11,7 +11,7 @@ use parmix_protocol::{
     tally::Tally,
 };
 use parmix_record::export;
-use parmix_stv::Count;
+use parmix_stv::{Count, Stage};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
@@ -60,7 +60,9 @@ impl Election {
     }
 
     fn count(&self, round: u8) -> Count {
-        parmix_stv::count(RoundId(Digest([round; 32])), &self.form, &self.tally).unwrap().remove(0)
+        let tally = &self.tally.questions[0];
+        let lot = parmix_stv::draw_lot(RoundId(Digest([round; 32])), 0, &tally.counts);
+        parmix_stv::count(0, &self.form.questions[0], tally, lot).unwrap()
     }
 }
 
@@ -93,7 +95,33 @@ fn nobody_wins_if_every_ballot_is_blank() {
 fn a_question_without_seats_is_not_counted() {
     let Election { mut form, tally } = Election::new(2, 1, &[(1, &[0])]);
     form.questions[0].rule = None;
-    assert_eq!(parmix_stv::count(RoundId(Digest([0; 32])), &form, &tally), Ok(vec![]));
+    assert!(parmix_stv::count(0, &form.questions[0], &tally.questions[0], vec![0, 1]).is_err());
+}
+
+#[test]
+fn the_count_is_told_in_plain_words() {
+    let election = Election::new(4, 2, &[(50, &[0, 1]), (10, &[1]), (21, &[2]), (9, &[3, 1])]);
+    let (count, question) = (election.count(0), &election.form.questions[0]);
+    let expected = [
+        "Candidate 0 is elected with 50 votes, having reached the quota of 30. What is not needed of \
+         those passes to the next preferences.",
+        "Candidate 3 is excluded with 9 votes, the fewest. Those pass to the next preferences.",
+        "Candidate 1 is elected with 39 votes, having reached the quota of 30.",
+    ];
+    assert_eq!(count.in_words(question), expected);
+    assert!(count.sheet.contains("Elect: Candidate 0") && !count.sheet.contains('\0'));
+}
+
+#[test]
+fn the_stages_elect_just_the_winners() {
+    for count in (0..60).map(|seed| Election::random(seed).count(0)) {
+        let elected = count.stages.iter().filter_map(|stage| match *stage {
+            Stage::Elected { option, .. } | Stage::Remaining { option, .. } => Some(option as u16),
+            Stage::Excluded { .. } => None,
+        });
+        assert_eq!(Vec::from_iter(elected), count.winners);
+        assert_eq!(count.tied, count.sheet.contains("Break tie"));
+    }
 }
 
 /// `UPDATE_VECTORS=1` writes the file anew, with `STV_ELECTIONS` elections if that is set.

@@ -32,7 +32,11 @@ export function showReceipt(servers: Servers, receipt: Receipt, from: Source, fo
         actions(button("primary", t("receipt.save"), save)),
       ),
       // Before the cutoff there is no result to ask for, and the servers may be at their busiest.
-      newsCard(servers, from !== "now" && servers.clock.nowMs() > servers.cutoff.atMs),
+      newsCard(
+        servers,
+        from !== "now" && servers.clock.nowMs() > servers.cutoff.atMs,
+        receipt.member,
+      ),
       actions(button("plain", t("receipt.forget"), forget)),
     ],
   }));

@@ -36,7 +36,7 @@ function genuine(servers: Servers, receipt: Receipt): Verdict {
       h("p", { class: "lead" }, receiptFacts(servers.round, receipt)),
       codeCard(ballotCode(servers.round, receipt), t("found.codeHint")),
       numberCard(receipt.member),
-      newsCard(servers, true),
+      newsCard(servers, true, receipt.member),
     ],
   });
 }

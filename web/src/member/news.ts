@@ -3,11 +3,23 @@
 // Neither page links to a server: a dishonest one could answer with a false ballot page.
 
 import type { Servers } from "../net/servers.ts";
-import { type Count, type Published, type Status, isTransferable } from "../protocol/api.ts";
+import {
+  type Changes,
+  type Constituency,
+  type Count,
+  type Form,
+  type Published,
+  type Status,
+  type Tally,
+  allQuestions,
+  isTransferable,
+} from "../protocol/api.ts";
+import { constituencyOf } from "../protocol/form.ts";
 import { type News, newsFrom, newsIn } from "../protocol/reports.ts";
-import { charts } from "../ui/counts.ts";
+import { type Decided, charts } from "../ui/counts.ts";
 import { type Child, type Tone, button, fill, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
+import { words } from "../ui/wording.ts";
 import { actions, working } from "./screen.ts";
 import { t } from "./text.ts";
 
@@ -20,7 +32,8 @@ const TONES: Record<News, Tone> = {
   refuted: "bad",
 };
 
-export function newsCard(servers: Servers, askNow: boolean): HTMLElement {
+/** With a `member`, their region's local questions follow the common ones. */
+export function newsCard(servers: Servers, askNow: boolean, member?: number): HTMLElement {
   const { round } = servers;
   const [answer, counts] = [h("div", { role: "status" }), h("div")];
   const { reveal_ms } = round.manifest.times;
@@ -34,7 +47,8 @@ export function newsCard(servers: Servers, askNow: boolean): HTMLElement {
     );
     const news = newsIn(round, said);
     if (news !== "running" && news !== "unclear") hint.remove();
-    if (news === "published" || news === "verified") fill(counts, await agreedCounts(servers));
+    if (news === "published" || news === "verified")
+      fill(counts, await agreedCounts(servers, member));
     if (news === "verified" && counts.querySelector(".chart")) offer.remove();
     fill(answer, note(TONES[news], t(`news.${news}`, { threshold: round.threshold })));
   };
@@ -43,14 +57,57 @@ export function newsCard(servers: Servers, askNow: boolean): HTMLElement {
   return h("section", { class: "news" }, h("h2", {}, t("news.title")), hint, answer, counts, offer);
 }
 
-async function agreedCounts(servers: Servers): Promise<Child> {
-  const { form } = servers.round.manifest;
-  if (form.questions.length === 0) return;
+type Summary = Published & { changes?: Changes };
+
+/** Servers must agree on all that is shown, or a liar could put its own outcome beside the true counts. */
+function shown({ tally, declarations = [], changes, by_track = [] }: Summary) {
+  const local = by_track.filter(({ track }) => track === "local");
+  const tallies = local.map((it) => [it.constituencies[0], "tally" in it && it.tally] as const);
+  return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies };
+}
+
+async function agreedCounts(servers: Servers, member?: number): Promise<Child> {
+  const { manifest } = servers.round;
+  const questions = allQuestions(manifest.form);
+  if (questions.length === 0) return;
   const [{ agreed: summary }, winners] = await Promise.all([
-    servers.survey("/v1/summary", ({ tally }: Published) => JSON.stringify(tally)),
-    form.questions.some(isTransferable) && servers.survey<Count[]>("/v1/winners", JSON.stringify),
+    servers.survey("/v1/summary", (said: Summary) => JSON.stringify(shown(said))),
+    questions.some(isTransferable) && servers.survey<Count[]>("/v1/winners", JSON.stringify),
   ]);
   const elected = winners ? winners.agreed : [];
   if (!summary || !elected) return note("warn", t("news.unclear"));
-  return charts(t, form, summary.tally, elected);
+  const { tally, declarations, onPaper, tallies } = shown(summary);
+  const decided = { declarations, elected };
+  const own = member === undefined ? undefined : constituencyOf(manifest, member);
+  return [
+    onPaper > 0 && note("warn", t("result.paper", { members: onPaper })),
+    charts(t, manifest.form.questions, tally, decided),
+    tallies.length > 0 && localQuestions(manifest.form, new Map(tallies), decided, own),
+  ];
+}
+
+/** The local questions of the region that the reader picks, which at first is their `own`. */
+function localQuestions(
+  { constituencies = [] }: Form,
+  tallies: Map<number | undefined, Tally | false>,
+  decided: Decided,
+  own?: number,
+): Child {
+  const option = ({ name }: Constituency, n: number) =>
+    tallies.has(n) && h("option", { value: n, selected: n === own }, words(name));
+  const cards = h("div");
+  const draw = () => {
+    const region = picker.value === "" ? undefined : Number(picker.value);
+    const [tally, questions] = [tallies.get(region), constituencies[region ?? -1]?.questions ?? []];
+    const isAborted = tally === false && note("warn", t("result.localAborted"));
+    fill(cards, tally ? charts(t, questions, tally, decided, region) : isAborted);
+  };
+  const picker = h(
+    "select",
+    { change: draw },
+    h("option", { value: "" }, "–"),
+    constituencies.map(option),
+  );
+  draw();
+  return [h("p", {}, h("label", {}, t("result.region"), " ", picker)), cards];
 }

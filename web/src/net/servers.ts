@@ -16,6 +16,8 @@ import { TIMING } from "./timing.ts";
 import { type Reply, Walk, orderOf } from "./walk.ts";
 
 export const MOST_RECEIPT_BYTES = 1 << 20;
+/** A summary takes about a kilobyte for each constituency. */
+const MOST_SUMMARY_BYTES = 4 << 20;
 const MOST_STATUS_BYTES = 4 << 20;
 const [OK, REFUSED] = [200, 422];
 
@@ -118,7 +120,7 @@ export class Servers {
    */
   async survey<T>(path: string, gist: (answer: T) => string) {
     const { round, timing } = this;
-    const walk = this.#walk(path);
+    const walk = this.#walk(path, undefined, MOST_SUMMARY_BYTES);
     const heard: { answer: T; gist: string }[] = [];
     const endMs = performance.now() + timing.lookUpMs;
     let agreed: T | undefined;
@@ -139,9 +141,9 @@ export class Servers {
     return { agreed, said: heard.map(({ answer }) => answer) };
   }
 
-  #walk(path: string, body?: Uint8Array): Walk {
+  #walk(path: string, body?: Uint8Array, mostBytes = MOST_RECEIPT_BYTES): Walk {
     const urlOf = (server: number) => this.round.manifest.servers[server]!.url + path;
-    const question = { ...(body && { body }), mostBytes: MOST_RECEIPT_BYTES };
+    const question = { ...(body && { body }), mostBytes };
     return new Walk(this.#order, urlOf, question, this.timing.timeoutMs);
   }
 

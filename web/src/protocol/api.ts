@@ -194,6 +194,8 @@ export interface Status {
   waiting: { nodes: number[] } | null;
   absent: number[];
   batches: BatchStatus[];
+  /** In an overview, this takes the place of `batches` that are too many to draw. */
+  tasks?: { done: number; all: number };
   blamed: Blame[];
   forked_at: number | null;
   abort_requests: number[];
@@ -234,6 +236,7 @@ export interface TrackResult {
 
 /** The count of a ranked question that has seats. */
 export interface Count {
+  constituency?: number;
   question: number;
   winners: number[];
   tied: boolean;
@@ -253,9 +256,22 @@ export type Declaration = Finding & {
   turnout: number;
 };
 
-/** Its own tally and anonymity are those of the first track. */
+export interface ConstituencyReport {
+  electorate: number;
+  inputs: number;
+  short: boolean;
+}
+
+/** One track of questions, in a round with constituencies. */
+export type TrackReport = { track: Track; constituencies: number[]; inputs: number } & (
+  ({ outcome: "published" } & TrackResult) | { outcome: "aborted" }
+);
+
+/** Its tally is that of the common questions, and its anonymity that of their smallest track. */
 export interface Published extends TrackResult {
   declarations?: Declaration[];
+  constituencies?: ConstituencyReport[];
+  by_track?: TrackReport[];
   outcome: "published";
   inputs: number;
   tracks: Track[];
@@ -310,6 +326,12 @@ export const seatsOf = ({ rule }: Question) =>
 /** Whether a question's winners come from a count by single transferable vote. */
 export const isTransferable = (question: Question) =>
   isRanked(question) && seatsOf(question) !== undefined;
+
+/** The common questions, and then every constituency's. */
+export const allQuestions = ({ questions, constituencies = [] }: Form) => [
+  ...questions,
+  ...constituencies.flatMap((constituency) => constituency.questions ?? []),
+];
 
 /** The most options that an answer may name. */
 export function mostChoices({ kind }: Question): number {

@@ -10,20 +10,39 @@ import { t } from "./text.ts";
 const SMALL_CROWD = 20;
 
 export function anonymity(manifest: Manifest, result: Published): Child {
-  const { inputs, tracks, comments } = result;
+  const { tracks, comments, by_track = [] } = result;
+  const common = by_track.filter(({ track }) => track !== "local");
+  const inputs = Math.min(result.inputs, ...common.map((track) => track.inputs));
   const folded = fold(
     "anonymity",
     t("anonymity.title"),
     h("p", { class: "hint" }, t("anonymity.lead")),
+    common.length > 1 && h("p", { class: "hint" }, t("result.regions.smallest")),
     report(tracks[0]!, inputs, result.anonymity),
-    comments && report("comments", inputs, comments.anonymity),
+    comments && report("comments", result.inputs, comments.anonymity),
     h("p", { class: "hint" }, t("anonymity.limits", { tolerate: manifest.tolerate })),
   );
   // A small crowd is news, so it is said outside the fold too.
-  const assumed = [...result.anonymity, ...(comments?.anonymity ?? [])]
-    .filter((scenario) => scenario.known_percent === null)
-    .sort((a, b) => crowd(inputs, a) - crowd(inputs, b))[0];
-  return [assumed && crowd(inputs, assumed) < SMALL_CROWD && headline(inputs, assumed), folded];
+  const reports: [number, Scenario[]][] = [
+    [inputs, result.anonymity],
+    [result.inputs, comments?.anonymity ?? []],
+    ...by_track.map((it): [number, Scenario[]] => [
+      it.inputs,
+      "anonymity" in it ? it.anonymity : [],
+    ]),
+  ];
+  const assumed = reports.flatMap(([size, all]) =>
+    all.filter(isAssumed).map((it) => [size, it] as const),
+  );
+  const [worst] = assumed.sort((a, b) => crowd(...a) - crowd(...b));
+  return [worst && crowd(...worst) < SMALL_CROWD && headline(...worst), folded];
+}
+
+const isAssumed = ({ known_percent }: Scenario) => known_percent === null;
+
+/** The crowd that the manifest's assumption leaves in one track. */
+export function headlineOf(inputs: number, scenarios: Scenario[]): Child {
+  return scenarios.filter(isAssumed).map((assumed) => headline(inputs, assumed));
 }
 
 function headline(inputs: number, assumed: Scenario): HTMLElement {
@@ -34,7 +53,6 @@ function headline(inputs: number, assumed: Scenario): HTMLElement {
 
 function report(track: Track, inputs: number, unsorted: Scenario[]): HTMLElement {
   const scenarios = [...unsorted].sort((a, b) => a.known_inputs - b.known_inputs);
-  const assumed = scenarios.find((scenario) => scenario.known_percent === null);
   const key = (look: string, text: string) =>
     h("li", {}, h("span", { class: `key ${look}` }), text);
   const ticks = [0, inputs].map((tick) => h("span", {}, number(tick)));
@@ -42,7 +60,7 @@ function report(track: Track, inputs: number, unsorted: Scenario[]): HTMLElement
     "div",
     { class: "card" },
     track !== "ballots" && h("h3", {}, t(`track.${track}`)),
-    assumed && headline(inputs, assumed),
+    headlineOf(inputs, scenarios),
     h(
       "ul",
       { class: "legend" },

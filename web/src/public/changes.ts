@@ -3,7 +3,7 @@
 import type { Changes, Manifest } from "../protocol/api.ts";
 import { h } from "../ui/dom.ts";
 import { number } from "../ui/language.ts";
-import { figure, section } from "./parts.ts";
+import { figure, fold } from "./parts.ts";
 import { t } from "./text.ts";
 
 export function changes({ issuing }: Manifest, changed: Changes) {
@@ -11,7 +11,7 @@ export function changes({ issuing }: Manifest, changed: Changes) {
   const byIssuer = issuing.issuers.map(({ name }, issuer) =>
     figure(t("changes.reissued", { name }), number(reissued[issuer] ?? 0)),
   );
-  return section(
+  return fold(
     "changes",
     t("changes.title"),
     h("p", { class: "hint" }, t("changes.lead", { inputs })),

@@ -1,6 +1,12 @@
 // The record and the exports, and how to check them without trusting this page.
 
-import { type Manifest, type Result, awaitsComments, isRanked } from "../protocol/api.ts";
+import {
+  type Manifest,
+  type Result,
+  allQuestions,
+  awaitsComments,
+  byKind,
+} from "../protocol/api.ts";
 import { type Child, h } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
 import { apiUrl } from "./node.ts";
@@ -12,14 +18,14 @@ export function downloads({ form }: Manifest, round: string, result: Result) {
     h("li", {}, h("a", { href: apiUrl(path), download: name }, label));
   const rankings = form.questions.map(
     (question, n) =>
-      isRanked(question) &&
+      byKind(question, { one: false, up_to: false, ranked: true }) &&
       link(
         `result/${n}.blt`,
         t("files.blt", { title: words(question.title) }),
         `question-${n + 1}.blt`,
       ),
   );
-  const hasCounts = result.outcome === "published" && form.questions.length > 0;
+  const hasCounts = result.outcome === "published" && allQuestions(form).length > 0;
   const exports = hasCounts && [link("result.csv", t("files.csv")), rankings];
   const whole = !awaitsComments(result);
   const json = link("result.json", t("files.json"));

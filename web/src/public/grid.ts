@@ -1,8 +1,9 @@
 // The batches by their steps: who did each, who stood in, and who was caught.
 
-import type { BatchStatus, Blame, Manifest, TaskStatus, Track } from "../protocol/api.ts";
+import type { BatchStatus, Blame, Manifest, Status, TaskStatus, Track } from "../protocol/api.ts";
+import { bar } from "../ui/counts.ts";
 import { type Child, h } from "../ui/dom.ts";
-import { number } from "../ui/language.ts";
+import { number, share } from "../ui/language.ts";
 import { nameOf } from "./parts.ts";
 import { t } from "./text.ts";
 
@@ -15,13 +16,18 @@ const MARKS: Partial<Record<State, string>> = { takeover: "*", caught: "!" };
 
 export interface Mix {
   batches: BatchStatus[];
+  tasks: Status["tasks"];
   blamed: Blame[];
 }
 
-/** A table for each track. Batches are numbered across tracks. */
+/** A table for each kind of track. Batches are numbered across tracks. */
 export function grid(manifest: Manifest, mix: Mix): Child {
+  if (mix.tasks) {
+    const { done, all } = mix.tasks;
+    return [h("p", {}, t("grid.progress", { done, all })), bar(share(done, all))];
+  }
   const tracks = new Set(mix.batches.map(({ track }) => track));
-  return [...tracks].map((track) => table(manifest, mix, track));
+  return [[...tracks].map((track) => table(manifest, mix, track)), legend()];
 }
 
 function table(manifest: Manifest, { batches, blamed }: Mix, track: Track): HTMLElement {
@@ -89,7 +95,7 @@ function progress({ accepted, first_choice, due }: TaskStatus): Exclude<State, "
 const tile = (state: State, text: string) =>
   h("span", { class: `tile ${state}`, "aria-hidden": "true" }, text, MARKS[state]);
 
-export function legend(): Child {
+function legend(): Child {
   const entry = (state: State) => h("li", {}, tile(state, ""), t(`legend.${state}`));
   return h("ul", { class: "legend" }, STATES.map(entry));
 }

@@ -6,7 +6,6 @@ import {
   type Result,
   type Status,
   awaitsComments,
-  isTransferable,
 } from "../protocol/api.ts";
 import { fill, h, note } from "../ui/dom.ts";
 import { speakOf } from "../ui/language.ts";
@@ -56,7 +55,9 @@ async function poll(): Promise<Heard> {
     result = (await ask<Result>("summary")) ?? result;
   }
   const lacksWinners = () =>
-    result?.outcome === "published" && !elected && manifest?.form.questions.some(isTransferable);
+    result?.outcome === "published" &&
+    !elected &&
+    result.declarations?.some(({ finding }) => finding === "transferable");
   if (lacksWinners()) elected = await ask<Count[]>("winners");
   if (shown) shown.update(status, result, elected);
   else redraw();

@@ -15,7 +15,7 @@ const STAGE_OF: Record<Exclude<Phase, "aborted">, (typeof STAGES)[number]> = {
   intake: "voting",
   sealed: "mixing",
   mixing: "mixing",
-  embargoed: "opening",
+  embargoed: "mixing",
   decrypting: "opening",
   "answers-published": "result",
   published: "result",

@@ -1,17 +1,18 @@
 // The public page's sections, in order, and what each of them follows.
 
-import type { Count, Manifest, Result, Status } from "../protocol/api.ts";
+import type { Aborted, Count, Manifest, Result, Status } from "../protocol/api.ts";
 import { type Child, h } from "../ui/dom.ts";
 import { prose, spoken, words } from "../ui/wording.ts";
 import { anonymity } from "./anonymity.ts";
 import { changes } from "./changes.ts";
 import { comments } from "./comments.ts";
 import { downloads } from "./downloads.ts";
-import { type Mix, grid, legend } from "./grid.ts";
+import { type Mix, grid } from "./grid.ts";
 import { type Presence, nodeList } from "./nodes.ts";
 import { alarms, stages, troubles, turnout } from "./overview.ts";
 import { Live, fold, nameOf, scroller, section } from "./parts.ts";
-import { abortNotice, counts, verdict } from "./result.ts";
+import { type Regional, regions } from "./regions.ts";
+import { type Counted, abortNotice, counts, verdict } from "./result.ts";
 import { secrecy } from "./secrecy.ts";
 import { t } from "./text.ts";
 
@@ -29,13 +30,9 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
   const mix = new Live((data: Mix) => grid(manifest, data), scroller(t("grid.title")));
   const nodes = new Live((data: Presence) => nodeList(manifest, data));
   const checked = new Live(verdict, announced());
-  const outcome = new Live(
-    ({ result, elected }: { result: Result | undefined; elected: Count[] | undefined }) =>
-      result &&
-      (result.outcome === "aborted"
-        ? abortNotice(manifest, result)
-        : counts(manifest, result.tally, elected ?? [], checked.element)),
-  );
+  const aborted = new Live((data?: Aborted) => data && abortNotice(manifest, data));
+  const outcome = new Live((data?: Counted) => data && counts(manifest, data, checked.element));
+  const regional = new Live((data?: Regional) => data && regions(manifest, data));
   const background = new Live((result?: Result) => result && afterOutcome(manifest, result));
   const files = new Live((result?: Result) => result && downloads(manifest, round, result));
   const mixing = fold(
@@ -43,15 +40,15 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
     t("grid.title"),
     h("p", { class: "hint" }, t("grid.lead", { servers: manifest.tolerate + 1 })),
     manifest.form.comments === "apart" && h("p", { class: "hint" }, t("grid.apart")),
-    h("div", { class: "card" }, mix.element, legend()),
+    h("div", { class: "card" }, mix.element),
   );
-  let hadResult: boolean | undefined;
+  let wasOver: boolean | undefined;
   const vote = h("p", { class: "hint" }, t("vote"));
 
   return {
     content: [
       h("h1", spoken(), words(manifest.title)),
-      [phase, alarm, outcome, trouble, inputs].map((live) => live.element),
+      [phase, alarm, aborted, outcome, regional, trouble, inputs].map((live) => live.element),
       prose(manifest.description),
       vote,
       background.element,
@@ -68,19 +65,27 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
       manifest.help !== undefined && section("help", t("help"), prose(manifest.help)),
     ],
     update(status, result, elected) {
-      const { batches, blamed, absent, mirror } = status;
+      const { batches, tasks, blamed, absent, mirror } = status;
       phase.update(status);
       alarm.update(status);
       trouble.update(status);
       inputs.update(status);
-      mixing.hidden = batches.length === 0;
-      // The shuffle is worth watching until there is a result. In between, the reader decides.
-      if (hadResult !== Boolean(result)) mixing.open = !result;
-      hadResult = Boolean(result);
-      mix.update({ batches, blamed });
+      mixing.hidden = batches.length === 0 && !tasks;
+      // The shuffle is worth watching until it is over. In between, the reader decides.
+      const isOver = Boolean(result) || status.phase === "embargoed";
+      if (wasOver !== isOver) mixing.open = !isOver;
+      wasOver = isOver;
+      mix.update({ batches, tasks, blamed });
       nodes.update({ node, absent, blamed });
       checked.update(mirror.state);
-      outcome.update({ result, elected });
+      if (result?.outcome === "aborted") aborted.update(result);
+      if (result?.outcome === "published") {
+        // Only what these draw, so that the comments' result does not close what the reader has opened.
+        const { tally, declarations = [], constituencies = [], by_track = [] } = result;
+        const decided = { declarations, elected: elected ?? [] };
+        outcome.update({ ...decided, tally, onPaper: result.changes?.on_paper ?? 0 });
+        regional.update({ ...decided, constituencies, by_track });
+      }
       background.update(result);
       files.update(result);
     },

@@ -1,13 +1,18 @@
-// The counts as charts, or the reason why there are none.
+// The outcomes and the counts, or the reason why there are none.
 
-import type { Aborted, Count, Manifest, Status, Tally } from "../protocol/api.ts";
-import { charts } from "../ui/counts.ts";
+import type { Aborted, Manifest, Status, Tally } from "../protocol/api.ts";
+import { type Decided, charts } from "../ui/counts.ts";
 import { type Child, foreign, h, note } from "../ui/dom.ts";
 import { nameOf, section } from "./parts.ts";
 import { t } from "./text.ts";
 
-export function counts({ form }: Manifest, tally: Tally, elected: Count[], verdict: Child) {
-  return section("result", t("result.title"), verdict, charts(t, form, tally, elected));
+export type Counted = Decided & { tally: Tally; onPaper: number };
+
+export function counts({ form }: Manifest, counted: Counted, verdict: Child) {
+  const { tally, onPaper } = counted;
+  const paper = onPaper > 0 && note("warn", t("result.paper", { members: onPaper }));
+  const cards = charts(t, form.questions, tally, counted);
+  return section("result", t("result.title"), verdict, paper, cards);
 }
 
 const TONES = {

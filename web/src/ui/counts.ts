@@ -1,8 +1,8 @@
-// The counts of each question, as every page draws them.
+// Each question's outcome and counts, as every page draws them.
 
 import {
   type Count,
-  type Form,
+  type Declaration,
   type Question,
   type Tally,
   byKind,
@@ -11,21 +11,60 @@ import {
 } from "../protocol/api.ts";
 import { type Child, h } from "./dom.ts";
 import { number, percent, share } from "./language.ts";
+import { type Outcome, type OutcomeKey, outcomeOf } from "./outcome.ts";
 import { optionTitle, spoken, words } from "./wording.ts";
 
 type Kind = "one" | "upTo" | "ranked" | "first";
-type Key = `result.${Kind | "totals" | "of" | "blank" | "elected" | "nobody" | "tied"}`;
+type Key = OutcomeKey | `result.${Kind | "totals" | "of" | "blank" | "counts"}`;
 type Translate = (key: Key, values?: Record<string, string | number>) => string;
 
-export function charts(t: Translate, form: Form, tally: Tally, elected: Count[]): Child {
+/** What the round's questions have decided. */
+export interface Decided {
+  declarations?: Declaration[];
+  elected?: Count[];
+}
+
+/** The outcome of each of these questions that has one. Local questions name their `constituency`. */
+export function outcomes(
+  t: Translate,
+  questions: Question[],
+  { declarations = [], elected = [] }: Decided,
+  constituency?: number,
+): (Outcome | undefined)[] {
+  return questions.map((question, n) => {
+    const isOfIt = (it: Count | Declaration) =>
+      it.question === n && it.constituency === constituency;
+    const declared = declarations.find(isOfIt);
+    return declared && outcomeOf(t, question, declared, elected.find(isOfIt));
+  });
+}
+
+/** A card for each question. One that has an outcome opens with that, and folds its counts away. */
+export function charts(
+  t: Translate,
+  questions: Question[],
+  tally: Tally,
+  decided: Decided = {},
+  constituency?: number,
+): Child {
   const { ballots, spoiled } = tally;
-  const countOf = (question: number) => elected.find((count) => count.question === question);
-  return [
-    h("p", { class: "hint" }, t("result.totals", { ballots, spoiled })),
-    form.questions.map((question, n) =>
-      chart(t, question, tally.questions[n]!, ballots, countOf(n)),
-    ),
-  ];
+  const found = outcomes(t, questions, decided, constituency);
+  const card = (question: Question, n: number) => {
+    const [outcome, counts] = [found[n], chart(t, question, tally.questions[n]!, ballots)];
+    return h(
+      "div",
+      { class: "card" },
+      h("h3", spoken(), words(question.title)),
+      outcome
+        ? [
+            h("p", { class: "outcome" }, outcome.headline),
+            outcome.reason && h("p", { class: "hint" }, outcome.reason),
+            h("details", { class: "counts" }, h("summary", {}, t("result.counts")), counts),
+          ]
+        : counts,
+    );
+  };
+  return [questions.map(card), h("p", { class: "hint" }, t("result.totals", { ballots, spoiled }))];
 }
 
 /** Every bar starts at zero. Its number is always written beside it. */
@@ -33,7 +72,7 @@ export const bar = (fraction: number) =>
   h("div", { class: "track" }, h("div", { class: "fill", "--share": fraction }));
 
 /**
- * Options keep the ballot's order: no winner is implied. A blank is no vote against, so the shares
+ * Options keep the manifest's order: no winner is implied. A blank is no vote against, so the shares
  * leave blanks out, as most rules for a majority do.
  */
 function chart(
@@ -41,8 +80,7 @@ function chart(
   question: Question,
   { counts, blank }: Tally["questions"][number],
   ballots: number,
-  count?: Count,
-) {
+): Child {
   const ranked = seatsOf(question) ? "first" : "ranked";
   const kind = byKind(question, { one: "one", up_to: "upTo", ranked } as const);
   const chose = ballots - blank;
@@ -56,11 +94,7 @@ function chart(
       bar(share(count, chose)),
     );
   const hint = [t(`result.${kind}`, { max: mostChoices(question) }), t("result.of", { chose })];
-  return h(
-    "div",
-    { class: "card" },
-    h("h3", spoken(), words(question.title)),
-    count && winners(t, question, count),
+  return [
     h("p", { class: "hint" }, hint.join(" ")),
     h(
       "ul",
@@ -68,15 +102,5 @@ function chart(
       question.options.map((label, option) => row(optionTitle(label), counts[option] ?? 0)),
     ),
     h("p", { class: "hint" }, t("result.blank", { blank, share: percent(share(blank, ballots)) })),
-  );
-}
-
-function winners(t: Translate, { options }: Question, { winners, tied }: Count): Child {
-  if (winners.length === 0) return h("p", {}, t("result.nobody"));
-  const winner = (option: number) => h("li", {}, h("strong", {}, optionTitle(options[option]!)));
-  return [
-    h("p", {}, t("result.elected")),
-    h("ol", { class: "winners" }, winners.map(winner)),
-    tied && h("p", { class: "hint" }, t("result.tied")),
   ];
 }

@@ -200,6 +200,7 @@ test("the public page counts the changes", async (t) => {
   cluster.close();
   await cluster.reach(0, ({ mirror }) => mirror.state === "verified");
   const page = await visit(t, `${cluster.urls[0]}/`);
+  await page.locator("#changes > summary").click();
   const text = (await page.locator("#changes").innerText()).replace(/\s+/g, " ");
   assert.match(text, /used: 2.*Secretariat 0.*Scrutineers 1.*added 1.*revoked 2/);
   // Eight on the roll, one added and two revoked.

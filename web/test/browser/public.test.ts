@@ -5,8 +5,16 @@ import { join } from "node:path";
 import { type TestContext, after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { WEB } from "../../scripts/pages.ts";
-import type { BatchStatus, Published, Result, Status } from "../../src/protocol/api.ts";
+import type {
+  BatchStatus,
+  Count,
+  Manifest,
+  Published,
+  Result,
+  Status,
+} from "../../src/protocol/api.ts";
 import { PHONE, device, inspect, launch, unfold } from "../support/browser.ts";
+import { meeting } from "../support/meeting.ts";
 import { FORM, manifest } from "../support/pretend.ts";
 
 const NODE = "https://node0.example";
@@ -48,7 +56,7 @@ after(() => browser?.close());
 /** The page on a node that answers with whatever `says` holds at the time. */
 async function visit(
   t: TestContext,
-  says: { status?: Status; summary?: Result },
+  says: { status?: Status; summary?: Result; manifest?: Manifest; winners?: Count[] },
   locale = "en-GB",
 ) {
   const { page } = await device(t, browser, [NODE], { ...PHONE, locale });
@@ -241,4 +249,55 @@ test("the page says that a track is being mixed again, and numbers its new batch
   await page.getByText("is being mixed again").waitFor();
   assert.deepEqual(await page.getByRole("rowheader").allInnerTexts(), ["9", "10"]);
   await inspect(page, "public-remixing");
+});
+
+const VERIFIED: Status = { ...STATUS, phase: "published", mirror: { state: "verified" } };
+
+test("the page opens with the outcomes, and then each region has a line", async (t) => {
+  const page = await visit(t, { status: VERIFIED, ...meeting(13) });
+  await page.getByText("Elected: Candidate C; Candidate A").waitFor();
+  assert.deepEqual(await page.locator("#result .outcome").allInnerTexts(), [
+    "Carried",
+    "Elected: Candidate C; Candidate A",
+    "Elected: Training.\nTied: Pensions; Childcare",
+    "No decision",
+  ]);
+  await page.getByText("It needed 867, which is at least 2/3 of the votes for and").waitFor();
+  await page.getByText("Members who vote on paper: 37.").waitFor();
+  await page.getByText("called off, because too few voted: 1.").waitFor();
+  assert.equal(await page.locator(".region").count(), 13);
+  await inspect(page, "public-outcomes");
+
+  const [first, short] = [page.locator(".region").first(), page.locator(".region").nth(2)];
+  assert.match(await first.innerText(), /Delegate Elected: Bo/);
+  await short.locator("summary").click();
+  await short.getByText("were never opened, and have no outcome").waitFor();
+  await short.getByText("together with those of Région 4").waitFor();
+  assert.equal(await short.locator(".outcome").count(), 0, "a region's counts decide nothing");
+  await first.locator("summary").click();
+  await first.locator(".outcome").getByText("Bo").waitFor();
+  await inspect(page, "public-regions");
+});
+
+test("two hundred regions keep the page short, and a reader finds their own", async (t) => {
+  const status = { ...VERIFIED, tasks: { done: 3600, all: 3600 } };
+  const page = await visit(t, { status, ...meeting(200) }, "fr");
+  await page.getByText("5 sur 200").waitFor();
+  const height = await page.evaluate<number>("document.documentElement.scrollHeight");
+  assert.ok(height < 5 * PHONE.viewport.height, `the page is ${height} px long`);
+  await inspect(page, "public-200-regions-fr");
+  await page.getByLabel("Chercher une région").fill("region 177");
+  assert.deepEqual(await page.locator(".region > summary strong").allInnerTexts(), ["Région 177"]);
+  await page.getByRole("button", { name: "Tout afficher" }).click();
+  assert.equal(await page.locator(".region").count(), 200);
+});
+
+test("under an embargo the page says when the result is due", async (t) => {
+  const times = { ...manifest.times, reveal_ms: Date.UTC(2096, 9, 20, 9) };
+  const status: Status = { ...STATUS, phase: "embargoed", tasks: { done: 3200, all: 3600 } };
+  const page = await visit(t, { status, manifest: { ...manifest, times } });
+  await page.getByText(/The result is due on 20 October 2096.*10:00/).waitFor();
+  await inspect(page, "public-embargo");
+  await unfold(page);
+  await page.getByText("Steps done: 3,200 of 3,600.").waitFor();
 });

@@ -1,10 +1,14 @@
 //! Commands for anyone who follows a round.
 
+pub mod added;
+mod declare;
 mod fetch;
 mod progress;
+pub mod report;
 pub mod result;
 mod status;
 mod verify;
+pub mod words;
 
 use std::process::ExitCode;
 
@@ -20,6 +24,8 @@ pub enum Command {
     Verify(verify::Args),
     /// Anyone: print the result in words, or as JSON, CSV or BLT
     Result(result::Args),
+    /// Anyone: verify a record, and write a scrutineer's report that is fit to print
+    Report(report::Args),
 }
 
 impl Command {
@@ -28,6 +34,7 @@ impl Command {
             Self::Status(args) => block_on(status::run(args)),
             Self::Fetch(args) => block_on(fetch::run(args)),
             Self::Verify(args) => verify::run(&args),
+            Self::Report(args) => report::run(&args),
             Self::Result(args) => block_on(result::run(args)),
         }
     }

@@ -9,7 +9,7 @@ use parmix_client::{Fetched, NodeError, printable};
 use parmix_protocol::{Round, Stage, chain::Extent};
 use parmix_record::Size;
 
-use super::{result::Words, status::stage_name};
+use super::{declare, status::stage_name, words::Words};
 use crate::output::utc;
 
 /// What a download will take. It rests on the roll, since no node's word about the turnout can be checked yet.
@@ -85,7 +85,7 @@ impl ProgressDisplay {
             }
             Fetched::Answers(result) => self.say(format!(
                 "{}\nThe answers are verified. Following the comments.",
-                Words(&self.round, result, &[])
+                Words(&self.round, result, &declare::items(&self.round, result))
             )),
             Fetched::Refuted(flaw) => self.say(format!("The record is WRONG: {flaw}.")),
         }

@@ -14,12 +14,12 @@ use parmix_crypto::RoundId;
 use parmix_protocol::{Receipt, anonymity::Figures, chain::Extent};
 use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, Verified};
 use parmix_server::memory::Budget;
-use parmix_stv::Count;
 use serde_json::{Value, json};
 
 use super::{
+    declare::{self, Item},
     progress::{ProgressDisplay, forecast},
-    result::{self, Words},
+    words::Words,
 };
 use crate::{
     exit::Exit,
@@ -112,11 +112,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         }
     };
     let report = Report {
-        winners: result::winners(verified.record().round(), verified.result()),
+        items: declare::items_with(verified.record().progress(), verified.result(), &[])?,
         receipt: receipt.map(|bytes| verified.confirm(&Receipt::from_bytes(&bytes)?)),
         known: known.map(|known| verified.record().anonymity(&known)).transpose()?,
         id_compared: args.round.is_some() || args.source.manifest.is_some(),
-        verified,
+        verified: &verified,
     };
     args.output.print(report.json(), &report)?;
     Ok(match report.receipt {
@@ -163,7 +163,7 @@ async fn follow(args: &Args) -> Result<Result<Verified, Flaw>> {
     }
 }
 
-fn verify_offline(dir: &Path, round: Option<RoundId>) -> Result<Result<Verified, Flaw>> {
+pub fn verify_offline(dir: &Path, round: Option<RoundId>) -> Result<Result<Verified, Flaw>> {
     let style = ProgressStyle::with_template("{msg:6} {wide_bar} {pos} of {len}")?;
     let bar = ProgressBar::new(0).with_style(style);
     let verdict = parmix_record::verify(dir, round, |stage, done, all| {
@@ -180,15 +180,15 @@ fn verify_offline(dir: &Path, round: Option<RoundId>) -> Result<Result<Verified,
 }
 
 /// What there is to say about a record that is right.
-struct Report {
-    verified: Verified,
-    winners: Vec<Count>,
+struct Report<'a> {
+    verified: &'a Verified,
+    items: Vec<Item<'a>>,
     id_compared: bool,
     receipt: Option<Result<Mixed, NotMixed>>,
     known: Option<Figures>,
 }
 
-impl Report {
+impl Report<'_> {
     fn json(&self) -> Value {
         let receipt = self.receipt.as_ref().map(|receipt| match receipt {
             Ok(mixed) => {
@@ -196,17 +196,18 @@ impl Report {
             }
             Err(why) => json!({"mixed": false, "error": why.to_string()}),
         });
+        let winners = self.items.iter().filter_map(|item| item.last()?.transfers.as_ref());
         json!({
-            "valid": true, "result": self.verified.result(), "winners": self.winners,
+            "valid": true, "result": self.verified.result(), "winners": Vec::from_iter(winners),
             "receipt": receipt, "known": self.known,
         })
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (record, result) = (self.verified.record(), self.verified.result());
-        writeln!(f, "{}", Words(record.round(), result, &self.winners))?;
+        writeln!(f, "{}", Words(record.round(), result, &self.items))?;
         if let Some(figures) = &self.known {
             write_known(f, figures)?;
         }

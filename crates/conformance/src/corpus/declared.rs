@@ -31,6 +31,7 @@ pub(super) fn honest() -> Vec<Case> {
         played("motion-lost", ruled("more than half of the ballots", None), &|p| p.finish()),
         played("motion-inquorate", ruled("at least 1/7 of the roll", quorum), &|p| p.finish()),
         Case::valid("electorate-after-changes", changed_electorate().files()),
+        played("outcomes-of-local-questions", Plan::MEETING, &|p| p.finish()),
         played("rules-in-an-aborted-round", majority, &|p| p.open().abort(0..4)),
         played("embargo", Plan::EMBARGOED, &|p| p.mix().at(REVEAL_MS).finish()),
         played("embargo-over-mid-mix", Plan::EMBARGOED, &|p| p.mix_until(2).at(REVEAL_MS).finish()),

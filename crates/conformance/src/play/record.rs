@@ -4,13 +4,11 @@ use bytes::Bytes;
 use parmix_protocol::{
     Entry, Invalid, Receipt, State, Track, anonymity,
     chain::{Extent, Finality},
-    outcome::Declaration,
     partition,
     result::{
-        AbortReason, AbortRequest, ConstituencyReport, Outcome, RoundResult, TrackOutcome,
+        AbortReason, AbortRequest, Blame, ConstituencyReport, Outcome, RoundResult, TrackOutcome,
         TrackReport, TrackResult,
     },
-    result::{Blame, electorate},
     tally::Tally,
 };
 use parmix_record::folder;
@@ -22,16 +20,8 @@ impl Play {
     /// The result as the play works it out: published if any batch has an output.
     pub fn result(&self) -> RoundResult {
         let outcome = self.published().unwrap_or_else(|| self.aborted());
-        let manifest = self.round().manifest();
-        let entitled = electorate(manifest.members, self.changes.as_ref()).into();
-        let declarations = match &outcome {
-            Outcome::Published { tally, .. } => {
-                Declaration::all(None, &manifest.form.questions, tally, entitled)
-            }
-            Outcome::Aborted { .. } => Vec::new(),
-        };
-        RoundResult {
-            declarations,
+        let result = RoundResult {
+            declarations: Vec::new(),
             round: self.round().id(),
             inputs: self.inputs.len() as u32,
             constituencies: self.constituency_reports(),
@@ -40,7 +30,8 @@ impl Play {
             extensions: self.extensions.iter().map(Into::into).collect(),
             changes: self.changes.clone(),
             remixes: self.remixes.clone(),
-        }
+        };
+        result.declared(self.round().manifest())
     }
 
     fn constituency_reports(&self) -> Vec<ConstituencyReport> {

@@ -5,6 +5,7 @@ use parmix_crypto::BatchId;
 use parmix_protocol::{
     Electorate, Invalid, Reason, Round, Stage, Statement, Task,
     manifest::{MAX_EMBARGO_MS, ManifestError},
+    result::RoundResult,
 };
 
 use crate::{judge, progress, stage};
@@ -86,10 +87,32 @@ fn the_electorate_has_late_and_marked_members_but_no_revoked_one_and_no_spare_sl
     play.post([p.issue(14, 0, 0), p.issue(15, 0, 0), p.issue(15, 1, 0)]);
     let progress = progress(&play);
     let credentials = progress.credentials();
-    assert_eq!(credentials.electorate(), Electorate { entitled: 14, on_paper: 1 });
+    assert_eq!(
+        credentials.electorate_in(&[0..14, 14..16]),
+        Electorate { entitled: 14, on_paper: 1 }
+    );
     assert_eq!(credentials.electorate_in(&[0..5, 14..15]), Electorate { entitled: 4, on_paper: 0 });
     assert_eq!(
         credentials.electorate_in(&[5..14, 15..16]),
         Electorate { entitled: 10, on_paper: 1 }
+    );
+}
+
+#[test]
+fn a_local_question_is_declared_among_its_own_members_and_an_aborted_one_not_at_all() {
+    let mut play = Play::new(Plan::MEETING);
+    let blobs = play.finish().blobs.clone();
+    let result = RoundResult::of(&progress(&play), |blob| blobs.get(&blob.digest).ok_or(()));
+    let declared = serde_json::json!(result.unwrap().unwrap().declarations);
+    let local = serde_json::json!([
+        {"constituency": 0, "question": 0, "electorate": 8, "turnout": 8, "finding": "elected",
+         "elected": [3], "tied": [0, 1, 2]},
+        {"constituency": 3, "question": 0, "electorate": 7, "turnout": 4, "finding": "inquorate", "needed": 6},
+    ]);
+    assert_eq!(declared.as_array().unwrap().get(3..), local.as_array().map(Vec::as_slice));
+    assert_eq!(
+        declared.pointer("/0/turnout"),
+        Some(&17.into()),
+        "a common question counts all regions"
     );
 }

@@ -98,6 +98,11 @@ impl Form {
         self.constituencies.get(constituency.index()).map_or(&[], |it| &it.questions)
     }
 
+    /// The common questions, or else a constituency's own.
+    pub fn questions_of(&self, constituency: Option<ConstituencyId>) -> &[Question] {
+        constituency.map_or(&self.questions, |id| self.local_questions(id))
+    }
+
     /// The form of the outputs of a track that holds `constituency`.
     pub fn part(&self, track: Track, constituency: ConstituencyId) -> Self {
         let (questions, comment_bytes) = match track {

@@ -149,12 +149,6 @@ impl Credentials {
         electorate
     }
 
-    /// The members of the whole round.
-    pub fn electorate(&self) -> Electorate {
-        let entitled = self.members + self.added - self.revoked;
-        Electorate { entitled, on_paper: self.marked.iter().sum() }
-    }
-
     /// Whether a submission names a version that its slot may yet reach. It cannot be checked until then.
     pub fn is_early(&self, submission: &Submission) -> bool {
         self.knows(submission) == Err(Invalid::Early)

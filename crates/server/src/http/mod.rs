@@ -252,17 +252,27 @@ async fn status(State(api): Shared) -> Json<Status> {
 /// The status for the public page, which is made once a second.
 ///
 /// It lacks `now_ms`, `height` and `usage`, and its `stalled.for_ms` is 0, so it changes only when there is news.
+/// With more than 64 batches it lists none, and counts their tasks as `tasks: {"done": d, "all": a}`.
 #[utoipa::path(get, path = "/v1/overview", tag = "round",
     responses((status = OK, body = Object), Unavailable),
 )]
 async fn overview(State(api): Shared, reader: Reader) -> Response {
+    // Hundreds of constituencies would add a quarter of a megabyte to what every reader polls.
+    const MOST_BATCHES_DRAWN: usize = 64;
     let make = || {
         let mut status = api.node.status();
         if let Some(stalled) = &mut status.stalled {
             stalled.for_ms = 0;
         }
+        let tasks = (status.batches.len() > MOST_BATCHES_DRAWN).then(|| {
+            let batches = std::mem::take(&mut status.batches);
+            let all = batches.iter().flat_map(|it| it.steps.iter().chain([&it.output]));
+            let done = all.clone().filter(|task| task.accepted.is_some()).count();
+            ("tasks".to_owned(), serde_json::json!({"done": done, "all": all.count()}))
+        });
         let mut fields = serde_json::json!(status);
         if let Some(fields) = fields.as_object_mut() {
+            fields.extend(tasks);
             fields.retain(|name, _| !["now_ms", "height", "usage"].contains(&name.as_str()));
         }
         File::json(Lifetime::Moment, &fields)

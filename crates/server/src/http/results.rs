@@ -23,7 +23,9 @@ use parmix_core::disk::Disk;
 use parmix_crypto::Digest;
 use parmix_protocol::{
     Changes, Progress,
-    result::{Outcome, RoundResult},
+    constituency::ConstituencyId,
+    outcome::Declaration,
+    result::{ConstituencyReport, Outcome, RoundResult, TrackOutcome, TrackReport},
     tally::Tally,
 };
 use parmix_record::export;
@@ -126,25 +128,45 @@ pub(super) struct Summary {
     inputs: u32,
     #[serde(flatten)]
     outcome: Outcome,
+    /// The turnout of each constituency, if the manifest lists any.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    constituencies: Vec<ConstituencyReport>,
+    /// What each question that has a rule has decided, by the online ballots alone.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    declarations: Vec<Declaration>,
     /// What the issuers changed on the roll, if anything.
     #[serde(skip_serializing_if = "Option::is_none")]
     changes: Option<Changes>,
 }
 
-/// The result without its rankings, which can run to many megabytes. With comments apart, it covers the
-/// answers as soon as they are published, and later both tracks.
+impl Summary {
+    fn of(result: &RoundResult) -> Self {
+        let mut outcome = result.outcome.without_rankings();
+        // With hundreds of constituencies, their tables of anonymity would be nearly all of it.
+        if let Outcome::Published { by_track, .. } = &mut outcome {
+            for track in by_track {
+                if let TrackOutcome::Published { anonymity, .. } = &mut track.outcome {
+                    anonymity.retain(|scenario| scenario.known_percent.is_none());
+                    anonymity.iter_mut().for_each(|scenario| scenario.figures.batches.clear());
+                }
+            }
+        }
+        Self {
+            inputs: result.inputs,
+            outcome,
+            constituencies: result.constituencies.clone(),
+            declarations: result.declarations.clone(),
+            changes: result.changes.clone(),
+        }
+    }
+}
+
+/// The result without its rankings, which can run to many megabytes, and with only the assumed scenario for each
+/// constituency's anonymity. With comments apart, it covers the answers as soon as they are published, and later both tracks.
 #[utoipa::path(get, path = "/v1/summary", tag = "result", responses((status = OK, body = Summary), Unavailable))]
 pub(super) async fn summary(State(api): Shared, reader: Reader) -> Result<Response, NoAnswer> {
     let result = api.node.results.latest().ok_or(NO_RESULT)?;
-    let make = || {
-        let progress = &result.progress;
-        let summary = Summary {
-            inputs: progress.inputs(),
-            outcome: result.outcome.without_rankings(),
-            changes: progress.credentials().changes(),
-        };
-        File::json(Lifetime::Revocable, &summary)
-    };
+    let make = || File::json(Lifetime::Revocable, &Summary::of(&result.result));
     Ok(api.results.summary.get(result.digest, make).send(&reader))
 }
 
@@ -166,7 +188,7 @@ pub(super) async fn result_json(
     Ok(version.label((JSON, export_body(in_chunks(result.json.clone()), permit))))
 }
 
-/// The winners of each ranked question that has seats, by Meek's single transferable vote.
+/// The winners of each ranked question that has seats and its least turnout, by Meek's single transferable vote.
 #[utoipa::path(get, path = "/v1/winners", tag = "result", responses(
     (status = OK, body = Vec<Count>),
     (status = NOT_FOUND, description = "The round was aborted, or the count failed.", body = Problem),
@@ -179,8 +201,7 @@ pub(super) async fn winners(State(api): Shared, reader: Reader) -> Result<Respon
     let digest = results.answers.get().or(results.published.get()).ok_or(NO_RESULT)?.digest;
     let node = api.node.clone();
     let count = move || {
-        let round = node.round();
-        let counts = parmix_stv::count(round.id(), &round.manifest().form, tally(&node)?);
+        let counts = parmix_stv::count_all(&node.round().manifest().form, &latest(&node)?.result);
         Ok(File::json(Lifetime::Revocable, &counts.map_err(|_| UNCOUNTABLE)?))
     };
     Ok(made_once(&api, &api.results.winners, digest, count).await?.send(&reader))
@@ -193,9 +214,9 @@ pub(super) async fn winners(State(api): Shared, reader: Reader) -> Result<Respon
     Unavailable,
 ))]
 pub(super) async fn counts_csv(State(api): Shared, reader: Reader) -> Result<Response, NoAnswer> {
-    let (digest, tally) = (latest(&api.node)?.digest, tally(&api.node)?);
+    let (digest, (tally, by_track)) = (latest(&api.node)?.digest, tally(&api.node)?);
     let form = &api.node.round().manifest().form;
-    let make = || File::new(CSV, Lifetime::Revocable, export::counts_csv(form, tally));
+    let make = || File::new(CSV, Lifetime::Revocable, export::counts_csv(form, tally, by_track));
     Ok(api.results.counts.get(digest, make).send(&reader))
 }
 
@@ -204,6 +225,8 @@ pub(super) async fn counts_csv(State(api): Shared, reader: Reader) -> Result<Res
 pub(super) struct Election {
     /// The seats to fill; by default the question's own, or 1.
     seats: Option<usize>,
+    /// The number of the constituency, if it is a local question.
+    constituency: Option<u16>,
 }
 
 /// The ballots of a ranked question, for a counting program.
@@ -219,7 +242,7 @@ pub(super) async fn blt(
     State(api): Shared,
     Extension(origin): Extension<Origin>,
     Path(file): Path<String>,
-    Query(Election { seats }): Query<Election>,
+    Query(Election { seats, constituency }): Query<Election>,
 ) -> Result<Response, NoAnswer> {
     let question = file.strip_suffix(".blt").and_then(|it| it.parse().ok()).ok_or(NOT_RANKED)?;
     tally(&api.node)?;
@@ -227,7 +250,8 @@ pub(super) async fn blt(
     let node = api.node.clone();
     let blt = in_turn(&api, origin, move || {
         let form = &node.round().manifest().form;
-        export::blt(form, tally(&node)?, question, seats).ok_or(NOT_RANKED)
+        let (result, local) = (&latest(&node)?.result, constituency.map(ConstituencyId));
+        export::blt_of(form, result, local, question, seats).ok_or(NOT_RANKED)
     });
     let body = export_body(in_chunks(blt.await?.into()), permit);
     let kind = [(CONTENT_TYPE, "text/plain; charset=utf-8")];
@@ -310,9 +334,9 @@ fn latest(node: &Node) -> Result<&Published, Unavailable> {
     unrefuted(node, node.results.latest())
 }
 
-fn tally(node: &Node) -> Result<&Tally, NoAnswer> {
-    match &latest(node)?.outcome {
-        Outcome::Published { tally, .. } => Ok(tally),
+fn tally(node: &Node) -> Result<(&Tally, &[TrackReport]), NoAnswer> {
+    match &latest(node)?.result.outcome {
+        Outcome::Published { tally, by_track, .. } => Ok((tally, by_track)),
         Outcome::Aborted { .. } => Err(ABORTED),
     }
 }

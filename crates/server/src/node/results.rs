@@ -14,7 +14,7 @@ use parmix_core::{disk::Disk, job::JobError, ledger::Ledger};
 use parmix_crypto::Digest;
 use parmix_protocol::{
     Held, Mix, Progress, Task,
-    result::{Outcome, RoundResult, TalliesDiffer},
+    result::{RoundResult, TalliesDiffer},
 };
 use tokio::{sync::Notify, task::spawn_blocking};
 
@@ -28,7 +28,7 @@ pub(crate) struct Published {
     pub(crate) json: Bytes,
     /// The hash of `json`. All that is made from this result is kept under it.
     pub(crate) digest: Digest,
-    pub(crate) outcome: Outcome,
+    pub(crate) result: RoundResult,
     /// What the node used from the seal until it had this.
     pub(super) cost: Usage,
     /// The round as it stood at the end of this result's record.
@@ -190,7 +190,7 @@ impl Results {
                 return Ok(Published {
                     digest: Digest::of(&json),
                     json,
-                    outcome: result.outcome,
+                    result,
                     cost,
                     progress: progress.clone(),
                 });

@@ -1,0 +1,273 @@
+//! Each question with its counts and its outcome, as `parmix result` prints them and the report shows them.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use parmix_crypto::RoundId;
+use parmix_protocol::{
+    Progress, Round,
+    ballot::Question,
+    constituency::ConstituencyId,
+    outcome::{Finding, Majority},
+    result::{Outcome, RoundResult},
+    tally::Tally,
+};
+use parmix_stv::Count;
+use serde::Serialize;
+
+use super::added::{Added, Counted, Counts};
+use crate::output::count;
+
+/// One question, common or local.
+#[derive(Serialize)]
+pub struct Item<'a> {
+    pub constituency: Option<ConstituencyId>,
+    #[serde(rename = "question")]
+    pub number: usize,
+    #[serde(skip)]
+    pub question: &'a Question,
+    pub electorate: u64,
+    /// The members who were marked as voting on paper. Without a record, it is known only for the whole round.
+    pub on_paper: Option<u64>,
+    /// What the record proves. A local question that was aborted has nothing.
+    pub online: Option<Decided>,
+    pub added: BTreeMap<Counted, Counts>,
+    /// The online ballots together with the added ones, if there are any.
+    pub total: Option<Decided>,
+}
+
+/// Some ballots, and what the question's rule makes of them.
+#[derive(Serialize)]
+pub struct Decided {
+    #[serde(flatten)]
+    pub counts: Counts,
+    #[serde(flatten)]
+    pub finding: Option<Finding>,
+    /// For seats that are filled by single transferable vote, unless that count failed.
+    pub transfers: Option<Count>,
+}
+
+/// An outcome for people: a few words, and then the numbers behind them.
+#[derive(Serialize)]
+pub struct Sentence {
+    pub headline: String,
+    pub reason: String,
+}
+
+/// Every question of a published round: the common ones, and then each constituency's.
+pub fn items<'a>(round: &'a Round, result: &RoundResult) -> Vec<Item<'a>> {
+    let Outcome::Published { .. } = result.outcome else { return Vec::new() };
+    let form = &round.manifest().form;
+    let on_paper = result.changes.as_ref().map_or(0, |changes| changes.on_paper);
+
+    let mut items = Vec::new();
+    for (constituency, electorate) in result.electorates(round.manifest()) {
+        let tally = result.outcome.tally_of(constituency);
+        for (number, question) in form.questions_of(constituency).iter().enumerate() {
+            let mut item = Item {
+                constituency,
+                number,
+                question,
+                electorate: electorate.into(),
+                on_paper: (constituency.is_none() || on_paper == 0).then_some(on_paper.into()),
+                online: None,
+                added: BTreeMap::new(),
+                total: None,
+            };
+            let counts = tally.and_then(|tally| counts_of(tally, number));
+            item.online = counts.map(|counts| item.decide(round.id(), counts));
+            items.push(item);
+        }
+    }
+    items
+}
+
+/// The same from a record, with totals that were counted by hand.
+pub fn items_with<'a>(
+    progress: &'a Progress,
+    result: &RoundResult,
+    added: &[Added],
+) -> Result<Vec<Item<'a>>> {
+    let round = progress.round();
+    let mut items = items(round, result);
+    for item in &mut items {
+        if let (Some(id), None) = (item.constituency, item.on_paper) {
+            let slots = [round.constituencies().slots(id), round.constituencies().late_slots(id)];
+            item.on_paper = Some(progress.credentials().electorate_in(&slots).on_paper.into());
+        }
+    }
+    for (place, totals) in (1..).zip(added) {
+        attach(round, &mut items, totals)
+            .with_context(|| format!("the totals in place {place} of the file cannot be added"))?;
+    }
+    for item in &mut items {
+        item.add_up(round.id()).with_context(|| {
+            format!("the totals for {:?} cannot be right", &*item.question.title)
+        })?;
+    }
+    Ok(items)
+}
+
+fn attach(round: &Round, items: &mut [Item<'_>], totals: &Added) -> Result<()> {
+    let constituency = totals.constituency.as_deref();
+    let constituency = constituency.map(|name| constituency_called(round, name)).transpose()?;
+    let is_it =
+        |item: &&mut Item| (item.constituency, item.number + 1) == (constituency, totals.question);
+    let item = items.iter_mut().find(is_it).context("the result has no such question")?;
+    ensure!(item.online.is_some(), "that question was aborted, so it has no outcome");
+    let earlier = item.added.insert(totals.from, totals.counts(item.question)?);
+    ensure!(earlier.is_none(), "that question has totals from there already; give their sum");
+    Ok(())
+}
+
+pub fn constituency_called(round: &Round, name: &str) -> Result<ConstituencyId> {
+    let mut all = (0..).zip(&round.manifest().form.constituencies);
+    let found = all.find(|(_, constituency)| &*constituency.name == name);
+    found
+        .map(|(id, _)| ConstituencyId(id))
+        .with_context(|| format!("no constituency is called {name:?}"))
+}
+
+/// "North", or for a pool "North + Isles".
+pub fn names(round: &Round, ids: &[ConstituencyId]) -> String {
+    let listed = ids.iter().filter_map(|id| round.manifest().form.constituencies.get(id.index()));
+    Vec::from_iter(listed.map(|constituency| &*constituency.name)).join(" + ")
+}
+
+pub fn counts_of(tally: &Tally, question: usize) -> Option<Counts> {
+    let counted = tally.questions.get(question)?.clone();
+    Some(Counts { ballots: tally.ballots, spoiled: tally.spoiled, tally: counted })
+}
+
+pub fn percent(part: u64, whole: u64) -> String {
+    format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
+}
+
+/// Why an aborted local question has no counts.
+pub const ABORTED: &str = "Too few voted in this constituency to keep their answers secret, so this \
+                           question was never decrypted.";
+
+impl Item<'_> {
+    fn decide(&self, round: RoundId, counts: Counts) -> Decided {
+        let finding = Finding::of(
+            self.question,
+            &counts.tally,
+            counts.ballots,
+            counts.turnout(),
+            self.electorate,
+        );
+        let mut transfers = None;
+        if finding == Some(Finding::Transferable) {
+            // The lot is that of the online count, so that no total given by hand can steer it.
+            let online = self.online.as_ref().map_or(&counts, |online| &online.counts);
+            let lot = parmix_stv::draw_lot(round, self.number, &online.tally.counts);
+            let count = parmix_stv::count(self.number, self.question, &counts.tally, lot);
+            transfers = count.inspect_err(|error| eprintln!("Warning: {error}.")).ok();
+        }
+        let transfers = transfers.map(|count| Count { constituency: self.constituency, ..count });
+        Decided { counts, finding, transfers }
+    }
+
+    /// Checks the added totals against the record, and declares the outcome of the sum.
+    fn add_up(&mut self, round: RoundId) -> Result<()> {
+        let Some(online) = self.online.as_ref().filter(|_| !self.added.is_empty()) else {
+            return Ok(());
+        };
+        let turnout = |from| self.added.get(&from).map_or(0, Counts::turnout);
+        let (paper, marks) = (turnout(Counted::Paper), self.on_paper.unwrap_or(0));
+        ensure!(
+            paper <= marks,
+            "there are {paper} paper ballots, and {} marked for paper",
+            count(marks, "member")
+        );
+        let meeting = turnout(Counted::Meeting);
+        let left = self.electorate.saturating_sub(online.counts.turnout() + paper);
+        ensure!(
+            meeting <= left,
+            "the meeting cast {meeting} ballots, and {} had not voted",
+            count(left, "member")
+        );
+
+        let mut sum = online.counts.clone();
+        self.added.values().for_each(|counts| sum.add(counts));
+        self.total = Some(self.decide(round, sum));
+        Ok(())
+    }
+
+    /// The count that the declaration rests on.
+    pub fn last(&self) -> Option<&Decided> {
+        self.total.as_ref().or(self.online.as_ref())
+    }
+
+    /// Whether members were given paper for this question, and their totals are missing.
+    pub fn awaits_paper(&self) -> bool {
+        self.on_paper != Some(0)
+            && self.online.is_some()
+            && !self.added.contains_key(&Counted::Paper)
+    }
+
+    /// What is declared, if the question has a rule.
+    pub fn outcome(&self) -> Option<Sentence> {
+        let Some(last) = self.last() else {
+            return Some(Sentence { headline: "No outcome".into(), reason: ABORTED.into() });
+        };
+        let mut sentence = self.sentence(last)?;
+        if self.awaits_paper() {
+            sentence.headline += ", without the paper ballots";
+        }
+        Some(sentence)
+    }
+
+    pub fn sentence(&self, decided: &Decided) -> Option<Sentence> {
+        let list = |options: &[u16]| {
+            let options =
+                options.iter().filter_map(|&it| self.question.options.get(usize::from(it)));
+            Vec::from_iter(options.map(|option| &*option.title)).join("; ")
+        };
+        let elected = |options: &[u16]| match options {
+            [] => "Nobody is elected".to_owned(),
+            _ => format!("Elected: {}", list(options)),
+        };
+        let numbers = |Majority { votes, base, needed }: &Majority| {
+            format!(
+                "{votes} of {base} were in favour ({}), and it needed {needed}.",
+                percent(*votes, *base)
+            )
+        };
+        let (headline, reason) = match decided.finding.as_ref()? {
+            Finding::Inquorate { needed } => {
+                let turnout = decided.counts.turnout();
+                (
+                    "No decision".into(),
+                    format!("It needed {needed} to take part, and {turnout} did."),
+                )
+            }
+            Finding::Carried(majority) => ("Carried".into(), numbers(majority)),
+            Finding::Lost(majority) => ("Lost".into(), numbers(majority)),
+            Finding::Elected { elected: winners, tied } => {
+                let open = self.question.seats().unwrap_or(0).saturating_sub(winners.len());
+                let (seats, tie) = (count(open, "seat"), list(tied));
+                match (winners.is_empty(), tied.is_empty()) {
+                    (_, true) if open == 0 => (elected(winners), String::new()),
+                    (_, true) => (
+                        elected(winners),
+                        format!("Nobody else had a vote, which leaves {seats} unfilled."),
+                    ),
+                    (true, false) => (format!("Tied for {seats}: {tie}"), TIE.into()),
+                    (false, false) => {
+                        (format!("{}. Tied for {seats}: {tie}", elected(winners)), TIE.into())
+                    }
+                }
+            }
+            Finding::Transferable => match &decided.transfers {
+                None => ("Not counted".into(), "Give its BLT file to another program.".into()),
+                Some(count) if count.tied => (elected(&count.winners), LOT.into()),
+                Some(count) => (elected(&count.winners), String::new()),
+            },
+        };
+        Some(Sentence { headline, reason })
+    }
+}
+
+const TIE: &str = "The organisation's own rules must settle the tie.";
+const LOT: &str = "At one stage of the count, a tie for last place was broken by lot.";

@@ -1,0 +1,275 @@
+//! A result in words, for a terminal: the outcomes first, and then all that they rest on.
+
+use std::fmt;
+
+use parmix_client::printable;
+use parmix_protocol::{
+    Changes, Round, Track,
+    anonymity::Scenario,
+    ballot::{Kind, Question},
+    constituency::ConstituencyId,
+    result::{Extended, Outcome, RoundResult, TrackReport, TrackResult, electorate},
+    tally::Tally,
+};
+
+use super::{
+    added::{Counted, Counts},
+    declare::{ABORTED, Item, Sentence, names, percent},
+};
+use crate::output::{count, node_name, node_names, utc};
+
+pub struct Words<'a>(pub &'a Round, pub &'a RoundResult, pub &'a [Item<'a>]);
+
+impl fmt::Display for Words<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(round, result, items) = *self;
+        writeln!(f, "{}\nRound {}", printable(&round.manifest().title), result.round)?;
+        match &result.outcome {
+            Outcome::Aborted { reason, requests } => {
+                writeln!(f, "Aborted undecrypted: {reason}.")?;
+                for request in requests {
+                    let who = node_name(round, request.server);
+                    writeln!(f, "  {who}: {}", printable(&request.reason))?;
+                }
+            }
+            Outcome::Published { tracks, tally, anonymity, comments: apart, by_track } => {
+                self.write_turnout(f, tracks, tally)?;
+                self.write_outcomes(f)?;
+                for item in items.iter().filter(|item| item.constituency.is_none()) {
+                    write_question(f, item)?;
+                }
+                self.write_constituencies(f, by_track)?;
+                write_anonymity(f, anonymity)?;
+                if by_track.iter().filter(|it| it.track.is_common()).count() > 1 {
+                    writeln!(
+                        f,
+                        "That is for the smallest region. `parmix report` gives every one."
+                    )?;
+                }
+                if let Some(TrackResult { tally, anonymity }) = apart {
+                    let (written, spoiled) = (tally.comments, tally.spoiled);
+                    let empty = tally.ballots.saturating_sub(written);
+                    writeln!(f, "\nComments {written}, empty {empty}, spoiled {spoiled}")?;
+                    write_anonymity(f, anonymity)?;
+                }
+            }
+        }
+        if let Some(changes) = &result.changes {
+            write_changes(f, round, changes)?;
+        }
+        for Extended { cutoff_ms, servers } in &result.extensions {
+            let signers = node_names(round, servers.iter().copied());
+            writeln!(f, "The cutoff was extended to {} by {signers}.", utc(*cutoff_ms))?;
+        }
+        result.blamed.iter().try_for_each(|blame| {
+            writeln!(f, "Blamed: {} {}", node_name(round, blame.server), blame.evidence)
+        })
+    }
+}
+
+impl Words<'_> {
+    fn write_turnout(
+        &self,
+        f: &mut fmt::Formatter<'_>,
+        tracks: &[Track],
+        tally: &Tally,
+    ) -> fmt::Result {
+        let Self(round, result, items) = *self;
+        let (ballots, spoiled, comments) = (tally.ballots, tally.spoiled, tally.comments);
+        let what = if items.is_empty() { "Messages" } else { "Ballots" };
+        write!(f, "{what} {ballots}, spoiled {spoiled}")?;
+        if items.is_empty() {
+            writeln!(f, ", empty {}", ballots.saturating_sub(comments))?;
+        } else if tracks.contains(&Track::Comments) {
+            writeln!(f, "\nThis covers both tracks: the answers and the comments.")?;
+        } else if tracks.contains(&Track::Answers) {
+            writeln!(f, "\nThis covers the answers only, and not the comments.")?;
+        } else {
+            writeln!(f, ", comments {comments}")?;
+        }
+        let entitled = electorate(round.manifest().members, result.changes.as_ref());
+        let turnout = percent(result.inputs.into(), entitled.into());
+        writeln!(f, "Turnout {} of {entitled} entitled members ({turnout})", result.inputs)
+    }
+
+    fn write_outcomes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(round, result, items) = *self;
+        let mut heading = Some("\nOutcomes");
+        for item in items {
+            let Some(Sentence { headline, .. }) = item.outcome() else { continue };
+            heading.take().map(|heading| writeln!(f, "{heading}")).transpose()?;
+            let place = item.constituency.map(|id| names(round, &[id]) + ": ").unwrap_or_default();
+            let line = format!("{place}{}  {headline}.", &*item.question.title);
+            writeln!(f, "  {}", printable(&line))?;
+        }
+        if items.iter().any(Item::awaits_paper) {
+            let marked = count(result.changes.as_ref().map_or(0, |it| it.on_paper), "member");
+            writeln!(
+                f,
+                "Marked as voting on paper: {marked}. Their ballots may change an outcome; see --add."
+            )?;
+        }
+        if items.iter().any(|item| item.total.is_some()) {
+            writeln!(
+                f,
+                "This includes totals that were counted by hand. The record does NOT prove those."
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_constituencies(
+        &self,
+        f: &mut fmt::Formatter<'_>,
+        by_track: &[TrackReport],
+    ) -> fmt::Result {
+        let Self(round, result, items) = *self;
+        let form = &round.manifest().form;
+        if form.by_constituency {
+            for (number, question) in form.questions.iter().enumerate() {
+                writeln!(f, "\nOnline ballots by region: {}", printable(&question.title))?;
+                for track in by_track.iter().filter(|it| it.track.is_common()) {
+                    let Some(counted) = track.tally().and_then(|it| it.questions.get(number))
+                    else {
+                        continue;
+                    };
+                    write!(f, "  {}: ", printable(&names(round, &track.constituencies)))?;
+                    for (option, votes) in question.options.iter().zip(&counted.counts) {
+                        write!(f, "{} {votes}; ", printable(&option.title))?;
+                    }
+                    writeln!(f, "blank {}", counted.blank)?;
+                }
+            }
+        }
+        for (id, report) in (0..).map(ConstituencyId).zip(&result.constituencies) {
+            let (name, inputs, entitled) =
+                (printable(&names(round, &[id])), report.inputs, report.electorate);
+            let turnout = percent(inputs.into(), entitled.into());
+            writeln!(f, "\n{name}: turnout {inputs} of {entitled} ({turnout})")?;
+            for item in items.iter().filter(|item| item.constituency == Some(id)) {
+                write_question(f, item)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn write_question(f: &mut fmt::Formatter<'_>, item: &Item<'_>) -> fmt::Result {
+    let question = item.question;
+    let note = match question.kind {
+        Kind::One | Kind::UpTo { .. } => "",
+        Kind::Ranked { .. } => " (first preferences)",
+    };
+    writeln!(f, "\n{}{note}", printable(&question.title))?;
+    let Some(online) = &item.online else { return writeln!(f, "{ABORTED}") };
+    match &item.total {
+        None => write_counts(f, question, &online.counts)?,
+        Some(total) => write_sum(f, item, &online.counts, &total.counts)?,
+    }
+    let Some(rule) = question.rule else { return Ok(()) };
+    writeln!(f, "Rule: {}", printable(&rule.in_words(question)))?;
+    let mut say = |label, sentence: Option<Sentence>| {
+        let Some(Sentence { headline, reason }) = sentence else { return Ok(()) };
+        writeln!(f, "{}", printable(&format!("{label}{headline}. {reason}")).trim_end())
+    };
+    say("", item.outcome())?;
+    say("By the online ballots alone: ", item.total.as_ref().and(item.sentence(online)))?;
+    let transfers = item.last().and_then(|last| last.transfers.as_ref());
+    for stage in transfers.into_iter().flat_map(|count| count.in_words(question)) {
+        writeln!(f, "  {}", printable(&stage))?;
+    }
+    Ok(())
+}
+
+/// A blank is no vote against, so the shares leave blanks out, as most rules for a majority do.
+fn write_counts(f: &mut fmt::Formatter<'_>, question: &Question, counts: &Counts) -> fmt::Result {
+    let chose = counts.chose();
+    for (option, &count) in question.options.iter().zip(&counts.tally.counts) {
+        writeln!(f, "{count:>10}  {:>6}  {}", percent(count, chose), printable(&option.title))?;
+    }
+    let (blank, of_all) = (counts.tally.blank, percent(counts.tally.blank, counts.ballots));
+    writeln!(f, "Shares are of the {chose} who chose. Blank: {blank}, or {of_all} of all ballots.")
+}
+
+/// The online count always stands beside totals that were added.
+fn write_sum(
+    f: &mut fmt::Formatter<'_>,
+    item: &Item<'_>,
+    online: &Counts,
+    total: &Counts,
+) -> fmt::Result {
+    let mut columns = vec![("online", online)];
+    for (from, counts) in &item.added {
+        columns.push((if *from == Counted::Paper { "paper" } else { "meeting" }, counts));
+    }
+    columns.push(("total", total));
+    let mut row = |label: &str, cell: &dyn Fn(&str, &Counts) -> String| {
+        let cells =
+            String::from_iter(columns.iter().map(|(name, it)| format!("{:>10}", cell(name, it))));
+        writeln!(f, "{}", format!("{cells}  {}", printable(label)).trim_end())
+    };
+    row("", &|name, _| name.to_owned())?;
+    for (at, option) in item.question.options.iter().enumerate() {
+        row(&option.title, &|_, it| it.tally.counts.get(at).unwrap_or(&0).to_string())?;
+    }
+    row("(blank)", &|_, it| it.tally.blank.to_string())?;
+    row("(spoiled)", &|_, it| it.spoiled.to_string())
+}
+
+fn write_changes(f: &mut fmt::Formatter<'_>, round: &Round, changes: &Changes) -> fmt::Result {
+    let Changes { reissued, added, revoked, inputs, on_paper } = changes;
+    writeln!(
+        f,
+        "\nChanges to the roll\n{added:>10}  members added\n{revoked:>10}  members revoked"
+    )?;
+    if *on_paper > 0 {
+        writeln!(f, "{on_paper:>10}  members marked as voting on paper")?;
+    }
+    for (issuer, count) in round.manifest().issuing.issuers.iter().zip(reissued) {
+        writeln!(f, "{count:>10}  credentials reissued by {}", printable(&issuer.name))?;
+    }
+    writeln!(f, "{inputs:>10}  inputs came with a reissued or added credential")
+}
+
+fn write_anonymity(f: &mut fmt::Formatter<'_>, report: &[Scenario]) -> fmt::Result {
+    writeln!(
+        f,
+        "\nAnonymity: among how many is a sender hidden, if an attacker knows some inputs?"
+    )?;
+    writeln!(
+        f,
+        "{:>10}  {:>12}  {:>10}  in each output batch",
+        "known", "worst sender", "at best"
+    )?;
+    for Scenario { known_percent, figures } in report {
+        let known = match known_percent {
+            Some(percent) => format!("{percent}%"),
+            None if figures.known_inputs > 0 => figures.known_inputs.to_string(),
+            None => continue,
+        };
+        let (worst, best) =
+            (figures.worst_sender_entropy_bits.exp2(), figures.ideal_entropy_bits.exp2());
+        let batches: Vec<_> =
+            figures.batches.iter().map(|it| format!("{:.0}", it.effective_set)).collect();
+        writeln!(f, "{known:>10}  {worst:>12.0}  {best:>10.0}  {}", batches.join(" "))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use parmix_protocol::tally::QuestionTally;
+
+    use super::*;
+
+    #[test]
+    fn blanks_do_not_make_a_two_thirds_majority_look_lost() {
+        let motion = r#"{"title": "Merge?", "options": ["For", "Against"], "kind": "one"}"#;
+        let question = serde_json::from_str(motion).unwrap();
+        let tally = QuestionTally { blank: 11, counts: vec![97, 45], rankings: None };
+        let counts = Counts { ballots: 153, spoiled: 0, tally };
+        let words = fmt::from_fn(|f| write_counts(f, &question, &counts)).to_string();
+        assert!(words.contains("97   68.3%  For"), "{words}");
+        assert!(words.contains("of the 142 who chose. Blank: 11, or 7.2% of all"), "{words}");
+    }
+}

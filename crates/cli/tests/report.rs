@@ -1,0 +1,156 @@
+//! The declaration: `parmix result` and `parmix report`, with totals that were counted by hand.
+
+#![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is test code")]
+
+use std::{fs, process::Command, sync::LazyLock};
+
+use parmix_conformance::{Plan, Play};
+use parmix_protocol::Changes;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+/// Of 20 members, 17 vote online, and two of the fourth region are marked for paper. The motion has 5 for and 4 against.
+static MEETING: LazyLock<Play> = LazyLock::new(|| {
+    let mut play = Play::new(Plan { title: "The <annual> meeting", ..Plan::MEETING });
+    let marks = [17, 18].map(|member| play.parties.mark(member, 0, 0));
+    play.changes =
+        Some(Changes { reissued: vec![0], added: 0, revoked: 0, inputs: 0, on_paper: 2 });
+    play.post(marks).finish();
+    play
+});
+
+struct Desk(TempDir);
+
+impl Desk {
+    fn with_record(play: &Play) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        play.files().write(&dir.path().join("record")).unwrap();
+        Self(dir)
+    }
+
+    /// Runs a command, with these inline tables in the file `totals`.
+    fn run(&self, args: &str, totals: &[&str]) -> (i32, String) {
+        let tables = String::from_iter(totals.iter().map(|table| format!("{{ {table} }},\n")));
+        fs::write(self.0.path().join("totals"), format!("totals = [\n{tables}]")).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_parmix"));
+        let run = command.current_dir(&self.0).args(args.split(' ')).output().unwrap();
+        (run.status.code().unwrap(), String::from_utf8([run.stdout, run.stderr].concat()).unwrap())
+    }
+
+    fn report(&self) -> Option<String> {
+        fs::read_to_string(self.0.path().join("report.html")).ok()
+    }
+}
+
+const PAPER: &str = r#"from = "paper", question = 1, ballots = 2, votes = { "Option 1" = 2 }"#;
+
+#[track_caller]
+fn assert_says(text: &str, phrases: &[&str]) {
+    for phrase in phrases {
+        assert!(text.contains(phrase), "{phrase:?} is not in:\n{text}");
+    }
+}
+
+#[test]
+fn the_result_opens_with_the_outcomes_and_says_that_paper_is_missing() {
+    let desk = Desk::with_record(&MEETING);
+    for command in ["result record", "verify record"] {
+        let (code, words) = desk.run(command, &[]);
+        assert_eq!(code, 0, "{words}");
+        assert_says(
+            &words,
+            &[
+                "Outcomes\n  Choose one  Carried, without the paper ballots.",
+                "Region 0: Choose any  Elected: Option 3. Tied for 1 seat: Option 0; Option 1; Option 2.",
+                "Region 1: Choose any  No outcome.",
+                "It needed 6 to take part, and 4 did.",
+                "Region 1 + Region 2: Option 0",
+                "having reached the quota of",
+            ],
+        );
+    }
+    let (_, csv) = desk.run("result record --csv", &[]);
+    assert_says(&csv, &[",all,\r\n", ",region,\"Region 1 + Region 2\"", ",local,\"Region 3\""]);
+}
+
+#[test]
+fn added_totals_change_an_outcome_and_the_online_count_stands_beside_them() {
+    let desk = Desk::with_record(&MEETING);
+    let local = r#"from = "paper", constituency = "Region 3", question = 1, ballots = 2, blank = 1, spoiled = 1"#;
+    let ranked = r#"from = "meeting", question = 3, ballots = 3, rankings = [{ order = ["Option 4", "Option 1"], ballots = 3 }]"#;
+    let totals = [PAPER, local, ranked];
+    let (_, words) = desk.run("result record --add totals", &totals);
+    assert_says(
+        &words,
+        &["Choose one  Lost.", "By the online ballots alone: Carried.", "does NOT prove"],
+    );
+
+    let json: Value = desk.run("result record --add totals --json", &totals).1.parse().unwrap();
+    let findings =
+        |at: usize| ["online", "total"].map(|it| json["questions"][at][it]["finding"].clone());
+    assert_eq!(findings(0), [json!("carried"), json!("lost")]);
+    assert_eq!(
+        findings(5),
+        [json!("inquorate"), json!("elected")],
+        "paper counts towards a quorum"
+    );
+    assert_eq!(json["questions"][2]["total"]["transfers"]["winners"][0], 4);
+    assert_eq!(json["result"]["declarations"][0]["finding"], "carried");
+
+    let (code, said) = desk.run("report record --add totals", &totals);
+    assert_eq!(code, 0, "{said}");
+    assert_says(
+        &desk.report().unwrap(),
+        &[
+            "The &lt;annual&gt; meeting",
+            "The record does not prove those.",
+            "By the online ballots alone: Carried",
+            "Online, verified",
+            "Paper, not proved",
+            "never decrypted",
+            &format!("parmix verify record --round {}", MEETING.round().id()),
+        ],
+    );
+}
+
+#[test]
+fn totals_that_the_record_rules_out_are_refused() {
+    let desk = Desk::with_record(&MEETING);
+    let blank = |from, more: &str, ballots| {
+        format!("from = \"{from}\", question = 1, ballots = {ballots}, blank = {ballots}{more}")
+    };
+    let region = |number| format!(", constituency = \"Region {number}\"");
+    let (paper, meeting) = (
+        |more: &str, ballots| blank("paper", more, ballots),
+        |ballots| blank("meeting", "", ballots),
+    );
+    let cases: [(&[&str], &str); 9] = [
+        (&[&paper("", 3)], "3 paper ballots, and 2 members marked"),
+        (&[&paper(&region(0), 1)], "1 paper ballots, and 0 members marked"),
+        (&[&meeting(4)], "4 ballots, and 3 members had not voted"),
+        (&[PAPER, &meeting(2)], "2 ballots, and 1 member had not voted"),
+        (&[&paper(&region(1), 0)], "was aborted"),
+        (&[&paper("", 1), &paper("", 1)], "already"),
+        (&[&PAPER.replace("= 2 }", "= 9 }")], "cannot give these 9 votes"),
+        (&[&PAPER.replace("= 1,", "= 2,").replace("= 2 }", "= 3 }")], "cannot give these 3 votes"),
+        (&[&PAPER.replace("Option 1", "Yes")], "exactly one of the options"),
+    ];
+    for (totals, why) in cases {
+        let (code, words) = desk.run("result record --add totals", totals);
+        assert!(code == 1 && words.contains(why), "{totals:?}: {words}");
+    }
+    assert_eq!(desk.run("result record --add totals", &[PAPER, &meeting(1)]).0, 0);
+}
+
+#[test]
+fn a_wrong_record_gets_no_report_and_an_aborted_round_gets_one_with_no_outcome() {
+    let mut play = Play::new(Plan::SMALL);
+    let lie = play.mix_until(4).shuffle(1, 4, 6).marked();
+    let wrong = Desk::with_record(play.accept(&lie).finish());
+    assert_eq!((wrong.run("report record", &[]).0, wrong.report()), (3, None));
+
+    let aborted = Desk::with_record(Play::new(Plan::MEETING).open().abort(0..3));
+    assert_eq!(aborted.run("report record", &[]).0, 0);
+    let report = aborted.report().unwrap();
+    assert!(report.contains("The round was aborted") && !report.contains("Outcomes"));
+}

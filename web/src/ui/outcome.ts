@@ -1,0 +1,96 @@
+// What a question has decided, as every page says it. The node applies the rule; this only finds words.
+
+import {
+  type Count,
+  type Declaration,
+  type Fraction,
+  type Motion,
+  type Question,
+  seatsOf,
+} from "../protocol/api.ts";
+import { type Child, h } from "./dom.ts";
+import { number, percent } from "./language.ts";
+import { optionTitle } from "./wording.ts";
+
+export type OutcomeKey = `result.${
+  | "carried"
+  | "lost"
+  | "majority"
+  | Motion["needs"]
+  | `base.${Motion["of"]}`
+  | "inquorate"
+  | "quorum"
+  | "winners"
+  | "nobody"
+  | "unfilled"
+  | "tie"
+  | "tieRule"
+  | "counting"
+  | "transferable"
+  | "tied"}`;
+
+type Translate = (key: OutcomeKey, values?: Record<string, string | number>) => string;
+
+/** A few words, and then the numbers behind them. */
+export interface Outcome {
+  headline: Child;
+  reason?: string;
+}
+
+/** `count` has the winners of a ranked question, once the node has counted them. */
+export function outcomeOf(
+  t: Translate,
+  question: Question,
+  declared: Declaration,
+  count?: Count,
+): Outcome {
+  const names = (options: number[]) =>
+    options.map((option, n) => [n > 0 && "; ", optionTitle(question.options[option]!)]);
+  const winners = (options: number[]) =>
+    options.length > 0 ? [t("result.winners"), " ", names(options)] : t("result.nobody");
+  switch (declared.finding) {
+    case "inquorate": {
+      const { needed, turnout } = declared;
+      return { headline: t("result.inquorate"), reason: t("result.quorum", { needed, turnout }) };
+    }
+    case "carried":
+    case "lost": {
+      const { votes, base, needed } = declared;
+      const rule = majorityOf(t, question);
+      const reason = t("result.majority", { votes, base, needed, rule });
+      return { headline: t(`result.${declared.finding}`), reason };
+    }
+    case "elected": {
+      const { elected, tied } = declared;
+      const seats = (seatsOf(question) ?? 0) - elected.length;
+      if (tied.length === 0) {
+        const reason = seats > 0 ? t("result.unfilled", { seats }) : "";
+        return { headline: winners(elected), reason };
+      }
+      const tie = [t("result.tie"), " ", names(tied)];
+      const headline = elected.length > 0 ? [winners(elected), ". ", h("br"), tie] : tie;
+      return { headline, reason: t("result.tieRule", { seats }) };
+    }
+    case "transferable": {
+      if (!count) return { headline: t("result.counting") };
+      const reason = [t("result.transferable"), count.tied ? t("result.tied") : ""].join(" ");
+      return { headline: winners(count.winners), reason };
+    }
+  }
+}
+
+function majorityOf(t: Translate, { rule }: Question): string {
+  if (!rule || !("motion" in rule.decides)) return "";
+  const { needs, share, of } = rule.decides.motion;
+  return `${t(`result.${needs}`, { share: fraction(share) })} ${t(`result.base.${of}`)}`;
+}
+
+/** Never rounded: two thirds is not 66.7%. */
+function fraction({ numerator, denominator }: Fraction): string {
+  const decimals = [100, 1000, 10_000].indexOf(denominator);
+  if (decimals >= 0) return percent(numerator / denominator, decimals);
+  const isRound = (100 * numerator) % denominator === 0;
+  return isRound
+    ? percent(numerator / denominator, 0)
+    : `${number(numerator)}/${number(denominator)}`;
+}

@@ -1,0 +1,73 @@
+// The outcome on a member's own page, where it counts only if T+1 servers agree on it.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { type TestContext, after, before, test } from "node:test";
+import type { Browser } from "playwright-core";
+import { WEB } from "../../scripts/pages.ts";
+import { toBase64Url, toHex, utf8 } from "../../src/crypto/bytes.ts";
+import type { Manifest } from "../../src/protocol/api.ts";
+import { readRound } from "../../src/protocol/round.ts";
+import { PHONE, device, inspect, launch, press } from "../support/browser.ts";
+import { meeting } from "../support/meeting.ts";
+
+const CHECKER = "https://checker.example";
+
+let browser: Browser;
+before(async () => void (browser = await launch()));
+after(() => browser?.close());
+
+/** The checker page of a round whose servers answer each path by `says`. */
+async function visit(t: TestContext, manifest: Manifest, says: (path: string) => unknown) {
+  const [bytes, servers] = [utf8(JSON.stringify(manifest)), manifest.servers.map(({ url }) => url)];
+  const filled: Record<string, string> = {
+    ROUND: toHex(readRound(bytes).id),
+    MANIFEST: toBase64Url(bytes),
+    SERVERS: servers.join(" "),
+    TRANSLATIONS: toBase64Url(utf8("{}")),
+  };
+  const [head, ...rest] = readFileSync(join(WEB, "dist/checker.html"), "utf8").split("<style>");
+  const body = [head!.replace(/%([A-Z_]+)%/g, (_, name) => filled[name] ?? ""), ...rest].join(
+    "<style>",
+  );
+  const { page } = await device(t, browser, [CHECKER, ...servers], PHONE);
+  await page.route(`${CHECKER}/`, (route) => route.fulfill({ body, contentType: "text/html" }));
+  await page.route("**/v1/*", (route) => {
+    const json = says(route.request().url().replace(/.*\//, ""));
+    return route.fulfill({ json, headers: { "access-control-allow-origin": "*" } });
+  });
+  await page.goto(CHECKER);
+  return page;
+}
+
+test("a liar's outcome is not shown beside the true counts, and a member picks a region", async (t) => {
+  const { manifest, summary, winners } = meeting(13);
+  const lie = JSON.parse(JSON.stringify(summary).replace('"carried"', '"lost"'));
+  // The second, third and fourth to be asked are the three liars.
+  let asked = 0;
+  const page = await visit(t, manifest, (path) => {
+    if (path === "status")
+      return { caught_up: true, phase: "published", mirror: { state: "verified" } };
+    if (path === "winners") return winners;
+    return [1, 2, 3].includes(asked++) ? lie : summary;
+  });
+  await press(page, "Look for the result");
+  assert.equal(await page.locator(".outcome").first().innerText(), "Carried");
+  await page.getByText("Members who vote on paper: 37.").waitFor();
+  await page.getByLabel("Local questions of").selectOption("Région 3");
+  await page.getByText("They were never opened, and have no outcome.").waitFor();
+  await page.getByLabel("Local questions of").selectOption("Région 7");
+  await page.getByText("Elected: Bo").waitFor();
+  await inspect(page, "member-outcome");
+});
+
+test("a member is told when an embargoed result is due", async (t) => {
+  const { manifest } = meeting(1);
+  const times = { ...manifest.times, reveal_ms: Date.UTC(2096, 9, 20, 9) };
+  const status = { caught_up: true, phase: "embargoed", mirror: { state: "partial" } };
+  const page = await visit(t, { ...manifest, times }, () => status);
+  await press(page, "Look for the result");
+  await page.getByText("There is no result yet.").waitFor();
+  await page.getByText(/The result is due on 20 October 2096.*10:00/).waitFor();
+});
