@@ -55,20 +55,19 @@ systemctl reload parmix
 
 step "Propose a vote, and approve it"
 printf '%s\n' id 1 2 3 >members.csv
-parmix roll members.csv
 cat >round.toml <<END
 title = "Annual vote"
-roll = "roll.bin"
+federation = "federation"
+ballot_page = "https://vote.example.org/"
+checker_page = "https://check.example.org/"
 open = "in 0s"
 cutoff = "in 90s"
-assumed_known = 0
-min_inputs = 3
+fewest_ballots = 3
 [[question]]
 title = "Do you accept the agreement?"
 options = ["Yes", "No"]
 END
-round=$(parmix manifest round.toml --federation federation | sed -n 's/^Round //p')
-parmix propose --federation federation
+round=$(parmix propose <<<yes | sed -n 's/^Round //p')
 north approve <<<yes | tee approval
 paper=$(grep -o 'KEY1[-0-9A-Z]*' approval)
 install --mode=644 "/var/lib/parmix/node/backups/$round.backup" stick.backup
@@ -78,10 +77,8 @@ retry curl -fsS $URL/readyz
 north preflight
 
 step "Vote"
-parmix status --manifest manifest.json --until ready
-parmix pages --ballot-url https://vote.example.org/ --checker-url https://check.example.org/
-parmix credentials members.csv
-mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' credentials.csv)
+retry parmix invite
+mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' letters/credentials.csv)
 vote() { parmix submit "${links[$1]}" --manifest manifest.json --answer "$2" --receipt "receipt-$1.bin"; }
 vote 0 Yes
 vote 1 No
@@ -100,7 +97,7 @@ vote 2 Yes
 step "Count with only North's share and one other, and verify"
 for body in east west; do parmix retire "$body" --unfinished; done
 parmix status --url $URL --round "$round" --watch
-parmix fetch record --url $URL --round "$round"
+parmix finish
 for receipt in receipt-*.bin; do parmix verify record --round "$round" --receipt "$receipt"; done
 parmix result record --csv | tee counts.csv
 grep -q '"Yes",2' counts.csv

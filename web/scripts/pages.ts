@@ -9,7 +9,7 @@ import LANGUAGES from "../src/strings/languages.json";
 
 export const WEB = fileURLToPath(new URL("..", import.meta.url));
 
-/** `parmix pages` fills in each `%NAME%` of the two pages for members. */
+/** `parmix invite` fills in each `%NAME%` of the two pages for members. */
 const FOR_MEMBERS = {
   style: "src/member/style.css",
   connect: "%SERVERS%",

@@ -1,12 +1,18 @@
 //! Reading and writing the files that commands name, with errors that name them too.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use parmix_protocol::Round;
-use parmix_server::durable::{write_durably, write_secret};
+use parmix_server::durable::{remove_durably, write_durably, write_secret};
 use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
+
+pub const MANIFEST: &str = "manifest.json";
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
@@ -22,10 +28,48 @@ pub fn read_round(path: &Path) -> Result<Round> {
     Round::parse(&read(path)?).with_context(|| format!("cannot use {}", path.display()))
 }
 
+/// The round that was proposed from the current folder.
+pub fn own_round() -> Result<Round> {
+    let path = Path::new(MANIFEST);
+    ensure!(
+        path.exists(),
+        "there is no {MANIFEST} here; go to the round's folder, or run `parmix propose` first"
+    );
+    read_round(path)
+}
+
+/// Keeps a second command from changing the current folder, until the result is dropped.
+pub fn lock_folder() -> Result<File> {
+    let folder = File::open(".").context("cannot open this folder")?;
+    let is_taken = matches!(folder.try_lock(), Err(fs::TryLockError::WouldBlock));
+    ensure!(!is_taken, "another parmix command is at work in this folder; let it end first");
+    Ok(folder)
+}
+
+/// Writes a public file durably, in place of any that is there.
+pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_durably(path, bytes).with_context(|| cannot_write(path))
+}
+
+/// Overwrites a file and removes it, if it is there.
+pub fn destroy(path: &Path) -> Result<()> {
+    if !path.exists() {
+        return Ok(());
+    }
+    let overwrite = || {
+        let mut file = File::options().write(true).open(path)?;
+        let len = file.metadata()?.len();
+        io::copy(&mut io::repeat(0).take(len), &mut file)?;
+        file.sync_all()?;
+        remove_durably(path)
+    };
+    overwrite().with_context(|| format!("cannot destroy {}", path.display()))
+}
+
 /// Writes a new public file, durably.
 pub fn create(path: &Path, bytes: &[u8]) -> Result<()> {
     must_be_new(path)?;
-    write_durably(path, bytes).with_context(|| cannot_write(path))
+    replace(path, bytes)
 }
 
 /// Writes a new file that only its owner can read, durably.

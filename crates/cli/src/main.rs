@@ -9,6 +9,7 @@ mod observer;
 mod operator;
 mod organiser;
 mod output;
+mod plan;
 mod source;
 mod terms;
 mod time;

@@ -31,6 +31,14 @@ impl Output {
     }
 }
 
+/// Asks a question on the terminal. Only "yes" is a yes.
+pub fn confirm(question: &str) -> Result<bool> {
+    eprint!("\n{question} Type yes: ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(answer.trim().eq_ignore_ascii_case("yes"))
+}
+
 /// "1 node" or "2 nodes".
 pub fn count(number: impl Display, noun: &str) -> String {
     let number = number.to_string();

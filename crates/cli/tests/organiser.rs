@@ -5,7 +5,7 @@
 use std::{
     collections::BTreeMap,
     fs,
-    io::{BufRead, BufReader, Read, Write},
+    io::{BufRead, BufReader, Read, Seek, Write},
     net::{TcpListener, TcpStream},
     process::Command,
 };
@@ -15,39 +15,64 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const LIST: &str = "id,name\n7,Dara\n3,Ada\n12,Chen\n5,Bo\n";
-const PAGES: &str = "pages --ballot-url https://vote.example --checker-url https://check.example";
+const PLAN: &str = r#"
+title = "Vote"
+federation = "federation"
+open = "in 1h"
+cutoff = "in 2h"
+fewest_ballots = 1
+comment_bytes = 20
+ballot_page = "https://vote.example"
+checker_page = "https://check.example"
+"#;
+const INVITE: &str = "invite --unapproved";
 
 struct Desk(TempDir);
 
 impl Desk {
     /// Goes as far as the manifest, for a round with one server, on `north.example`.
     fn with_manifest() -> Self {
-        Self::with_server_at("https://north.example")
+        let desk = Self::with_server_at("https://north.example");
+        desk.propose(PLAN).unwrap();
+        desk
     }
 
     fn with_server_at(url: &str) -> Self {
         let desk = Self(TempDir::new().unwrap());
         desk.write("members.csv", LIST);
-        desk.run("roll members.csv").unwrap();
         desk.run(&format!("init north --name North --host peer.example --url {url}")).unwrap();
         let federation = toml::toml! { name = "A" tolerate = 0 servers = ["north/public.json"] };
         desk.write("federation.toml", &federation.to_string());
         desk.run("federation federation.toml").unwrap();
-        let plan = toml::toml! {
-            title = "Vote" roll = "roll.bin"
-            open = "in 1h" cutoff = "in 2h" assumed_known = 0 min_inputs = 1 comment_bytes = 20
-        };
-        desk.write("round.toml", &plan.to_string());
-        desk.run("manifest round.toml").unwrap();
         desk
     }
 
-    /// What a command printed, or its complaint.
+    /// What a command printed, or its complaint. Every question gets a yes.
     fn run(&self, command: &str) -> Result<String, String> {
+        self.answer(command, "yes")
+    }
+
+    fn answer(&self, command: &str, answer: &str) -> Result<String, String> {
+        let mut typed = tempfile::tempfile().unwrap();
+        writeln!(typed, "{answer}").and_then(|()| typed.rewind()).unwrap();
         let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
-        let output = parmix.current_dir(&self.0).args(command.split(' ')).output().unwrap();
+        let output =
+            parmix.current_dir(&self.0).args(command.split(' ')).stdin(typed).output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
-        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+        // No node runs, so a proposal ends with "try again later".
+        let is_done = matches!(output.status.code(), Some(0 | 4));
+        if is_done { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    fn propose(&self, plan: &str) -> Result<String, String> {
+        self.write("round.toml", plan);
+        self.run("propose")
+    }
+
+    /// What `propose` shows of a plan, which is then not sent.
+    fn preview(&self, plan: &str) -> Result<String, String> {
+        self.write("round.toml", plan);
+        self.answer("propose", "no")
     }
 
     fn write(&self, file: &str, text: &str) {
@@ -58,23 +83,103 @@ impl Desk {
         fs::read_to_string(self.0.path().join(file)).unwrap()
     }
 
-    /// The columns that `parmix credentials` adds to `list`, by each row's name.
+    fn has(&self, file: &str) -> bool {
+        self.0.path().join(file).exists()
+    }
+
+    /// The columns that `parmix invite` adds to `list`, by each row's name.
     fn letters(&self, list: &str) -> Result<BTreeMap<String, Vec<String>>, String> {
-        self.write("list.csv", list);
-        let _ = fs::remove_file(self.0.path().join("credentials.csv"));
-        self.run("credentials list.csv")?;
+        self.write("members.csv", list);
+        self.run(INVITE)?;
         let letter = |row: &str| {
             let cells = Vec::from_iter(row.split(',').map(String::from));
-            (cells[1].clone(), cells[2..].to_vec())
+            (cells[1].clone(), cells[cells.len() - 4..].to_vec())
         };
-        Ok(self.read("credentials.csv").lines().skip(1).map(letter).collect())
+        Ok(self.read("letters/credentials.csv").lines().skip(1).map(letter).collect())
     }
+}
+
+#[test]
+fn the_file_that_new_writes_lacks_only_the_turnout_and_is_never_overwritten() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.run("new .").unwrap();
+    // Its dates are too far off for a one-time key.
+    let mut plan = desk.read("round.toml").replace("#federation = \"../", "federation = \"");
+    for (day, hours) in [("03-01 08", 2), ("03-08 20", 3), ("03-09 20", 4), ("03-12 18", 5), ("02-05 12", 1)] {
+        plan = plan.replace(&format!("2030-{day}:00[Europe/Oslo]"), &format!("in {hours}h"));
+    }
+    assert!(desk.preview(&plan).unwrap_err().contains("say how few members"));
+    let plan = plan.replace("#lowest_turnout", "lowest_turnout");
+    assert!(desk.preview(&plan).unwrap_err().contains("as in fewest_ballots"));
+
+    // Every setting that it shows is one that exists, but these two need further files.
+    let mut all = String::new();
+    for line in plan.lines().filter(|it| !it.starts_with("#second") && !it.starts_with("#words")) {
+        let is_setting = !line.starts_with("# ") && line != "#";
+        all += if is_setting { line.trim_start_matches('#') } else { line };
+        all.push('\n');
+    }
+    let shown = desk.preview(&all).unwrap();
+    for part in [
+        "nothing is decrypted before",
+        "may void up to 50 codes",
+        "Outcome: Carried if \"Yes\" gets more than half of the votes",
+        "unless at least 10% of those entitled",
+        "to elect 1, shown in random order",
+    ] {
+        assert!(shown.contains(part), "{part} is not in {shown}");
+    }
+    desk.run("new .").unwrap();
+    assert_eq!(desk.read("round.toml"), all);
+}
+
+#[test]
+fn proposing_again_makes_a_new_round_only_after_a_change_and_a_yes() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.preview(PLAN).unwrap();
+    assert!(!desk.has("manifest.json"));
+    desk.propose(PLAN).unwrap();
+    let first = desk.read("manifest.json");
+    desk.write("members.csv", &LIST.replace("Dara", "Dara D."));
+    assert!(desk.propose(&format!("# A note.{PLAN}")).unwrap().contains("unchanged"));
+
+    let corrected = PLAN.replace("Vote", "Poll");
+    assert!(desk.preview(&corrected).unwrap().contains("This replaces round"));
+    assert_eq!(desk.read("manifest.json"), first);
+    assert!(desk.run(INVITE).unwrap_err().contains("changed since you proposed"));
+
+    desk.write("members.csv", &LIST.replace("12,Chen", "13,Eve"));
+    assert!(desk.preview(PLAN).unwrap().contains("This replaces round"));
+    assert!(desk.run(INVITE).unwrap_err().contains("changed since you proposed"));
+    desk.write("members.csv", LIST);
+    assert!(desk.propose(PLAN).unwrap().contains("unchanged"));
+
+    desk.propose(&corrected).unwrap();
+    assert!(desk.read("manifest.json").contains("Poll"));
+    desk.letters(LIST).unwrap();
+}
+
+#[test]
+fn commands_that_were_cut_short_go_on_with_the_same_codes() {
+    let desk = Desk::with_manifest();
+    let remove = |file| fs::remove_file(desk.0.path().join(file)).unwrap();
+    remove("roll.json");
+    remove("roll.bin");
+    let secret = fs::File::options().write(true).open(desk.0.path().join("issuer.secret"));
+    secret.unwrap().set_len(70).unwrap();
+    assert!(desk.run("propose").unwrap().contains("unchanged"));
+
+    assert!(desk.run("forget").unwrap_err().contains("no letters to forget yet"));
+    let letters = desk.letters(LIST).unwrap();
+    remove("letters/letters-00001.html");
+    desk.write("letters/.unfinished-1", "a secret");
+    assert_eq!(desk.letters(LIST).unwrap(), letters);
+    assert!(desk.has("letters/letters-00001.html") && !desk.has("letters/.unfinished-1"));
 }
 
 #[test]
 fn a_member_gets_the_same_link_however_the_list_is_sorted() {
     let desk = Desk::with_manifest();
-    desk.run(PAGES).unwrap();
     let letters = desk.letters(LIST).unwrap();
     assert_eq!(desk.letters("id,name\n3,Ada\n5,Bo\n12,Chen\n7,Dara\n").unwrap(), letters);
 
@@ -92,7 +197,6 @@ fn a_member_gets_the_same_link_however_the_list_is_sorted() {
 #[test]
 fn a_list_whose_members_changed_since_the_roll_gets_no_links() {
     let desk = Desk::with_manifest();
-    desk.run(PAGES).unwrap();
     let swapped = desk.letters(&LIST.replace("12,Chen", "13,Eve")).unwrap_err();
     assert!(swapped.contains("line 4: this id is not on the roll"), "{swapped}");
     let shorter = desk.letters(&LIST.replace("12,Chen\n", "")).unwrap_err();
@@ -103,12 +207,12 @@ fn a_list_whose_members_changed_since_the_roll_gets_no_links() {
 
 #[test]
 fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
-    let desk = Desk(TempDir::new().unwrap());
+    let desk = Desk::with_server_at("https://north.example");
     let list =
         "\u{feff}Email,name\nada@a.example,\"Ada\nA.\"\n\n,\n ADA@a.example,Ada\nbo@a.example\n";
     for line_end in ["\n", "\r\n"] {
         desk.write("members.csv", &list.replace('\n', line_end));
-        let complaint = desk.run("roll members.csv --id email").unwrap_err();
+        let complaint = desk.propose(&format!("{PLAN}id_column = 'email'")).unwrap_err();
         let expected = [
             "line 5: its email is empty",
             "line 6: it has the same email as line 2",
@@ -116,14 +220,13 @@ fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
         ];
         assert_eq!(Vec::from_iter(complaint.lines().skip(1).map(str::trim)), expected);
     }
-    assert!(desk.run("roll members.csv").unwrap_err().contains("with --id"));
-    assert_eq!(fs::read_dir(&desk.0).unwrap().count(), 1, "something was written");
+    assert!(desk.propose(PLAN).unwrap_err().contains("as id_column"));
+    assert!(!desk.has("roll.bin") && !desk.has("issuer.secret"), "something was written");
 }
 
 #[test]
 fn a_members_name_can_run_neither_in_a_spreadsheet_nor_in_the_letters() {
     let desk = Desk::with_manifest();
-    desk.run(PAGES).unwrap();
     for name in ["=C3", " +C3", "@SUM(C3)", "-3:3", "＝C3", "Bo;=C3", "Bo\t=C3", "\"Bo\n\"\"=A3\""]
     {
         let complaint = desk.letters(&LIST.replace("Bo", name)).unwrap_err();
@@ -131,24 +234,21 @@ fn a_members_name_can_run_neither_in_a_spreadsheet_nor_in_the_letters() {
     }
     let list = LIST.replace("Bo", "<script>").replace("Ada", "+47 (0) 22-33").replace("Chen", "-");
     desk.letters(&list).unwrap();
-    desk.run("letters").unwrap();
     assert!(desk.read("letters/letters-00001.html").contains("&lt;script&gt;"));
 }
 
 #[test]
 fn a_list_with_semicolons_is_read_and_the_mail_merge_file_keeps_them() {
     let desk = Desk::with_manifest();
-    desk.run(PAGES).unwrap();
     let list =
         "\u{feff}id;\"name, as printed\";name\r\n7;;Dara\r\n3;;Ada\r\n12;;Chen\r\n5;;Berg, Bo\r\n";
-    desk.write("list.csv", &list.replace(", Bo", ",=C3"));
-    let complaint = desk.run("credentials list.csv").unwrap_err();
+    desk.write("members.csv", &list.replace(", Bo", ",=C3"));
+    let complaint = desk.run(INVITE).unwrap_err();
     assert!(complaint.contains("line 5: a spreadsheet would run"), "{complaint}");
 
-    desk.write("list.csv", list);
-    desk.run("credentials list.csv").unwrap();
-    assert!(desk.read("credentials.csv").contains("5;;Berg, Bo;https://vote.example/#"));
-    desk.run("letters").unwrap();
+    desk.write("members.csv", list);
+    desk.run(INVITE).unwrap();
+    assert!(desk.read("letters/credentials.csv").contains("5;;Berg, Bo;https://vote.example/#"));
     assert!(desk.read("letters/letters-00001.html").contains("<address>Berg, Bo"));
 }
 
@@ -156,13 +256,18 @@ fn a_list_with_semicolons_is_read_and_the_mail_merge_file_keeps_them() {
 #[test]
 fn a_roll_gives_letters_for_one_round_only() {
     let desk = Desk::with_manifest();
-    desk.run(PAGES).unwrap();
     desk.letters(LIST).unwrap();
-    desk.run("manifest round.toml --out next.json").unwrap();
-    desk.run(&format!("{PAGES} --manifest next.json --out next")).unwrap();
-    let again =
-        desk.run("credentials members.csv --manifest next.json --pages next --out next.csv");
-    assert!(again.unwrap_err().contains("make a new roll"));
+    let manifest = desk.read("manifest.json");
+    let corrected = PLAN.replace("Vote", "Poll");
+    assert!(desk.propose(&corrected).unwrap_err().contains("begin again with new codes"));
+
+    desk.write("manifest.json", &manifest.replace("Vote", "Poll"));
+    assert!(desk.run(INVITE).unwrap_err().contains("has given letters for another round"));
+    desk.write("manifest.json", &manifest);
+
+    desk.run("forget --everything").unwrap();
+    assert!(desk.propose(&corrected).unwrap_err().contains("begin again with new codes"));
+    assert!(!desk.has("letters.secret") && !desk.has("issuer.secret"));
 }
 
 /// T liars and a server that lags can show a slot as it was before the last reissue. If the issuer then signed
@@ -171,7 +276,11 @@ fn a_roll_gives_letters_for_one_round_only() {
 fn a_reissue_never_repeats_an_earlier_change() {
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let desk = Desk::with_server_at(&format!("http://{}", server.local_addr().unwrap()));
-    desk.run(PAGES).unwrap();
+    std::thread::scope(|scope| {
+        // It asks for one-time keys, and then whether the node is up.
+        scope.spawn(|| server.incoming().take(2).for_each(drop));
+        desk.propose(PLAN).unwrap();
+    });
     let [first, second] = [(); 2].map(|()| {
         let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
         let mut reissue =
@@ -201,7 +310,6 @@ fn show_an_unchanged_slot_until_a_change_comes(server: &TcpListener) -> (TcpStre
 #[test]
 fn links_lead_only_to_a_named_host_that_is_neither_a_node_nor_the_checker() {
     let desk = Desk::with_manifest();
-    assert!(desk.letters(LIST).unwrap_err().contains("run `parmix pages` first"));
     for (good, bad, why) in [
         ("vote.example", "north.example/vote/", "the node \"North\""),
         ("vote.example", "NORTH.example.:8443", "the node \"North\""),
@@ -209,12 +317,16 @@ fn links_lead_only_to_a_named_host_that_is_neither_a_node_nor_the_checker() {
         ("check.example", "vote.example:444/check", "both pages are on one host"),
         ("https://vote", "http://vote", "no HTTPS"),
     ] {
-        let complaint = desk.run(&PAGES.replace(good, bad)).unwrap_err();
-        assert!(complaint.contains(why), "{complaint}");
+        let plan = PLAN.replace(good, bad);
+        let when_proposing = desk.preview(&plan.replace("Vote", "Poll")).unwrap_err();
+        desk.write("round.toml", &plan);
+        for complaint in [when_proposing, desk.run(INVITE).unwrap_err()] {
+            assert!(complaint.contains(why), "{complaint}");
+        }
     }
     let other = Desk::with_manifest();
-    other.run(PAGES).unwrap();
-    let foreign = format!("credentials members.csv --pages {}/pages", other.0.path().display());
+    other.run(INVITE).unwrap();
+    let foreign = format!("pages --like {}/pages/pages.json", other.0.path().display());
     assert!(desk.run(&foreign).unwrap_err().contains("for another round"));
 }
 
@@ -225,7 +337,7 @@ fn a_min_inputs_that_is_tiny_for_the_roll_draws_a_warning() {
     let warns = |least: u32| {
         let least = format!("\"min_inputs\": {least}");
         desk.write("large.json", &manifest.replace("\"min_inputs\": 1", &least));
-        desk.run("explain large.json").unwrap().contains("min_inputs is tiny")
+        desk.run("explain large.json").unwrap().contains("turnout is tiny")
     };
     assert_eq!([1000, 23_999, 24_000].map(warns), [true, true, false]);
 }
@@ -233,8 +345,10 @@ fn a_min_inputs_that_is_tiny_for_the_roll_draws_a_warning() {
 #[test]
 fn anyone_with_the_manifest_builds_the_same_pages_and_hashes() {
     let desk = Desk::with_manifest();
-    let listing: Value = desk.run(&format!("{PAGES} --json")).unwrap().parse().unwrap();
-    desk.run(&format!("{} --out again", PAGES.replace(".example", ".elsewhere"))).unwrap();
+    desk.run(INVITE).unwrap();
+    let listing: Value = desk.read("pages/pages.json").parse().unwrap();
+    desk.write("elsewhere.json", &listing.to_string().replace(".example", ".elsewhere"));
+    desk.run("pages --like elsewhere.json --out again").unwrap();
     for page in ["ballot", "checker"] {
         let file = format!("again/{page}.html");
         assert!(desk.read(&file).contains(listing["round"].as_str().unwrap()));
@@ -268,9 +382,8 @@ fn a_body_is_shown_every_language_side_by_side_with_nothing_hidden() {
     let desk = Desk::with_manifest();
     let long = "Far down. ".repeat(100) + "The end.";
     let plan = desk.read("round.toml") + &TRANSLATED.replace("Les dette.", &long);
-    desk.write("translated.toml", &plan);
-    desk.run("manifest translated.toml --out translated.json").unwrap();
-    let shown = desk.run("explain translated.json").unwrap();
+    desk.propose(&plan).unwrap();
+    let shown = desk.run("explain").unwrap();
     let expected = format!(
         "  Question 1 (rank up to 2, to elect 1)
     [nb] Hvem?
@@ -296,8 +409,7 @@ fn a_body_is_shown_every_language_side_by_side_with_nothing_hidden() {
         ("Who?", "\\u202eWho?", "can hide or reorder text"),
         ("seats = 1", "seats = 9", "fewer seats than options"),
     ] {
-        desk.write("bad.toml", &plan.replace(good, bad));
-        let complaint = desk.run("manifest bad.toml --out bad.json").unwrap_err();
+        let complaint = desk.preview(&plan.replace(good, bad)).unwrap_err();
         assert!(complaint.contains(why), "{complaint}");
     }
 }
@@ -305,9 +417,11 @@ fn a_body_is_shown_every_language_side_by_side_with_nothing_hidden() {
 #[test]
 fn a_language_without_the_pages_words_draws_a_warning_and_only_a_whole_translation_is_taken() {
     let desk = Desk::with_manifest();
-    desk.write("translated.toml", &(desk.read("round.toml") + TRANSLATED));
-    fs::remove_file(desk.0.path().join("manifest.json")).unwrap();
-    let shown = desk.run("manifest translated.toml").unwrap();
+    let shown = desk.propose(&format!("{PLAN}{TRANSLATED}")).unwrap();
+    let with_words = |file| {
+        desk.write("round.toml", &format!("words = [{file:?}]{PLAN}{TRANSLATED}"));
+        desk.run(INVITE)
+    };
     assert!(shown.contains("no buttons or warnings in nb") && !shown.contains("warnings in en"));
 
     let words = desk.run("pages --show-words").unwrap();
@@ -317,11 +431,11 @@ fn a_language_without_the_pages_words_draws_a_warning_and_only_a_whole_translati
         ("sv.json", "", "", "not among the round's languages"),
     ] {
         desk.write(file, &words.replace(good, bad));
-        let complaint = desk.run(&format!("{PAGES} --words {file}")).unwrap_err();
+        let complaint = with_words(file).unwrap_err();
         assert!(complaint.contains(why), "{complaint}");
     }
     desk.write("nb.json", &words.replace("Try again", "Prøv igjen"));
-    desk.run(&format!("{PAGES} --words nb.json")).unwrap();
+    with_words("nb.json").unwrap();
 
     // The listing is all that anyone else needs to check the pages.
     desk.run("pages --like pages/pages.json --out again").unwrap();
@@ -339,8 +453,7 @@ fn the_guide_s_translated_round_is_valid() {
     let example = GUIDE.split("```").find_map(|it| it.strip_prefix("toml file=translated.toml"));
     let mut plan: toml::Table = desk.read("round.toml").parse().unwrap();
     plan.extend(example.unwrap().parse::<toml::Table>().unwrap());
-    desk.write("translated.toml", &plan.to_string());
-    let shown = desk.run("manifest translated.toml --out translated.json").unwrap();
+    let shown = desk.preview(&plan.to_string()).unwrap();
     assert!(shown.contains("[fr] Oui") && shown.contains("| [en] A porter."), "{shown}");
 }
 
@@ -357,12 +470,9 @@ fn every_command_that_the_guide_s_tables_name_exists() {
 fn auto_extend_is_explained_and_may_be_an_hour_at_most() {
     let desk = Desk::with_manifest();
     let plan = desk.read("round.toml");
-    let manifest = |setting: &str| {
-        desk.write("other.toml", &format!("auto_extend = {setting:?}\n{plan}"));
-        desk.run("manifest other.toml --out other.json")
-    };
+    let manifest = |setting: &str| desk.propose(&format!("auto_extend = {setting:?}\n{plan}"));
     assert!(manifest("61 minutes").unwrap_err().contains("an hour at most"));
     assert!(manifest("30").unwrap_err().contains("not a length of time"));
     assert!(manifest("30m").unwrap().contains("By themselves"));
-    assert!(desk.read("other.json").contains(r#""auto_extend_ms": 1800000"#));
+    assert!(desk.read("manifest.json").contains(r#""auto_extend_ms": 1800000"#));
 }

@@ -12,7 +12,7 @@ use tempfile::NamedTempFile;
 use crate::open_files::patiently;
 
 /// The prefix of a temporary file's name. Such a file that is left after a crash can be deleted.
-const UNFINISHED: &str = ".unfinished-";
+pub const UNFINISHED: &str = ".unfinished-";
 
 /// Replaces the file at `path`. When this returns, the new content is on the disk.
 pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {

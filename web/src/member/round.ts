@@ -1,4 +1,4 @@
-// The one round that this page is for. `parmix pages` writes it into the page's head.
+// The one round that this page is for. `parmix invite` writes it into the page's head.
 
 import { ensure, fromBase64Url, fromHex } from "../crypto/bytes.ts";
 import { type Round, readRound } from "../protocol/round.ts";

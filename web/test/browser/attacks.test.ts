@@ -72,7 +72,7 @@ test("Cast before the opening sends nothing, then or on a later visit", async (t
 });
 
 test("no letter leads to a node, and no node has a page that takes a link", async () => {
-  const letters = readFileSync(cluster.path("credentials.csv"), "utf8");
+  const letters = readFileSync(cluster.path("letters/credentials.csv"), "utf8");
   for (const url of cluster.urls) {
     assert.ok(!letters.includes(url));
     for (const path of ["/vote", "/vote/"]) assert.equal((await fetch(url + path)).status, 404);

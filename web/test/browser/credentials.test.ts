@@ -16,7 +16,6 @@ import { Cluster } from "../support/cluster.ts";
 import { cast, resume, review, standing } from "../support/member.ts";
 
 const BALLOT = { choices: [[0]], comment: "" };
-const SECOND = "--secret second.secret";
 
 const cluster = new Cluster();
 let browser: Browser;
@@ -24,7 +23,6 @@ let browser: Browser;
 before(async () => {
   const round = { servers: ["North", "South", "East", "West"], witnesses: [], tolerate: 1 };
   await cluster.start({ ...round, members: 8, comments: "together", twoIssuers: true });
-  cluster.parmix(`credentials ${SECOND} --letters-secret second.letters --out second.csv`);
   browser = await launch();
 });
 after(() => Promise.all([cluster.stop(), browser?.close()]));
@@ -40,12 +38,12 @@ function letters(id: number): [Letter, Letter] {
     const [, link, code] = readFileSync(cluster.path(file), "utf8").split("\n")[id]!.split(",");
     return { link: link!, code: code! };
   };
-  return [from("credentials.csv"), from("second.csv")];
+  return [from("letters/credentials.csv"), from("second/letters/credentials.csv")];
 }
 
 /** Runs one of an issuer's commands, and returns once every node knows what it did. */
-async function issuer(command: string) {
-  const said = JSON.parse(cluster.parmix(`issuer ${command} --json`));
+async function issuer(command: string, run: (command: string) => string = cluster.parmix) {
+  const said = JSON.parse(run(`issuer ${command} --json`));
   await cluster.settle();
   return said;
 }
@@ -89,7 +87,6 @@ test("a member types both codes, and each slip is named and left to be mended", 
 
 test("a printed letter's QR code and the other issuer's link meet, each in its own tab", async (t) => {
   const [first, second] = letters(2);
-  cluster.parmix("letters");
   const { page: printed } = await device(t, browser, ["null"], DESKTOP);
   await printed.setContent(readFileSync(cluster.path("letters/letters-00001.html"), "utf8"));
   const letter = printed.locator("section").nth(1);
@@ -118,7 +115,7 @@ test("a member learns which half was replaced, even in mid-vote, and goes on wit
   const page = await visit(t, first.link);
   await type(page, second.code);
   await review(page, BALLOT);
-  const { code } = await issuer(`reissue 3 ${SECOND}`);
+  const { code } = await issuer("reissue 3", cluster.secondIssuer);
   await press(page, "Cast my ballot");
   await heading(page, "Your code has been replaced");
   await page.reload();
@@ -179,15 +176,15 @@ test("revoking and adding take both issuers", async (t) => {
   const page = await visit(t, first.link);
   await type(page, second.code);
   await heading(page, "Annual ballot");
-  await issuer(`revoke 4 ${SECOND}`);
+  await issuer("revoke 4", cluster.secondIssuer);
   await page.reload();
   await resume(page);
   await heading(page, "Your code has been revoked");
   await inspect(page, "revoked");
 
-  assert.throws(() => cluster.parmix(`issuer add 99 ${SECOND} --number 8`));
+  assert.throws(() => cluster.secondIssuer("issuer add 99 --number 8"));
   const half = await issuer("add 99");
-  const other = await issuer(`add 99 ${SECOND} --number ${half.voter_number}`);
+  const other = await issuer(`add 99 --number ${half.voter_number}`, cluster.secondIssuer);
   const late = await visit(t, half.link);
   await type(late, other.code);
   await review(late, BALLOT);
@@ -196,7 +193,7 @@ test("revoking and adding take both issuers", async (t) => {
 
 test("the public page counts the changes", async (t) => {
   await issuer("revoke 6");
-  await issuer(`revoke 6 ${SECOND}`);
+  await issuer("revoke 6", cluster.secondIssuer);
   cluster.close();
   await cluster.reach(0, ({ mirror }) => mirror.state === "verified");
   const page = await visit(t, `${cluster.urls[0]}/`);

@@ -130,7 +130,9 @@ test("an organiser's translation gives the pages' own words in a further languag
   const words = JSON.parse(cluster.parmix("pages --show-words"));
   const arabic = { ...words, "standing.uncast": "لم يتم الإدلاء بعد", "checker.title": "تحقق" };
   writeFileSync(cluster.path("ar.json"), JSON.stringify(arabic));
-  cluster.buildPages("--words", "ar.json");
+  const plan = cluster.path("round.toml");
+  writeFileSync(plan, `words = ["ar.json"]\n${readFileSync(plan, "utf8")}`);
+  cluster.parmix("invite");
   const page = await visit(t, cluster.link(), { locale: "ar" });
   await page.getByText("لم يتم الإدلاء بعد").waitFor();
   assert.equal(await page.locator("html").getAttribute("dir"), "rtl");

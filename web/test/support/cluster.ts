@@ -2,7 +2,15 @@
 
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  copyFileSync,
+  mkdirSync,
+  mkdtempSync,
+  openSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -32,7 +40,7 @@ export interface Plan {
   tolerate: number;
   members: number;
   comments: Form["comments"];
-  /** The second issuer keeps second.secret and second.letters. */
+  /** The second issuer works in the folder `second`. */
   twoIssuers?: boolean;
   /** Voting opens only when the test calls `open`. */
   opensLater?: boolean;
@@ -69,9 +77,11 @@ export class Cluster {
     process.on("exit", () => this.#running.forEach((child) => child.kill("SIGKILL")));
     const names = [...plan.servers, ...plan.witnesses];
     const tls = plan.tls ? this.#certify() : [];
+    const origins = [];
     for (const [node, name] of names.entries()) {
       const port = await reservePorts(3);
       const url = `${plan.tls ? "https" : "http"}://127.0.0.1:${port + 2}`;
+      origins.push(url);
       const role = ["--name", name, ...(node < plan.servers.length ? [] : ["--witness"])];
       this.parmix(`init ${node} --host 127.0.0.1 --port ${port} --url ${url}`, ...role, ...tls);
     }
@@ -82,35 +92,38 @@ export class Cluster {
       this.parmix(`join ${node} --federation federation/federation.json --id ${federation}`);
       this.#serve(node, plan.lies?.[node]);
     }
-    const roll = `roll --members ${plan.members}`;
-    this.parmix(plan.twoIssuers ? `${roll} --first-of-two --name Secretariat` : roll);
-    if (plan.twoIssuers) {
-      const secrets = "--secret second.secret --letters-secret second.letters";
-      this.parmix(`${roll} --second-of-two for-second-issuer.secret --name Scrutineers ${secrets}`);
-    }
-    writeFileSync(this.path("plan.toml"), planFile(plan));
-    this.parmix("manifest plan.toml");
     this.ballotUrl = await this.#host("pages/ballot.html");
     this.checkerUrl = await this.#host("pages/checker.html");
-    if (plan.keylessPages) this.buildPages();
+    writeFileSync(this.path("round.toml"), planFile(plan, this.ballotUrl, this.checkerUrl));
+    for (const url of origins) {
+      await until("a node listens", () => fetch(`${url}/healthz`).catch(() => undefined));
+    }
+    if (plan.twoIssuers) {
+      this.parmix("propose");
+      mkdirSync(this.path("second"));
+      this.#hand(["round.toml", "for-second-issuer.secret"], ".", "second");
+      this.secondIssuer("issuer second");
+      this.#hand(["roll.bin", "roll.json"], "second", ".");
+    }
+    this.parmix("propose");
+    if (plan.keylessPages) this.parmix("invite --unapproved");
     this.round = readRound(readFileSync(this.path("manifest.json")));
 
     const { servers, witnesses } = this.round.manifest;
     this.urls = [...servers, ...witnesses].map(({ url }) => url);
-    await this.#proposeAndApprove();
+    for (const node of names.keys()) this.parmix(`approve ${node}`);
     await this.#allReach(({ phase }) => phase === (plan.opensLater ? "ready" : "intake"));
-    if (!plan.keylessPages) this.buildPages();
-    this.parmix("credentials");
-    this.#credentials = readFileSync(this.path("credentials.csv"), "utf8").match(/(?<=#)[\w-]+/g)!;
+    if (!plan.keylessPages) this.parmix("invite");
+    if (plan.twoIssuers) {
+      this.#hand(["manifest.json"], ".", "second");
+      this.secondIssuer("invite");
+    }
+    const letters = readFileSync(this.path("letters/credentials.csv"), "utf8");
+    this.#credentials = letters.match(/(?<=#)[\w-]+/g)!;
   }
 
-  /** Builds the pages that are hosted, in place of any earlier ones. */
-  buildPages(...options: string[]): void {
-    rmSync(this.path("pages"), { recursive: true, force: true });
-    this.parmix(
-      `pages --ballot-url ${this.ballotUrl} --checker-url ${this.checkerUrl}`,
-      ...options,
-    );
+  #hand(files: string[], from: string, to: string): void {
+    for (const file of files) copyFileSync(this.path(join(from, file)), this.path(join(to, file)));
   }
 
   /** Makes one certificate for all nodes, and returns the options that give it to one. */
@@ -133,21 +146,9 @@ export class Cluster {
   path = (name: string) => join(this.dir, name);
 
   /** Runs a command in the cluster's folder, and fails if it does. */
-  parmix(command: string, ...more: string[]): string {
-    const options = { cwd: this.dir, encoding: "utf8", stdio: "pipe" } as const;
-    return execFileSync(join(PROGRAMS, "parmix"), [...command.split(" "), ...more], options);
-  }
+  parmix = (command: string, ...more: string[]) => run(this.dir, [...command.split(" "), ...more]);
 
-  async #proposeAndApprove(): Promise<void> {
-    for (const url of this.urls) {
-      await until("a node listens", () => fetch(new URL("/healthz", url)).catch(() => undefined));
-    }
-    this.parmix("propose");
-    const options = { cwd: this.dir, input: "yes\n", stdio: "pipe" } as const;
-    for (const node of this.urls.keys()) {
-      execFileSync(join(PROGRAMS, "parmix"), ["approve", `${node}`], options);
-    }
-  }
+  secondIssuer = (command: string) => run(this.path("second"), command.split(" "));
 
   /** A credential that no test has had yet. */
   credential(suits: (text: string) => boolean = () => true): string {
@@ -237,6 +238,12 @@ export class Cluster {
   }
 }
 
+/** Any question gets a yes. */
+function run(cwd: string, words: string[]): string {
+  const options = { cwd, input: "yes\n", encoding: "utf8", stdio: "pipe" } as const;
+  return execFileSync(join(PROGRAMS, "parmix"), words, options);
+}
+
 function federationFile({ servers, witnesses, tolerate }: Plan): string {
   const files = (names: string[], first: number) =>
     JSON.stringify(names.map((_, n) => `${first + n}/public.json`));
@@ -246,19 +253,21 @@ function federationFile({ servers, witnesses, tolerate }: Plan): string {
     witnesses = ${files(witnesses, servers.length)}`;
 }
 
-function planFile(plan: Plan): string {
+function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
   const { members, comments, opensLater } = plan;
   const question = (asked: Question) => `[[question]]
     title = ${JSON.stringify(asked.title)}
     options = ${JSON.stringify(asked.options)}
     ${isRanked(asked) ? "rank" : "choose"}_up_to = ${mostChoices(asked)}`;
-  const known = Math.floor(members / 10);
   const usual = ['title = "Annual ballot of the Federation"', ...FORM.questions.map(question)];
-  return `roll = "roll.bin"
+  return `federation = "federation"
+    members = ${members}
+    ${plan.twoIssuers ? 'issuer = "Secretariat"\nsecond_issuer = "Scrutineers"' : ""}
+    ballot_page = "${ballotUrl}"
+    checker_page = "${checkerUrl}"
     open = "in ${opensLater ? `${LATE_OPENING_HOURS}h` : "1s"}"
     cutoff = "in ${WINDOW_HOURS}h"
-    assumed_known = ${known}
-    min_inputs = ${known + 1}
+    fewest_ballots = ${Math.floor(members / 10) + 1}
     min_cell = 1
     comment_bytes = ${FORM.comment_bytes}
     comments = "${comments}"

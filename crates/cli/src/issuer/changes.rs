@@ -2,7 +2,10 @@
 //!
 //! A credential is shown only once its change is on the board. Each command can be run again after a crash.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
@@ -15,10 +18,11 @@ use serde_json::{Value, json};
 
 use super::{
     desk::{self, Desk, Setback},
+    letters,
     map::Pseudonym,
     merge,
 };
-use crate::{exit::Exit, files, organiser::pages, output::Output, terms::Terms};
+use crate::{exit::Exit, files, output::Output, terms::Terms};
 
 /// How many members are worked on at once. A server takes 256 changes from one address.
 const AT_ONCE: usize = 64;
@@ -29,11 +33,8 @@ const NUMBER_COLUMN: &str = "late_number";
 pub struct IssueArgs {
     #[command(flatten)]
     desk: desk::Args,
-    /// The folder from `parmix pages`, which says where links lead
-    #[arg(long, value_name = "DIR", default_value = "pages")]
-    pages: PathBuf,
-    /// Write the new links and codes to this CSV file, for `parmix letters`, and do not print them
-    #[arg(long, value_name = "FILE")]
+    /// Write letters to a new folder of this name, and do not print the links and codes
+    #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
 }
 
@@ -227,11 +228,16 @@ impl IssueArgs {
     /// Fails before anything is changed, if the letters could not be written afterwards.
     fn open(&self) -> Result<(Desk, Hosts)> {
         if let Some(out) = &self.out {
+            // `parmix forget` looks no further than the round's folder.
+            ensure!(
+                out.parent() == Some(Path::new("")),
+                "--out takes the name of a new folder, which is made in this one"
+            );
             files::create_secret(out, &[])?;
             std::fs::remove_file(out)?;
         }
         let desk = Desk::open(&self.desk)?;
-        let hosts = pages::hosts(&self.pages, desk.client.round())?;
+        let hosts = desk.plan.hosts(desk.client.round().manifest())?;
         Ok((desk, hosts))
     }
 
@@ -243,7 +249,8 @@ impl IssueArgs {
         news: &str,
     ) -> Result<ExitCode> {
         if let Some(out) = self.out.as_ref().filter(|_| issued.iter().any(Result::is_ok)) {
-            merge::write(out, &desk.list, hosts, |at| issued.get(at)?.as_ref().ok().cloned())?;
+            let credential = |row: usize| issued.get(row)?.as_ref().ok().cloned();
+            letters::write(out, &desk.plan, desk.client.round(), hosts, &desk.list, credential)?;
         }
         let report = |credential: Credential| {
             let slot = credential.member();

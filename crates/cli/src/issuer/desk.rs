@@ -12,26 +12,17 @@ use super::{
     list::List,
     map::{Map, Pseudonym},
 };
-use crate::{files, output::Output, terms::Terms};
+use crate::{files, output::Output, plan::Plan, terms::Terms};
 
 #[derive(clap::Args)]
 #[group(id = "desk")]
 pub struct Args {
-    /// The members' ids, as in the list that the roll was made from
+    /// The members' ids, as in the list of members
     #[arg(required_unless_present = "list", conflicts_with = "list", value_name = "ID")]
     ids: Vec<String>,
     /// A CSV file of members, for many at once
     #[arg(long, value_name = "FILE")]
     list: Option<PathBuf>,
-    /// The list's column that tells members apart, as for `parmix roll`
-    #[arg(long, value_name = "COLUMN", default_value = "id")]
-    id: String,
-    /// The round's manifest
-    #[arg(long, value_name = "FILE", default_value = "manifest.json")]
-    manifest: PathBuf,
-    /// The issuer's secret, from `parmix roll`
-    #[arg(long, value_name = "FILE", default_value = "issuer.secret")]
-    secret: PathBuf,
     /// How long to keep trying for each member
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     patience: u16,
@@ -93,19 +84,20 @@ pub struct Desk {
     pub client: Client,
     pub map: Map,
     pub list: List,
+    pub plan: Plan,
 }
 
 impl Desk {
     pub fn open(args: &Args) -> Result<Self> {
-        let round = Arc::new(files::read_round(&args.manifest)?);
+        let (plan, round) = (Plan::read()?, Arc::new(files::own_round()?));
         let list = match &args.list {
-            Some(path) => List::read(path, &args.id)?,
-            None => List::of_ids(&args.ids, &args.id)?,
+            Some(path) => List::read(path, &plan.id_column)?,
+            None => List::of_ids(&args.ids, &plan.id_column)?,
         };
         let options =
             Options { patience: Duration::from_secs(args.patience.into()), ..<_>::default() };
-        let map = Map::open(&args.secret, &round)?;
-        Ok(Self { client: Client::new(round, vec![], options)?, map, list })
+        let map = Map::open(&round)?;
+        Ok(Self { client: Client::new(round, vec![], options)?, map, list, plan })
     }
 
     pub fn terms(&self) -> Terms {

@@ -1,122 +1,116 @@
-//! `parmix letters`: a mail merge into HTML, with a page and a QR code for each member.
+//! A folder of letters: the mail-merge file, and its merge into HTML, with a page and a QR code for each member.
 
 use std::{
     collections::BTreeMap,
-    fs::{DirBuilder, File},
+    fs::{self, DirBuilder, File},
     io::{BufRead, BufReader},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    process::ExitCode,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use csv::StringRecord;
 use fast_qr::{ECL, QRBuilder};
 use jiff::{Timestamp, tz::TimeZone};
 use minijinja::{Environment, UndefinedBehavior, Value, context};
 use parmix_client::Credential;
+use parmix_pages::Hosts;
 use parmix_protocol::Round;
+use parmix_server::durable::UNFINISHED;
 use rayon::prelude::*;
-use serde_json::json;
 
-use crate::{
-    csv_file::delimiter_of,
-    files,
-    output::{Output, count},
-};
+use super::{list::List, merge};
+use crate::{csv_file::delimiter_of, files, plan::Plan};
 
-const TEMPLATE: &str = include_str!("letter.html");
+pub const FOLDER: &str = "letters";
+pub const MERGE_FILE: &str = "credentials.csv";
+/// The round's own template, if it has one. `parmix new` writes [`TEMPLATE`] there.
+pub const TEMPLATE_FILE: &str = "letter.html";
+pub const TEMPLATE: &str = include_str!("letter.html");
 const FILE_PREFIX: &str = "letters-";
+/// A browser can still print this many pages.
+const LETTERS_PER_FILE: usize = 1000;
 /// The white border that a scanner needs, in modules.
 const QUIET_ZONE: usize = 4;
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// The file from `parmix credentials`, or from `parmix issuer reissue --out`
-    #[arg(default_value = "credentials.csv")]
-    credentials: PathBuf,
-    /// The round's manifest
-    #[arg(long, value_name = "FILE", default_value = "manifest.json")]
-    manifest: PathBuf,
-    /// Your own letter, as a Jinja template. Start from the one that --show-template prints
-    #[arg(long, value_name = "FILE")]
-    template: Option<PathBuf>,
-    /// Print the built-in template, and do nothing else
-    #[arg(long, exclusive = true)]
-    show_template: bool,
-    /// The time zone of the times in the letters, such as Europe/Oslo [default: this machine's]
-    #[arg(long, value_parser = TimeZone::get)]
-    zone: Option<TimeZone>,
-    /// How many letters go in each file
-    #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
-    per_file: u32,
-    /// Where to write the letters, which are secret
-    #[arg(long, value_name = "DIR", default_value = "letters")]
-    out: PathBuf,
-    #[command(flatten)]
-    output: Output,
+/// Writes the letters of the rows for which `credential` gives one, in place of any that `dir` holds.
+pub fn write(
+    dir: &Path,
+    plan: &Plan,
+    round: &Round,
+    hosts: &Hosts,
+    list: &List,
+    credential: impl Fn(usize) -> Option<Credential> + Sync,
+) -> Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    made.with_context(|| files::cannot_write(dir))?;
+    destroy(dir)?;
+    merge::write(&dir.join(MERGE_FILE), list, hosts, credential)?;
+    if plan.printed_letters { print(dir, plan, round) } else { Ok(()) }
 }
 
-pub fn run(args: &Args) -> Result<ExitCode> {
-    if args.show_template {
-        return args.output.done(TEMPLATE, TEMPLATE);
+pub fn is_folder_of_letters(dir: &Path) -> bool {
+    own_files(dir).is_ok_and(|files| files.iter().any(|file| !is_unfinished(file) || dir == FOLDER))
+}
+
+/// Destroys what [`write`] has put in a folder, and nothing else.
+pub fn destroy(dir: &Path) -> Result<()> {
+    own_files(dir)?.iter().try_for_each(|file| files::destroy(file))
+}
+
+fn own_files(dir: &Path) -> Result<Vec<PathBuf>> {
+    let mut own = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let is_printed = name.starts_with(FILE_PREFIX) && name.ends_with(".html");
+        if name == MERGE_FILE || is_printed || is_unfinished(&entry.path()) {
+            own.push(entry.path());
+        }
     }
-    files::must_be_new(&args.out)?;
-    let round = files::read_round(&args.manifest)?;
-    let template = args.template.as_deref().map_or_else(|| Ok(TEMPLATE.into()), files::read)?;
+    Ok(own)
+}
+
+/// Whether an interrupted command left this file.
+fn is_unfinished(file: &Path) -> bool {
+    file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(UNFINISHED))
+}
+
+/// Reads the mail-merge file as it goes, since the letters of a large round do not fit in memory.
+fn print(dir: &Path, plan: &Plan, round: &Round) -> Result<()> {
+    let own = Path::new(TEMPLATE_FILE);
+    let template = if own.exists() { files::read(own)? } else { TEMPLATE.into() };
     let mut templates = Environment::new();
     templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
-    templates.add_template_owned("letter.html", String::from_utf8(template)?)?;
-    let cannot_use = || format!("cannot use {}", args.credentials.display());
-    let mut file = BufReader::new(File::open(&args.credentials).with_context(cannot_use)?);
+    templates.add_template_owned(TEMPLATE_FILE, String::from_utf8(template)?)?;
+    let path = dir.join(MERGE_FILE);
+    let cannot_use = || format!("cannot print letters from {}", path.display());
+    let mut file = BufReader::new(File::open(&path).with_context(cannot_use)?);
     let delimiter = delimiter_of(file.fill_buf().with_context(cannot_use)?);
     let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(file);
-    let printer = Printer {
-        headings: reader.headers().with_context(cannot_use)?.clone(),
-        round,
-        zone: args.zone.clone().unwrap_or_else(TimeZone::system),
-        templates,
-    };
+    let headings = reader.headers().with_context(cannot_use)?.clone();
+    let printer = Printer { headings, round, zone: plan.zone(), templates };
 
-    let (mut rows, mut letters) = (reader.into_records(), 0);
+    let mut rows = reader.into_records();
     let batches = std::iter::from_fn(|| {
-        let batch: Result<Vec<_>, _> = rows.by_ref().take(args.per_file as usize).collect();
-        letters += batch.as_ref().map_or(0, Vec::len);
+        let batch: Result<Vec<_>, _> = rows.by_ref().take(LETTERS_PER_FILE).collect();
         (!batch.as_ref().is_ok_and(Vec::is_empty)).then_some(batch)
     });
     batches.zip(1u32..).par_bridge().try_for_each(|(batch, number)| {
         let html = printer.render(&batch.with_context(cannot_use)?)?;
-        // The folder is made late, so that a mistake in the template leaves nothing in the way.
-        DirBuilder::new().recursive(true).mode(0o700).create(&args.out)?;
-        files::create_secret(
-            &args.out.join(format!("{FILE_PREFIX}{number:05}.html")),
-            html.as_bytes(),
-        )
-    })?;
-    ensure!(letters > 0, "{} lists no members", args.credentials.display());
-    let words = format!(
-        "Wrote {} to {}, at most {} to a file. Print from a browser, and scan one before you post any.",
-        count(letters, "letter"),
-        args.out.display(),
-        args.per_file
-    );
-    args.output.done(json!({"letters": letters, "folder": args.out}), words)
+        files::create_secret(&dir.join(format!("{FILE_PREFIX}{number:05}.html")), html.as_bytes())
+    })
 }
 
-/// Whether `parmix letters` could have written this file.
-pub fn is_letters_file(path: &Path) -> bool {
-    path.file_name().and_then(|it| it.to_str()).is_some_and(|it| it.starts_with(FILE_PREFIX))
-}
-
-struct Printer {
-    round: Round,
+struct Printer<'a> {
+    round: &'a Round,
     zone: TimeZone,
     headings: StringRecord,
     templates: Environment<'static>,
 }
 
-impl Printer {
+impl Printer<'_> {
     fn render(&self, rows: &[StringRecord]) -> Result<String> {
         let manifest = self.round.manifest();
         let letters: Vec<_> = rows.iter().map(|row| self.letter(row)).collect::<Result<_>>()?;
@@ -129,8 +123,8 @@ impl Printer {
             opens => self.time(manifest.times.open_ms)?,
             closes => self.time(manifest.times.cutoff_ms)?,
         };
-        let html = self.templates.get_template("letter.html")?.render(values);
-        html.context("the template cannot be filled in; is a column missing?")
+        let html = self.templates.get_template(TEMPLATE_FILE)?.render(values);
+        html.context("letter.html cannot be filled in; is a column missing?")
     }
 
     fn time(&self, ms: u64) -> Result<String> {
@@ -140,19 +134,9 @@ impl Printer {
 
     /// The row's cells by their headings, and what follows from its link.
     fn letter(&self, row: &StringRecord) -> Result<BTreeMap<String, Value>> {
-        let line = row.position().map_or(0, csv::Position::line);
-        let cell = |name| self.headings.iter().position(|it| it == name).and_then(|at| row.get(at));
-        let link = cell("link")
-            .context("there is no column \"link\"; give the file from `parmix credentials`")?;
-        let credential: Credential = link.parse().with_context(|| format!("line {line}"))?;
-        ensure!(
-            credential.round() == self.round.id(),
-            "line {line}: the link is for another round"
-        );
-        ensure!(
-            cell("code") == Some(&credential.code()),
-            "line {line}: the code is not that of the link"
-        );
+        let link = self.headings.iter().position(|it| it == "link").and_then(|at| row.get(at));
+        let link = link.context("the mail-merge file has no links")?;
+        let credential: Credential = link.parse()?;
 
         let issuers = self.round.manifest().issuing.issuers.iter().enumerate();
         let (own, other): (Vec<_>, Vec<_>) =

@@ -5,9 +5,12 @@ use std::{collections::HashMap, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
 
-use crate::csv_file::CsvFile;
+use crate::{
+    csv_file::CsvFile,
+    plan::{Members, Plan},
+};
 
-/// The columns that `parmix credentials` adds.
+/// The columns that the mail-merge file adds.
 pub const ADDED_COLUMNS: [&str; 4] = ["link", "code", "voter_number", "checker"];
 
 /// A list in which every row is whole, has an id of its own, and holds no formula.
@@ -29,10 +32,14 @@ impl List {
         Self::parse(CsvFile::read(path)?, id_column)
     }
 
-    /// The list at `path` or, without one, members whose ids are 1 to `count`.
-    pub fn read_or_count(path: Option<&Path>, id_column: &str, count: u32) -> Result<Self> {
-        let numbered = || Self::of_ids((1..=count).map(|id| id.to_string()), id_column);
-        path.map_or_else(numbered, |path| Self::read(path, id_column))
+    /// The members that `round.toml` names.
+    pub fn of_plan(plan: &Plan) -> Result<Self> {
+        match &plan.members {
+            Members::List(path) => Self::read(path, &plan.id_column),
+            &Members::Numbered(count) => {
+                Self::of_ids((1..=count).map(|id| id.to_string()), &plan.id_column)
+            }
+        }
     }
 
     pub fn of_ids(ids: impl IntoIterator<Item: AsRef<str>>, id_column: &str) -> Result<Self> {
@@ -118,7 +125,7 @@ fn find_column(path: &Path, headings: &ByteRecord, name: &str) -> Result<usize> 
     position(headings, name).with_context(|| {
         format!(
             "{path} has no column {name:?} on line 1; name the one that tells members apart, \
-                 such as a membership number, with --id"
+                 such as a membership number, as id_column in round.toml"
         )
     })
 }

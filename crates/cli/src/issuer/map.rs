@@ -5,7 +5,7 @@
 //!
 //! `seed ‖ order secret ‖ u32(members) ‖ each pseudonym, ascending ‖ for each late member: pseudonym ‖ u32(slot)`
 //!
-//! It is only ever appended to, so that no old copy is left on the disk for `parmix issuer retire` to miss.
+//! It is changed only in place, so that no old copy is left on the disk for `parmix forget` to miss.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -15,16 +15,17 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use parmix_client::Issuer;
 use parmix_crypto::{Digest, MemberId};
-use parmix_protocol::{IssuerId, Round};
+use parmix_protocol::{IssuerId, Round, manifest::IssuerInfo};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::list::List;
-use crate::files;
+use crate::{files, plan::RollSummary};
 
+pub const FILE: &str = "issuer.secret";
 const PSEUDONYM_LEN: usize = 16;
 const LATE_LEN: usize = PSEUDONYM_LEN + 4;
 
@@ -39,12 +40,58 @@ impl Order {
         *digest.first_chunk().expect("a pseudonym is shorter than a digest")
     }
 
-    /// The list's pseudonyms, in the order of the roll.
-    pub fn sort(&self, list: &List) -> Vec<Pseudonym> {
+    pub fn sort(&self, list: &List) -> People {
         let mut all: Vec<_> = list.members().par_iter().map(|it| self.pseudonym(&it.id)).collect();
         all.par_sort_unstable();
-        all
+        People(all)
     }
+}
+
+/// The members' pseudonyms, in the order of the roll.
+pub struct People(Vec<Pseudonym>);
+
+impl People {
+    pub fn digest(&self) -> Digest {
+        Digest::of(self.0.as_flattened())
+    }
+
+    pub fn summary(&self, issuers: Vec<IssuerInfo>) -> Result<RollSummary> {
+        Ok(RollSummary { issuers, members: self.0.len().try_into()?, people: self.digest() })
+    }
+}
+
+/// The issuer's seed and the order of the roll. They are drawn if the file is not there yet.
+pub fn secrets() -> Result<(Zeroizing<[u8; 32]>, Order)> {
+    let path = Path::new(FILE);
+    if !path.exists() {
+        let drawn = Zeroizing::new([*files::random_seed()?, *files::random_seed()?]);
+        files::create_secret(path, drawn.as_flattened())?;
+    }
+    let bytes = Zeroizing::new(files::read(path)?);
+    let &[seed, order, ..] = bytes.as_chunks::<32>().0 else { bail!("{FILE} is damaged") };
+    Ok((seed.into(), Order(order.into())))
+}
+
+/// Makes the file hold these people, unless it does already. If a crash cuts that short, the seed is still
+/// there, and the next call mends the rest.
+pub fn write(seed: &[u8; 32], order: &Order, people: &People) -> Result<()> {
+    let (path, members) = (Path::new(FILE), u32::try_from(people.0.len())?.to_le_bytes());
+    let parts = [seed.as_slice(), order.0.as_slice(), &members, people.0.as_flattened()];
+    let bytes = Zeroizing::new(parts.concat());
+    // Late members follow, and stay as long as the roll does.
+    if Zeroizing::new(files::read(path)?).starts_with(&bytes) {
+        return Ok(());
+    }
+    let overwrite = |file: File| {
+        file.set_len(bytes.len() as u64)?;
+        file.write_all_at(&bytes, 0)?;
+        file.sync_all()
+    };
+    File::options()
+        .write(true)
+        .open(path)
+        .and_then(overwrite)
+        .with_context(|| files::cannot_write(path))
 }
 
 /// The file, read and locked: one command at a time may use it.
@@ -53,7 +100,7 @@ pub struct Map {
     pub issuer: Issuer,
     pub id: IssuerId,
     pub order: Order,
-    on_roll: Vec<Pseudonym>,
+    pub people: People,
     late: HashMap<Pseudonym, MemberId>,
     set_aside: HashSet<MemberId>,
     file: File,
@@ -62,28 +109,17 @@ pub struct Map {
 }
 
 impl Map {
-    pub fn create(
-        path: &Path,
-        seed: &[u8; 32],
-        order: &Order,
-        on_roll: &[Pseudonym],
-    ) -> Result<()> {
-        let members = u32::try_from(on_roll.len())?.to_le_bytes();
-        let parts = [seed.as_slice(), order.0.as_slice(), &members, on_roll.as_flattened()];
-        files::create_secret(path, &Zeroizing::new(parts.concat()))
-    }
-
     /// Fails unless the file is that of one of the round's issuers.
-    pub fn open(path: &Path, round: &Round) -> Result<Self> {
-        let (name, mut bytes) = (path.display(), Zeroizing::new(Vec::new()));
-        let read = File::options().read(true).write(true).open(path).and_then(|mut file| {
+    pub fn open(round: &Round) -> Result<Self> {
+        let mut bytes = Zeroizing::new(Vec::new());
+        let read = File::options().read(true).write(true).open(FILE).and_then(|mut file| {
             file.lock()?;
             file.read_to_end(&mut bytes).map(|_| file)
         });
-        let file = read.with_context(|| format!("cannot read {name}"))?;
+        let file = read.with_context(|| format!("cannot read {FILE}"))?;
         Self::parse(file, &bytes, round).with_context(|| {
             format!(
-                "{name} is not that of an issuer in this manifest; use the one that made its roll"
+                "{FILE} does not fit this manifest; if the members have changed, run `parmix propose` again"
             )
         })
     }
@@ -106,7 +142,7 @@ impl Map {
             issuer: Issuer::at(id, seed),
             id,
             order: Order(order.into()),
-            on_roll: on_roll.as_chunks().0.to_vec(),
+            people: People(on_roll.as_chunks().0.to_vec()),
             set_aside: late.clone().map(|(_, slot)| slot).collect(),
             late: late.collect(),
             file,
@@ -116,7 +152,7 @@ impl Map {
 
     /// The slot of a member who was on the list when the roll was made.
     pub fn on_roll(&self, who: &Pseudonym) -> Option<MemberId> {
-        self.on_roll.binary_search(who).ok().map(|slot| MemberId(slot as u32))
+        self.people.0.binary_search(who).ok().map(|slot| MemberId(slot as u32))
     }
 
     /// The slot that was last set aside for a late member. The board may not have agreed.

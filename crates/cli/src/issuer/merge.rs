@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use csv::WriterBuilder;
 use parmix_client::Credential;
 use parmix_pages::Hosts;
+use parmix_server::durable::UNFINISHED;
 use rayon::prelude::*;
-use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 use super::list::{ADDED_COLUMNS, List};
@@ -30,7 +30,9 @@ pub fn write(
 ) -> Result<()> {
     // The file can take 500 MB, so it is streamed. As a temporary file, only its owner can read it.
     let write = || -> Result<()> {
-        let file = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
+        let file = tempfile::Builder::new()
+            .prefix(UNFINISHED)
+            .tempfile_in(path.parent().unwrap_or(Path::new(".")))?;
         let mut csv =
             WriterBuilder::new().delimiter(list.file().delimiter()).from_writer(file.as_file());
         let mut reader = list.file().reader();

@@ -7,7 +7,7 @@ mod progress;
 pub mod report;
 pub mod result;
 mod status;
-mod verify;
+pub mod verify;
 pub mod words;
 
 use std::process::ExitCode;

@@ -80,7 +80,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         it.tracks().any(|track| matches!(track.name(), Track::Ballots | Track::Comments))
     });
     ensure!(has_comments, "this record holds only the answers; fetch it without --answers");
-    let mut out = BufWriter::new(io::stdout());
+    write_comments(&record, BufWriter::new(io::stdout()))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Every comment of a published record, as CSV.
+pub fn write_comments(record: &Record, mut out: impl Write) -> Result<()> {
     out.write_all(export::COMMENTS_HEADING.as_bytes())?;
     for outputs in record.outputs() {
         let ballots = outputs?.into_iter().filter_map(|output| output.ballot);
@@ -88,8 +93,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             out.write_all(export::comment_csv(&ballot.comment).as_bytes())?;
         }
     }
-    out.flush()?;
-    Ok(ExitCode::SUCCESS)
+    Ok(out.flush()?)
 }
 
 fn show(args: &Args, round: &Round, result: &RoundResult, items: &[Item<'_>]) -> Result<ExitCode> {

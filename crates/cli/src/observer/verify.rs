@@ -79,6 +79,24 @@ pub struct Args {
     output: Output,
 }
 
+impl Args {
+    /// As `verify --follow RECORD --manifest MANIFEST`.
+    pub fn following(manifest: &str, record: &str, output: Output) -> Self {
+        Self {
+            record: Some(record.into()),
+            follow: true,
+            answers: false,
+            source: Source { manifest: Some(manifest.into()), url: Vec::new() },
+            cache: None,
+            round: None,
+            receipt: None,
+            known: None,
+            reference: false,
+            output,
+        }
+    }
+}
+
 pub fn run(args: &Args) -> Result<ExitCode> {
     if args.reference {
         ensure!(parmix_crypto::use_reference_arithmetic(), "other arithmetic is already in use");

@@ -1,6 +1,6 @@
 //! The commands that take a node through a round: `rounds`, `approve` and `retire`.
 
-use std::{io, path::PathBuf, process::ExitCode, sync::Arc};
+use std::{path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
@@ -21,7 +21,7 @@ use super::{
 use crate::{
     exit::Exit,
     organiser::explain,
-    output::{Output, node_names},
+    output::{Output, confirm, node_names},
     source,
 };
 
@@ -120,12 +120,9 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         );
     }
 
-    eprint!(
-        "\nIs {id:.12} the id that was announced, and does your body approve this round? Type yes: "
-    );
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    if !answer.trim().eq_ignore_ascii_case("yes") {
+    if !confirm(&format!(
+        "Is {id:.12} the id that was announced, and does your body approve this round?"
+    ))? {
         eprintln!("\nNot approved. Run this again when you have decided.");
         return Ok(Exit::Unavailable.into());
     }

@@ -30,7 +30,8 @@ const SMALL_SERVER_MIB: u64 = 1024;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The round's manifest.json
+    /// The round's manifest
+    #[arg(default_value = files::MANIFEST)]
     manifest: PathBuf,
     #[command(flatten)]
     output: Output,
@@ -127,33 +128,32 @@ impl<'a> Explanation<'a> {
             ),
             (
                 manifest.assumed_known == 0,
-                "assumed_known is 0, as if no member could side with an attacker. Raise it.".into(),
+                "The round assumes that no member could side with an attacker. Raise fewest_ballots.".into(),
             ),
             (
                 crowd < SMALL_CROWD,
                 format!(
                     "An attacker who keeps others out can leave a member in a crowd of {crowd}. \
-                     Raise min_inputs."
+                     Its answers may then be guessed."
                 ),
             ),
             (
                 crowd >= SMALL_CROWD && crowd < manifest.members / SMALL_SHARE,
                 format!(
-                    "min_inputs is tiny for a roll of {}: an attacker who keeps others out can leave a \
-                     member among {crowd} of them. Raise it to about half of the lowest turnout that \
-                     you expect.",
+                    "The lowest turnout is tiny for a roll of {}: an attacker who keeps others out can leave a \
+                     member among {crowd} of them. Check that it is not set too low.",
                     manifest.members
                 ),
             ),
             (
                 manifest.min_inputs > manifest.members,
-                "min_inputs exceeds the roll, so the round is sure to abort. Lower it.".into(),
+                "More must take part than are on the roll, so the round is sure to abort.".into(),
             ),
             (
                 Budget::new(Some(SMALL_SERVER_MIB)).expected_peak(self.of) > SMALL_SERVER_MIB << 20,
                 format!(
                     "Servers need more than {SMALL_SERVER_MIB} MiB of memory. If some have no more, leave \
-                     batches out, or raise min_inputs well above assumed_known."
+                     batches out, or raise lowest_turnout if you can."
                 ),
             ),
             (
@@ -231,11 +231,14 @@ impl fmt::Display for Explanation<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (manifest, times) = (self.of.manifest(), self.of.manifest().times);
         writeln!(f, "{}\nRound {}\n", printable(&manifest.title), self.round)?;
-        let Issuing { issuers, late_members, reissues, .. } = &manifest.issuing;
+        let Issuing { issuers, late_members, reissues, paper } = &manifest.issuing;
         writeln!(f, "  Members         {}, and up to {late_members} added late", manifest.members)?;
         for IssuerInfo { name, key } in issuers {
             let name = printable(name);
             writeln!(f, "  Issuer          {name}, key {key:.16}, with up to {reissues} reissues")?;
+        }
+        if *paper > 0 {
+            writeln!(f, "  Paper           each issuer may void up to {paper} codes, for paper ballots")?;
         }
         writeln!(f, "  Approve by      {}", utc(times.deal_by_ms))?;
         writeln!(f, "  Opens           {}", utc(times.open_ms))?;
@@ -251,6 +254,9 @@ impl fmt::Display for Explanation<'_> {
                 f,
                 "                  or overload in its last minute. A flood can bring that about."
             )?;
+        }
+        if times.reveal_ms > 0 {
+            writeln!(f, "  Embargo         nothing is decrypted before {}", utc(times.reveal_ms))?;
         }
         write!(f, "\nWhat members read\n{}", Wording(manifest))?;
         writeln!(f, "\nThe nodes")?;

@@ -5,7 +5,7 @@
 //! | `federation.json` | what every body joins |
 //! | `organiser.key` | signs proposals |
 //! | `box-keys.json` | the one-time keys that each node was last known to offer |
-//! | `drafts/ID`, `proposed/ID` | the one-time keys that each manifest takes, before and after it is proposed |
+//! | `proposed/ID` | what each proposal was made from, and so which one-time keys are taken |
 
 use std::{
     cmp::Reverse,
@@ -23,7 +23,7 @@ use parmix_protocol::{
     manifest::{VERSION, witnesses_fit},
 };
 use parmix_server::{
-    durable::{create_dir_durably, move_durably, write_durably},
+    durable::{create_dir_durably, write_durably},
     folder::PublicFile,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -35,7 +35,6 @@ use crate::{files, output::Output, source::block_on};
 const FEDERATION: &str = "federation.json";
 const KEY: &str = "organiser.key";
 const BOX_KEYS: &str = "box-keys.json";
-const DRAFTS: &str = "drafts";
 const PROPOSED: &str = "proposed";
 
 #[derive(clap::Args)]
@@ -82,7 +81,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     files::create(&args.out.join(FEDERATION), &federation.to_bytes())?;
     let words = format!(
         "{}\nSend {} to every body, and announce the federation's id by another route.\n\
-         Keep the rest of that folder private, and back it up: only its key can propose a round.",
+         Keep the rest of that folder private, and back it up: only its key can propose a round.\n\
+         Next: `parmix new FOLDER`, for each round.",
         describe(&federation),
         args.out.join(FEDERATION).display(),
     );
@@ -119,19 +119,26 @@ fn public_file(path: &Path, is_witness: bool) -> Result<PublicFile> {
     Ok(public)
 }
 
+/// What a proposal was made from, besides the round's own files.
+#[derive(Serialize, Deserialize)]
+pub struct Proposed {
+    pub keys: RoundKeys,
+    pub at_ms: u64,
+    pub replaces: Option<RoundId>,
+}
+
 /// The organiser's folder.
-#[derive(clap::Args)]
 pub struct Office {
-    /// The folder from `parmix federation`
-    #[arg(long = "federation", value_name = "DIR", default_value = "federation")]
     dir: PathBuf,
+    pub federation: Federation,
 }
 
 impl Office {
-    pub fn federation(&self) -> Result<Federation> {
-        let bytes =
-            files::read(&self.dir.join(FEDERATION)).context("name the federation's folder with --federation; if there is none yet, `parmix federation` makes it")?;
-        Ok(Federation::parse(&bytes)?)
+    pub fn open(dir: &Path) -> Result<Self> {
+        let bytes = files::read(&dir.join(FEDERATION)).context(
+            "set federation in round.toml to the federation's folder; if there is none yet, `parmix federation` makes it",
+        )?;
+        Ok(Self { dir: dir.to_owned(), federation: Federation::parse(&bytes)? })
     }
 
     pub fn key(&self) -> Result<SigningKey> {
@@ -140,12 +147,13 @@ impl Office {
     }
 
     /// Picks a one-time key for each node that has offered one which lasts until `until_ms`.
-    pub fn choose_keys(&self, federation: &Federation, until_ms: u64) -> Result<RoundKeys> {
+    pub fn choose_keys(&self, until_ms: u64) -> Result<RoundKeys> {
+        let federation = &self.federation;
         let client = FederationClient::new(federation)?;
         let answers = block_on(async { Ok(client.offered_keys().await) })?;
         let mut known: Vec<Vec<OneTimeKey>> = read_json(&self.dir.join(BOX_KEYS))?;
         known.resize(federation.nodes.len(), Vec::new());
-        let (proposed, drafted) = (self.taken(PROPOSED)?, self.taken(DRAFTS)?);
+        let proposed = self.taken()?;
         // A manifest may hold no key twice, and a liar could offer another node's as its own.
         let mut listed = BTreeSet::from_iter(federation.nodes.iter().map(|node| node.key.0));
         let mut of_nodes = Vec::new();
@@ -160,7 +168,7 @@ impl Office {
                 keys.extend(answers.iter().flat_map(offers).chain(known.drain(..)));
             }
             *known = keys.into_iter().filter(is_free).collect();
-            known.sort_by_key(|key| (drafted.contains(key), Reverse(key.expires_ms)));
+            known.sort_by_key(|key| Reverse(key.expires_ms));
             let usable = |key: &&OneTimeKey| key.expires_ms >= until_ms && listed.insert(key.key.0);
             of_nodes.push(known.iter().find(usable).copied());
         }
@@ -168,56 +176,34 @@ impl Office {
         Ok(RoundKeys { salt: Digest(*files::random_seed()?), of_nodes })
     }
 
-    /// Remembers which keys the manifest of `round` takes.
-    pub fn keep_draft(&self, round: RoundId, keys: &RoundKeys) -> Result<()> {
-        write_json(&self.subfolder(DRAFTS)?.join(round.to_string()), keys)
-    }
-
-    /// The keys that the manifest of `round` takes.
-    pub fn keys_of(&self, round: RoundId) -> Result<RoundKeys> {
-        let path = |stage| self.dir.join(stage).join(round.to_string());
-        if self.has_proposed(round) {
-            return read_json(&path(PROPOSED));
-        }
-        let keys: RoundKeys =
-            read_json(&path(DRAFTS)).context("this manifest was not made here")?;
-        let proposed = self.taken(PROPOSED)?;
-        let is_free = keys.of_nodes.iter().flatten().all(|key| !proposed.contains(key));
-        ensure!(
-            is_free,
-            "another round has since taken this manifest's one-time keys; make it again"
-        );
-        Ok(keys)
-    }
-
-    pub fn has_proposed(&self, round: RoundId) -> bool {
-        self.dir.join(PROPOSED).join(round.to_string()).exists()
+    pub fn proposed(&self, round: RoundId) -> Result<Proposed> {
+        read_json(&self.dir.join(PROPOSED).join(round.to_string()))
+            .context("this round was not proposed from this federation's folder")
     }
 
     /// From now on no other manifest gets the keys of `round`.
-    pub fn note_proposed(&self, round: RoundId) -> Result<()> {
-        if !self.has_proposed(round) {
-            let (from, to) = (self.subfolder(DRAFTS)?, self.subfolder(PROPOSED)?);
-            let moved = move_durably(&from.join(round.to_string()), &to.join(round.to_string()));
-            moved.with_context(|| files::cannot_write(&to))?;
-        }
-        Ok(())
+    pub fn note_proposed(&self, round: RoundId, proposed: &Proposed) -> Result<()> {
+        // Another round may have been proposed while this one waited for the organiser's yes.
+        let taken = self.taken()?;
+        ensure!(
+            proposed.keys.of_nodes.iter().flatten().all(|key| !taken.contains(key)),
+            "another round has since taken this one's one-time keys; run this again"
+        );
+        write_json(&self.dir.join(PROPOSED).join(round.to_string()), proposed)
     }
 
-    fn taken(&self, stage: &str) -> Result<BTreeSet<OneTimeKey>> {
+    fn taken(&self) -> Result<BTreeSet<OneTimeKey>> {
+        let dir = self.dir.join(PROPOSED);
+        create_dir_durably(&dir).with_context(|| files::cannot_write(&dir))?;
         let mut taken = BTreeSet::new();
-        for entry in fs::read_dir(self.subfolder(stage)?)? {
+        for entry in fs::read_dir(dir)? {
             let entry = entry?;
             if entry.file_name().to_string_lossy().parse::<RoundId>().is_ok() {
-                taken.extend(read_json::<RoundKeys>(&entry.path())?.of_nodes.into_iter().flatten());
+                let proposed: Proposed = read_json(&entry.path())?;
+                taken.extend(proposed.keys.of_nodes.into_iter().flatten());
             }
         }
         Ok(taken)
-    }
-
-    fn subfolder(&self, name: &str) -> Result<PathBuf> {
-        let dir = self.dir.join(name);
-        create_dir_durably(&dir).with_context(|| files::cannot_write(&dir)).map(|()| dir)
     }
 }
 

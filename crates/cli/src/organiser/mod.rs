@@ -1,38 +1,57 @@
-//! The organiser's commands.
+//! The organiser's commands. All but the first two work in a round's folder, and can be run again at any time.
+//!
+//! | file | written by | what |
+//! |---|---|---|
+//! | `round.toml`, `letter.html` | `new`, and then the organiser | |
+//! | `roll.bin`, `roll.json`, `issuer.secret`, `letters.secret` | `propose` | see [`crate::issuer::roll`] |
+//! | `manifest.json` | `propose`, once the organiser has said yes | the round that was proposed last |
+//! | `pages/`, `letters/` | `invite` | |
+//! | `record/`, `result/` | `finish` | |
 
 pub mod explain;
 pub mod federation;
-mod manifest;
-pub mod pages;
+mod finish;
+mod invite;
+mod new;
+mod pages;
 mod propose;
 mod wording;
 
 use std::process::ExitCode;
 
-pub use manifest::ISSUERS_FILE;
+use crate::{issuer::forget, source::block_on};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Organiser: set up a federation, once, from the bodies' public files
     Federation(federation::Args),
-    /// Organiser: assemble the manifest from a TOML file, with one-time keys from the nodes
-    Manifest(manifest::Args),
-    /// Organiser: send the manifest and the roll to every node, for approval
+    /// Organiser, step 1: make a folder for a round, with a round.toml to edit
+    New(new::Args),
+    /// Organiser, step 2: show the round in words, and send it to the bodies for approval
     Propose(propose::Args),
-    /// Organiser: build the round's ballot page and checker page, and name their hosts
-    Pages(pages::Args),
+    /// Organiser, step 3: make the pages to host, and each member's letter
+    Invite(invite::Args),
+    /// Organiser, step 4: wait for the result, verify it, and write it out
+    Finish(finish::Args),
+    /// Organiser, step 5: destroy the letters once they are sent, and all other secrets after the round
+    Forget(forget::Args),
     /// Anyone: say in words what a manifest asks and tolerates
     Explain(explain::Args),
+    /// Anyone: build a round's ballot page and checker again, to compare them with those that are served
+    Pages(pages::Args),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Federation(args) => federation::run(&args),
-            Self::Manifest(args) => manifest::run(&args),
-            Self::Propose(args) => crate::source::block_on(propose::run(args)),
-            Self::Pages(args) => crate::source::block_on(pages::run(args)),
+            Self::New(args) => new::run(&args),
+            Self::Propose(args) => propose::run(&args),
+            Self::Invite(args) => invite::run(&args),
+            Self::Finish(args) => finish::run(&args),
+            Self::Forget(args) => block_on(forget::run(&args)),
             Self::Explain(args) => explain::run(&args),
+            Self::Pages(args) => pages::run(&args),
         }
     }
 }

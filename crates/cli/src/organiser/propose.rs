@@ -1,66 +1,169 @@
-//! `parmix propose`: signs a manifest, and sends it with the roll to every node.
+//! `parmix propose`: makes the roll and the manifest, shows them, and sends them to every node.
+//!
+//! A second run builds the manifest again, from the same keys and the same moment. If that gives the same bytes,
+//! nothing has changed, and the same proposal is sent again. If not, the new one replaces the old.
 
-use std::{path::PathBuf, pin::pin, process::ExitCode};
+use std::{path::Path, pin::pin, process::ExitCode};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use parmix_api::RoundState;
-use parmix_client::FederationClient;
+use parmix_client::{FederationClient, printable};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
-    Roll,
+    Roll, Round,
     federation::{RoundProposal, Terms},
+    store::RollStore,
 };
+use parmix_server::unix_ms;
 use serde_json::json;
 
-use super::federation::Office;
+use super::{
+    explain,
+    federation::{Office, Proposed},
+    pages,
+};
 use crate::{
     exit::Exit,
-    files,
-    output::{Output, node_name, utc},
+    files::{self, MANIFEST},
+    issuer::roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
+    output::{Output, confirm, node_name, node_names, utc},
+    plan::{self, Ingredients, Plan},
+    source::block_on,
 };
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file from `parmix manifest`
-    #[arg(default_value = "manifest.json")]
-    manifest: PathBuf,
-    /// The roll that it names
-    #[arg(long, value_name = "FILE", default_value = "roll.bin")]
-    roll: PathBuf,
-    /// An earlier proposal that this one corrects. Nodes drop that one, unless they have approved it and it has opened
+    /// A round from another folder that this one corrects. Nodes drop that one, unless it has opened
     #[arg(long, value_name = "ID")]
     replaces: Option<RoundId>,
-    #[command(flatten)]
-    office: Office,
     #[command(flatten)]
     output: Output,
 }
 
-pub async fn run(args: Args) -> Result<ExitCode> {
-    let Args { office, output, replaces, .. } = &args;
-    let (federation, round) = (office.federation()?, files::read_round(&args.manifest)?);
-    let (id, roll) = (round.id(), Roll::new(&round, files::open_roll(&args.roll)?)?);
+pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
+    let plan = Plan::read()?;
+    let _lock = files::lock_folder()?;
+    let office = Office::open(&plan.federation)?;
     ensure!(
-        *replaces != Some(id),
-        "--replaces names this very manifest; make the corrected one first"
-    );
-    ensure!(
-        replaces.is_none_or(|old| office.has_proposed(old)),
+        replaces.is_none_or(|old| office.proposed(old).is_ok()),
         "--replaces names no round that was proposed from here"
     );
-    let terms = Terms::of(&federation, office.keys_of(id)?, &round);
-    let key = office.key()?;
-    let proposal = RoundProposal::new(Terms { replaces: *replaces, ..terms }, &key);
-    proposal.check(&federation)?;
-    proposal.terms.check_manifest(&federation, &round)?;
-    office.note_proposed(id)?;
+    let letters_are_made = roll::has_given_letters()?;
+    if !letters_are_made && !roll::make_as_first(&plan)? {
+        let words = format!(
+            "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
+             Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
+            plan::FILE
+        );
+        output.print(json!({"handover": HANDOVER_FILE}), words)?;
+        return Ok(ExitCode::SUCCESS);
+    }
 
-    let (client, manifest) = (FederationClient::new(&federation)?, round.manifest().to_bytes());
+    let earlier = Path::new(MANIFEST).exists().then(files::own_round).transpose()?;
+    let round = match earlier {
+        Some(round) if is_unchanged(&plan, &office, &round)? => {
+            let (title, id) = (printable(&round.manifest().title), round.id());
+            let words = format!("{title}\nRound {id}\n\nIt is unchanged since you proposed it.");
+            output.print(json!({"unchanged": id}), words)?;
+            round
+        }
+        Some(round) if letters_are_made => bail!(
+            "{} has changed, but this round's letters are made, and their codes would work in a corrected \
+             round too. Undo the change, or begin again with new codes: copy {0} and your members to a new \
+             folder, and there run `parmix propose --replaces {}`",
+            plan::FILE,
+            round.id()
+        ),
+        None if letters_are_made => {
+            bail!("this folder has had its round; begin the next with `parmix new FOLDER`")
+        }
+        earlier => {
+            let replaces = earlier.map(|round| round.id()).or(replaces);
+            let Some(round) = ask_about_new_round(&plan, &office, replaces, output)? else {
+                eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
+                return Ok(Exit::Unavailable.into());
+            };
+            round
+        }
+    };
+    block_on(send(&office, &round, output))
+}
+
+/// Whether the plan and the roll in this folder still give `round`.
+pub fn is_unchanged(plan: &Plan, office: &Office, round: &Round) -> Result<bool> {
+    let proposed = office.proposed(round.id())?;
+    // A plan whose cutoff lies before the proposal cannot be the one that was proposed.
+    Ok(plan.times(proposed.at_ms).is_ok() && build(plan, office, &proposed)?.id() == round.id())
+}
+
+fn build(plan: &Plan, office: &Office, proposed: &Proposed) -> Result<Round> {
+    let manifest = plan.manifest(&Ingredients {
+        federation: &office.federation,
+        keys: &proposed.keys,
+        roll: &roll::summary()?,
+        roll_digest: files::open_roll(Path::new(ROLL_FILE))?.name().0,
+        now_ms: proposed.at_ms,
+    });
+    let round =
+        Round::new(manifest.with_context(plan::cannot_use)?).with_context(plan::cannot_use)?;
+    round.check_witnesses().with_context(plan::cannot_use)?;
+    Ok(round)
+}
+
+/// Shows a new manifest, and keeps it if the organiser says yes.
+fn ask_about_new_round(
+    plan: &Plan,
+    office: &Office,
+    replaces: Option<RoundId>,
+    output: Output,
+) -> Result<Option<Round>> {
+    let at_ms = unix_ms();
+    let until_ms = plan.times(at_ms).with_context(plan::cannot_use)?.latest_cutoff_ms;
+    let proposed = Proposed { keys: office.choose_keys(until_ms)?, at_ms, replaces };
+    let round = build(plan, office, &proposed)?;
+    // Mistakes in these would otherwise show only after every body has approved.
+    Roll::new(&round, files::open_roll(Path::new(ROLL_FILE))?)?;
+    Terms::of(&office.federation, proposed.keys.clone(), &round).check(&office.federation)?;
+    plan.hosts(round.manifest())?;
+    let mut notes = pages::warnings(&pages::read_translations(plan, &round)?, &round);
+
+    let keyless = round.nodes().zip(&proposed.keys.of_nodes).filter(|(_, key)| key.is_none());
+    let keyless = node_names(&round, keyless.map(|(node, _)| node));
+    if !keyless.is_empty() {
+        notes += &format!(
+            "\nWARNING: no one-time key was to be had of {keyless}, who would count as down. If you can, \
+             say no, have their nodes started, and run this again.\n"
+        );
+    }
+    if let Some(old) = replaces {
+        notes += &format!("\nThis replaces round {old:.12}. Every body must approve again.\n");
+    }
+    explain::show(&round, output, &notes)?;
+    if !confirm("Is all this right, and shall it go to the bodies?")? {
+        return Ok(None);
+    }
+    // The office comes first, so that a manifest in this folder can always be sent.
+    office.note_proposed(round.id(), &proposed)?;
+    files::replace(Path::new(MANIFEST), &round.manifest().to_bytes())?;
+    Ok(Some(round))
+}
+
+async fn send(office: &Office, round: &Round, output: Output) -> Result<ExitCode> {
+    let (id, federation, key) = (round.id(), &office.federation, office.key()?);
+    let Proposed { keys, replaces, .. } = office.proposed(id)?;
+    let roll = Roll::new(round, files::open_roll(Path::new(ROLL_FILE))?)?;
+    let proposal =
+        RoundProposal::new(Terms { replaces, ..Terms::of(federation, keys, round) }, &key);
+    proposal.check(federation)?;
+    proposal.terms.check_manifest(federation, round)?;
+
+    let (client, manifest) = (FederationClient::new(federation)?, round.manifest().to_bytes());
     let mut answers = pin!(client.propose(&proposal, &manifest, &roll, &key));
-    let mut holders = 0;
+    let (mut holders, mut approvals) = (0, 0);
     while let Some((node, answer)) = answers.next().await {
         holders += usize::from(matches!(answer, Ok(RoundState::Proposed | RoundState::Approved)));
+        approvals += usize::from(matches!(answer, Ok(RoundState::Approved)));
         let said = match &answer {
             Ok(RoundState::Fetching) => "has yet to get the roll".into(),
             Ok(RoundState::Proposed) => "has it, and waits for its operator".into(),
@@ -69,15 +172,18 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             Err(error) => error.to_string(),
         };
         let line = json!({"node": node, "state": answer.as_ref().ok(), "said": said});
-        output.print(line, format!("  {} {said}", node_name(&round, node)))?;
+        output.print(line, format!("  {} {said}", node_name(round, node)))?;
     }
     // An honest node passes it on to the rest.
     let is_spread = holders >= round.threshold();
-    let words = if is_spread {
+    let words = if approvals == round.manifest().node_count() {
+        "Every body has approved.\nNext: `parmix invite`.".to_owned()
+    } else if is_spread {
         format!(
             "Proposed round {id}. Nodes that were not reached get it from the others.\n\
              Announce that id, and ask every body to run `parmix approve` by {}.\n\
-             It starts once {} servers and {} nodes in all have approved. To see who has, run this again.",
+             It starts once {} servers and {} nodes in all have approved. To see who has, run this again.\n\
+             Next: `parmix invite`, once they have.",
             utc(round.manifest().times.deal_by_ms),
             round.fewest_dealers(),
             round.committee().quorum(),

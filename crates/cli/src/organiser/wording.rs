@@ -19,18 +19,7 @@ impl fmt::Display for Wording<'_> {
         let Manifest { title, description, help, form, .. } = self.0;
         write_titled(f, "  ", title, description.as_ref())?;
         for (number, question) in (1..).zip(&form.questions) {
-            let how = match question.kind {
-                Kind::One => "choose one".into(),
-                Kind::UpTo { max } => format!("choose up to {max}"),
-                Kind::Ranked { max } => format!("rank up to {max}"),
-            };
-            let seats = question.seats().map(|seats| format!(", to elect {seats}"));
-            writeln!(f, "  Question {number} ({how}{})", seats.unwrap_or_default())?;
-            write_titled(f, "    ", &question.title, question.description.as_ref())?;
-            for (number, option) in (1..).zip(&question.options) {
-                let label = format!("    {number:>3}  ");
-                write_titled(f, &label, &option.title, option.description.as_ref())?;
-            }
+            write_question(f, &format!("Question {number}"), question)?;
         }
         let (what, placed) = match form.comments {
             _ if form.questions.is_empty() => ("message", ""),
@@ -47,6 +36,31 @@ impl fmt::Display for Wording<'_> {
             writeln!(f, "  For help")?;
             write_text(f, "    ", "| ", help)
         })
+    }
+}
+
+fn write_question(f: &mut fmt::Formatter<'_>, name: &str, question: &Question) -> fmt::Result {
+    let mut how = match question.kind {
+        Kind::One => "choose one".into(),
+        Kind::UpTo { max } => format!("choose up to {max}"),
+        Kind::Ranked { max } => format!("rank up to {max}"),
+    };
+    if let Some(seats) = question.seats() {
+        how += &format!(", to elect {seats}");
+    }
+    if question.random_order {
+        how += ", shown in random order";
+    }
+    writeln!(f, "  {name} ({how})")?;
+    write_titled(f, "    ", &question.title, question.description.as_ref())?;
+    for (number, option) in (1..).zip(&question.options) {
+        let label = format!("    {number:>3}  ");
+        write_titled(f, &label, &option.title, option.description.as_ref())?;
+    }
+    // The rule stands at the question's margin, where no title or description can imitate it.
+    match &question.rule {
+        Some(rule) => writeln!(f, "  Outcome: {}", visible(&rule.in_words(question))),
+        None => writeln!(f, "  Outcome: none is declared. The result gives only the counts."),
     }
 }
 
@@ -90,8 +104,6 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
         warnings
             .push("Members are not told whom to ask when something goes wrong. Set help.".into());
     }
-    let untranslated = parmix_pages::untranslated(manifest, &Default::default());
-    warnings.extend(untranslated.into_iter().map(super::pages::lacks_words));
     for (number, question) in (1..).zip(&manifest.form.questions) {
         warnings.extend(confusable(question).map(|(first, second, title)| {
             format!(

@@ -57,27 +57,24 @@ impl Federation {
 
     /// Proposes a round from a new folder of the organiser's, and returns that.
     pub fn propose(&self, name: &str, open: &str, cutoff: &str) -> Desk {
-        let mut organiser = self.desk(&format!("organiser/{name}"));
-        organiser.write("members.csv", block("file=members.csv"));
-        organiser.follow("roll");
-        self.propose_from(&mut organiser, open, cutoff);
+        let mut organiser = self.new_round(name);
+        write_plan(&organiser, toml::toml! { open = open cutoff = cutoff });
+        propose_from(&mut organiser);
         organiser
     }
 
-    /// Proposes a round from a folder that has its roll.
-    pub fn propose_from(&self, organiser: &mut Desk, open: &str, cutoff: &str) {
-        write_plan(organiser, open, cutoff);
-        let said = organiser.follow("manifest");
-        assert!(!said.contains("no one-time key"));
-        organiser.set("ROUND", announced(&said, "Round "));
-        organiser.follow("propose");
+    /// A new folder of the organiser's, with the guide's members.
+    pub fn new_round(&self, name: &str) -> Desk {
+        let organiser = self.desk(&format!("organiser/{name}"));
+        organiser.expect(0, &format!("cd ..\n{}", block("step=new").replace("annual", name)));
+        organiser.write("members.csv", block("file=members.csv"));
+        organiser
     }
 
     /// Corrects the times of a proposed round.
     pub fn replace(&mut self, organiser: &mut Desk, open: &str, cutoff: &str) {
-        write_plan(organiser, open, cutoff);
-        let said = organiser.follow("replace");
-        organiser.set("ROUND", announced(&said, "Round "));
+        write_plan(organiser, toml::toml! { open = open cutoff = cutoff });
+        assert!(propose_from(organiser).contains("This replaces round"));
         self.bodies.iter_mut().for_each(|body| body.set("ROUND", organiser.get("ROUND")));
     }
 
@@ -97,13 +94,12 @@ impl Federation {
 
     /// Sends out the letters, and waits until these bodies' nodes have the key.
     pub fn members(&self, organiser: &Desk, bodies: impl IntoIterator<Item = usize>) -> Vec<Desk> {
-        organiser.follow("pages");
-        organiser.follow("credentials");
-        let letters = organiser.read("credentials.csv");
-        assert!(letters.starts_with("id,name,email,link,code,voter_number,checker\n1041,Ada,"));
-        organiser.follow("letters");
+        organiser.wait_for(block("step=invite").trim());
+        let letters = organiser.read("letters/credentials.csv");
+        assert!(letters.starts_with("id,name,email,") && letters.contains("\n1041,Ada,"));
         assert!(organiser.read("letters/letters-00001.html").contains("Berg, Bo"));
-        organiser.follow("destroy");
+        organiser.answer(0, "forget", "yes");
+        organiser.expect(0, "test ! -e letters -a ! -e letters.secret -a -e issuer.secret");
         let member = |(number, letter): (usize, &str)| {
             let mut member =
                 self.desk(&format!("member-{number}-of-{:.8}", organiser.get("ROUND")));
@@ -142,10 +138,20 @@ pub fn write_down_key(body: &mut Desk, said: &str) {
     body.answer(0, "check-backup", "$PAPER");
 }
 
-fn write_plan(organiser: &Desk, open: &str, cutoff: &str) {
+/// Writes the guide's plan, with `changes`, for a handful of members.
+pub fn write_plan(organiser: &Desk, changes: toml::Table) {
     let mut plan: toml::Table = block("file=round.toml").parse().unwrap();
-    plan.extend(toml::toml! { open = open cutoff = cutoff assumed_known = 0 min_inputs = 1 });
+    plan.extend(toml::toml! { open = "in 0s" cutoff = "in 1h" fewest_ballots = 1 });
+    plan.extend(changes);
     organiser.write("round.toml", &plan.to_string());
+}
+
+/// Proposes the round in this folder, and returns what was printed.
+pub fn propose_from(organiser: &mut Desk) -> String {
+    let said = organiser.answer(0, "propose", "yes");
+    assert!(!said.contains("no one-time key"));
+    organiser.set("ROUND", announced(&said, "Round "));
+    said
 }
 
 fn announced<'a>(said: &'a str, label: &str) -> &'a str {

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::{
-    federation::Federation,
+    federation::{Federation, propose_from, write_plan},
     guide::{Desk, block},
 };
 
@@ -22,21 +22,26 @@ pub fn change_the_roll(organiser: &Desk, members: &mut [Desk]) {
     assert!(organiser.expect(3, "parmix issuer add 2207").contains("is on the roll already"));
     organiser.write("late.csv", block("file=late.csv"));
     organiser.follow("add");
-    let late = organiser.read("late-credentials.csv");
+    let late = organiser.read("late-letters/credentials.csv");
     let link = late.lines().last().unwrap().rsplit(',').nth(3).unwrap();
     assert!(organiser.read("late-letters/letters-00001.html").contains("Eve"));
     assert_eq!(after(&organiser.expect(0, "parmix issuer add 3120"), "Link"), link);
     members[3].set("LINK", link);
     members[3].follow("vote");
-    assert!(organiser.expect(1, block("step=retire-issuer")).contains("wait for the result"));
+    organiser.expect(0, "cp -r late-letters more-letters");
+    assert!(organiser.answer(0, "forget", "yes").contains("Keep issuer.secret"));
+    organiser.expect(0, "test ! -e late-letters -a ! -e more-letters -a -e issuer.secret");
+    organiser.expect(0, "parmix issuer reissue 2207 --out lost-letters");
 }
 
 /// After the result of that round.
 pub fn count_and_destroy(organiser: &Desk) {
-    let result: Value = organiser.read("result.json").parse().unwrap();
-    assert_eq!(result["changes"], json!({"reissued": [1], "added": 1, "revoked": 1, "inputs": 2}));
-    assert!(organiser.expect(0, "parmix result record").contains("1  credentials reissued by"));
-    organiser.follow("retire-issuer");
+    let result: Value = organiser.read("result/result.json").parse().unwrap();
+    assert_eq!(result["changes"], json!({"reissued": [2], "added": 1, "revoked": 1, "inputs": 2}));
+    assert!(organiser.expect(0, "parmix result record").contains("2  credentials reissued by"));
+    organiser.answer(4, "forget", "no");
+    organiser.expect(0, "test -e issuer.secret");
+    organiser.answer(0, "forget", "yes");
     organiser.expect(
         0,
         "test -z \"$(find . -name '*.secret' -o -name '*credentials*' -o -name '*letters*')\"",
@@ -46,25 +51,25 @@ pub fn count_and_destroy(organiser: &Desk) {
 #[test]
 fn with_two_issuers_neither_can_vote_for_a_member_or_make_one_up() {
     let mut federation = Federation::set_up();
-    let (mut first, mut second) = (federation.desk("organiser/vote"), federation.desk("second"));
-    first.write("members.csv", block("file=members.csv"));
-    first.follow("first-of-two");
-    first.send("for-second-issuer.secret", &second, "for-second-issuer.secret");
-    second.write("members.csv", &block("file=members.csv").replace("1890", "1891"));
-    assert!(second.expect(1, block("step=second-of-two")).contains("do not hold the same ids"));
-    second.write("members.csv", block("file=members.csv"));
-    second.follow("second-of-two");
-    ["roll.bin", "issuers.json"].into_iter().for_each(|file| second.send(file, &first, file));
-
-    federation.propose_from(&mut first, "in 0s", "in 1h");
-    federation.approve(&first, 0..5);
-    let mut ada = federation.members(&first, 0..5).remove(0);
-    second.expect(0, "mkdir pages");
-    for file in ["manifest.json", "pages/pages.json"] {
+    let (mut first, mut second) = (federation.new_round("vote"), federation.desk("second"));
+    write_plan(&first, toml::toml! { second_issuer = "The scrutineers" });
+    assert!(first.follow("propose").contains("to the second issuer"));
+    assert!(first.expect(1, block("step=second-issuer")).contains("the first issuer's folder"));
+    for file in ["for-second-issuer.secret", "round.toml"] {
         first.send(file, &second, file);
     }
-    second.follow("credentials");
-    let letters = second.read("credentials.csv");
+    second.write("members.csv", &block("file=members.csv").replace("1890", "1891"));
+    assert!(second.expect(1, block("step=second-issuer")).contains("do not hold the same ids"));
+    second.write("members.csv", block("file=members.csv"));
+    second.follow("second-issuer");
+    ["roll.bin", "roll.json"].into_iter().for_each(|file| second.send(file, &first, file));
+
+    propose_from(&mut first);
+    federation.approve(&first, 0..5);
+    let mut ada = federation.members(&first, 0..5).remove(0);
+    first.send("manifest.json", &second, "manifest.json");
+    second.follow("invite");
+    let letters = second.read("letters/credentials.csv");
     let code = letters.lines().nth(1).unwrap().rsplit(',').nth(2).unwrap();
     assert!(ada.expect(1, block("step=vote")).contains("also need the code from The scrutineers"));
 
@@ -85,8 +90,8 @@ fn with_two_issuers_neither_can_vote_for_a_member_or_make_one_up() {
     assert!(second.follow("add-second").contains("is added"));
 
     federation.skip_an_hour();
-    first.follow("result");
-    let result: Value = first.read("result.json").parse().unwrap();
+    first.follow("finish");
+    let result: Value = first.read("result/result.json").parse().unwrap();
     assert_eq!(
         result["changes"],
         json!({"reissued": [1, 0], "added": 1, "revoked": 1, "inputs": 1})
@@ -96,15 +101,13 @@ fn with_two_issuers_neither_can_vote_for_a_member_or_make_one_up() {
 #[test]
 fn an_issuer_whose_keys_were_swapped_on_the_roll_sends_no_letters() {
     let federation = Federation::set_up();
-    let mut organiser = federation.desk("organiser/vote");
-    organiser.write("members.csv", block("file=members.csv"));
-    organiser.follow("roll");
+    let mut organiser = federation.new_round("vote");
+    write_plan(&organiser, toml::Table::new());
+    organiser.answer(4, "propose", "no");
     organiser.expect(0, "dd if=roll.bin of=roll.bin bs=32 count=1 seek=3 conv=notrunc");
-    federation.propose_from(&mut organiser, "in 0s", "in 1h");
-    // No body has approved, so there is no key to wait for.
-    organiser
-        .expect(0, "parmix pages --ballot-url https://a.example --checker-url https://b.example");
-    assert!(organiser.expect(1, "parmix credentials members.csv").contains("changed your keys"));
+    propose_from(&mut organiser);
+    assert!(organiser.expect(1, "parmix invite --unapproved").contains("changed your keys"));
+    organiser.expect(0, "test ! -e letters");
 }
 
 /// The rest of the line that begins with `label`.

@@ -38,6 +38,11 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
         );
     }
     let members = federation.members(&organiser, 0..5);
+    let again = organiser.follow("propose");
+    assert!(again.contains(organiser.get("ROUND")) && again.contains("Every body has approved"));
+    let pages = organiser.read("pages/pages.json");
+    assert!(organiser.follow("invite").contains("their secret is destroyed"));
+    assert_eq!(organiser.read("pages/pages.json"), pages);
     members[0].follow("vote");
     members[1].follow("vote");
     members[2]
@@ -60,9 +65,11 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     assert!(bodies[0].follow("preflight").contains("answers at its public URL"));
     assert_alerts_use_only(&bodies[0].follow("watch"));
 
-    organiser.follow("result");
-    assert!(organiser.read("counts.csv").contains(",1,\"Yes\",2\r\n"));
-    assert!(organiser.read("comments.csv").contains("\"'=1+1\"\r\n"));
+    organiser.follow("finish");
+    organiser.follow("count-sheet");
+    assert!(organiser.follow("finish").contains("The record is right"));
+    assert!(organiser.read("result/counts.csv").contains(",1,\"Yes\",2\r\n"));
+    assert!(organiser.read("result/comments.csv").contains("\"'=1+1\"\r\n"));
     assert!(organiser.read("chair.blt").starts_with("3 1\n1 2 0\n2 3 1 0\n0\n"));
     bodies[1].wait_for(r#"curl -f "$AT/v1/result""#);
     for path in ["/v1/comments", "/v1/comments.csv"] {
@@ -72,16 +79,16 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     let verified: Value = organiser.expect(0, "parmix verify record --json").parse().unwrap();
     assert_eq!(verified["winners"][0]["winners"], json!([2]));
     for (path, file) in [
-        ("/v1/result", "result.json"),
-        ("/v1/result.csv", "counts.csv"),
-        ("/v1/comments.csv", "comments.csv"),
+        ("/v1/result", "result/result.json"),
+        ("/v1/result.csv", "result/counts.csv"),
+        ("/v1/comments.csv", "result/comments.csv"),
         ("/v1/result/2.blt", "chair.blt"),
     ] {
         assert_eq!(get(&bodies[1], path), organiser.read(file));
     }
     members[0].expect(0, "parmix fetch record --manifest manifest.json && parmix verify record --receipt receipt.bin");
     let agreed = organiser.expect(0, "parmix result --manifest manifest.json --json");
-    assert_eq!(agreed, organiser.read("result.json"));
+    assert_eq!(agreed, organiser.read("result/result.json"));
     let without_record = "parmix result --manifest manifest.json --comments";
     assert!(organiser.expect(1, without_record).contains("run `parmix fetch record`"));
     let found: Value = get(&bodies[1], "/v1/comments?q=PENSIONS&limit=1").parse().unwrap();
@@ -121,8 +128,8 @@ fn hold_a_vote_without_west(federation: &mut Federation) {
         federation.bodies[body].expect(0, r#"parmix retire node --round "$ROUND" --unfinished"#);
     }
     federation.skip_an_hour();
-    organiser.follow("result");
-    assert!(organiser.read("counts.csv").contains(",1,\"Yes\",3\r\n"));
+    organiser.follow("finish");
+    assert!(organiser.read("result/counts.csv").contains(",1,\"Yes\",3\r\n"));
     issuers::count_and_destroy(&organiser);
     assert_eq!(
         federation.bodies[1].expect(0, r#"curl -fsS "$URL/" | grep -o '<li>' | wc -l"#),
@@ -193,7 +200,7 @@ fn of_two_votes_at_once_one_is_extended_and_aborted_after_an_outage_and_the_othe
     bodies[1].follow("abort");
     assert!(bodies[2].follow("abort").contains("is aborted"));
     organiser.expect(5, "parmix status --manifest manifest.json --watch");
-    organiser.expect(0, "parmix fetch record --manifest manifest.json");
+    assert!(organiser.expect(5, block("step=finish")).contains("wrong addresses"));
     assert!(organiser.expect(5, "parmix result record").contains("wrong addresses"));
 
     for body in bodies.iter() {
@@ -203,8 +210,8 @@ fn of_two_votes_at_once_one_is_extended_and_aborted_after_an_outage_and_the_othe
     }
     others_members[1].follow("vote");
     federation.skip_an_hour();
-    other.follow("result");
-    assert!(other.read("counts.csv").contains(",1,\"Yes\",2\r\n"));
+    other.follow("finish");
+    assert!(other.read("result/counts.csv").contains(",1,\"Yes\",2\r\n"));
 
     let Federation { nodes, bodies, .. } = &federation;
     certify(&bodies[0]);

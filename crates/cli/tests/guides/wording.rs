@@ -4,7 +4,10 @@ use std::time::Instant;
 
 use serde_json::Value;
 
-use crate::{federation::Federation, guide::block};
+use crate::{
+    federation::{Federation, propose_from},
+    guide::block,
+};
 
 #[test]
 fn a_new_round_on_an_old_node_is_not_called_stalled_for_longer_than_it_has_run() {
@@ -28,17 +31,13 @@ fn a_new_round_on_an_old_node_is_not_called_stalled_for_longer_than_it_has_run()
 #[test]
 fn in_a_round_of_messages_the_issuer_and_the_operator_hear_nothing_of_votes() {
     let mut federation = Federation::set_up();
-    let mut organiser = federation.desk("organiser/box");
-    organiser.write("members.csv", block("file=members.csv"));
-    organiser.follow("roll");
+    let mut organiser = federation.new_round("box");
     let plan = toml::toml! {
-        title = "Ideas" roll = "roll.bin" open = "in 0s" cutoff = "in 1h"
-        assumed_known = 0 min_inputs = 1 comment_bytes = 30
+        title = "Ideas" open = "in 0s" cutoff = "in 1h" fewest_ballots = 2 comment_bytes = 30
+        ballot_page = "https://ideas.example" checker_page = "https://check.example"
     };
     organiser.write("round.toml", &plan.to_string());
-    let mut said = organiser.follow("manifest");
-    organiser.set("ROUND", said.lines().find_map(|it| it.strip_prefix("Round ")).unwrap());
-    organiser.follow("propose");
+    let mut said = propose_from(&mut organiser);
     federation.approve(&organiser, 0..5);
     let members = federation.members(&organiser, 0..5);
     said += &organiser.follow("look-up");
@@ -46,7 +45,7 @@ fn in_a_round_of_messages_the_issuer_and_the_operator_hear_nothing_of_votes() {
     said += &organiser.follow("look-up");
     said += &organiser.expect(3, block("step=reissue"));
     said += &organiser.expect(3, "parmix issuer add 2207");
-    said += &organiser.expect(0, "parmix issuer reissue 2207 --out new.csv");
+    said += &organiser.expect(0, "parmix issuer reissue 2207 --out new");
     said += &federation.bodies[0].expect(0, "parmix comments node --show");
     assert!(
         said.contains("0315 has not sent a message") && said.contains("0315 has sent a message")

@@ -82,6 +82,9 @@ pub struct Question {
     /// How its outcome is declared. Without a rule, the result gives its counts alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rule: Option<Rule>,
+    /// Whether each member is shown the options in an order of their own. Their numbers stay the same.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub random_order: bool,
 }
 
 /// What a round asks, and of whom. With no questions it is a message board.
@@ -369,7 +372,7 @@ impl Question {
         kind: Kind,
     ) -> Self {
         let options = options.into_iter().map(Into::into).collect();
-        Self { title: title.into(), description: None, options, kind, rule: None }
+        Self { title: title.into(), description: None, options, kind, rule: None, random_order: false }
     }
 
     /// How many options it elects, if it is an election.

@@ -1,7 +1,7 @@
 //! The public page, which follows the round. It is built in `web/` and committed.
 //!
 //! It is the only page that a node serves. A node could change any page that it served, so those
-//! that see a credential or a ballot are hosted elsewhere (`parmix pages`).
+//! that see a credential or a ballot are hosted elsewhere (`parmix invite`).
 
 use std::sync::{Arc, LazyLock};
 

@@ -1,0 +1,124 @@
+//! `parmix forget`: destroys the secrets that are no longer needed.
+//!
+//! Whoever has the letters can vote, so they go as soon as they are sent. The map goes after the round: the
+//! record is public for ever and shows which slots were used, so the map would show for ever who abstained.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use parmix_api::Voting;
+use parmix_client::{Client, Options, Slot};
+use parmix_crypto::MemberId;
+use parmix_protocol::Round;
+use parmix_server::unix_ms;
+use serde_json::json;
+
+use super::{
+    letters, map,
+    roll::{self, HANDOVER_FILE, LETTERS_SECRET},
+};
+use crate::{
+    exit::Exit,
+    files,
+    output::{Output, confirm},
+};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Further files to destroy, such as your copies of the letters
+    files: Vec<PathBuf>,
+    /// Destroy everything, though the round may still be open. No lost letter can be replaced afterwards
+    #[arg(long)]
+    everything: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub async fn run(args: &Args) -> Result<ExitCode> {
+    let _lock = files::lock_folder()?;
+    let is_over = args.everything || has_closed(files::own_round()?).await?;
+    ensure!(
+        is_over || roll::has_given_letters()?,
+        "there are no letters to forget yet; run `parmix invite` first"
+    );
+    let mut paths = args.files.clone();
+    for path in &paths {
+        ensure!(path.is_file(), "there is no file {}", path.display());
+    }
+    paths.extend([LETTERS_SECRET, HANDOVER_FILE].map(PathBuf::from));
+    paths.extend(folders_of_letters()?);
+    if is_over {
+        paths.push(map::FILE.into());
+    }
+    paths.retain(|path| path.exists());
+
+    let names = Vec::from_iter(paths.iter().map(|path| path.display().to_string())).join(", ");
+    let mut words = "There is nothing left to destroy for now.".to_owned();
+    if !paths.is_empty() {
+        let question = if is_over {
+            "Nobody can be looked up afterwards. Are all disputes settled?"
+        } else {
+            "The letters cannot be made again. Have they all been sent?"
+        };
+        if !confirm(&format!("This destroys {names}.\n{question}"))? {
+            eprintln!("\nNothing was destroyed.");
+            return Ok(Exit::Unavailable.into());
+        }
+        for path in &paths {
+            destroy(path)?;
+        }
+        words = format!(
+            "Overwrote and removed {names}.\nDestroy their backups too, and have the printer destroy its copies."
+        );
+    }
+    if !is_over {
+        words += &format!(
+            "\nKeep {}, which replaces lost letters.\n\
+             Next: after the cutoff, `parmix finish`, and later `parmix forget` again.",
+            map::FILE
+        );
+    }
+    args.output.done(json!({"destroyed": paths}), words)
+}
+
+async fn has_closed(round: Round) -> Result<bool> {
+    if unix_ms() >= round.manifest().times.latest_cutoff_ms {
+        return Ok(true);
+    }
+    let options = Options { patience: PATIENCE, ..Options::default() };
+    // No round has this slot, so the answer says whether voting is open.
+    let found = Client::new(Arc::new(round), vec![], options)?.look_up(MemberId(u32::MAX)).await;
+    Ok(matches!(found, Ok(Slot::Unused { voting: Voting::Closed, .. })))
+}
+
+/// Those from `parmix invite`, and from `parmix issuer` with `--out`.
+fn folders_of_letters() -> Result<Vec<PathBuf>> {
+    let mut folders = Vec::new();
+    for entry in fs::read_dir(".")? {
+        let path = PathBuf::from(entry?.file_name());
+        if path.is_dir() && letters::is_folder_of_letters(&path) {
+            folders.push(path);
+        }
+    }
+    folders.sort();
+    Ok(folders)
+}
+
+fn destroy(path: &Path) -> Result<()> {
+    if !path.is_dir() {
+        return files::destroy(path);
+    }
+    letters::destroy(path)?;
+    if fs::remove_dir(path).is_err() {
+        eprintln!("Warning: {} holds other files too. Look at them yourself.", path.display());
+    }
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! `parmix invite`: the pages and the letters of an approved round.
+//!
+//! Both follow from the folder's files alone, so a second run writes the same pages and the same codes.
+
+use std::{
+    process::ExitCode,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use parmix_client::{Client, Options};
+use parmix_protocol::{IssuerId, Round};
+use parmix_server::unix_ms;
+use serde_json::json;
+
+use super::{federation::Office, pages, propose};
+use crate::{
+    exit::Exit,
+    files,
+    issuer::{credentials, letters, map::Map, roll},
+    output::{Output, count, utc},
+    plan::{self, Plan},
+    source::block_on,
+    terms::Terms,
+};
+
+/// The servers make the key within moments of the last approval.
+const KEY_PATIENCE: Duration = Duration::from_secs(15);
+const KEY_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Do not wait for the bodies. The round may never start, and until you run this again without the
+    /// option, the pages lack its key and cost each member one more connection
+    #[arg(long)]
+    unapproved: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
+    let plan = Plan::read()?;
+    let _lock = files::lock_folder()?;
+    let round = Arc::new(files::own_round()?);
+    let (map, hosts) = (Map::open(&round)?, plan.hosts(round.manifest())?);
+    let is_organiser = map.id == IssuerId(0);
+    if is_organiser && !roll::has_given_letters()? {
+        ensure!(
+            propose::is_unchanged(&plan, &Office::open(&plan.federation)?, &round)?,
+            "{} or the members have changed since you proposed the round; run `parmix propose`",
+            plan::FILE
+        );
+    }
+
+    // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.
+    let mut key_receipt = pages::key_receipt_in_use(&round);
+    if key_receipt.is_empty() && !unapproved {
+        let Some(receipt) = block_on(fetch_key_receipt(&round))? else {
+            eprintln!("{}", waiting(&round));
+            return Ok(Exit::Unavailable.into());
+        };
+        key_receipt = receipt;
+    }
+    let (mut words, mut listing) = (String::new(), None);
+    if is_organiser {
+        let built = pages::write(&plan, &round, &hosts, key_receipt)?;
+        words += &format!("{built}\n");
+        listing = Some(built);
+    }
+
+    if roll::letters_are_forgotten() {
+        words += "The letters were made, and their secret is destroyed. To replace one, run `parmix issuer reissue`.";
+    } else {
+        credentials::write_letters(&plan, &round, &hosts, &map)?;
+        words += &about_letters(&plan, &round, is_organiser);
+    }
+    output.done(json!({"round": round.id(), "pages": listing}), words)
+}
+
+async fn fetch_key_receipt(round: &Arc<Round>) -> Result<Option<Vec<u8>>> {
+    let client = Client::new(round.clone(), vec![], Options::default())?;
+    let end = Instant::now() + KEY_PATIENCE;
+    while let Ok(answer) = tokio::time::timeout_at(end.into(), client.certified_key()).await {
+        match answer {
+            Ok((_, receipt)) => return Ok(Some(receipt.to_bytes())),
+            Err(_) if Instant::now() >= end => break,
+            Err(_) => tokio::time::sleep(KEY_PAUSE).await,
+        }
+    }
+    Ok(None)
+}
+
+fn waiting(round: &Round) -> String {
+    let deal_by_ms = round.manifest().times.deal_by_ms;
+    let who = if unix_ms() < deal_by_ms {
+        format!("It waits for every server until {}, and then for enough of them", utc(deal_by_ms))
+    } else {
+        "It waits for enough bodies to approve it".to_owned()
+    };
+    format!(
+        "The round has not started, so nothing was written. {who}.\n\
+         `parmix propose` shows who has approved. Run `parmix invite` again later."
+    )
+}
+
+fn about_letters(plan: &Plan, round: &Round, is_organiser: bool) -> String {
+    let (dir, merge_file) = (letters::FOLDER, letters::MERGE_FILE);
+    let (members, vote) = (round.manifest().members, Terms::of(round.manifest()).vote);
+    let mut words = format!(
+        "Wrote the codes of {} to {dir}/{merge_file}, for a mail merge. Whoever has them can {vote}.\n",
+        count(members, "member")
+    );
+    if plan.printed_letters {
+        words += &format!("The same are in {dir}/*.html, as letters to print from a browser.\n");
+    }
+    if round.issuer_count() == 2 {
+        if is_organiser {
+            words += "Give manifest.json to the second issuer, who runs `parmix invite` too.\n";
+        }
+        words +=
+            "Send no letter until both issuers have run this, and share no printer or mailer.\n";
+    }
+    words
+        + "Next: try one link on a phone, send the letters, and destroy them here with `parmix forget`.\n\
+           After the cutoff: `parmix finish`."
+}

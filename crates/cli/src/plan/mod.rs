@@ -1,0 +1,212 @@
+//! `round.toml`: the one file that an organiser writes, and the manifest that follows from it.
+
+mod questions;
+mod times;
+mod turnout;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use jiff::tz::TimeZone;
+use parmix_crypto::Digest;
+use parmix_pages::Hosts;
+use parmix_protocol::{
+    ballot::{Comments, Form},
+    federation::{Federation, RoundKeys},
+    manifest::{DEFAULT_MIN_CELL, IssuerInfo, Issuing, Manifest, VERSION, default_batches},
+    text::Text,
+};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    questions::Asked,
+    turnout::{Limits, Turnout},
+};
+use crate::files;
+
+pub const FILE: &str = "round.toml";
+/// What `parmix new` writes.
+pub const TEMPLATE: &str = include_str!("round.toml");
+
+/// The least default for `late_members` and for `reissues`, so that a small roll has some of each.
+const LEAST_CHANGES: u32 = 10;
+
+/// The settings. [`TEMPLATE`] says what each means.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    #[serde(default)]
+    languages: Vec<String>,
+    title: Text,
+    description: Option<Text>,
+    help: Option<Text>,
+    #[serde(default)]
+    pub words: Vec<PathBuf>,
+
+    #[serde(default = "usual_federation")]
+    pub federation: PathBuf,
+    #[serde(default = "usual_members")]
+    pub members: Members,
+    #[serde(default = "usual_id_column")]
+    pub id_column: String,
+    #[serde(default = "usual_issuer")]
+    pub issuer: String,
+    pub second_issuer: Option<String>,
+    late_members: Option<u32>,
+    reissues: Option<u32>,
+    #[serde(default)]
+    paper_ballots: u32,
+    ballot_page: String,
+    checker_page: String,
+    #[serde(default = "yes")]
+    pub printed_letters: bool,
+
+    open: toml::Value,
+    cutoff: toml::Value,
+    embargo_until: Option<toml::Value>,
+    latest_cutoff: Option<toml::Value>,
+    auto_extend: Option<String>,
+    approve_by: Option<toml::Value>,
+    tolerance_ms: Option<u64>,
+
+    lowest_turnout: Option<Turnout>,
+    fewest_ballots: Option<u32>,
+    batches: Option<u16>,
+    min_cell: Option<u32>,
+    #[serde(default)]
+    strict_secrecy: bool,
+
+    #[serde(default)]
+    comment_bytes: u16,
+    comments: Option<Comments>,
+    #[serde(default)]
+    question: Vec<Asked>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected the name of a CSV file, or a number of members")]
+pub enum Members {
+    List(PathBuf),
+    /// So many members, whose ids count from 1.
+    Numbered(u32),
+}
+
+/// `roll.json`: what a manifest needs to know about `roll.bin`. It is public.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RollSummary {
+    pub issuers: Vec<IssuerInfo>,
+    pub members: u32,
+    /// A digest of who is on the roll. Only an issuer can compute it.
+    pub people: Digest,
+}
+
+/// All that goes into a manifest besides the plan. The same ingredients always give the same manifest.
+pub struct Ingredients<'a> {
+    pub federation: &'a Federation,
+    pub keys: &'a RoundKeys,
+    pub roll: &'a RollSummary,
+    pub roll_digest: Digest,
+    /// The moment from which times such as "in 2h" count.
+    pub now_ms: u64,
+}
+
+pub fn cannot_use() -> String {
+    format!("cannot use {FILE}")
+}
+
+impl Plan {
+    /// The plan in the current folder.
+    pub fn read() -> Result<Self> {
+        let path = Path::new(FILE);
+        ensure!(
+            path.exists(),
+            "there is no {FILE} here; go to the round's folder, or make one with `parmix new FOLDER`"
+        );
+        toml::from_slice(&files::read(path)?).with_context(cannot_use)
+    }
+
+    pub fn manifest(&self, ingredients: &Ingredients<'_>) -> Result<Manifest> {
+        let &Ingredients { federation, keys, roll, roll_digest, now_ms } = ingredients;
+        let members = roll.members;
+        let issuing = Issuing {
+            issuers: roll.issuers.clone(),
+            late_members: self.late_members.unwrap_or((members / 100).max(LEAST_CHANGES)),
+            reissues: self.reissues.unwrap_or((members / 10).max(LEAST_CHANGES)),
+            paper: self.paper_ballots,
+        };
+        let Limits { min_inputs, assumed_known } =
+            Limits::new(members, self.lowest_turnout.as_ref(), self.fewest_ballots)?;
+        let (servers, witnesses) = keys.nodes(federation);
+        let form = self.form()?;
+        let slots = members.saturating_add(issuing.late_members);
+        let batches = default_batches(&form, slots, servers.len().try_into()?);
+        Ok(Manifest {
+            version: VERSION,
+            title: self.text(&self.title),
+            description: self.description.as_ref().map(|text| self.text(text)),
+            help: self.help.as_ref().map(|text| self.text(text)),
+            languages: self.languages.clone(),
+            nonce: keys.nonce(federation),
+            tolerate: federation.tolerate,
+            batches: self.batches.unwrap_or(batches),
+            servers,
+            witnesses,
+            form,
+            members,
+            roll: roll_digest,
+            issuing,
+            times: self.times(now_ms)?,
+            assumed_known,
+            min_inputs,
+            min_cell: self.min_cell.unwrap_or(DEFAULT_MIN_CELL),
+            strict_secrecy: self.strict_secrecy,
+        })
+    }
+
+    /// Where the two pages will be, if they may be there.
+    pub fn hosts(&self, manifest: &Manifest) -> Result<Hosts> {
+        Hosts::new(manifest, &self.ballot_page, &self.checker_page).with_context(cannot_use)
+    }
+
+    /// The zone in which letters give times: the one that the cutoff was written in, or else this machine's.
+    pub fn zone(&self) -> TimeZone {
+        let cutoff = self.cutoff.as_str().and_then(|text| text.parse::<jiff::Zoned>().ok());
+        cutoff.map_or_else(TimeZone::system, |cutoff| cutoff.time_zone().clone())
+    }
+
+    fn form(&self) -> Result<Form> {
+        let has_both = !self.question.is_empty() && self.comment_bytes > 0;
+        let usual = if has_both { Comments::Apart } else { Comments::Together };
+        let mut questions = Vec::new();
+        for asked in &self.question {
+            questions.push(asked.question(&self.languages)?);
+        }
+        let comments = self.comments.unwrap_or(usual);
+        Ok(Form { questions, comment_bytes: self.comment_bytes, comments, ..Form::default() })
+    }
+
+    fn text(&self, text: &Text) -> Text {
+        questions::sorted(text, &self.languages)
+    }
+}
+
+fn usual_federation() -> PathBuf {
+    "../federation".into()
+}
+
+fn usual_members() -> Members {
+    Members::List("members.csv".into())
+}
+
+fn usual_id_column() -> String {
+    "id".into()
+}
+
+fn usual_issuer() -> String {
+    "The organiser".into()
+}
+
+fn yes() -> bool {
+    true
+}
