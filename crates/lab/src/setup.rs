@@ -103,6 +103,7 @@ pub fn form(round: &workload::Round) -> Form {
             max => Kind::UpTo { max },
         },
         rule: None,
+        random_order: false,
     };
     let numbered = || (1..).zip(&round.questions).map(question).collect();
     Form {

@@ -23,8 +23,8 @@ use crate::{
 pub struct Args {
     /// The receipt
     receipt: PathBuf,
-    /// The round's manifest.json
-    #[arg(long, value_name = "FILE")]
+    /// The round's manifest
+    #[arg(long, value_name = "FILE", default_value = files::MANIFEST)]
     manifest: PathBuf,
     /// The round's id, to check the manifest against
     #[arg(long, value_name = "ID")]

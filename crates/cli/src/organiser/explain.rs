@@ -238,7 +238,10 @@ impl fmt::Display for Explanation<'_> {
             writeln!(f, "  Issuer          {name}, key {key:.16}, with up to {reissues} reissues")?;
         }
         if *paper > 0 {
-            writeln!(f, "  Paper           each issuer may void up to {paper} codes, for paper ballots")?;
+            writeln!(
+                f,
+                "  Paper           each issuer may void up to {paper} codes, for paper ballots"
+            )?;
         }
         writeln!(f, "  Approve by      {}", utc(times.deal_by_ms))?;
         writeln!(f, "  Opens           {}", utc(times.open_ms))?;

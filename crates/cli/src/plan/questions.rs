@@ -49,7 +49,9 @@ impl Asked {
         let decides = match (&self.carried_by, self.seats) {
             (Some(majority), None) => Decides::Motion(majority.parse()?),
             (None, Some(seats)) => Decides::Seats(seats),
-            (Some(_), Some(_)) => bail!("give carried_by for a motion or seats for an election, not both"),
+            (Some(_), Some(_)) => {
+                bail!("give carried_by for a motion or seats for an election, not both")
+            }
             (None, None) => {
                 ensure!(self.quorum.is_none(), "a quorum goes with carried_by or with seats");
                 return Ok(None);

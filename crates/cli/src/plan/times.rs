@@ -24,7 +24,15 @@ impl Plan {
         let tolerance_ms = self.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
         let auto_extend_ms = self.auto_extend.as_deref().map_or(Ok(0), duration)?;
         let reveal_ms = given(&self.embargo_until)?.unwrap_or(0);
-        Ok(Times { deal_by_ms, open_ms, cutoff_ms, tolerance_ms, latest_cutoff_ms, auto_extend_ms, reveal_ms })
+        Ok(Times {
+            deal_by_ms,
+            open_ms,
+            cutoff_ms,
+            tolerance_ms,
+            latest_cutoff_ms,
+            auto_extend_ms,
+            reveal_ms,
+        })
     }
 }
 

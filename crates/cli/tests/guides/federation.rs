@@ -66,7 +66,8 @@ impl Federation {
     /// A new folder of the organiser's, with the guide's members.
     pub fn new_round(&self, name: &str) -> Desk {
         let organiser = self.desk(&format!("organiser/{name}"));
-        organiser.expect(0, &format!("cd ..\n{}", block("step=new").replace("annual", name)));
+        let step = block(&format!("step={}", "new")).replace("annual", name);
+        organiser.expect(0, &format!("cd ..\n{step}"));
         organiser.write("members.csv", block("file=members.csv"));
         organiser
     }

@@ -372,7 +372,14 @@ impl Question {
         kind: Kind,
     ) -> Self {
         let options = options.into_iter().map(Into::into).collect();
-        Self { title: title.into(), description: None, options, kind, rule: None, random_order: false }
+        Self {
+            title: title.into(),
+            description: None,
+            options,
+            kind,
+            rule: None,
+            random_order: false,
+        }
     }
 
     /// How many options it elects, if it is an election.
