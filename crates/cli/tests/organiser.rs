@@ -295,7 +295,8 @@ fn a_reissue_never_repeats_an_earlier_change() {
 }
 
 fn show_an_unchanged_slot_until_a_change_comes(server: &TcpListener) -> (TcpStream, Vec<u8>) {
-    let slot = r#"{"voting":"open","halves":[{"version":0,"revoked":false}],"now_ms":0}"#;
+    let slot =
+        r#"{"voting":"open","halves":[{"version":0,"revoked":false,"paper":false}],"now_ms":0}"#;
     loop {
         let mut stream = BufReader::new(server.accept().unwrap().0);
         let lines = stream.by_ref().lines().map_while(Result::ok);
