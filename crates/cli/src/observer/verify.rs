@@ -98,6 +98,11 @@ impl Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    verify_and_print(args).map(|(code, _)| code)
+}
+
+/// Returns the exit code, and the record if it is right.
+pub fn verify_and_print(args: &Args) -> Result<(ExitCode, Option<Verified>)> {
     if args.reference {
         ensure!(parmix_crypto::use_reference_arithmetic(), "other arithmetic is already in use");
     }
@@ -126,7 +131,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             if args.record.is_none() {
                 words += "\nTo keep the evidence, run this again with a folder for the record.";
             }
-            return args.output.print(json, words).map(|()| Exit::Wrong.into());
+            return args.output.print(json, words).map(|()| (Exit::Wrong.into(), None));
         }
     };
     let report = Report {
@@ -137,11 +142,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         verified: &verified,
     };
     args.output.print(report.json(), &report)?;
-    Ok(match report.receipt {
+    let code = match report.receipt {
         None | Some(Ok(_)) => ExitCode::SUCCESS,
         Some(Err(NotMixed::Aborted)) => Exit::Aborted.into(),
         Some(Err(_)) => Exit::Wrong.into(),
-    })
+    };
+    Ok((code, Some(verified)))
 }
 
 fn read_known(path: &Path) -> Result<Vec<Known>> {

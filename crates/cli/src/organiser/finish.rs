@@ -6,18 +6,24 @@ use std::{path::Path, process::ExitCode};
 
 use anyhow::{Context, Result};
 use parmix_protocol::{Stage, result::Outcome};
-use parmix_record::{Record, export};
+use parmix_record::{Verified, export};
 use parmix_server::{durable::create_dir_durably, unix_ms};
 
 use crate::{
     exit::Exit,
     files::{self, MANIFEST},
-    observer::{result, verify},
+    observer::{
+        added::{self, Added},
+        report, result, verify,
+    },
     output::{Output, utc},
 };
 
 const RECORD: &str = "record";
 const RESULT: &str = "result";
+const REPORT: &str = "report.html";
+/// Votes that were counted on paper or in a meeting, if there are any.
+const TOTALS: &str = "totals.toml";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,24 +39,35 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
             utc(cutoff_ms)
         );
     }
-    let verdict = verify::run(&verify::Args::following(MANIFEST, RECORD, output))?;
-    if verdict != ExitCode::SUCCESS {
+    // A slip in this file should not cost a whole verification.
+    let totals = added::read(Some(Path::new(TOTALS)).filter(|path| path.exists()))?;
+    let (code, verified) =
+        verify::verify_and_print(&verify::Args::following(MANIFEST, RECORD, output))?;
+    let Some(verified) = verified else {
         eprintln!("Announce nothing. Keep the folder {RECORD}, and call the scrutineer.");
-        return Ok(verdict);
+        return Ok(code);
+    };
+    let names = write_files(&verified, &totals)?.join(", ");
+    eprintln!("\nWrote {names} to the folder {RESULT}.");
+    let on_paper = verified.result().changes.as_ref().map_or(0, |changes| changes.on_paper);
+    if !totals.is_empty() {
+        eprintln!("Only {REPORT} adds the votes in {TOTALS}. Announce the outcomes from there.");
+    } else if on_paper > 0 {
+        eprintln!(
+            "THE PAPER BALLOTS ARE NOT COUNTED YET. Write their totals in {TOTALS}, as `parmix report --help` \
+             shows, and run this again before you announce anything."
+        );
     }
-    let record = Record::open(Path::new(RECORD))?;
-    let names = write_files(&record)?.join(", ");
     eprintln!(
-        "\nWrote {names} to the folder {RESULT}.\n\
-         Next: announce the result, publish the folder {RECORD}, and ask every body to run `parmix retire`.\n\
+        "Next: announce the result, publish the folder {RECORD}, and ask every body to run `parmix retire`.\n\
          When disputes are settled, run `parmix forget`."
     );
-    let is_aborted = record.progress().stage() == Stage::Aborted;
-    Ok(if is_aborted { Exit::Aborted.into() } else { ExitCode::SUCCESS })
+    let is_aborted = verified.record().progress().stage() == Stage::Aborted;
+    Ok(if is_aborted { Exit::Aborted.into() } else { code })
 }
 
 /// Returns their names.
-fn write_files(record: &Record) -> Result<Vec<String>> {
+fn write_files(verified: &Verified, totals: &[Added]) -> Result<Vec<String>> {
     let dir = Path::new(RESULT);
     create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
     let mut names = Vec::new();
@@ -58,11 +75,13 @@ fn write_files(record: &Record) -> Result<Vec<String>> {
         names.push(name.to_owned());
         files::replace(&dir.join(name), bytes)
     };
-    let (form, result) = (&record.round().manifest().form, record.result()?);
-    write("result.json", (serde_json::to_string(&result)? + "\n").as_bytes())?;
-    if let Outcome::Published { tally, .. } = &result.outcome {
+    let (record, result) = (verified.record(), verified.result());
+    let form = &record.round().manifest().form;
+    write(REPORT, report::html(verified, totals)?.as_bytes())?;
+    write("result.json", (serde_json::to_string(result)? + "\n").as_bytes())?;
+    if let Outcome::Published { tally, by_track, .. } = &result.outcome {
         if !form.questions.is_empty() {
-            write("counts.csv", export::counts_csv(form, tally).as_bytes())?;
+            write("counts.csv", export::counts_csv(form, tally, by_track).as_bytes())?;
         }
         if form.comment_bytes > 0 {
             let mut comments = Vec::new();
