@@ -31,6 +31,15 @@ pub enum Release {
     Offer(BatchId, Step),
 }
 
+/// A write to the file of undecided submissions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PoolWrite {
+    /// Adds to its end.
+    Append(Vec<u8>),
+    /// Replaces it, all or nothing.
+    Replace(Vec<u8>),
+}
+
 /// Durable storage. A write that returns `Ok` survives a power cut.
 pub trait Disk: Send + Sync + 'static {
     /// Whether a blob is stored, without touching the disk.
@@ -53,4 +62,10 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Writes a note.
     fn write_note(&self, note: Note, bytes: &[u8]) -> io::Result<()>;
+
+    /// The file of undecided submissions, which is empty on a new disk.
+    fn read_pool(&self) -> io::Result<Vec<u8>>;
+
+    /// Writes to that file.
+    fn write_pool(&self, write: PoolWrite) -> io::Result<()>;
 }

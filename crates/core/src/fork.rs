@@ -5,32 +5,29 @@
 
 use std::io;
 
-use parmix_protocol::chain::{Committee, Fork};
+use parmix_protocol::chain::Fork;
 
 use crate::disk::{Disk, Note};
 
-/// Journals `fork` unless the node knows of one already. Returns whether the evidence holds.
-pub fn keep(disk: &dyn Disk, committee: &Committee, fork: &Fork) -> io::Result<bool> {
+/// Journals evidence that has been verified, unless the node has some already.
+pub(crate) fn keep(disk: &dyn Disk, fork: &Fork) -> io::Result<()> {
     if is_known(disk) {
-        return Ok(true);
-    }
-    if fork.verify(committee).is_err() {
-        return Ok(false);
+        return Ok(());
     }
     disk.write_note(Note::Fork, &fork.to_bytes())?;
     tracing::error!(
         height = fork.height(),
         "the board has forked, so this node will help to decrypt nothing more; tell the organiser"
     );
-    Ok(true)
+    Ok(())
 }
 
 /// Whether the node has ever seen a fork.
-pub fn is_known(disk: &dyn Disk) -> bool {
+pub(crate) fn is_known(disk: &dyn Disk) -> bool {
     disk.note(Note::Fork).is_some()
 }
 
 /// The evidence that the node has kept.
-pub fn evidence(disk: &dyn Disk) -> Option<Fork> {
+pub(crate) fn evidence(disk: &dyn Disk) -> Option<Fork> {
     borsh::from_slice(&disk.note(Note::Fork)?).ok()
 }

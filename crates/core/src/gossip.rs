@@ -1,6 +1,7 @@
 //! What nodes tell each other outside blocks. The links are authenticated, and may lose any message.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use parmix_protocol::{
     Consent, GiveUp, Signed, SignedChange, Statement, Submission,
     chain::{Fork, NodeId},
@@ -11,6 +12,8 @@ use crate::{
     peers::{Announcement, Appeal, EarlyOutput},
 };
 
+/// No honest message is longer, so a driver may drop those that are.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 18;
 /// The most bytes of submissions in one message.
 const MOST_SUBMISSION_BYTES: usize = 1 << 17;
 
@@ -30,18 +33,7 @@ pub enum Gossip {
     /// Servers' consents to a later cutoff.
     Consents(Vec<Signed<Consent>>),
     /// The sender is there, and says whether it can work.
-    Heartbeat {
-        /// Whether it is in step and has its round secret.
-        can_work: bool,
-        /// Whether it is still catching up, and so does not vote.
-        catching_up: bool,
-        /// Its notice of giving up, repeated so that every node learns of it.
-        gave_up: Option<Signed<GiveUp>>,
-        /// Its clock.
-        now_ms: u64,
-        /// The nodes whose clocks it finds too far ahead of its own, and by how many milliseconds.
-        ahead: Vec<(NodeId, u64)>,
-    },
+    Heartbeat(Heartbeat),
     /// Evidence that the board has forked. A node that has it repeats it with each heartbeat.
     Fork(Box<Fork>),
     /// Issuers' changes that the sender, a server, accepted.
@@ -65,17 +57,60 @@ impl Gossip {
     pub const REPORT_TAG: u8 = 3;
     /// The first byte of an encoded [`Gossip::Held`].
     pub const HELD_TAG: u8 = 4;
+    const FORK_TAG: u8 = 7;
+    const CHANGES_TAG: u8 = 8;
+
+    /// The message as it is sent.
+    pub fn to_bytes(&self) -> Bytes {
+        // Writing to a vector cannot fail.
+        borsh::to_vec(self).unwrap_or_default().into()
+    }
 }
 
-/// A message that has arrived.
+/// What a node says of itself, four times a second.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// Whether it is in step and has its round secret.
+    pub can_work: bool,
+    /// Whether it is still catching up, and so does not vote.
+    pub catching_up: bool,
+    /// Its notice of giving up, repeated so that every node learns of it.
+    pub gave_up: Option<Signed<GiveUp>>,
+    /// Its clock.
+    pub clock_ms: u64,
+    /// The nodes whose clocks it finds too far ahead of its own, and by how many milliseconds.
+    pub ahead: Vec<(NodeId, u64)>,
+}
+
+/// What it takes to handle a message, so that a driver can choose a thread for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cost {
+    /// It holds submissions, and is only stamped with the time and queued. Handle it as soon as it arrives.
+    Queued,
+    /// It writes nothing, and waits for no block.
+    Quick,
+    /// It may wait for a block to be applied, check hundreds of signatures, or write to the disk.
+    Slow,
+}
+
+impl Cost {
+    /// The cost of an encoded message, by its first byte.
+    pub fn of(message: &[u8]) -> Self {
+        match message.first() {
+            Some(&(Gossip::SUBMISSIONS_TAG | Gossip::ECHO_TAG)) => Self::Queued,
+            Some(&(Gossip::STATEMENT_TAG | Gossip::FORK_TAG | Gossip::CHANGES_TAG)) => Self::Slow,
+            _ => Self::Quick,
+        }
+    }
+}
+
+/// A message of submissions that has arrived.
 #[derive(Clone, Debug)]
-pub struct Incoming {
-    /// Its sender.
-    pub from: NodeId,
+pub(crate) struct Incoming {
+    pub(crate) from: NodeId,
     /// When it arrived, by this node's clock.
-    pub arrived_ms: u64,
-    /// The message.
-    pub gossip: Gossip,
+    pub(crate) arrived_ms: u64,
+    pub(crate) gossip: Gossip,
 }
 
 /// A message to send.

@@ -1,19 +1,36 @@
 //! All of a node's decisions about one round, with no I/O and no clock.
 //!
-//! A *driver* tells this crate what has happened and what time it is, and carries out what it decides.
-//! There are two drivers: `parmix-server`, with sockets and threads, and the simulator in `parmix-lab`.
-//! What is *valid* is not decided here but by the state machine in `parmix-protocol`, which verifiers run
-//! too.
+//! A *driver* tells a [`Core`] what has happened and what time it is, and carries out what it answers. There are
+//! two drivers: `parmix-server`, with sockets and threads, and the simulator in `parmix-lab`. Neither decides
+//! anything, so a simulated round runs the rules that a real one does. What is *valid* is not decided here but by
+//! the state machine in `parmix-protocol`, which verifiers run too.
 //!
-//! | module | what it decides | what the driver calls |
+//! # The interface
+//!
+//! | when | the driver calls | and gets |
 //! |---|---|---|
-//! | [`ledger`] | which entries to admit, propose and vote for | [`Ledger`](ledger::Ledger), for each entry and block |
-//! | [`drain`] | what still gets in after the cutoff, and when to seal | nothing: the ledger asks it |
-//! | [`gossip`], [`fork`] | what nodes tell each other, and what follows from a fork | [`fork::keep`], for evidence of one |
-//! | [`peers`] | who is absent, whether the link is full, whom to ask for a blob | [`Peers`](peers::Peers), for each heartbeat and download |
-//! | [`scheduler`] | which server does each duty, and when another takes over | nothing: the mixer asks it |
-//! | [`mixer`] | which jobs to start, blobs to fetch and statements to send, and when to consent to a remix | [`Mixer::poll`](mixer::Mixer::poll), after any change |
-//! | [`worker`] | nothing. It does [`job`]s, with the round secret and the [`disk`] | [`Worker::run`](job::Worker::run), on other threads |
+//! | the round starts | [`Core::start`] | |
+//! | gossip arrives, a timer fires, an operator speaks | [`Core::handle`], [`Core::check_relays`], [`Core::pace`] | [`Effects`]: what to send, and whom to wake |
+//! | a member, an issuer or an operator asks | [`Core::admit`], [`Core::admit_together`], [`Core::extend`] | the answer, or "wait" |
+//! | the board needs a block or a vote, or has a final block | [`Core::work`], [`Core::propose`], [`Core::vote`], [`Core::finalize`] | the proposal or the verdict |
+//! | anything changes for the mix | [`Core::contact`], [`Core::plan`], [`Core::finished`] | [`Assignments`]: jobs for its [`worker`], and blobs to fetch |
+//! | a blob moves | [`Core::peers`], [`Core::may_serve_peers`] | whom to ask for which piece |
+//! | someone reads | [`Core::ledger`], [`Core::health`] | the final state, and what is amiss |
+//!
+//! An answer that is a promise, such as a vote for the seal, comes as an [`Unsaved`]. The driver can get at it only by
+//! making the write that it rests on.
+//!
+//! # Behind it
+//!
+//! | module | what it decides |
+//! |---|---|
+//! | [`ledger`] | which entries to admit, propose and vote for |
+//! | [`drain`] | what still gets in after the cutoff, and when to seal |
+//! | [`gossip`] | nothing. It defines what nodes tell each other, which `node/hearing.rs` dispatches |
+//! | [`peers`] | who is absent, whether the link is full, whom to ask for a blob |
+//! | [`scheduler`] | which server does each duty, and when another takes over |
+//! | [`mixer`] | which jobs to start, blobs to fetch and statements to send, and when to consent to a remix |
+//! | [`worker`] | nothing. It does [`job`]s, with the round secret and the [`disk`], on the driver's threads |
 //!
 //! # From a task to an accepted offer
 //!
@@ -33,6 +50,9 @@
 //! timeout are elsewhere: those around the cutoff are beside their rules in [`drain`] and [`ledger`], and
 //! those for a board leader are in the `pacemaker` of `parmix-board`.
 //!
+//! **A new message.** Add it to [`Gossip`](gossip::Gossip), and handle it in `Core::hear`. If that takes more
+//! than one signature check, give it a [`Cost`](gossip::Cost). Neither driver changes.
+//!
 //! **A new statement.** Add it to [`Statement`](parmix_protocol::Statement), its rule to
 //! `Progress::apply`, and both to `docs/spec.md` and the second verifier. Then add a [`Job`](job::Job)
 //! that makes it, say in `Mixer::ceremony` when that job is due, and do it in [`worker::Honest`]. The mixer
@@ -40,15 +60,21 @@
 //! secret can skip the worker, as an extension does in `Ledger::spread`. The two judges read statements too:
 //! `judge/mod.rs` in `parmix-lab`, and `checker/promises/board.py`.
 
+mod clock_check;
 pub mod disk;
 pub mod drain;
-pub mod fork;
+mod fork;
 pub mod gossip;
-pub mod health;
 pub mod job;
 pub mod ledger;
 pub mod mixer;
+mod node;
 pub mod peers;
 pub mod scheduler;
 pub mod tuning;
 pub mod worker;
+
+pub use node::{
+    Assignments, Core, Effects, Event, ExtensionStatus, Health, Now, PENALTY_MS, Request, Setup,
+    Unsaved, Vitals,
+};

@@ -2,68 +2,63 @@
 
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
-use std::sync::Arc;
+mod support;
 
 use parmix_conformance::{Parties, Plan, Play, TIMES};
-use parmix_core::{
-    gossip::{Gossip, Incoming},
-    ledger::Ledger,
-};
+use parmix_core::gossip::Gossip;
 use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::chain::{NodeId, Verdict};
 use parmix_protocol::{Signed, Statement, Submission};
+use support::Node;
 
-fn catch_up(ledger: &Ledger, play: &Play) {
-    for block in play.blocks.iter().skip(ledger.snapshot().height as usize) {
-        ledger.finalize(block).unwrap();
+fn catch_up(node: &Node, play: &Play) {
+    for block in play.blocks.iter().skip(node.snapshot().height as usize) {
+        node.finalize(block).unwrap();
     }
 }
 
-fn ledger_after(play: &Play) -> Ledger {
-    let roll = play.parties.roll.clone();
-    let ledger = Ledger::new(play.round().clone(), Arc::new(roll), ServerId(0).into());
-    catch_up(&ledger, play);
-    ledger
+fn node_after(play: &Play) -> Node {
+    let node = Node::new(play, ServerId(0).into());
+    catch_up(&node, play);
+    node
 }
 
-fn vote_on_last_block(ledger: &Ledger, play: &Play) -> Verdict {
-    ledger.verify(&[], play.blocks.last().unwrap(), play.now_ms)
+fn vote_on_last_block(node: &Node, play: &Play) -> Verdict {
+    node.vote(play.blocks.last().unwrap(), play.now_ms)
 }
 
-fn hears(ledger: &Ledger, submissions: &[Submission]) -> bool {
+fn hears(node: &Node, submissions: &[Submission]) -> bool {
     let gossip =
         Gossip::Submissions(submissions.iter().flat_map(|it| it.bytes().to_vec()).collect());
-    ledger
-        .hear_submissions(&[Incoming { from: ServerId(1).into(), arrived_ms: 0, gossip }])
-        .is_empty()
+    node.hear(ServerId(1).into(), gossip, 0)
 }
 
 #[test]
 fn a_submission_under_a_key_that_never_became_final_is_neither_proposed_nor_voted_for() {
     let mut play = Play::new(Plan::SMALL);
     play.deal_from(0..4).at(TIMES.open_ms).post([]);
-    let ledger = ledger_after(&play);
+    let node = node_after(&play);
 
     // One more deal fixes the key. Server 4 leads, and proposes its own.
     let mut abandoned = play.clone();
     let deal = abandoned.deal_from([4]).blocks.pop().unwrap().entries()[0].clone();
     let stale = abandoned.make_keys().submission(0, 0);
     abandoned.post([deal, abandoned.says(4, abandoned.announcement()), stale.clone()]);
-    assert_eq!(vote_on_last_block(&ledger, &abandoned), Verdict::Accept);
+    assert_eq!(vote_on_last_block(&node, &abandoned), Verdict::Accept);
 
-    catch_up(&ledger, play.deal_from([5]).make_keys().open());
-    let proposed = ledger.propose(&[], play.now_ms).entries;
-    let verdict = vote_on_last_block(&ledger, play.post([stale]));
+    catch_up(&node, play.deal_from([5]).make_keys().open());
+    let proposed = node.propose(play.now_ms).entries;
+    let verdict = vote_on_last_block(&node, play.post([stale]));
     assert_eq!((proposed.len(), verdict), (0, Verdict::Reject));
 }
 
 #[test]
 fn a_submission_under_the_final_key_outlives_its_abandoned_block() {
     let mut play = Play::new(Plan::SMALL);
-    let ledger = ledger_after(play.open());
+    let node = node_after(play.open());
     let submission = play.submission(0, 0);
-    assert_eq!(vote_on_last_block(&ledger, play.post([submission.clone()])), Verdict::Accept);
-    assert_eq!(ledger.propose(&[], play.now_ms).entries, [submission]);
+    assert_eq!(vote_on_last_block(&node, play.post([submission.clone()])), Verdict::Accept);
+    assert_eq!(node.propose(play.now_ms).entries, [submission]);
 }
 
 #[test]
@@ -79,13 +74,13 @@ fn no_forgery_is_pooled_with_the_true_submissions_that_a_peer_sends_beside_it() 
     // A copy under a member who has another in the same message, and under one who has not.
     for forged in [signed(1, first.body()), signed(2, first.body())] {
         for at in 0..=2 {
-            let (ledger, mut sent) = (ledger_after(&play), vec![first.clone(), second.clone()]);
+            let (node, mut sent) = (node_after(&play), vec![first.clone(), second.clone()]);
             sent.insert(at, forged.clone());
             let is_skipped = forged.member() == second.member() && at == 2;
-            assert_eq!(hears(&ledger, &sent), is_skipped);
-            assert!(!ledger.is_pooled(&forged));
-            assert!(hears(&ledger, &[first.clone(), second.clone()]));
-            assert!(ledger.is_pooled(&first) && ledger.is_pooled(&second));
+            assert_eq!(hears(&node, &sent), is_skipped);
+            assert!(!node.is_pooled(&forged));
+            assert!(hears(&node, &[first.clone(), second.clone()]));
+            assert!(node.is_pooled(&first) && node.is_pooled(&second));
         }
     }
 }
@@ -96,12 +91,12 @@ fn a_server_takes_no_forgery_from_a_quorum_of_witnesses() {
     let victim = Submission::parse(play.clone().round(), play.open().submission(0, 0)).unwrap();
     let (round, accomplice) = (play.round().id(), MemberId(1));
     let copy = Submission::sign(round, accomplice, &Parties::member_key(accomplice), victim.body());
-    assert!(ledger_after(&play).finalize(play.post([copy]).blocks.last().unwrap()).is_err());
+    assert!(node_after(&play).finalize(play.post([copy]).blocks.last().unwrap()).is_err());
 
     play.blocks.pop();
     let witness = Parties::node_key(NodeId(8));
     let forged = Signed::new(round, ServerId(3), &witness, play.mix().confirmation()).to_entry();
-    assert!(ledger_after(&play).finalize(play.post([forged]).blocks.last().unwrap()).is_err());
+    assert!(node_after(&play).finalize(play.post([forged]).blocks.last().unwrap()).is_err());
 }
 
 #[test]

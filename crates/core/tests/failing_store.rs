@@ -1,6 +1,8 @@
-//! A ledger whose store fails must not take the error for "no such input", nor for a reason to refuse.
+//! A node whose store fails must not take the error for "no such input", nor for a reason to refuse.
 
 #![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is test code")]
+
+mod support;
 
 use std::sync::{
     Arc,
@@ -8,13 +10,14 @@ use std::sync::{
 };
 
 use parmix_conformance::{Plan, Play, TIMES};
-use parmix_core::ledger::{Admission, Ledger};
+use parmix_core::ledger::Admission;
 use parmix_crypto::{Digest, MemberId, ServerId};
 use parmix_protocol::{
     BadBlock, Place, State, Submission, Track,
     chain::Verdict,
     store::{InputStore, MemoryInputs, StoreError},
 };
+use support::Node;
 
 const MEMBERS: u8 = 1;
 const PLACES: u8 = 2;
@@ -54,8 +57,8 @@ impl InputStore for Flaky {
     }
 }
 
-/// A round in which member 0 has voted, that ballot, and a ledger whose store then fails in one part.
-fn after_one_ballot(part: u8) -> (Play, Submission, Ledger) {
+/// A round in which member 0 has voted, that ballot, and a node whose store then fails in one part.
+fn after_one_ballot(part: u8) -> (Play, Submission, Node) {
     let mut play = Play::new(Plan::SMALL);
     play.open();
     let ballot = Submission::parse(play.round(), play.submission(0, 0)).unwrap();
@@ -63,29 +66,29 @@ fn after_one_ballot(part: u8) -> (Play, Submission, Ledger) {
     let failing = Arc::new(AtomicU8::new(0));
     let store = Flaky { sound: MemoryInputs::new(play.round()), failing: failing.clone() };
     let state = State::with_store(play.round().clone(), store);
-    let ledger = Ledger::with_state(state, play.parties.roll.clone().into(), ServerId(0).into());
+    let node = Node::start(&play, ServerId(0).into(), state, Arc::default());
     for block in &play.blocks {
-        ledger.finalize(block).unwrap();
+        node.finalize(block).unwrap();
     }
     failing.store(part, Relaxed);
-    (play, ballot, ledger)
+    (play, ballot, node)
 }
 
 #[test]
 fn a_member_cannot_vote_twice_because_the_index_is_unreadable() {
-    let (mut play, _, ledger) = after_one_ballot(MEMBERS);
+    let (mut play, _, node) = after_one_ballot(MEMBERS);
     play.post([play.submission(0, 1)]);
     let second = play.blocks.last().unwrap();
-    assert_eq!(ledger.verify(&[], second, play.now_ms), Verdict::Reject);
-    assert!(matches!(ledger.finalize(second), Err(BadBlock::Store(_))));
+    assert_eq!(node.vote(second, play.now_ms), Verdict::Reject);
+    assert!(matches!(node.finalize(second), Err(BadBlock::Store(_))));
 }
 
 #[test]
 fn an_input_that_cannot_be_read_is_not_refused() {
     for part in [MEMBERS, PLACES] {
-        let (play, ballot, ledger) = after_one_ballot(part);
-        assert_eq!(ledger.decision(&ballot), None);
-        assert!(!matches!(ledger.admit(&ballot, play.now_ms), Admission::Decided(_)));
-        assert!(ledger.place_of(MemberId(0)).is_err());
+        let (play, ballot, node) = after_one_ballot(part);
+        assert_eq!(node.decision(&ballot), None);
+        assert!(!matches!(node.admit(&ballot, play.now_ms), Admission::Decided(_)));
+        assert!(node.place_of(MemberId(0)).is_err());
     }
 }

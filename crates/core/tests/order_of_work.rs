@@ -7,7 +7,7 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use parmix_conformance::{Plan, Play};
 use parmix_core::{
-    disk::{Disk, Note, Release},
+    disk::{Disk, Note, PoolWrite, Release},
     job::Job,
     mixer::{Losses, Mixer},
     peers::Contact,
@@ -20,6 +20,12 @@ use parmix_protocol::{Blob, OfferId};
 struct HoldsAll;
 
 impl Disk for HoldsAll {
+    fn read_pool(&self) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+    fn write_pool(&self, _: PoolWrite) -> io::Result<()> {
+        Ok(())
+    }
     fn note(&self, _: Note) -> Option<Bytes> {
         None
     }

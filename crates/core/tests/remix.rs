@@ -2,15 +2,17 @@
 
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
+mod support;
+
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_core::{
-    disk::{Disk, Note, Release},
+    Event,
+    disk::{Disk, Note, PoolWrite, Release},
     job::{Job, JobError, Worker},
-    ledger::Ledger,
     mixer::{self, Losses, Mixer},
     peers::{Appeal, Contact},
     tuning::remix::PATIENCE_MS,
@@ -21,6 +23,7 @@ use parmix_protocol::{
     Blob, CONSENT_LIFE_MS, Loss, Progress, Remix, Signed, Statement,
     chain::{NodeId, Verdict},
 };
+use support::Node;
 
 const ME: ServerId = ServerId(6);
 const CLOCK_MS: u64 = 1 << 41;
@@ -43,6 +46,12 @@ impl Disk for Lacks {
         Ok(None)
     }
     fn note_release(&self, _: Release, _: Digest) -> io::Result<()> {
+        Ok(())
+    }
+    fn read_pool(&self) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+    fn write_pool(&self, _: PoolWrite) -> io::Result<()> {
         Ok(())
     }
     fn note(&self, note: Note) -> Option<Bytes> {
@@ -141,18 +150,17 @@ fn a_stale_or_forged_consent_neither_counts_nor_spoils_the_others() {
 #[test]
 fn a_remix_wakes_an_ended_board_until_its_consents_lapse() {
     let mut play = Play::new(Plan::SMALL);
-    let (round, roll) = (play.round().clone(), Arc::new(play.parties.roll.clone()));
-    let ledger = Ledger::new(round.clone(), roll, NodeId(6));
-    play.finish().blocks.iter().for_each(|block| drop(ledger.finalize(block).unwrap()));
+    let (round, node) = (play.round().clone(), Node::new(&play, NodeId(6)));
+    play.finish().blocks.iter().for_each(|block| drop(node.finalize(block).unwrap()));
     let remix = Statement::Remix(play.parties.remix(0..4, play.loss(0), CLOCK_MS));
     let block = play.say(1, remix.clone()).blocks.last().unwrap();
-    assert_eq!(ledger.verify(&[], block, CLOCK_MS + 2 * CONSENT_LIFE_MS), Verdict::Accept);
-    assert_eq!(ledger.verify(&[], block, CLOCK_MS + 2 * CONSENT_LIFE_MS + 1), Verdict::Reject);
+    assert_eq!(node.vote(block, CLOCK_MS + 2 * CONSENT_LIFE_MS), Verdict::Accept);
+    assert_eq!(node.vote(block, CLOCK_MS + 2 * CONSENT_LIFE_MS + 1), Verdict::Reject);
 
     let signed = Signed::new(round.id(), ServerId(1), &Parties::node_key(NodeId(1)), remix);
-    ledger.pool_statement(signed, true);
-    assert_eq!(ledger.propose(&[], CLOCK_MS + CONSENT_LIFE_MS).entries.len(), 1);
-    assert_eq!(ledger.propose(&[], CLOCK_MS + CONSENT_LIFE_MS + 1).entries.len(), 0);
+    let _ = node.handle(Event::Statement(signed), CLOCK_MS);
+    assert_eq!(node.propose(CLOCK_MS + CONSENT_LIFE_MS).entries.len(), 1);
+    assert_eq!(node.propose(CLOCK_MS + CONSENT_LIFE_MS + 1).entries.len(), 0);
 }
 
 #[test]
@@ -160,8 +168,8 @@ fn with_strict_secrecy_a_server_confirms_each_attempt_but_never_another_seal() {
     let mut here = Play::new(Plan { strict_secrecy: true, ..Plan::SMALL });
     let mut other_side = here.open().intake().clone();
     other_side.submit(&[other_side.submission(Plan::SMALL.inputs, 0)]).seal();
-    let ledger = Ledger::new(here.round().clone(), Arc::new(here.parties.roll.clone()), ME.into());
-    let worker = Honest::new(ME, Parties::secret(ME), Arc::new(ledger), Arc::new(Lacks::default()));
+    let ledger = Node::new(&here, ME.into()).core.ledger();
+    let worker = Honest::new(ME, Parties::secret(ME), ledger, Arc::new(Lacks::default()));
     let confirm = |play: &Play| {
         let Statement::Confirm(digest) = play.confirmation() else { unreachable!() };
         worker.run(&Job::Confirm(digest), play.state().progress())

@@ -3,68 +3,34 @@
 
 #![allow(clippy::indexing_slicing, clippy::unwrap_used, reason = "this is test code")]
 
-use std::{collections::BTreeMap, io, sync::Arc};
+mod support;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
+use std::sync::Arc;
+
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_core::{
-    disk::{Disk, Note, Release},
+    disk::{Disk, Release},
     job::{Job, JobError, Outcome, Worker},
-    ledger::Ledger,
     worker::Honest,
 };
 use parmix_crypto::{BatchId, Digest, ServerId, Step};
 use parmix_protocol::{Blob, Statement};
-
-/// A disk with blobs and a journal of releases.
-#[derive(Default)]
-struct Blobs(Mutex<BTreeMap<Blob, Bytes>>, Mutex<BTreeMap<Release, Digest>>);
-
-impl Disk for Blobs {
-    fn holds(&self, blob: Blob) -> bool {
-        self.0.lock().contains_key(&blob)
-    }
-
-    fn read(&self, blob: Blob) -> Option<Bytes> {
-        self.0.lock().get(&blob).cloned()
-    }
-
-    fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()> {
-        self.0.lock().insert(blob, Bytes::copy_from_slice(bytes));
-        Ok(())
-    }
-
-    fn released(&self, release: Release) -> io::Result<Option<Digest>> {
-        Ok(self.1.lock().get(&release).copied())
-    }
-
-    fn note_release(&self, release: Release, digest: Digest) -> io::Result<()> {
-        self.1.lock().insert(release, digest);
-        Ok(())
-    }
-
-    fn note(&self, _: Note) -> Option<Bytes> {
-        None
-    }
-
-    fn write_note(&self, _: Note, _: &[u8]) -> io::Result<()> {
-        Ok(())
-    }
-}
+use support::{MemoryDisk, Node};
 
 const ME: ServerId = ServerId(3);
 const SEND: Job = Job::SendOutput { batch: BatchId(0), step: Step(1) };
 const SHUFFLE: Job = Job::Shuffle { batch: BatchId(0), step: Step(1) };
 
-fn worker_holding<'a>(play: &Play, blobs: impl Iterator<Item = &'a [u8]>) -> (Honest, Arc<Blobs>) {
-    let disk = Arc::new(Blobs::default());
+fn worker_holding<'a>(
+    play: &Play,
+    blobs: impl Iterator<Item = &'a [u8]>,
+) -> (Honest, Arc<MemoryDisk>) {
+    let disk = Arc::new(MemoryDisk::default());
     for bytes in blobs {
         disk.write(Blob::of(bytes), bytes).unwrap();
     }
-    let roll = play.parties.roll.clone();
-    let ledger = Ledger::new(play.round().clone(), Arc::new(roll), ME.into());
-    (Honest::new(ME, Parties::secret(ME), Arc::new(ledger), disk.clone()), disk)
+    let ledger = Node::new(play, ME.into()).core.ledger();
+    (Honest::new(ME, Parties::secret(ME), ledger, disk.clone()), disk)
 }
 
 #[test]
@@ -94,7 +60,7 @@ fn an_output_leaves_ahead_of_its_proof_but_not_ahead_of_its_input() {
     offered.offer(&input, 0);
     worker.run(&permute, offered.state().progress()).unwrap();
     assert!(matches!(worker.run(&SEND, offered.state().progress()), Err(JobError::NotDue)));
-    assert_eq!((disk.0.lock().len(), disk.1.lock().len()), (input.blobs.len(), 0));
+    assert_eq!((disk.blobs.lock().len(), disk.releases.lock().len()), (input.blobs.len(), 0));
 
     play.accept(&input);
     let sent = worker.run(&SEND, play.state().progress()).unwrap().sent;

@@ -10,6 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use parmix_core::Now;
 
 use crate::Error;
 
@@ -68,6 +69,33 @@ impl Clock {
         let now = Instant::now();
         *total += (now - std::mem::replace(read_at, now)).min(LONGEST_GAP);
         total.as_millis() as u64
+    }
+}
+
+/// The clocks as one round's core reads them.
+#[derive(Clone)]
+pub(crate) struct RoundClock {
+    host: Arc<Clock>,
+    /// The core's timeouts count from the start of the round, which may be long after the host's.
+    started_ms: u64,
+}
+
+impl RoundClock {
+    pub(crate) fn start(host: Arc<Clock>) -> Self {
+        Self { started_ms: host.steady_ms(), host }
+    }
+
+    /// The time of day as this node believes it.
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.host.now_ms()
+    }
+
+    pub(crate) fn now(&self) -> Now {
+        Now {
+            clock_ms: self.host.now_ms(),
+            steady_ms: self.host.steady_ms() - self.started_ms,
+            uptime_ms: self.host.uptime_ms(),
+        }
     }
 }
 

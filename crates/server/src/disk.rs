@@ -1,14 +1,16 @@
-//! What a node keeps on disk besides the board: blobs, the digests of the shuffles it released, and notes.
+//! What a node keeps on disk besides the board: blobs, the digests of the shuffles it released, notes, and
+//! undecided submissions.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
-    fs, io,
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use parmix_core::disk::{Disk, Note, Release};
+use parmix_core::disk::{Disk, Note, PoolWrite, Release};
 use parmix_crypto::Digest;
 use parmix_protocol::Blob;
 
@@ -21,6 +23,8 @@ pub struct Files {
     damaged: PathBuf,
     releases: PathBuf,
     journal: PathBuf,
+    /// The file of undecided submissions.
+    pool: PathBuf,
     /// The length of each blob's file.
     held: RwLock<HashMap<Digest, u64>>,
     held_at_start: HashSet<Digest>,
@@ -64,6 +68,7 @@ impl Files {
             damaged: data_dir.join("damaged"),
             releases,
             journal,
+            pool: data_dir.join("submissions"),
             held_at_start: held.keys().copied().collect(),
             held: RwLock::new(held),
             unreadable: Mutex::default(),
@@ -118,6 +123,12 @@ impl Files {
             // A file that stays is only wasted space.
             let _ = fs::remove_file(self.path(digest));
         }
+    }
+
+    /// Deletes the file of undecided submissions, which is of no use once the round has ended.
+    pub fn discard_pool(&self) {
+        // A file that stays does no harm.
+        let _ = fs::remove_file(&self.pool);
     }
 
     /// Checks a blob. One that fails is no longer held, so that it is fetched again and not passed on.
@@ -233,6 +244,30 @@ impl Disk for Files {
         self.notes.write().insert(note, Bytes::copy_from_slice(bytes));
         Ok(())
     }
+
+    fn read_pool(&self) -> io::Result<Vec<u8>> {
+        match fs::read(&self.pool) {
+            // It is made now, so that an append need not sync the folder.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                write_durably(&self.pool, &[]).map(|()| Vec::new())
+            }
+            read => read,
+        }
+    }
+
+    fn write_pool(&self, write: PoolWrite) -> io::Result<()> {
+        let written = match write {
+            PoolWrite::Replace(bytes) => write_durably(&self.pool, &bytes),
+            PoolWrite::Append(bytes) => append(&self.pool, &bytes),
+        };
+        written.map_err(within(&self.pool))
+    }
+}
+
+fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = patiently(|| fs::File::options().append(true).open(path))?;
+    file.write_all(bytes)?;
+    file.sync_data()
 }
 
 fn hash_file(path: &Path) -> io::Result<Digest> {

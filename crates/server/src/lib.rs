@@ -37,6 +37,6 @@ pub use error::Error;
 pub use host::{MOST_IO_THREADS, Options, Wiring, serve, serve_with};
 pub use http::{gzip, static_page};
 pub use net::Access;
-pub use node::{Gossiper, Node};
+pub use node::{Driver, Node, WatchedLedger};
 pub use open_files::make_room_for_files;
 pub use transfer::PASS_HEADER;

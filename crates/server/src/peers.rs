@@ -2,32 +2,23 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use parmix_core::peers::Peers;
-use parmix_protocol::{Round, chain::NodeId};
+use parmix_core::{Core, peers::Peers};
 
-use crate::clock::Clock;
+use crate::clock::RoundClock;
 
 pub(crate) struct SharedPeers {
-    peers: Mutex<Peers>,
-    clock: Arc<Clock>,
-    /// The core's times count from the start of the round, which may be long after the host's.
-    started_ms: u64,
+    core: Arc<Core>,
+    clock: RoundClock,
 }
 
 impl SharedPeers {
-    pub(crate) fn new(round: Arc<Round>, me: NodeId, clock: Arc<Clock>) -> Self {
-        Self { peers: Mutex::new(Peers::new(round, me)), started_ms: clock.steady_ms(), clock }
-    }
-
-    /// How long the round has been running on this node, not counting pauses.
-    pub(crate) fn now_ms(&self) -> u64 {
-        self.clock.steady_ms() - self.started_ms
+    pub(crate) fn new(core: Arc<Core>, clock: RoundClock) -> Self {
+        Self { core, clock }
     }
 
     /// Calls `action` with the peers and the time.
     pub(crate) fn with<T>(&self, action: impl FnOnce(&mut Peers, u64) -> T) -> T {
-        let mut peers = self.peers.lock();
-        action(&mut peers, self.now_ms())
+        let (mut peers, now_ms) = self.core.peers(self.clock.now());
+        action(&mut peers, now_ms)
     }
 }

@@ -23,15 +23,15 @@ const WAKING_MS: u64 = 2000;
 /// The longest that a server holds back its vote for the seal, counted while it has a quorum.
 pub const HOLD_MS: u64 = MINUTE_MS;
 
-/// How a node is doing. Its driver takes a reading with each heartbeat.
+/// How a node is doing. It takes a reading with each heartbeat.
 #[derive(Clone, Copy, Debug)]
-pub struct Reading {
+pub(crate) struct Reading {
     /// The node's clock.
-    pub now_ms: u64,
+    pub(crate) now_ms: u64,
     /// Whether it has caught up, and hears enough others that have to make a quorum.
-    pub has_quorum: bool,
+    pub(crate) has_quorum: bool,
     /// When it last turned members away because of load.
-    pub shed_ms: Option<u64>,
+    pub(crate) shed_ms: Option<u64>,
 }
 
 /// What a server remembers of its own trouble. It is not saved, since a restart is trouble too.

@@ -5,16 +5,19 @@ use parmix_protocol::{Invalid, Reason, Submission};
 use super::{Decision, Ledger, decision, pool::Source};
 use crate::drain::reports::Drained;
 
-/// What the caller of [`Ledger::admit`] does next.
+/// The most submissions that are checked together. After a forgery, each of them is checked again alone.
+const MAX_CHECKED_TOGETHER: usize = 40;
+
+/// What the caller of [`Core::admit`](crate::Core::admit) does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
     /// Gives the member a receipt or a signed refusal.
     Decided(Decision),
     /// Tells the member to try again.
     Retry(Retry),
-    /// Calls [`Ledger::tick`], which relays the submission, and waits for [`Ledger::decision`].
+    /// Ticks soon, which relays the submission, and waits for its [decision](super::LedgerView::decision).
     Accepted,
-    /// Waits for [`Ledger::decision`]. The submission is late, or it or another of the same member is pooled
+    /// Waits for its decision. The submission is late, or it or another of the same member is pooled
     /// already.
     Wait,
 }
@@ -36,12 +39,9 @@ pub enum Retry {
     PastCutoff,
 }
 
-/// A submission whose signature and proof hold. Only [`Ledger::check_together`] makes one.
-pub struct Authentic(Submission);
-
 impl Ledger {
     /// Whether [`Ledger::admit`] would have to check this submission's signature and proof.
-    pub fn needs_check(&self, submission: &Submission) -> bool {
+    fn needs_check(&self, submission: &Submission) -> bool {
         if self.state.read().progress().credentials().is_early(submission) {
             return false;
         }
@@ -56,25 +56,40 @@ impl Ledger {
         }
     }
 
-    /// The same submissions, if all of them are authentic.
-    pub fn check_together(&self, submissions: Vec<Submission>) -> Option<Vec<Authentic>> {
-        let (progress, all) = (self.snapshot().progress, Vec::from_iter(&submissions));
-        let authentic = Submission::are_authentic(&all, &self.roll, &progress);
-        authentic.then(|| submissions.into_iter().map(Authentic).collect())
-    }
+    /// As [`Ledger::admit`] for each, but `None` for those that were checked together with a forgery.
+    pub(crate) fn admit_together(
+        &self,
+        submissions: &[&Submission],
+        arrived_ms: u64,
+    ) -> Vec<Option<Admission>> {
+        let Some(own) = self.round.as_server(self.me).map(Source::Server) else {
+            return vec![Some(Admission::Retry(Retry::Witness)); submissions.len()];
+        };
+        let mut admissions = vec![None; submissions.len()];
+        let (mut unchecked, mut rest): (Vec<_>, Vec<_>) = (submissions.iter().copied())
+            .zip(&mut admissions)
+            .partition(|(submission, _)| self.needs_check(submission));
 
-    /// As [`Ledger::admit`], with no check.
-    pub fn admit_checked(&self, Authentic(submission): &Authentic, arrived_ms: u64) -> Admission {
-        match self.round.as_server(self.me) {
-            Some(me) => self.admit_authentic(Source::Server(me), submission, arrived_ms),
-            None => Admission::Retry(Retry::Witness),
+        let parts = unchecked.len().div_ceil(MAX_CHECKED_TOGETHER).max(1);
+        let part_len = unchecked.len().div_ceil(parts).max(1);
+        for part in unchecked.chunks_mut(part_len) {
+            let together = Vec::from_iter(part.iter().map(|&(submission, _)| submission));
+            if Submission::are_authentic(&together, &self.roll, &self.snapshot().progress) {
+                for (submission, admission) in part {
+                    **admission = Some(self.admit_authentic(own, submission, arrived_ms));
+                }
+            }
         }
+        for (submission, admission) in &mut rest {
+            **admission = Some(self.admit(submission, arrived_ms));
+        }
+        admissions
     }
 
     /// Checks and pools a member's submission, which arrived at `arrived_ms` by this node's clock.
     ///
     /// The check takes 0.1 ms and runs on the caller's thread.
-    pub fn admit(&self, submission: &Submission, arrived_ms: u64) -> Admission {
+    pub(crate) fn admit(&self, submission: &Submission, arrived_ms: u64) -> Admission {
         let Some(own) = self.round.as_server(self.me).map(Source::Server) else {
             return Admission::Retry(Retry::Witness);
         };

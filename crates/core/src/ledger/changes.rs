@@ -90,12 +90,12 @@ impl ChangePool {
 
 impl Ledger {
     /// What the final state says of an authentic change. `None` means that it may yet get on the board.
-    pub fn change_decision(&self, change: &SignedChange) -> Option<Decision> {
+    pub(crate) fn change_decision(&self, change: &SignedChange) -> Option<Decision> {
         decision(&self.state.read(), change)
     }
 
     /// Checks and pools an issuer's change, which arrived at `arrived_ms` by this node's clock.
-    pub fn admit_change(&self, change: &SignedChange, arrived_ms: u64) -> Admission {
+    pub(crate) fn admit_change(&self, change: &SignedChange, arrived_ms: u64) -> Admission {
         if self.round.as_server(self.me).is_none() {
             return Admission::Retry(Retry::Witness);
         }
@@ -117,7 +117,7 @@ impl Ledger {
     }
 
     /// Takes the changes that a peer relayed. Returns whether an honest node could have sent them.
-    pub fn hear_changes(&self, mut changes: Vec<SignedChange>) -> bool {
+    pub(crate) fn hear_changes(&self, mut changes: Vec<SignedChange>) -> bool {
         if changes.len() > MOST_WAITING * self.round.issuer_count() {
             return false;
         }

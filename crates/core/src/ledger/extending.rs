@@ -2,7 +2,7 @@
 
 use std::io;
 
-use parmix_protocol::{Consent, Extension, ExtensionState, Signed};
+use parmix_protocol::{Consent, ExtensionState, Signed};
 
 use super::{Ledger, Tick, intake::Intake};
 use crate::{
@@ -11,27 +11,13 @@ use crate::{
 };
 
 impl Ledger {
-    /// The extension in force at this node. It may not be on the board yet.
-    pub fn extension(&self) -> Option<Extension> {
-        let progress = self.snapshot().progress;
-        if progress.closed() {
-            return progress.extensions().last().cloned();
-        }
-        self.intake.lock().extensions.complete().cloned()
-    }
-
-    /// The cutoff in force at this node.
-    pub fn cutoff_ms(&self) -> u64 {
-        self.extension().map_or(self.round.manifest().times.cutoff_ms, |it| it.cutoff_ms)
-    }
-
     /// Every consent to an extension that this node keeps.
-    pub fn consents(&self) -> Vec<Signed<Consent>> {
+    pub(crate) fn consents(&self) -> Vec<Signed<Consent>> {
         self.intake.lock().extensions.consents()
     }
 
     /// Takes consents from an operator or a peer, if all are valid, and returns whether they are.
-    pub fn hear_consents(&self, consents: &[Signed<Consent>]) -> bool {
+    pub(crate) fn hear_consents(&self, consents: &[Signed<Consent>]) -> bool {
         let known = self.consents();
         let is_valid = |consent: &Signed<Consent>| {
             known.contains(consent)
@@ -45,8 +31,8 @@ impl Ledger {
         are_valid
     }
 
-    /// Takes a reading of how this node is doing. Call it with each heartbeat.
-    pub fn note_reading(&self, reading: Reading) {
+    /// Takes a reading of how this node is doing.
+    pub(crate) fn note_reading(&self, reading: Reading) {
         let Intake { outage, cutoff, .. } = &mut *self.intake.lock();
         outage.note(reading, cutoff.at_ms);
     }
@@ -68,9 +54,8 @@ impl Ledger {
         intake.relay.send_consents_now();
     }
 
-    /// How far an extension to `cutoff_ms` has come at this node. Call [`Ledger::save_extensions`] before
-    /// passing the answer on, since it is a promise that must survive a crash.
-    pub fn extension_state(&self, cutoff_ms: u64) -> ExtensionState {
+    /// How far an extension to `cutoff_ms` has come at this node.
+    pub(crate) fn extension_state(&self, cutoff_ms: u64) -> ExtensionState {
         let (state, intake) = (self.state.read(), self.intake.lock());
         let board = state.progress();
         if board.cutoff_ms() >= cutoff_ms {
@@ -87,7 +72,7 @@ impl Ledger {
     }
 
     /// Takes what [`Ledger::save_extensions`] wrote before a restart.
-    pub fn load_extensions(&self, disk: &dyn Disk) -> io::Result<()> {
+    pub(crate) fn load_extensions(&self, disk: &dyn Disk) -> io::Result<()> {
         if let Some(bytes) = disk.note(Note::Extensions) {
             let saved: Extensions = borsh::from_slice(&bytes)?;
             saved
@@ -102,8 +87,8 @@ impl Ledger {
     }
 
     /// Writes to the journal the extension that this node holds, and whether it has voted to seal, if that
-    /// has changed. Call it at each tick, and before a proposal or a vote leaves the node.
-    pub fn save_extensions(&self, disk: &dyn Disk) -> io::Result<()> {
+    /// has changed.
+    pub(crate) fn save_extensions(&self, disk: &dyn Disk) -> io::Result<()> {
         let mut saved = self.saved_extensions.lock();
         let current = self.intake.lock().extensions.to_save();
         if *saved != current {

@@ -1,16 +1,7 @@
-//! A node's copy of the state machine, and the entries that wait for a block. One [`Ledger`] is shared by
-//! all of a node's threads.
+//! A node's copy of the state machine, and the entries that wait for a block.
 //!
-//! | who calls | what | for |
-//! |---|---|---|
-//! | a request | [`Ledger::admit`], [`Ledger::decision`] | a member's submission and its answer |
-//! | a request | [`Ledger::admit_change`], [`Ledger::change_decision`] | an issuer's change and its answer |
-//! | the network | [`Ledger::hear_submissions`] and the other `hear_` methods | peers' gossip |
-//! | a timer | [`Ledger::tick`], [`Ledger::next_save`], [`Ledger::save_extensions`] | what to send, and what to write to disk |
-//! | each heartbeat | [`Ledger::note_reading`] | whether there is cause to extend the cutoff |
-//! | the board | [`Ledger::propose`], [`Ledger::verify`], [`Ledger::finalize`] | blocks |
-//!
-//! [`drain`](crate::drain) explains what they do around the cutoff.
+//! Only [`Core`](crate::Core) can change it. Everyone else reads it through a [`LedgerView`].
+//! [`drain`](crate::drain) explains what it does around the cutoff.
 
 mod admission;
 mod changes;
@@ -25,26 +16,26 @@ mod saving;
 mod sightings;
 mod statements;
 mod tick;
+mod view;
 mod voting;
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
-pub use admission::{Admission, Authentic, Retry};
+pub use admission::{Admission, Retry};
 use intake::Intake;
 use parking_lot::{Mutex, RwLock};
-use parmix_crypto::{BatchId, MemberId};
+use parmix_crypto::BatchId;
 use parmix_protocol::{
     BadBlock, Draft, Entry, Invalid, Mix, Place, Progress, Reason, Roll, Round, Signed, State,
     Statement, Submission,
     chain::{Block, NodeId},
-    store::StoreError,
 };
-pub use saving::Save;
 use statements::StatementPool;
-pub use tick::Tick;
-use tokio::sync::watch;
+pub use tick::Pace;
+pub(crate) use tick::Tick;
+pub use view::LedgerView;
 
-use crate::{drain::extensions::Extensions, job::JobError};
+use crate::{disk::Disk, drain::extensions::Extensions, job::JobError};
 
 /// A copy of the final state as of one block, which can be kept without holding the ledger's locks.
 #[derive(Clone)]
@@ -67,7 +58,7 @@ pub enum Decision {
 /// One node's state machine and pools, shared by all its threads.
 ///
 /// To avoid deadlock, locks are taken in the order of the fields.
-pub struct Ledger {
+pub(crate) struct Ledger {
     round: Arc<Round>,
     roll: Arc<Roll>,
     me: NodeId,
@@ -75,24 +66,22 @@ pub struct Ledger {
     statements: Mutex<StatementPool>,
     /// The extensions as they were last written to the journal.
     saved_extensions: Mutex<Extensions>,
+    /// Held during a write to the file of undecided submissions, so that writes land in the order of their making.
+    pool_file: Mutex<()>,
     intake: Mutex<Intake>,
-    snapshots: watch::Sender<Snapshot>,
+    snapshot: RwLock<Snapshot>,
 }
 
 impl Ledger {
-    /// The ledger of node `me`, before the first block. It keeps the inputs in memory.
-    pub fn new(round: Arc<Round>, roll: Arc<Roll>, me: NodeId) -> Self {
-        Self::with_state(State::new(round), roll, me)
-    }
-
     /// The ledger of node `me`, on a state that has applied no block.
-    pub fn with_state(state: State, roll: Arc<Roll>, me: NodeId) -> Self {
+    pub(crate) fn new(state: State, roll: Arc<Roll>, me: NodeId) -> Self {
         let round = state.progress().round().clone();
         Self {
-            snapshots: watch::Sender::new(snapshot_of(&state)),
+            snapshot: RwLock::new(snapshot_of(&state)),
             state: RwLock::new(state),
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
+            pool_file: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
             round,
             roll,
@@ -101,27 +90,22 @@ impl Ledger {
     }
 
     /// The round.
-    pub fn round(&self) -> &Arc<Round> {
+    pub(crate) fn round(&self) -> &Arc<Round> {
         &self.round
     }
 
     /// The node whose ledger this is.
-    pub fn me(&self) -> NodeId {
+    pub(crate) fn me(&self) -> NodeId {
         self.me
     }
 
-    /// The roll.
-    pub fn roll(&self) -> &Arc<Roll> {
-        &self.roll
-    }
-
     /// The latest final state.
-    pub fn snapshot(&self) -> Snapshot {
-        self.snapshots.borrow().clone()
+    pub(crate) fn snapshot(&self) -> Snapshot {
+        self.snapshot.read().clone()
     }
 
     /// The mix as it will be if the offers that wait for a block become final, if any wait.
-    pub fn expected_mix(&self) -> Option<Mix> {
+    pub(crate) fn expected_mix(&self) -> Option<Mix> {
         let (state, statements) = (self.state.read(), self.statements.lock());
         let is_offer = |entry: &&Entry| matches!(entry, Entry::Statement(it) if matches!(it.body, Statement::Offer(_)));
         let mut offers =
@@ -132,44 +116,40 @@ impl Ledger {
         draft.progress().mix().cloned()
     }
 
-    /// Wakes for each final block.
-    pub fn subscribe(&self) -> watch::Receiver<Snapshot> {
-        self.snapshots.subscribe()
-    }
-
     /// What the final state says of a submission. `None` means that it may yet become an input.
-    pub fn decision(&self, submission: &Submission) -> Option<Decision> {
+    pub(crate) fn decision(&self, submission: &Submission) -> Option<Decision> {
         decision(&self.state.read(), submission)
     }
 
-    /// Where the member's input is on the board, if they have one.
-    pub fn place_of(&self, member: MemberId) -> Result<Option<Place>, StoreError> {
-        self.state.read().inputs().place_of(member)
-    }
-
     /// Whether these very bytes are waiting, and so are known to be authentic.
-    pub fn is_pooled(&self, submission: &Submission) -> bool {
+    fn is_pooled(&self, submission: &Submission) -> bool {
         self.intake.lock().pool.contains(submission)
     }
 
     /// The number of submissions that are waiting.
-    pub fn pooled(&self) -> usize {
+    fn pooled(&self) -> usize {
         self.intake.lock().pool.len()
     }
 
-    /// Takes the file that [`Ledger::next_save`] wrote before a restart.
-    pub fn load_saved(&self, file: &[u8]) {
-        self.intake.lock().saver.load(&self.round, file);
+    /// Takes the submissions that [`Ledger::save_pool`] wrote before a restart.
+    pub(crate) fn load_pool(&self, disk: &dyn Disk) -> io::Result<()> {
+        let file = disk.read_pool()?;
+        self.intake.lock().saver.load(&self.round, &file);
+        Ok(())
     }
 
-    /// The write to the file of held submissions that is due. The caller makes it before asking again.
-    pub fn next_save(&self, now_ms: u64) -> Option<Save> {
-        let Intake { saver, pool, cutoff, .. } = &mut *self.intake.lock();
-        saver.next_write(&self.round, pool, *cutoff, now_ms)
+    /// Writes the undecided submissions that are due to be saved.
+    pub(crate) fn save_pool(&self, disk: &dyn Disk, now_ms: u64) -> io::Result<()> {
+        let _writing = self.pool_file.lock();
+        let write = {
+            let Intake { saver, pool, cutoff, .. } = &mut *self.intake.lock();
+            saver.next_write(&self.round, pool, *cutoff, now_ms)
+        };
+        write.map_or(Ok(()), |write| disk.write_pool(write))
     }
 
     /// Keeps an authentic statement for a block, if it is or may become valid.
-    pub fn pool_statement(&self, signed: Signed<Statement>, from_author: bool) {
+    pub(crate) fn pool_statement(&self, signed: Signed<Statement>, from_author: bool) {
         let state = self.state.read();
         self.statements.lock().insert(&state, signed, from_author);
     }
@@ -179,7 +159,7 @@ impl Ledger {
     ///
     /// # Errors
     /// If the block is invalid, which takes more dishonest nodes than the round tolerates.
-    pub fn finalize(&self, block: &Block) -> Result<Vec<Entry>, BadBlock> {
+    pub(crate) fn finalize(&self, block: &Block) -> Result<Vec<Entry>, BadBlock> {
         if !self.round.quorum_has_honest_server() {
             self.authenticate(block)?;
         }
@@ -200,7 +180,8 @@ impl Ledger {
                 intake.close(&state);
             }
         }
-        self.snapshots.send_replace(snapshot_of(&state));
+        let snapshot = snapshot_of(&state);
+        *self.snapshot.write() = snapshot;
         Ok(entries)
     }
 
@@ -224,7 +205,7 @@ impl Ledger {
     }
 
     /// The ciphertexts that the coin assigned to a batch.
-    pub fn batch(&self, mix: &Mix, batch: BatchId) -> Result<Vec<u8>, JobError> {
+    fn batch(&self, mix: &Mix, batch: BatchId) -> Result<Vec<u8>, JobError> {
         let track = mix.attempt_of(batch).ok_or(JobError::NotDue)?.track();
         // The state's lock is not held while the rows are read, or blocks would wait for that.
         let inputs = self.state.read().inputs().clone();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::Bytes;
-use parmix_crypto::{Digest, MemberId};
+use parmix_crypto::MemberId;
 use parmix_protocol::{Signed, Statement, Submission, chain::NodeId};
 use rayon::prelude::*;
 
@@ -22,7 +22,7 @@ struct Unchecked {
 
 impl Ledger {
     /// Checks and pools a statement. Returns whether it is authentic.
-    pub fn hear_statement(&self, from: NodeId, signed: Signed<Statement>) -> bool {
+    pub(crate) fn hear_statement(&self, from: NodeId, signed: Signed<Statement>) -> bool {
         let authentic = signed.check(&self.round).is_ok();
         if authentic {
             let from_author = from == signed.server.into();
@@ -31,19 +31,13 @@ impl Ledger {
         authentic
     }
 
-    /// The pooled submission with each digest, if there is one.
-    pub fn pooled_submissions(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
-        let pool = &self.intake.lock().pool;
-        digests.iter().map(|&digest| Some(pool.get(digest)?.submission.bytes().clone())).collect()
-    }
-
     /// Takes a peer's report on its drain.
-    pub fn hear_report(&self, from: NodeId, report: Report, now_ms: u64) {
+    pub(crate) fn hear_report(&self, from: NodeId, report: Report, now_ms: u64) {
         self.intake.lock().reports.hear(from, report, now_ms);
     }
 
     /// Takes a list of held submissions. Returns whether it is authentic.
-    pub fn hear_held(&self, list: HeldList) -> bool {
+    pub(crate) fn hear_held(&self, list: HeldList) -> bool {
         let authentic = list.is_authentic(&self.round);
         if authentic {
             self.intake.lock().holdings.note_list(list);
@@ -56,7 +50,7 @@ impl Ledger {
     ///
     /// All are checked together, which costs less the more there are. Near the cutoff several servers
     /// relay each submission, and it is checked once.
-    pub fn hear_submissions(&self, messages: &[Incoming]) -> BTreeSet<NodeId> {
+    pub(crate) fn hear_submissions(&self, messages: &[Incoming]) -> BTreeSet<NodeId> {
         let (mut liars, mut unchecked) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let mut planned = HashSet::new();
         for message in messages {

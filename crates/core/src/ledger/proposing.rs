@@ -22,7 +22,7 @@ const ENOUGH_SUBMISSIONS: usize = 64;
 impl Ledger {
     /// Whether a block after `pending` would carry an entry or pass a deadline, and how soon it is needed.
     /// All through the drain it is urgent, since the grace runs only while blocks become final.
-    pub fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
+    pub(crate) fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
         self.statements.lock().drop_lapsed(now_ms);
         let Snapshot { height, progress } = self.snapshot();
         let pending = above(pending, height);
@@ -49,14 +49,12 @@ impl Ledger {
     }
 
     /// Whether submissions are so few, and the cutoff so far, that they can wait for others to share their costs.
-    pub fn may_gather(&self, now_ms: u64) -> bool {
+    pub(super) fn may_gather(&self, now_ms: u64) -> bool {
         may_gather(self.pooled(), &self.snapshot().progress, now_ms)
     }
 
     /// The waiting entries that are valid after `pending`: statements, changes, and then submissions.
-    ///
-    /// Call [`Ledger::save_extensions`] before the proposal leaves.
-    pub fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
+    pub(crate) fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
         self.statements.lock().drop_lapsed(now_ms);
         let state = self.state.read();
         let Some(mut draft) = draft_after(&state, pending) else {

@@ -11,7 +11,7 @@ use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{Round, State, Submission};
 
 use super::pool::{Pool, Pooled, Source};
-use crate::drain::Cutoff;
+use crate::{disk::PoolWrite, drain::Cutoff};
 
 const SAVE_AFTER_MS: u64 = 500;
 /// The file is written afresh when it has this many records more than twice the pool's.
@@ -19,15 +19,6 @@ const SPARE_RECORDS: usize = 10_000;
 const BLOCK_SOURCE: u16 = u16::MAX;
 const HEAD_LEN: usize = 8 + 2;
 const CHECKSUM_LEN: usize = 32;
-
-/// A durable write to the file of held submissions.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Save {
-    /// Adds to its end.
-    Append(Vec<u8>),
-    /// Replaces it, all or nothing.
-    Replace(Vec<u8>),
-}
 
 #[derive(Default)]
 pub(super) struct Saver {
@@ -64,7 +55,7 @@ impl Saver {
         pool: &Pool,
         cutoff: Cutoff,
         now_ms: u64,
-    ) -> Option<Save> {
+    ) -> Option<PoolWrite> {
         let is_stale = self.records > 2 * (pool.len() + self.restored.len()) + SPARE_RECORDS;
         let replaces = std::mem::take(&mut self.must_replace) || is_stale;
         let (mut bytes, before) = (Vec::new(), self.saved);
@@ -81,9 +72,9 @@ impl Saver {
             (self.saved, self.records) = (number + 1, self.records + 1);
         }
         if replaces {
-            Some(Save::Replace(bytes))
+            Some(PoolWrite::Replace(bytes))
         } else {
-            (!bytes.is_empty()).then_some(Save::Append(bytes))
+            (!bytes.is_empty()).then_some(PoolWrite::Append(bytes))
         }
     }
 }

@@ -18,9 +18,25 @@ const PRUNE_MS: u64 = 1000;
 const DRAIN_PRUNE_MS: u64 = 100;
 /// The most digests of a silent server's lists that a node passes on at a time.
 const MOST_PASSED_ON: usize = 2 * HeldList::MOST;
+/// The least time between two checks of relayed submissions. Each check has a fixed cost of about ten
+/// submissions, so it pays to gather them.
+const GATHER_MS: u64 = 16;
+/// The same while they would have to wait for a block anyway.
+const LONG_GATHER_MS: u64 = 50;
+
+/// When a driver's timers should next fire.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// The least time until the next tick. Submissions that are accepted meanwhile are relayed together.
+    pub least_tick_ms: u64,
+    /// The most time until the next tick. None is needed once the round has ended, unless a remix follows.
+    pub most_tick_ms: Option<u64>,
+    /// The least time until the next check of relayed submissions.
+    pub gather_ms: u64,
+}
 
 /// What a ledger must be told at each tick.
-pub struct Tick<'a> {
+pub(crate) struct Tick<'a> {
     /// The node's clock.
     pub now_ms: u64,
     /// Every submission that arrived from a peer before this has been given to the ledger.
@@ -32,21 +48,20 @@ pub struct Tick<'a> {
 }
 
 impl Ledger {
-    /// The least time between ticks. Submissions that are accepted meanwhile are relayed together.
-    pub fn least_tick_ms(&self) -> u64 {
-        self.round.spread_ms(SHORT_TICK_MS)
-    }
-
-    /// The most time until the next tick. Once the round has ended none is needed.
-    pub fn next_tick_ms(&self, now_ms: u64) -> Option<u64> {
+    pub(crate) fn pace(&self, now_ms: u64) -> Pace {
         let progress = self.snapshot().progress;
+        let least_tick_ms = self.round.spread_ms(SHORT_TICK_MS);
         let is_near = !progress.closed() && now_ms + TICK_MS >= self.intake.lock().cutoff.at_ms;
-        let tick_ms = if is_near { self.least_tick_ms() } else { TICK_MS };
-        progress.ending().is_none().then_some(tick_ms)
+        let tick_ms = if is_near { least_tick_ms } else { TICK_MS };
+        Pace {
+            least_tick_ms,
+            most_tick_ms: progress.ending().is_none().then_some(tick_ms),
+            gather_ms: if self.may_gather(now_ms) { LONG_GATHER_MS } else { GATHER_MS },
+        }
     }
 
     /// Returns the gossip that is due.
-    pub fn tick(&self, tick: &Tick) -> Vec<Outgoing> {
+    pub(crate) fn tick(&self, tick: &Tick) -> Vec<Outgoing> {
         self.revisit_early(tick.now_ms);
         let state = self.state.read();
         if state.progress().closed() {

@@ -30,9 +30,7 @@ impl Ledger {
     /// A quorum holds honest voters. So no deadline passes before their clocks reach it, the seal waits
     /// for the [drain](crate::drain), and no late submission gets in. A block's time is checked in no
     /// other way, so after the seal a wrong clock matters only to a remix.
-    ///
-    /// Call [`Ledger::save_extensions`] before the vote leaves.
-    pub fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
+    pub(crate) fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
         let effect = match self.effect_of(pending, block) {
             Ok(effect) => effect,
             Err(verdict) => return verdict,

@@ -56,7 +56,7 @@ pub struct EarlyOutput {
 /// One node's view of its peers.
 pub struct Peers {
     /// Takes heartbeats and blocks as they come.
-    pub presence: Presence,
+    pub(crate) presence: Presence,
     /// Takes a reading with every heartbeat.
     pub link: Link,
     /// Says when the node's own mirror may use the link.
@@ -71,6 +71,8 @@ pub struct Peers {
     wanted: Vec<Loss>,
     early_outputs: BTreeMap<ServerId, Vec<EarlyOutput>>,
     round: Arc<Round>,
+    /// The latest time that any thread has brought.
+    latest_ms: u64,
 }
 
 impl Peers {
@@ -90,7 +92,15 @@ impl Peers {
             wanted,
             early_outputs,
             round,
+            latest_ms: 0,
         }
+    }
+
+    /// Returns the time for the next calls. A thread that waited for the lock may bring an earlier time than
+    /// another has, and nothing here expects time to run backwards.
+    pub(crate) fn advance_to(&mut self, now_ms: u64) -> u64 {
+        self.latest_ms = self.latest_ms.max(now_ms);
+        self.latest_ms
     }
 
     /// What the scheduler needs to know, given whether this node has caught up.

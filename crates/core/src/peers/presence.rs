@@ -35,7 +35,7 @@ pub struct Contact {
     pub early_outputs: BTreeMap<ServerId, Vec<EarlyOutput>>,
     /// What other servers have lately said of lost blobs.
     pub appeals: BTreeMap<ServerId, Appeal>,
-    /// Its clock, by which it dates its consent to a remix. The driver fills this in.
+    /// Its clock, by which it dates its consent to a remix.
     pub clock_ms: u64,
 }
 

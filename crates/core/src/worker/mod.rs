@@ -27,14 +27,14 @@ use self::{one_shuffle::Gate, shuffling::Draft};
 use crate::{
     disk::Disk,
     job::{Job, JobError, Outcome, Worker},
-    ledger::Ledger,
+    ledger::LedgerView,
 };
 
 /// The [`Worker`] that follows the protocol.
 pub struct Honest {
     me: ServerId,
     secret: RoundSecret,
-    ledger: Arc<Ledger>,
+    ledger: LedgerView,
     disk: Arc<dyn Disk>,
     deal: OnceLock<Vec<u8>>,
     key_share: OnceLock<Option<KeyShare>>,
@@ -75,12 +75,7 @@ impl Worker for Honest {
 
 impl Honest {
     /// A worker for server `me`.
-    pub fn new(
-        me: ServerId,
-        secret: RoundSecret,
-        ledger: Arc<Ledger>,
-        disk: Arc<dyn Disk>,
-    ) -> Self {
+    pub fn new(me: ServerId, secret: RoundSecret, ledger: LedgerView, disk: Arc<dyn Disk>) -> Self {
         Self {
             me,
             secret,

@@ -1,28 +1,29 @@
 //! Gossip and request bodies, from arbitrary bytes to a final block. The fuzz target includes this file.
 
-use std::sync::{Arc, LazyLock};
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::sync::LazyLock;
 
 use parmix_conformance::{Plan, Play};
-use parmix_core::{
-    gossip::{Gossip, Incoming},
-    ledger::Ledger,
-};
+use parmix_core::gossip::Gossip;
 use parmix_protocol::{
     Entry, GiveUp, Signed,
     chain::{Block, NodeId, Verdict},
 };
+use support::Node;
 
 /// The round whose blocks are the valid gossip.
 pub static FINISHED: LazyLock<Play> = LazyLock::new(|| Play::new(Plan::SMALL).finish().clone());
 
-/// Tells a ledger, at the height that the first byte chooses, the rest as it is, and then the next
+/// Tells a node, at the height that the first byte chooses, the rest as it is, and then the next
 /// block's entries with the rest as a list of edits. Whatever it has heard, its own proposal must be
 /// one that a node which heard nothing votes for. Returns how many entries it proposed.
 pub fn hear(data: &[u8]) -> usize {
     let Some((&height, data)) = data.split_first() else { return 0 };
     let play = &*FINISHED;
     let (past, future) = play.blocks.split_at(usize::from(height) % play.blocks.len());
-    let [leader, voter] = [(); 2].map(|()| ledger_after(play, past));
+    let [leader, voter] = [(); 2].map(|()| node_after(play, past));
     let (round, next) = (play.round(), &future[0]);
 
     drop(serde_json::from_slice::<Signed<GiveUp>>(data).map(|notice| notice.check(round)));
@@ -43,38 +44,30 @@ pub fn hear(data: &[u8]) -> usize {
     }
 
     let header = next.header();
-    let proposal = leader.propose(&[], header.time_ms);
+    let proposal = leader.propose(header.time_ms);
     let block = Block::new(header.height, header.parent, proposal.time_ms, proposal.entries);
-    assert!(matches!(voter.verify(&[], &block, header.time_ms), Verdict::Accept));
+    assert!(matches!(voter.vote(&block, header.time_ms), Verdict::Accept));
     leader.finalize(&block).unwrap().len()
 }
 
-fn ledger_after(play: &Play, blocks: &[Block]) -> Ledger {
-    let roll = play.parties.roll.clone();
-    let ledger = Ledger::new(play.round().clone(), Arc::new(roll), NodeId(0));
-    blocks.iter().for_each(|block| drop(ledger.finalize(block).unwrap()));
-    ledger
+fn node_after(play: &Play, blocks: &[Block]) -> Node {
+    let node = Node::new(play, NodeId(0));
+    blocks.iter().for_each(|block| drop(node.finalize(block).unwrap()));
+    node
 }
 
 /// A statement is signed afresh by the server that it names, since a liar can sign anything.
-fn deliver(play: &Play, ledger: &Ledger, bytes: &[u8]) {
-    let round = play.round();
+fn deliver(play: &Play, node: &Node, bytes: &[u8]) {
+    let is_taken = || node.hear_bytes(NodeId(1), bytes.to_vec().into(), 0);
     match borsh::from_slice(bytes) {
-        Ok(Gossip::Fork(fork)) => assert!(fork.verify(ledger.round().committee()).is_err()),
-        Ok(gossip @ (Gossip::Submissions(_) | Gossip::Echo(_))) => {
-            ledger.hear_submissions(&[Incoming { from: NodeId(1), arrived_ms: 0, gossip }]);
-        }
-        Ok(Gossip::Report(report)) => ledger.hear_report(NodeId(1), report, 0),
-        Ok(Gossip::Changes(changes)) => _ = ledger.hear_changes(changes),
-        Ok(Gossip::Consents(all)) => assert_eq!(ledger.hear_consents(&all), all.is_empty()),
-        Ok(Gossip::Held(list)) => assert!(!ledger.hear_held(list)),
+        Ok(Gossip::Fork(_) | Gossip::Held(_)) | Err(_) => assert!(!is_taken()),
+        Ok(Gossip::Consents(all)) => assert_eq!(is_taken(), all.is_empty()),
         Ok(Gossip::Statement(signed)) => {
             let entry = play.says(signed.server.0, signed.body);
-            if let Ok(Entry::Statement(signed)) = Entry::parse(round, entry) {
-                ledger.hear_statement(signed.server.into(), signed);
+            if let Ok(Entry::Statement(signed)) = Entry::parse(play.round(), entry) {
+                node.hear(signed.server.into(), Gossip::Statement(signed), 0);
             }
         }
-        Ok(Gossip::Heartbeat { gave_up, .. }) => drop(gave_up.map(|notice| notice.check(round))),
-        Ok(Gossip::Downloads(_) | Gossip::Appeal(_) | Gossip::EarlyOutput(_)) | Err(_) => {}
+        Ok(_) => _ = is_taken(),
     }
 }

@@ -7,7 +7,10 @@ use parmix_core::{
     ledger::{Admission, Decision, Retry},
 };
 use parmix_crypto::MemberId;
-use parmix_protocol::{Action, Reason, SignedChange, Submission, chain::Verdict};
+use parmix_protocol::{
+    Action, Reason, SignedChange, Submission,
+    chain::{NodeId, Verdict},
+};
 
 use crate::net::{ALL, C, DELTA, HONEST, Net};
 
@@ -31,12 +34,12 @@ fn a_change_that_one_server_accepted_is_proposed_by_any_leader_and_shuts_the_old
     let mut net = Net::new(1);
     let (change, old, new) = (net.reissue(0), net.ballot(0, 0), net.new_ballot(0));
     assert_eq!(net.node(0).admit(&new, net.now_ms), Admission::Retry(Retry::Early));
-    assert_eq!(net.node(0).admit_change(&change, net.now_ms), Admission::Accepted);
+    assert_eq!(net.node(0).admit(&change, net.now_ms), Admission::Accepted);
     net.run_until(net.now_ms + 50, &HONEST);
-    assert!(net.node(10).work(&[], net.now_ms).is_waiting() && net.view(10, &HONEST));
+    assert!(net.node(10).core.work(&[], net.now_ms).is_waiting() && net.view(10, &HONEST));
 
     assert!(matches!(
-        net.node(1).admit_change(&change, net.now_ms),
+        net.node(1).admit(&change, net.now_ms),
         Admission::Decided(Decision::Input(_))
     ));
     let refused = Admission::Decided(Decision::Refused(Reason::Replaced));
@@ -49,7 +52,7 @@ fn a_change_that_one_server_accepted_is_proposed_by_any_leader_and_shuts_the_old
 fn an_honest_leader_lets_a_waiting_ballot_beat_a_change() {
     let mut net = Net::new(1);
     let (change, ballot) = (net.reissue(0), net.ballot(0, 0));
-    net.node(0).admit_change(&change, net.now_ms);
+    net.node(0).admit(&change, net.now_ms);
     net.node(0).admit(&ballot, net.now_ms);
     assert!(net.view(0, &HONEST) && net.is_input(&ballot));
     let refused = Some(Decision::Refused(Reason::AlreadySubmitted));
@@ -150,9 +153,9 @@ fn a_ballot_under_a_key_that_never_became_final_is_not_kept() {
 fn changes_end_at_the_cutoff_although_blocks_are_still_dated_before_it() {
     let mut net = Net::new(1);
     let (waiting, late) = (net.reissue(0), net.reissue(1));
-    net.node(0).admit_change(&waiting, net.now_ms);
+    net.node(0).admit(&waiting, net.now_ms);
     net.run_until(C, &HONEST);
-    assert_eq!(net.node(0).admit_change(&late, C), Admission::Retry(Retry::PastCutoff));
+    assert_eq!(net.node(0).admit(&late, C), Admission::Retry(Retry::PastCutoff));
     assert!(net.proposal(0).entries().is_empty());
     let block = net.block(C - 1, vec![waiting.to_entry()]);
     net.run_until(C + DELTA, &HONEST);
@@ -169,9 +172,9 @@ fn a_forged_change_gets_no_vote_and_its_relay_is_a_lie() {
     let forged = net.play.parties.change(0, 0, 0, Action::Revoke, 1);
     assert_eq!(net.approvals(&HONEST, &net.block(net.now_ms, vec![forged.clone()])), 0);
     let forged = SignedChange::parse(&forged).unwrap();
-    assert!(!net.node(0).hear_changes(vec![forged.clone()]));
+    assert!(!net.node(0).hear(NodeId(6), Gossip::Changes(vec![forged.clone()]), net.now_ms));
     let refused = Admission::Decided(Decision::Refused(Reason::BadSignature));
-    assert_eq!(net.node(0).admit_change(&forged, net.now_ms), refused);
+    assert_eq!(net.node(0).admit(&forged, net.now_ms), refused);
     assert!(net.proposal(0).entries().is_empty());
 }
 
@@ -181,12 +184,9 @@ fn one_issuers_flood_of_changes_crowds_out_neither_ballots_nor_the_other_issuer(
     let revocation =
         |member, issuer| SignedChange::parse(&net.play.parties.revoke(member, issuer, 0)).unwrap();
     net.deliver(6, 0, Gossip::Changes((2..600).map(|member| revocation(member, 0)).collect()));
-    assert_eq!(
-        net.node(0).admit_change(&revocation(600, 0), net.now_ms),
-        Admission::Retry(Retry::Busy)
-    );
+    assert_eq!(net.node(0).admit(&revocation(600, 0), net.now_ms), Admission::Retry(Retry::Busy));
     let (other, ballot) = (revocation(1, 1), net.ballot(0, 0));
-    assert_eq!(net.node(0).admit_change(&other, net.now_ms), Admission::Accepted);
+    assert_eq!(net.node(0).admit(&other, net.now_ms), Admission::Accepted);
     assert_eq!(net.node(0).admit(&ballot, net.now_ms), Admission::Accepted);
     let block = net.proposal(0);
     assert!(

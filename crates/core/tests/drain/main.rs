@@ -8,3 +8,5 @@ mod net;
 mod outages;
 mod seal;
 mod submissions;
+#[path = "../support/mod.rs"]
+mod support;

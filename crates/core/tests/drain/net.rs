@@ -1,21 +1,21 @@
-//! The default board as eleven ledgers, with one clock and instant gossip among whoever a test names.
+//! The default board as eleven nodes, with one clock and instant gossip among whoever a test names.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use parmix_conformance::{Parties, Plan, Play, TIMES};
 use parmix_core::{
-    disk::{Disk, Note, Release},
-    drain::{holdings::HeldList, outage::Reading},
-    gossip::{Gossip, Incoming, Outgoing},
-    ledger::{Decision, Ledger, Save, Tick},
+    Event, Vitals,
+    drain::holdings::HeldList,
+    gossip::{Gossip, Outgoing},
+    ledger::Decision,
 };
-use parmix_crypto::Digest;
 use parmix_protocol::{
-    Blob, Submission,
+    State, Submission,
     chain::{Block, NodeId, Verdict},
 };
+
+use crate::support::{MemoryDisk, Node};
 
 pub const C: u64 = TIMES.cutoff_ms;
 pub const DELTA: u64 = TIMES.tolerance_ms / 2;
@@ -27,8 +27,8 @@ pub const LIARS: [u16; 3] = [6, 7, 8];
 pub struct Net {
     pub play: Play,
     pub now_ms: u64,
-    ledgers: Vec<Ledger>,
-    pub disks: Vec<MemoryDisk>,
+    nodes: Vec<Node>,
+    pub disks: Vec<Arc<MemoryDisk>>,
 }
 
 impl Net {
@@ -40,28 +40,26 @@ impl Net {
     pub fn of(plan: Plan) -> Self {
         let mut play = Play::new(plan);
         play.open().post([]);
-        let disks = ALL.map(|_| MemoryDisk::default()).into();
-        let mut net = Self { play, now_ms: C - 1000, ledgers: Vec::new(), disks };
-        net.ledgers = ALL.map(|node| net.start(node)).into();
+        let disks = ALL.map(|_| Arc::default()).into();
+        let mut net = Self { play, now_ms: C - 1000, nodes: Vec::new(), disks };
+        net.nodes = ALL.map(|node| net.start(node)).into();
         net
     }
 
-    fn start(&self, node: u16) -> Ledger {
-        let (round, disk) = (self.play.round(), &self.disks[usize::from(node)]);
-        let roll = self.play.parties.roll.clone();
-        let ledger = Ledger::new(round.clone(), Arc::new(roll), NodeId(node));
-        ledger.load_saved(&disk.submissions.lock());
-        ledger.load_extensions(disk).unwrap();
-        self.play.blocks.iter().for_each(|block| drop(ledger.finalize(block).unwrap()));
-        ledger
+    fn start(&self, node: u16) -> Node {
+        let (state, disk) =
+            (State::new(self.play.round().clone()), self.disks[usize::from(node)].clone());
+        let started = Node::start(&self.play, NodeId(node), state, disk);
+        self.play.blocks.iter().for_each(|block| drop(started.finalize(block).unwrap()));
+        started
     }
 
     pub fn restart(&mut self, node: u16) {
-        self.ledgers[usize::from(node)] = self.start(node);
+        self.nodes[usize::from(node)] = self.start(node);
     }
 
-    pub fn node(&self, node: u16) -> &Ledger {
-        &self.ledgers[usize::from(node)]
+    pub fn node(&self, node: u16) -> &Node {
+        &self.nodes[usize::from(node)]
     }
 
     pub fn ballot(&self, member: u32, attempt: u32) -> Submission {
@@ -84,19 +82,14 @@ impl Net {
     }
 
     pub fn deliver(&self, from: u16, to: u16, gossip: Gossip) {
-        let (ledger, from, arrived_ms) = (self.node(to), NodeId(from), self.now_ms);
-        match gossip {
-            Gossip::Statement(signed) => assert!(ledger.hear_statement(from, signed)),
-            Gossip::Report(report) => ledger.hear_report(from, report, arrived_ms),
-            Gossip::Held(list) => assert!(ledger.hear_held(list)),
-            Gossip::Changes(changes) => assert!(ledger.hear_changes(changes)),
-            Gossip::Consents(consents) => assert!(ledger.hear_consents(&consents)),
-            gossip => {
-                assert!(
-                    ledger.hear_submissions(&[Incoming { from, arrived_ms, gossip }]).is_empty()
-                )
-            }
-        }
+        assert!(self.node(to).hear(NodeId(from), gossip, self.now_ms));
+    }
+
+    /// Has a node take a reading of how it is doing. Its peers all count as present, so it has a quorum exactly if
+    /// it has caught up.
+    pub fn beat(&self, node: u16, has_quorum: bool, shed_ms: Option<u64>, now_ms: u64) {
+        let vitals = Vitals { caught_up: has_quorum, board_rested_ago_ms: None, shed_ms };
+        let _ = self.node(node).handle(Event::Heartbeat(vitals), now_ms);
     }
 
     /// A server relays submissions to one node only.
@@ -115,24 +108,15 @@ impl Net {
     }
 
     fn tick(&self, node: u16, peers: &[u16]) {
-        let (now_ms, key) = (self.now_ms, &Parties::node_key(NodeId(node)));
-        let (ledger, disk) = (self.node(node), &self.disks[usize::from(node)]);
-        let has_quorum = peers.len() >= self.play.round().committee().quorum();
-        ledger.note_reading(Reading { now_ms, has_quorum, shed_ms: None });
-        for Outgoing { to, gossip } in
-            ledger.tick(&Tick { now_ms, read_until_ms: now_ms, caught_up: true, key })
-        {
+        self.beat(node, peers.len() >= self.play.round().committee().quorum(), None, self.now_ms);
+        let effects = self.node(node).handle(Event::Tick { caught_up: true }, self.now_ms);
+        for Outgoing { to, gossip } in effects.send {
             let is_addressed = |&&peer: &&u16| to.map_or(peer != node, |to| to.0 == peer);
             for &peer in peers.iter().filter(is_addressed) {
                 self.deliver(node, peer, gossip.clone());
             }
         }
-        match ledger.next_save(now_ms) {
-            Some(Save::Append(bytes)) => disk.submissions.lock().extend(bytes),
-            Some(Save::Replace(bytes)) => *disk.submissions.lock() = bytes,
-            None => {}
-        }
-        ledger.save_extensions(disk).unwrap();
+        let _ = self.node(node).handle(Event::SaveDue, self.now_ms);
     }
 
     /// The next block, as a liar would make it.
@@ -142,14 +126,12 @@ impl Net {
     }
 
     pub fn proposal(&self, leader: u16) -> Block {
-        let proposal = self.node(leader).propose(&[], self.now_ms);
+        let proposal = self.node(leader).propose(self.now_ms);
         self.block(proposal.time_ms, proposal.entries)
     }
 
     pub fn verdict(&self, voter: u16, block: &Block) -> Verdict {
-        let verdict = self.node(voter).verify(&[], block, self.now_ms);
-        self.node(voter).save_extensions(&self.disks[usize::from(voter)]).unwrap();
-        verdict
+        self.node(voter).vote(block, self.now_ms)
     }
 
     /// How many of `voters` approve it at once.
@@ -158,7 +140,7 @@ impl Net {
     }
 
     pub fn finalize(&mut self, block: Block) {
-        self.ledgers.iter().for_each(|ledger| drop(ledger.finalize(&block).unwrap()));
+        self.nodes.iter().for_each(|node| drop(node.finalize(&block).unwrap()));
         self.play.blocks.push(block);
     }
 
@@ -193,42 +175,5 @@ impl Net {
         }
         assert!(self.is_sealed(), "the board never seals");
         refused
-    }
-}
-
-#[derive(Default)]
-pub struct MemoryDisk {
-    notes: Mutex<BTreeMap<Note, Bytes>>,
-    pub submissions: Mutex<Vec<u8>>,
-}
-
-impl Disk for MemoryDisk {
-    fn holds(&self, _: Blob) -> bool {
-        false
-    }
-
-    fn read(&self, _: Blob) -> Option<Bytes> {
-        None
-    }
-
-    fn write(&self, _: Blob, _: &[u8]) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    fn released(&self, _: Release) -> io::Result<Option<Digest>> {
-        Ok(None)
-    }
-
-    fn note_release(&self, _: Release, _: Digest) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    fn note(&self, note: Note) -> Option<Bytes> {
-        self.notes.lock().get(&note).cloned()
-    }
-
-    fn write_note(&self, note: Note, bytes: &[u8]) -> io::Result<()> {
-        self.notes.lock().insert(note, Bytes::copy_from_slice(bytes));
-        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use parmix_conformance::{Plan, TIMES};
 use parmix_core::{
     drain::{
-        outage::{HOLD_MS, Reading},
+        outage::HOLD_MS,
         reports::{Drained, Report},
     },
     gossip::Gossip,
@@ -26,7 +26,7 @@ fn healthy_until(until_ms: u64) -> Net {
 fn shed(net: &Net, servers: impl IntoIterator<Item = u16>) {
     let now_ms = net.now_ms;
     for server in servers {
-        net.node(server).note_reading(Reading { now_ms, has_quorum: true, shed_ms: Some(now_ms) });
+        net.beat(server, true, Some(now_ms), now_ms);
     }
 }
 
@@ -133,7 +133,7 @@ fn two_signers_wait_for_three_silent_servers_for_a_minute_with_a_quorum_and_no_l
     while net.now_ms < resumed_ms {
         let now_ms = net.now_ms + 50;
         for server in [0, 1] {
-            net.node(server).note_reading(Reading { now_ms, has_quorum: false, shed_ms: None });
+            net.beat(server, false, None, now_ms);
         }
         net.run_until(now_ms, &others);
     }

@@ -2,7 +2,7 @@
 
 use parmix_core::{
     drain::reports::{Drained, Report},
-    gossip::{Gossip, Incoming},
+    gossip::Gossip,
     ledger::{Admission, Retry},
 };
 use parmix_protocol::chain::{NodeId, Verdict};
@@ -110,8 +110,7 @@ fn lists_that_liars_show_to_some_nodes_only_spoil_no_honest_leaders_block() {
         let ballot = net.ballot(member, 0);
         for node in holders {
             let gossip = Gossip::Submissions(ballot.bytes().to_vec());
-            let relayed = Incoming { from: NodeId(6), arrived_ms: C + DELTA, gossip };
-            assert!(net.node(node).hear_submissions(&[relayed]).is_empty());
+            assert!(net.node(node).hear(NodeId(6), gossip, C + DELTA));
             LIARS.into_iter().for_each(|liar| net.deliver(liar, node, net.list(liar, C, &ballot)));
         }
     }

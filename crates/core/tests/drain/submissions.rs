@@ -2,12 +2,13 @@
 
 use parmix_conformance::Parties;
 use parmix_core::{
+    Event,
     drain::{
         holdings::HeldList,
         reports::{Drained, Report},
     },
     gossip::Gossip,
-    ledger::{Admission, Retry, Tick},
+    ledger::{Admission, Retry},
 };
 use parmix_protocol::{
     Submission,
@@ -39,7 +40,8 @@ fn a_ballot_that_comes_after_the_tolerance_gets_no_honest_vote_whatever_liars_si
 fn a_list_in_another_servers_name_is_refused() {
     let net = Net::new(1);
     let (key, digests) = (Parties::node_key(NodeId(6)), vec![net.ballot(0, 0).digest()]);
-    assert!(!net.node(1).hear_held(HeldList::new(net.play.round(), NodeId(0), &key, C, digests)));
+    let list = HeldList::new(net.play.round(), NodeId(0), &key, C, digests);
+    assert!(!net.node(1).hear(NodeId(6), Gossip::Held(list), net.now_ms));
 }
 
 /// Both kinds of last moment: when a leader may still propose a ballot, and when it may only vote for one.
@@ -123,8 +125,9 @@ fn a_full_server_says_busy_and_a_hoard_does_not_crowd_out_what_it_accepted() {
     let members = (0..5 * block_len as u32 + 2).into_par_iter();
     let ballots: Vec<_> = members.map(|member| net.ballot(member, 0)).collect();
     let (hoard, honest) = ballots.split_at(3 * block_len + 1);
+    let pooled = |net: &Net| ballots.iter().filter(|ballot| net.node(0).is_pooled(ballot)).count();
     net.hand(6, 0, hoard);
-    assert_eq!(net.node(0).pooled(), 3 * block_len);
+    assert_eq!(pooled(&net), 3 * block_len);
 
     let admit = |ballot| net.node(0).admit(ballot, C - 1000);
     let (accepted, over) = honest.split_at(2 * block_len);
@@ -141,9 +144,8 @@ fn a_full_server_says_busy_and_a_hoard_does_not_crowd_out_what_it_accepted() {
 
     // It has dropped a submission that it cannot tell from an honest server's, so it cannot say that all is in.
     net.finalize(net.proposal(0));
-    let (now_ms, key) = (C + 2 * DELTA, &Parties::node_key(NodeId(0)));
-    let sent = net.node(0).tick(&Tick { now_ms, read_until_ms: now_ms, caught_up: true, key });
+    let sent = net.node(0).handle(Event::Tick { caught_up: true }, C + 2 * DELTA).send;
     let report = Report { cutoff_ms: C, drained: Drained::Own, wants_extension: false };
-    assert_eq!(net.node(0).pooled(), 0);
+    assert_eq!(pooled(&net), 0);
     assert!(sent.iter().any(|it| matches!(it.gossip, Gossip::Report(sent) if sent == report)));
 }

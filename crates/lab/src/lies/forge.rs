@@ -15,7 +15,7 @@ impl Lie for Forge {
         if progress.ending().is_some() {
             None
         } else if !progress.closed() && honest.time_ms >= cutoff_ms {
-            Some(liar.ledger.propose(&[], cutoff_ms - 1))
+            liar.core.propose(&[], cutoff_ms - 1).save(liar.disk.as_ref()).ok()
         } else if !progress.closed() && honest.time_ms.is_multiple_of(2) {
             Some(Proposal { time_ms: cutoff_ms, entries: Vec::new() })
         } else {

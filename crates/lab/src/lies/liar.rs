@@ -9,11 +9,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_board::{Proposal, Verdict};
 use parmix_core::{
+    Core,
     disk::Disk,
     drain::reports::Report,
     gossip::{Gossip, Outgoing},
     job::{Job, JobError, Outcome, Worker},
-    ledger::Ledger,
+    ledger::LedgerView,
     worker::Honest,
 };
 use parmix_crypto::{Digest, RoundSecret, ServerId, sign::SigningKey};
@@ -31,7 +32,7 @@ pub struct Parts {
     pub me: ServerId,
     pub key: SigningKey,
     pub secret: RoundSecret,
-    pub ledger: Arc<Ledger>,
+    pub core: Arc<Core>,
     pub disk: Arc<dyn Disk>,
 }
 
@@ -72,7 +73,9 @@ pub struct Liar {
     pub(super) me: ServerId,
     pub(super) key: SigningKey,
     pub(super) secret: RoundSecret,
-    pub(super) ledger: Arc<Ledger>,
+    /// The honest node's core, whose answers it changes.
+    pub(super) core: Arc<Core>,
+    pub(super) ledger: LedgerView,
     pub(super) honest: Honest,
     pub(super) disk: Arc<dyn Disk>,
     pub(super) targeted: Mutex<Vec<TargetedStatement>>,
@@ -119,13 +122,14 @@ impl Liar {
         // A job goes to the first lie that wants it. `identity` goes last, so that its valid shuffle
         // hides no false one.
         timed_lies.sort_by_key(|timed_lie| timed_lie.name == Name::Identity);
-        let Parts { me, key, secret, ledger, disk } = parts;
+        let Parts { me, key, secret, core, disk } = parts;
         Self {
-            honest: Honest::new(me, secret.clone(), ledger.clone(), disk.clone()),
+            honest: Honest::new(me, secret.clone(), core.ledger(), disk.clone()),
             me,
             key,
             secret,
-            ledger,
+            ledger: core.ledger(),
+            core,
             disk,
             timed_lies,
             accomplices,

@@ -26,7 +26,11 @@ use parmix_board::{
     lab::{self, Outlet},
 };
 use parmix_core::{
-    disk::Disk, gossip::Gossip, job::Worker, ledger::Ledger, tuning::remix::PATIENCE_MS,
+    Core, Event,
+    disk::Disk,
+    gossip::{Gossip, Outgoing},
+    job::Worker,
+    tuning::remix::PATIENCE_MS,
     worker::Honest,
 };
 use parmix_crypto::{Digest, ServerId, sign::SigningKey};
@@ -84,12 +88,12 @@ pub fn run(args: Args) -> Result<()> {
         };
         let (me, key) = (ServerId(joined.me.0), SigningKey::from_seed(&joined.key_seed));
         let (lies, accomplices) = (args.timed_lies.clone(), args.accomplices.clone());
-        let make = Box::new(move |ledger, disk| {
-            let parts = Parts { me, key: key.clone(), secret: secret.clone(), ledger, disk };
+        let make = Box::new(move |core, disk| {
+            let parts = Parts { me, key: key.clone(), secret: secret.clone(), core, disk };
             Liar::new(parts, lies.clone(), accomplices.iter().copied().map(ServerId).collect())
         });
         let honest = AnyWitnesses { remix_after_ms: args.remix_after_ms };
-        Box::new(LiarWiring { honest, make, liar: OnceLock::new(), board: OnceLock::new() })
+        Box::new(LiarWiring { honest, make, liar: OnceLock::new() })
     };
     Ok(parmix_server::serve_with(&options, wire)?)
 }
@@ -109,13 +113,12 @@ impl Wiring for AnyWitnesses {
     }
 }
 
-type MakeLiar = dyn Fn(Arc<Ledger>, Arc<dyn Disk>) -> Liar;
+type MakeLiar = dyn Fn(Arc<Core>, Arc<dyn Disk>) -> Liar;
 
 struct LiarWiring {
     honest: AnyWitnesses,
     make: Box<MakeLiar>,
     liar: OnceLock<Arc<Liar>>,
-    board: OnceLock<Board>,
 }
 
 /// The parts of a node are wired in the order of these methods.
@@ -128,22 +131,17 @@ impl Wiring for LiarWiring {
         self.honest.remix_after_ms
     }
 
-    fn worker(&self, _: Honest, ledger: Arc<Ledger>, disk: Arc<dyn Disk>) -> Arc<dyn Worker> {
-        self.liar.get_or_init(|| Arc::new((self.make)(ledger, disk))).clone()
+    fn worker(&self, _: Honest, core: Arc<Core>, disk: Arc<dyn Disk>) -> Arc<dyn Worker> {
+        self.liar.get_or_init(|| Arc::new((self.make)(core, disk))).clone()
     }
 
     fn board(&self, config: Config, honest: Arc<dyn App>) -> Result<Board, parmix_board::Error> {
         let voter = Arc::new(Voter { honest, liar: self.liar.wait().clone() });
-        let board = lab::start(config, voter.clone(), voter)?;
-        Ok(self.board.get_or_init(|| board).clone())
+        lab::start(config, voter.clone(), voter)
     }
 
     fn public(&self, router: Router, node: &Arc<Node>) -> Router {
-        tokio::spawn(carry_out_plans(
-            self.liar.wait().clone(),
-            node.clone(),
-            self.board.wait().clone(),
-        ));
+        tokio::spawn(carry_out_plans(self.liar.wait().clone(), node.clone()));
         self.blobs(router, node)
     }
 
@@ -152,19 +150,21 @@ impl Wiring for LiarWiring {
     }
 }
 
-async fn carry_out_plans(liar: Arc<Liar>, node: Arc<Node>, board: Board) {
+async fn carry_out_plans(liar: Arc<Liar>, node: Arc<Node>) {
     let (mut blocks, mut fetching) = (node.ledger().subscribe(), HashSet::new());
     loop {
         let liar = liar.clone();
         let plan = tokio::task::spawn_blocking(move || (liar.gossip(unix_ms()), liar.plan()));
         let Ok((gossip, liar_plan)) = plan.await else { return };
-        gossip.iter().for_each(|outgoing| node.gossip().send(outgoing));
-        liar_plan.post.into_iter().for_each(|signed| node.gossip().post(signed));
+        gossip.iter().for_each(|outgoing| node.driver().send(outgoing));
+        for signed in liar_plan.post {
+            let _ = node.driver().handle(Event::Statement(signed));
+        }
         for statement in liar_plan.targeted {
-            let bytes = Bytes::from(
-                borsh::to_vec(&Gossip::Statement(statement.signed)).unwrap_or_default(),
-            );
-            statement.to.into_iter().for_each(|peer| board.send(Some(peer), bytes.clone()));
+            let gossip = Gossip::Statement(statement.signed);
+            for peer in statement.to {
+                node.driver().send(&Outgoing { to: Some(peer), gossip: gossip.clone() });
+            }
         }
         for held in liar_plan.fetch.into_iter().filter(|held| fetching.insert(held.blob)) {
             let node = node.clone();
@@ -229,7 +229,7 @@ impl Outlet for Voter {
         let told = report
             .and_then(|bytes| borsh::from_slice(bytes).ok())
             .map(|it| self.liar.tell(peer, it));
-        told.and_then(|it| borsh::to_vec(&it).ok()).map_or_else(|| gossip.clone(), Bytes::from)
+        told.map_or_else(|| gossip.clone(), |told| told.to_bytes())
     }
 
     fn shows(&self, peer: NodeId, block: &Arc<Block>) -> Arc<Block> {
@@ -305,7 +305,7 @@ fn false_refusal(
 ) -> Option<Signed<Refusal>> {
     let Answer::Refuse { reason, posts } = answer else { return None };
     if posts {
-        node.gossip().broadcast(Gossip::Submissions(submission.bytes().to_vec()));
+        node.driver().send(&Outgoing::to_all(Gossip::Submissions(submission.bytes().to_vec())));
     }
     Some(liar.sign(Refusal { submission: submission.digest(), reason }))
 }

@@ -63,6 +63,8 @@ pub struct Scenario {
     pub remix_after_ms: u64,
     /// Whether liars name blobs as lost, and consent to every remix.
     pub liars_appeal: bool,
+    /// Whether evidence of a fork reaches other nodes. If not, they are as twins, who ignore it.
+    pub spreads_forks: bool,
     /// The run goes on until this, even if the round has ended.
     pub watched_until_ms: u64,
 }
@@ -258,6 +260,7 @@ impl Scenario {
             demand: Demand::Receipts,
             remix_after_ms: PATIENCE_MS,
             liars_appeal: false,
+            spreads_forks: false,
             watched_until_ms: 0,
         }
     }

@@ -1,11 +1,10 @@
-//! The board's [`App`]: it hands the board's calls to the ledger, and its gossip to the inboxes.
+//! The board's [`App`]: it hands the board's calls to the core, and its gossip to the inboxes.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parmix_board::{App, Proposal, Verdict, Work};
-use parmix_core::job::JobError;
-use parmix_core::{fork, ledger::Ledger};
+use parmix_core::{Core, Event, Unsaved, job::JobError};
 use parmix_crypto::Digest;
 use parmix_protocol::{
     BadBlock, Entry,
@@ -15,12 +14,15 @@ use tokio::sync::mpsc;
 
 use crate::{
     Error,
+    clock::RoundClock,
     disk::Files,
-    node::{Events, Inboxes},
+    node::{Events, Inboxes, WatchedLedger},
 };
 
 pub(super) struct BoardApp {
-    pub(super) ledger: Arc<Ledger>,
+    pub(super) core: Arc<Core>,
+    pub(super) ledger: Arc<WatchedLedger>,
+    pub(super) clock: RoundClock,
     pub(super) files: Arc<Files>,
     pub(super) events: Arc<Events>,
     pub(super) inboxes: Inboxes,
@@ -28,11 +30,10 @@ pub(super) struct BoardApp {
 }
 
 impl BoardApp {
-    /// Saves the extensions and any vote for the seal, before that vote is sent. If the write fails, this stops
-    /// the node and returns false.
-    fn saved(&self) -> bool {
-        let saved = self.ledger.save_extensions(self.files.as_ref());
-        saved.map_err(|error| self.fatal.send(JobError::Disk(error).into())).is_ok()
+    /// If the write fails, this stops the node and returns `None`.
+    fn save<T>(&self, unsaved: Unsaved<T>) -> Option<T> {
+        let saved = unsaved.save(self.files.as_ref());
+        saved.map_err(|error| self.fatal.send(JobError::Disk(error).into())).ok()
     }
 }
 
@@ -42,27 +43,26 @@ impl App for BoardApp {
     }
 
     fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
-        self.ledger.work(pending, now_ms)
+        self.core.work(pending, now_ms)
     }
 
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
-        let proposal = self.ledger.propose(pending, now_ms);
-        if self.saved() { proposal } else { Proposal::default() }
+        self.save(self.core.propose(pending, now_ms)).unwrap_or_default()
     }
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
-        self.ledger.pooled_submissions(digests)
+        self.ledger.pooled(digests)
     }
 
     fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
-        let verdict = self.ledger.verify(pending, block, now_ms);
-        if self.saved() { verdict } else { Verdict::Reject }
+        self.save(self.core.vote(pending, block, now_ms)).unwrap_or(Verdict::Reject)
     }
 
     fn finalize(&self, block: Arc<Block>) {
         let before = self.ledger.snapshot().progress;
-        match self.ledger.finalize(&block) {
+        match self.core.finalize(&block, self.clock.now()) {
             Ok(entries) => {
+                self.ledger.announce_block();
                 for entry in &entries {
                     if let Entry::Statement(signed) = entry {
                         self.events.saw(signed);
@@ -76,10 +76,8 @@ impl App for BoardApp {
     }
 
     fn forked(&self, fork: Fork) {
-        if let Err(error) = fork::keep(self.files.as_ref(), self.ledger.round().committee(), &fork)
-        {
-            drop(self.fatal.send(JobError::Disk(error).into()));
-        }
+        // The evidence goes out with the next heartbeat, so there is nothing to carry out.
+        self.save(self.core.handle(Event::Fork(fork.into()), self.clock.now()));
     }
 
     fn is_sealed(&self) -> bool {

@@ -3,15 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use parmix_board::{Config, Port, Timeouts};
-use parmix_core::{
-    gossip::Gossip,
-    job::{JobError, Worker},
-    ledger::Ledger,
-    mixer::{Losses, Mixer, Plan, owed},
-    worker::Honest,
-};
-use parmix_crypto::{ServerId, sign::SigningKey};
-use parmix_protocol::{Roll, Signed, State, federation::round_name};
+use parmix_core::{Core, Setup, job::JobError, worker::Honest};
+use parmix_crypto::sign::SigningKey;
+use parmix_protocol::{Consent, Roll, Signed, State, federation::round_name};
 use parmix_store::{Alarm, DiskInputs};
 use tokio::{
     sync::mpsc,
@@ -21,21 +15,18 @@ use tokio::{
 use super::{board_app::BoardApp, wiring::Wiring};
 use crate::{
     Error,
-    clock::Clock,
+    clock::{Clock, RoundClock},
     disk::Files,
     folder::{Joined, KEPT_AFTER_CUTOFF_MS, RoundFolder},
     http::{self, Served, Site},
     memory::Budget,
-    node::{
-        Events, Gossiper, Inboxes, Meters, Mirror, Mixing, Monitor, Node, Results, keep_saving,
-    },
+    node::{Driver, Events, Inboxes, Meters, Mirror, Mixing, Node, Results, WatchedLedger},
     peers::SharedPeers,
     threads::Threads,
     transfer::{self, Arriving, Fetcher},
 };
 
 const CALM_BEFORE_RETIRING_S: u32 = 3;
-const ALONE_MS: u64 = 60_000;
 
 type Wire = dyn Fn(&Joined) -> Box<dyn Wiring> + Send + Sync;
 
@@ -71,33 +62,43 @@ impl RunningRound {
     ) -> Result<Self, Error> {
         let Joined { round, me, key_seed, round_secret, settings } = joined;
         let addresses = settings.addresses(&round);
-        let server = round.as_server(me);
+        let (server, key) = (round.as_server(me), SigningKey::from_seed(&key_seed));
         let files =
             Files::open(&folder.data_dir(), &folder.journal_dir()).map_err(JobError::Disk)?;
         let (budget, scratch) = (resources.budget, folder.inputs_dir());
         let inputs = DiskInputs::create(&scratch, &round, budget.indexes(), alarm.clone())?;
-        let ledger = Ledger::with_state(State::with_store(round.clone(), inputs), roll, me);
-        let (files, ledger) = (Arc::new(files.with_cache(budget.blobs())), Arc::new(ledger));
+        let files = Arc::new(files.with_cache(budget.blobs()));
+        let setup = Setup {
+            state: State::with_store(round.clone(), inputs),
+            roll,
+            me,
+            key: key.clone(),
+            has_worker: server.is_some() && round_secret.is_some(),
+            remix_after_ms: wiring.remix_after_ms(),
+        };
+        let core = Arc::new(Core::start(setup, files.clone()).map_err(JobError::Disk)?);
+        let ledger = Arc::new(WatchedLedger::new(core.ledger()));
         let worker = server.zip(round_secret).map(|(me, secret)| {
-            let honest = Honest::new(me, secret, ledger.clone(), files.clone());
-            (me, wiring.worker(honest, ledger.clone(), files.clone()))
+            let honest = Honest::new(me, secret, core.ledger(), files.clone());
+            wiring.worker(honest, core.clone(), files.clone())
         });
-        let clock = &resources.clock;
-        let saving = keep_saving(&folder.data_dir(), files.clone(), ledger.clone(), clock.clone())
-            .map_err(JobError::Disk)?;
-        ledger.hear_consents(folder.kept_consent()?.as_slice());
+        let clock = RoundClock::start(resources.clock.clone());
+        if let Some(consent) = folder.kept_consent()? {
+            take_consent(&core, consent);
+        }
         let events = Arc::new(Events::new(round.id(), resources.print_events));
-        let (inboxes, unread) = Inboxes::new(&round, clock.clone());
+        let (inboxes, unread) = Inboxes::new(core.clone(), files.clone(), clock.clone());
         let gossip_received = inboxes.received.clone();
         let (fatal, failures) = mpsc::unbounded_channel();
         let board_app = BoardApp {
+            core: core.clone(),
+            clock: clock.clone(),
             ledger: ledger.clone(),
             files: files.clone(),
             events: events.clone(),
             inboxes,
             fatal,
         };
-        let [key, gossip_key] = [(); 2].map(|()| SigningKey::from_seed(&key_seed));
         let config = Config {
             committee: round.committee().clone(),
             tolerate: round.manifest().tolerate.into(),
@@ -113,9 +114,7 @@ impl RunningRound {
         };
         let board = wiring.board(config, Arc::new(board_app))?;
 
-        let gossip =
-            Arc::new(Gossiper::new(ledger.clone(), board.clone(), clock.clone(), events.clone()));
-        let peers = Arc::new(SharedPeers::new(round.clone(), me, resources.clock.clone()));
+        let peers = Arc::new(SharedPeers::new(core.clone(), clock.clone()));
         let name = round_name(round.manifest().nonce);
         let addresses = addresses.into_iter().map(|peer| format!("{}/rounds/{name}", peer.blobs));
         let arriving = Arriving::new(budget.downloads(), scratch.clone());
@@ -142,49 +141,55 @@ impl RunningRound {
                 (scratch, budget),
             ),
         });
+        let driver = Arc::new(Driver {
+            core: core.clone(),
+            ledger: ledger.clone(),
+            board: board.clone(),
+            files: files.clone(),
+            fetcher: fetcher.clone(),
+            clock,
+            events: events.clone(),
+            turned_away: Default::default(),
+            tick_soon: Default::default(),
+        });
         let node = Arc::new(Node {
             me,
             key,
             has_worker: worker.is_some(),
             folder: folder.clone(),
-            clock: clock.clone(),
+            clock: resources.clock.clone(),
             budget,
+            core,
             ledger,
             board,
             files,
             fetcher,
-            gossip,
+            turned_away: driver.turned_away.clone(),
+            driver,
             peers,
-            monitor: Monitor::new(&round, me),
-            notices: Default::default(),
-            turned_away: Default::default(),
             results,
-            missing_blobs: Default::default(),
         });
 
         let mut tasks = JoinSet::new();
-        let hearer = node.clone();
-        let hear = move |from, gossip| hearer.clone().hear(from, gossip);
-        node.gossip.start(gossip_key, unread, hear, &mut tasks);
-        tasks.spawn(saving);
+        node.driver.start(unread, &mut tasks);
         tasks.spawn(watch_stores(alarm));
         tasks.spawn(watch_consent(folder.clone(), node.clone()));
         tasks.spawn(retire_in_time(folder.clone(), node.clone()));
         tasks.spawn(retry_unreadable(node.clone()));
-        tasks.spawn(node.clone().beat());
-        tasks.spawn(node.clone().watch_board());
+        tasks.spawn(node.clone().log_trouble());
         tasks.spawn(node.fetcher.clone().run());
         tasks.spawn(node.results.clone().run(settings.mirror, settings.verify));
-        if let Some((me, worker)) = worker {
-            start_mixing(
-                &node,
-                me,
+        if let Some(worker) = worker {
+            let mixing = Arc::new(Mixing {
+                driver: node.driver.clone(),
+                ledger: node.ledger.clone(),
                 worker,
-                threads.clone(),
+                fetcher: node.fetcher.clone(),
+                threads: threads.clone(),
                 events,
-                wiring.remix_after_ms(),
-                &mut tasks,
-            );
+            });
+            tasks.spawn(mixing.clone().prepare());
+            tasks.spawn(mixing.run());
         }
         tracing::info!(node = %me, "running");
         Ok(Self { node, folder: folder.clone(), tasks, failures })
@@ -195,7 +200,7 @@ impl RunningRound {
         let (node, round) = (&self.node, self.node.round().clone());
         let public = wiring.public(http::router(node, self.folder.clone(), site), node);
         let blobs =
-            transfer::router(round.clone(), node.me, node.files.clone(), node.fetcher.arriving());
+            transfer::router(node.core.clone(), node.files.clone(), node.fetcher.arriving());
         Served { round, node: node.clone(), public, blobs: wiring.blobs(blobs, node) }
     }
 
@@ -232,7 +237,8 @@ async fn retire_in_time(folder: RoundFolder, node: Arc<Node>) -> Result<(), Erro
     let mut calm_s = 0;
     while calm_s < CALM_BEFORE_RETIRING_S || node.clock.now_ms() < due_ms {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        calm_s = if may_retire(&node) { calm_s + 1 } else { 0 };
+        let is_calm = node.results.published.get().is_some() && node.health().may_retire;
+        calm_s = if is_calm { calm_s + 1 } else { 0 };
         let end_height = node.ledger.snapshot().progress.end_height();
         if let Some(height) = end_height.filter(|_| end_height != noted_height) {
             // The node's own clock dates a publication, since a block's time is only its leader's word. If that
@@ -269,19 +275,6 @@ async fn retry_unreadable(node: Arc<Node>) -> Result<(), Error> {
     }
 }
 
-/// Whether the round has a result, and no remix is under way or in sight.
-fn may_retire(node: &Node) -> bool {
-    let progress = node.ledger.snapshot().progress;
-    let owes = node.server().is_some_and(|me| !owed(&progress, me, node.files.as_ref()).is_empty());
-    let lacks_blobs = owes || !node.missing_blobs.borrow().is_empty();
-    // A node whose peers are gone never catches up, and must retire all the same.
-    let knows_the_board = node.caught_up() || node.peers.now_ms() > ALONE_MS;
-    node.results.published.get().is_some()
-        && progress.ending().is_some()
-        && knows_the_board
-        && !lacks_blobs
-}
-
 /// Picks up a consent that `parmix extend` left in the folder while it could not reach this node.
 async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error> {
     while !node.ledger.snapshot().progress.closed() {
@@ -289,46 +282,14 @@ async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error
         let folder = folder.clone();
         // A read that fails is tried again, and is no reason to stop the node.
         if let Ok(Some(consent)) = spawn_blocking(move || folder.kept_consent()).await? {
-            node.ledger.hear_consents(&[consent]);
+            take_consent(&node.core, consent);
         }
     }
     Ok(())
 }
 
-fn start_mixing(
-    node: &Arc<Node>,
-    me: ServerId,
-    worker: Arc<dyn Worker>,
-    threads: Arc<Threads>,
-    events: Arc<Events>,
-    remix_after_ms: u64,
-    tasks: &mut JoinSet<Result<(), Error>>,
-) {
-    let mixing = Arc::new(Mixing {
-        ledger: node.ledger.clone(),
-        worker,
-        peers: node.peers.clone(),
-        fetcher: node.fetcher.clone(),
-        threads,
-        events,
-    });
-    tasks.spawn(mixing.clone().prepare());
-    let losses = Losses::new(me, node.key.clone(), remix_after_ms);
-    let (mixer, node) = (Mixer::new(me, node.files.clone(), losses), node.clone());
-    tasks.spawn(async move {
-        let send = |plan: &mut Plan| {
-            for statement in plan.post.drain(..) {
-                node.gossip.post(Signed::new(node.round().id(), me, &node.key, statement));
-            }
-            for early in plan.early_outputs.drain(..) {
-                node.gossip.broadcast(Gossip::EarlyOutput(early));
-            }
-            if let Some(appeal) = plan.appeal.take() {
-                node.gossip.broadcast(Gossip::Appeal(appeal));
-            }
-            node.missing_blobs
-                .send_replace(plan.missing.iter().map(|held| held.blob.digest).collect());
-        };
-        mixing.run(mixer, || node.contact(), send).await
-    });
+/// Nobody waits for the answer, so it need not be saved before the next tick.
+fn take_consent(core: &Core, consent: Signed<Consent>) {
+    let cutoff_ms = consent.body.cutoff_ms;
+    drop(core.extend(&[consent], cutoff_ms));
 }

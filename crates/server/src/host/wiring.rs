@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use parmix_board::{App, Board, Config};
-use parmix_core::{
-    disk::Disk, job::Worker, ledger::Ledger, tuning::remix::PATIENCE_MS, worker::Honest,
-};
+use parmix_core::{Core, disk::Disk, job::Worker, tuning::remix::PATIENCE_MS, worker::Honest};
 use parmix_protocol::{Round, manifest::ManifestError};
 
 use crate::node::Node;
@@ -20,7 +18,7 @@ pub trait Wiring {
     }
 
     /// The worker that does the mixer's jobs.
-    fn worker(&self, honest: Honest, ledger: Arc<Ledger>, disk: Arc<dyn Disk>) -> Arc<dyn Worker> {
+    fn worker(&self, honest: Honest, core: Arc<Core>, disk: Arc<dyn Disk>) -> Arc<dyn Worker> {
         Arc::new(honest)
     }
 

@@ -33,8 +33,6 @@ pub(super) const MOST_WAITING: usize = 1 << 15;
 const CHECKED_AT_ONCE: usize = 2;
 /// Addresses are hashed to this many queues, which take turns (McKenney's stochastic fairness queueing).
 const QUEUES: usize = 64;
-/// The most submissions that are checked together. A forgery makes the server check each of them again alone.
-const PART_LEN: usize = 40;
 
 /// Whose bundle is checked next, in any round.
 pub(super) struct Turns {
@@ -137,29 +135,22 @@ fn unavailable(Unavailable(why): Unavailable) -> (StatusCode, Vec<u8>) {
 
 /// Checks the submissions together, pools them, and returns what became of each.
 async fn admit_all(api: &Api, submissions: &[&Submission], arrived_ms: u64) -> Vec<Admission> {
-    let ledger = &api.node.ledger;
-    let mut admissions = vec![None; submissions.len()];
-    let mut unchecked = Vec::from_iter(submissions.iter().zip(&mut admissions));
-    unchecked.retain(|(submission, _)| ledger.needs_check(submission));
-    let part_len = unchecked.len().div_ceil(unchecked.len().div_ceil(PART_LEN).max(1)).max(1);
-    for part in unchecked.chunks_mut(part_len) {
-        let checked = ledger.check_together(part.iter().map(|(it, _)| (**it).clone()).collect());
-        for (number, (submission, admission)) in part.iter_mut().enumerate() {
-            **admission = Some(match checked.as_ref().and_then(|all| all.get(number)) {
-                Some(authentic) => ledger.admit_checked(authentic, arrived_ms),
-                None => {
-                    yield_now().await;
-                    ledger.admit(submission, arrived_ms)
-                }
-            });
-        }
+    let core = &api.node.core;
+    let mut all = Vec::with_capacity(submissions.len());
+    for (&submission, admission) in
+        submissions.iter().zip(core.admit_together(submissions, arrived_ms))
+    {
+        all.push(match admission {
+            Some(admission) => admission,
+            // Checking a forgery's neighbours one by one takes long, so other requests get their turn.
+            None => {
+                yield_now().await;
+                core.admit(submission, arrived_ms)
+            }
+        });
     }
-    let admit = |(submission, admission): (&&Submission, Option<Admission>)| {
-        admission.unwrap_or_else(|| ledger.admit(submission, arrived_ms))
-    };
-    let all = Vec::from_iter(submissions.iter().zip(admissions).map(admit));
     if all.contains(&Admission::Accepted) {
-        api.node.gossip.wake();
+        api.node.driver.wake();
     }
     all
 }

@@ -58,12 +58,12 @@ pub(super) async fn change(
 
 async fn decide(api: &Api, origin: Origin, change: &SignedChange) -> Result<Decision, Unavailable> {
     let (node, mut blocks) = (&api.node, api.node.ledger.subscribe());
-    let admission = node.ledger.admit_change(change, node.clock.now_ms());
+    let admission = node.core.admit(change, node.clock.now_ms());
     api.settle(origin, admission);
     match admission {
         Admission::Decided(decision) => return Ok(decision),
         Admission::Retry(retry) => return Err(retry.into()),
-        Admission::Accepted | Admission::Wait => node.gossip.wake(),
+        Admission::Accepted | Admission::Wait => node.driver.wake(),
     }
     let decided = async {
         loop {

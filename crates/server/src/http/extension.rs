@@ -6,6 +6,7 @@ use axum::{
     http::StatusCode,
 };
 use parmix_api::{Consents, Extending};
+use parmix_core::ExtensionStatus;
 
 use super::Shared;
 
@@ -25,15 +26,11 @@ pub(super) async fn extend(
     Json(Consents { consents }): Json<Consents>,
 ) -> Result<Json<Extending>, StatusCode> {
     let node = api.node.clone();
-    if !node.ledger.hear_consents(&consents) {
-        return Err(StatusCode::BAD_REQUEST);
-    }
-    node.gossip.wake();
+    let unsaved = node.core.extend(&consents, cutoff_ms).ok_or(StatusCode::BAD_REQUEST)?;
+    node.driver.wake();
     let answer = move || {
-        let (state, mut consents) =
-            (node.ledger.extension_state(cutoff_ms), node.ledger.consents());
+        let ExtensionStatus { state, mut consents } = unsaved.save(node.files.as_ref()).ok()?;
         consents.retain(|consent| consent.body.cutoff_ms == cutoff_ms);
-        node.ledger.save_extensions(node.files.as_ref()).ok()?;
         Some(Json(Extending { state, consents }))
     };
     let answer = tokio::task::spawn_blocking(answer).await.ok().flatten();

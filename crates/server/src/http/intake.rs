@@ -95,10 +95,10 @@ async fn admit(
     origin: Origin,
     submission: &Submission,
 ) -> Result<Decision, Unavailable> {
-    let admission = api.node.ledger.admit(submission, api.node.clock.now_ms());
+    let admission = api.node.core.admit(submission, api.node.clock.now_ms());
     api.settle(origin, admission);
     if admission == Admission::Accepted {
-        api.node.gossip.wake();
+        api.node.driver.wake();
     }
     // A request that waits cannot be evicted, so only so many may. The submission stays pooled either way.
     let waits = matches!(admission, Admission::Accepted | Admission::Wait);

@@ -39,7 +39,10 @@ use certified::Certifier;
 use openapi::Binary;
 pub use pages::static_page;
 use parmix_api::{Problem, Status};
-use parmix_core::ledger::{Admission, Decision};
+use parmix_core::{
+    Event,
+    ledger::{Admission, Decision},
+};
 use parmix_protocol::{Entry, GiveUp, Signed, Statement};
 pub(crate) use site::{Served, Site};
 use tokio::{runtime::Handle, sync::OnceCell};
@@ -294,8 +297,7 @@ async fn statement(State(api): Shared, body: Bytes) -> StatusCode {
             if matches!(signed.body, Statement::Abort(_))
                 && signed.check(api.node.round()).is_ok() =>
         {
-            api.node.gossip.post(signed);
-            StatusCode::ACCEPTED
+            accepted_if_valid(&api, Event::Statement(signed))
         }
         _ => StatusCode::BAD_REQUEST,
     }
@@ -310,9 +312,12 @@ async fn statement(State(api): Shared, body: Bytes) -> StatusCode {
     ),
 )]
 async fn give_up(State(api): Shared, Json(notice): Json<Signed<GiveUp>>) -> StatusCode {
-    if api.node.notices.keep(api.node.round(), notice) {
-        StatusCode::ACCEPTED
-    } else {
-        StatusCode::BAD_REQUEST
+    accepted_if_valid(&api, Event::GiveUp(notice))
+}
+
+fn accepted_if_valid(api: &Api, event: Event) -> StatusCode {
+    match api.node.driver.handle(event) {
+        Ok(true) => StatusCode::ACCEPTED,
+        Ok(false) | Err(_) => StatusCode::BAD_REQUEST,
     }
 }

@@ -5,7 +5,7 @@ use std::{io, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use parmix_api::Mirror as Status;
 use parmix_board::Board;
-use parmix_core::{disk::Disk, job::JobError, ledger::Ledger};
+use parmix_core::{disk::Disk, job::JobError};
 use parmix_protocol::{Held, Progress, State, Track, store::StoreError};
 use parmix_record::{
     Check, Checked, Error as RecordError, Replay, Size, Verifier, run_as_blobs_arrive,
@@ -18,6 +18,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use super::ledger::WatchedLedger;
 use crate::{
     Error, disk::Files, memory::Budget, peers::SharedPeers, threads::Threads, transfer::Fetcher,
 };
@@ -32,7 +33,7 @@ const LEAST_STALL: Duration = Duration::from_secs(20);
 const RETRY_AFTER_STORE_FAILED: Duration = Duration::from_secs(30);
 
 pub(crate) struct Mirror {
-    ledger: Arc<Ledger>,
+    ledger: Arc<WatchedLedger>,
     board: Board,
     files: Arc<Files>,
     fetcher: Arc<Fetcher>,
@@ -59,7 +60,7 @@ impl From<StoreError> for Stop {
 
 impl Mirror {
     pub fn new(
-        ledger: Arc<Ledger>,
+        ledger: Arc<WatchedLedger>,
         board: Board,
         files: Arc<Files>,
         fetcher: Arc<Fetcher>,

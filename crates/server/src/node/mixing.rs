@@ -1,21 +1,18 @@
-//! Carries out the [`Mixer`]'s plans with real threads, sockets and time.
+//! Carries out the core's plans for the mix with real threads, sockets and time.
 
 use std::{sync::Arc, time::Duration};
 
 use parmix_api::Happened;
 use parmix_core::{
     job::{Job, JobError, Outcome, Worker},
-    ledger::Ledger,
-    mixer::{Mixer, Plan},
-    peers::Contact,
     scheduler::{Duty, Queue},
 };
 use parmix_crypto::shuffle;
 use parmix_protocol::{Progress, Stage};
 use tokio::task::JoinSet;
 
-use super::events::Events;
-use crate::{Error, peers::SharedPeers, threads::Threads, transfer::Fetcher};
+use super::{driver::Driver, events::Events, ledger::WatchedLedger};
+use crate::{Error, threads::Threads, transfer::Fetcher};
 
 /// The mixer is polled at least this often, so that its timeouts run and it hears of new offers.
 const TICK: Duration = Duration::from_millis(50);
@@ -24,28 +21,25 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 
 /// All that a server's part in the mix uses.
 pub(crate) struct Mixing {
-    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) driver: Arc<Driver>,
+    pub(crate) ledger: Arc<WatchedLedger>,
     pub(crate) worker: Arc<dyn Worker>,
-    pub(crate) peers: Arc<SharedPeers>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) events: Arc<Events>,
 }
 
 impl Mixing {
-    /// Runs until the disk fails. `send` takes what a plan has for other nodes.
-    pub(crate) async fn run(
-        self: Arc<Self>,
-        mut mixer: Mixer,
-        contact: impl Fn() -> Contact,
-        send: impl Fn(&mut Plan),
-    ) -> Result<(), Error> {
+    /// Runs until the disk fails.
+    pub(crate) async fn run(self: Arc<Self>) -> Result<(), Error> {
         let (mut blocks, mut jobs) = (self.ledger.subscribe(), JoinSet::new());
+        let Driver { core, clock, .. } = self.driver.as_ref();
         loop {
-            let progress = blocks.borrow_and_update().progress.clone();
-            mixer.expect(self.ledger.expected_mix());
-            let mut plan = mixer.poll(&progress, &contact(), self.peers.now_ms());
-            send(&mut plan);
+            blocks.mark_unchanged();
+            let (caught_up, now) = (self.driver.caught_up(), clock.now());
+            let plan = core.plan(&core.contact(caught_up, now), now);
+            let progress = plan.progress;
+            self.driver.carry_out(plan.effects);
             for (job, queue) in plan.start {
                 let (mixing, progress) = (self.clone(), progress.clone());
                 jobs.spawn_blocking(move || (mixing.do_job(&job, queue, &progress), job));
@@ -55,7 +49,7 @@ impl Mixing {
             tokio::select! {
                 Some(finished) = jobs.join_next() => {
                     let (outcome, job) = finished?;
-                    mixer.finished(job, outcome)?;
+                    core.finished(job, outcome)?;
                 }
                 () = self.fetcher.stored() => {}
                 _ = blocks.changed() => {}

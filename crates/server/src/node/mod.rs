@@ -1,44 +1,38 @@
 //! A node's part in one round: the core, driven by the board, the disk and the clock.
 
+mod driver;
 mod events;
-mod gossip;
-mod heartbeat;
 mod inbox;
+mod ledger;
 mod meters;
 mod mirror;
 mod mixing;
-mod monitor;
-mod notices;
 mod results;
-mod saving;
 mod status;
 mod turned_away;
 
 use std::{io, sync::Arc};
 
+pub use driver::Driver;
 pub(crate) use events::Events;
-pub use gossip::Gossiper;
 pub(crate) use inbox::Inboxes;
+pub use ledger::WatchedLedger;
 pub(crate) use meters::Meters;
 pub(crate) use mirror::Mirror;
 pub(crate) use mixing::Mixing;
-pub(crate) use monitor::Monitor;
-use notices::Notices;
-use parmix_board::{Board, Mode};
-use parmix_core::{ledger::Ledger, peers::Contact};
-use parmix_crypto::{Digest, ServerId, sign::SigningKey};
+use parmix_board::Board;
+use parmix_core::{Core, Health};
+use parmix_crypto::{ServerId, sign::SigningKey};
 use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId};
 pub(crate) use results::{Published, Results};
-pub(crate) use saving::keep_saving;
-use tokio::sync::watch;
 use turned_away::Spells;
 
 use crate::{
-    Error, clock::Clock, disk::Files, folder::RoundFolder, memory::Budget, peers::SharedPeers,
+    clock::Clock, disk::Files, folder::RoundFolder, memory::Budget, peers::SharedPeers,
     transfer::Fetcher,
 };
 
-/// The parts of a running round, for the request handlers and for the node's status. Gossip, mixing and the
+/// The parts of a running round, for the request handlers and for the node's status. The driver, mixing and the
 /// results each run on their own, and hold only the parts that they need.
 pub struct Node {
     pub(crate) me: NodeId,
@@ -47,18 +41,15 @@ pub struct Node {
     pub(crate) folder: RoundFolder,
     pub(crate) clock: Arc<Clock>,
     pub(crate) budget: Budget,
-    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) core: Arc<Core>,
+    pub(crate) ledger: Arc<WatchedLedger>,
     pub(crate) board: Board,
     pub(crate) files: Arc<Files>,
     pub(crate) fetcher: Arc<Fetcher>,
-    pub(crate) gossip: Arc<Gossiper>,
+    pub(crate) driver: Arc<Driver>,
     pub(crate) peers: Arc<SharedPeers>,
-    pub(crate) monitor: Monitor,
-    pub(crate) notices: Notices,
-    pub(crate) turned_away: Spells,
+    pub(crate) turned_away: Arc<Spells>,
     pub(crate) results: Arc<Results>,
-    /// The blobs that some server has named as lost, and that this one lacks.
-    pub(crate) missing_blobs: watch::Sender<Vec<Digest>>,
 }
 
 impl Node {
@@ -68,13 +59,13 @@ impl Node {
     }
 
     /// Its copy of the state machine.
-    pub fn ledger(&self) -> &Arc<Ledger> {
+    pub fn ledger(&self) -> &WatchedLedger {
         &self.ledger
     }
 
-    /// Its gossip.
-    pub fn gossip(&self) -> &Gossiper {
-        &self.gossip
+    /// What carries events to its core.
+    pub fn driver(&self) -> &Driver {
+        &self.driver
     }
 
     /// Its number as a server, unless it is a witness.
@@ -89,7 +80,7 @@ impl Node {
 
     /// Whether it has caught up with the board, and so votes.
     pub fn caught_up(&self) -> bool {
-        self.board.health().mode == Mode::Voting
+        self.driver.caught_up()
     }
 
     /// Whether it may answer the public. A node that has seen the round end has missed nothing, so
@@ -98,24 +89,8 @@ impl Node {
         self.caught_up() || self.results.published.get().is_some()
     }
 
-    /// When, by its own clock, it was last too busy for someone who may have been a member.
-    pub fn last_shed_ms(&self) -> Option<u64> {
-        self.turned_away.last_ms()
-    }
-
-    pub(crate) async fn watch_board(self: Arc<Self>) -> Result<(), Error> {
-        let mut blocks = self.ledger.subscribe();
-        while blocks.changed().await.is_ok() {
-            let inputs = blocks.borrow_and_update().progress.inputs();
-            self.peers.with(|peers, now_ms| peers.presence.block(inputs, now_ms));
-        }
-        Ok(())
-    }
-
-    pub(crate) fn contact(&self) -> Contact {
-        let caught_up = self.caught_up();
-        let contact = self.peers.with(|peers, now_ms| peers.contact(caught_up, now_ms));
-        Contact { clock_ms: self.clock.now_ms(), ..contact }
+    pub(crate) fn health(&self) -> Health {
+        self.core.health(self.caught_up(), self.driver.clock.now())
     }
 
     /// Returns once the blob is on this node's disk, however long that takes.

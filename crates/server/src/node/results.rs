@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use parmix_api::{Happened, Records, Usage};
-use parmix_core::{disk::Disk, job::JobError, ledger::Ledger};
+use parmix_core::{disk::Disk, job::JobError};
 use parmix_crypto::Digest;
 use parmix_protocol::{
     Held, Mix, Progress, Task,
@@ -18,7 +18,7 @@ use parmix_protocol::{
 };
 use tokio::{sync::Notify, task::spawn_blocking};
 
-use super::{events::Events, meters::Meters, mirror::Mirror};
+use super::{events::Events, ledger::WatchedLedger, meters::Meters, mirror::Mirror};
 use crate::{Error, disk::Files, threads::Threads, transfer::Fetcher};
 
 const FETCHES_AT_ONCE: usize = 6;
@@ -59,7 +59,7 @@ impl Latest {
 
 /// A node's results, as they become known, and what it takes to work them out.
 pub(crate) struct Results {
-    pub ledger: Arc<Ledger>,
+    pub ledger: Arc<WatchedLedger>,
     pub files: Arc<Files>,
     pub fetcher: Arc<Fetcher>,
     pub threads: Arc<Threads>,

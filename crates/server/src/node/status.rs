@@ -1,9 +1,11 @@
 //! A node's status: how far the round has come, and what holds it up.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parmix_api::{BatchStatus, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting};
-use parmix_core::{fork, mixer::owed, peers::Contact, scheduler::first_choice};
+use parmix_core::{
+    Health, peers::Contact, scheduler::first_choice, tuning::presence::HEARTBEAT_MS,
+};
 use parmix_crypto::{BatchId, ServerId, Step};
 use parmix_protocol::{
     Mix, Progress, Round, Stage, Task,
@@ -12,6 +14,7 @@ use parmix_protocol::{
 };
 
 use super::Node;
+use crate::Error;
 
 const STRANDED: &str = "they have lost their journals, and too few nodes remember the board for them to \
                         vote safely. Waiting will not help: start them from the disks that they last ran \
@@ -32,18 +35,16 @@ impl Node {
     pub fn status(&self) -> Status {
         let snapshot = self.ledger.snapshot();
         let progress = snapshot.progress.as_ref();
-        let missing = self.missing();
+        let health = self.health();
+        let missing = self.missing(&health);
         let batches = progress
             .mix()
             .map(|mix| mix.batch_ids().map(|batch| batch_status(progress, mix, batch)).collect());
-        let (stalled, clock_error_ms) = (self.stalled(), self.clock_error_ms());
-        let (lost_blobs, lost_secret) = (self.lost_blobs(progress), self.lost_secret());
-        let is_whole = lost_blobs.is_none() && !lost_secret;
-        let is_current = self.may_answer() && stalled.is_none() && !self.has_just_woken();
+        let lost_secret = self.lost_secret();
         Status {
             round: self.round().id(),
             node: self.me,
-            ready: is_current && is_whole && clock_error_ms.is_none(),
+            ready: self.may_answer() && health.is_ready() && !lost_secret,
             caught_up: self.may_answer(),
             now_ms: self.clock.now_ms(),
             height: snapshot.height,
@@ -56,19 +57,19 @@ impl Node {
                 progress.credentials().changes().as_ref(),
             ),
             waiting: waiting(progress, &missing),
-            stalled,
-            clock_error_ms,
+            stalled: self.stalled(&health),
+            clock_error_ms: health.clock_error_ms,
             turned_away: self.turned_away.all(),
-            lost_blobs,
+            lost_blobs: self.lost_blobs(&health),
             lost_secret,
             absent: missing.absent,
             batches: batches.unwrap_or_default(),
             blamed: Blame::all(progress.blamed()),
             abort_requests: progress.abort_requests().keys().copied().collect(),
-            gave_up: self.notices.all(),
-            forked_at: fork::evidence(self.files.as_ref()).map(|fork| fork.height()),
+            gave_up: health.gave_up,
+            forked_at: health.forked_at,
             end_height: progress.ended().and_then(Progress::end_height),
-            missing: self.missing_blobs.borrow().clone(),
+            missing: health.missing_blobs,
             remixes: RemixReport::all(progress),
             remixing: progress.ending().is_none() && progress.mix().is_some_and(Mix::is_remixing),
             tallies_differ: self.results.tallies_differ.lock().clone(),
@@ -80,24 +81,33 @@ impl Node {
 
     /// What keeps this node from being healthy, other than catching up, in words for its operator.
     pub(crate) fn trouble(&self) -> Option<String> {
-        let clock = self.clock_error_ms().map(|error_ms| {
+        let health = self.health();
+        let clock = health.clock_error_ms.map(|error_ms| {
             let way = if error_ms > 0 { "ahead of" } else { "behind" };
             format!("this node's clock is {way} most other nodes'; check that NTP runs")
         });
-        let stalled = self.stalled().map(|stalled| stalled.message);
+        let stalled = self.stalled(&health).map(|stalled| stalled.message);
         let secret = self.lost_secret().then(|| LOST_SECRET.to_owned());
-        let blobs = self.lost_blobs(&self.ledger.snapshot().progress).map(|lost| lost.message);
+        let blobs = self.lost_blobs(&health).map(|lost| lost.message);
         let woken =
-            self.has_just_woken().then(|| "this node stood still, and is catching up".to_owned());
+            health.has_just_woken.then(|| "this node stood still, and is catching up".to_owned());
         let troubles = Vec::from_iter([clock, stalled, woken, secret, blobs].into_iter().flatten());
         (!troubles.is_empty()).then(|| troubles.join("; "))
     }
 
-    /// A node that has seen the round end has missed nothing.
-    fn has_just_woken(&self) -> bool {
-        let has_ended = self.ledger.snapshot().progress.ending().is_some();
-        !has_ended
-            && self.peers.with(|peers, _| peers.presence.has_just_woken(self.clock.uptime_ms()))
+    /// Logs each change in what is wrong with this node.
+    pub(crate) async fn log_trouble(self: Arc<Self>) -> Result<(), Error> {
+        let mut logged = None;
+        loop {
+            tokio::time::sleep(Duration::from_millis(HEARTBEAT_MS)).await;
+            let trouble = self.trouble();
+            match &trouble {
+                _ if trouble == logged => {}
+                Some(trouble) => tracing::warn!("{trouble}"),
+                None => tracing::info!("this node is healthy again"),
+            }
+            logged = trouble;
+        }
     }
 
     /// A retired round has no secret by design.
@@ -105,9 +115,9 @@ impl Node {
         self.server().is_some() && !self.has_worker && !self.folder.is_retired()
     }
 
-    fn lost_blobs(&self, progress: &Progress) -> Option<LostBlobs> {
+    fn lost_blobs(&self, health: &Health) -> Option<LostBlobs> {
         let me = self.server()?;
-        let lost = owed(progress, me, self.files.as_ref());
+        let lost = &health.owed_blobs;
         let first = lost.first()?;
         let others = first.holders.iter().filter(|&&it| it != me).map(|&it| NodeId::from(it));
         let message = format!(
@@ -120,37 +130,27 @@ impl Node {
         Some(LostBlobs { count: lost.len(), blob: first.blob.digest, message })
     }
 
-    fn clock_error_ms(&self) -> Option<i64> {
-        let has_ended = self.ledger.snapshot().progress.ending().is_some();
-        self.monitor.clocks.lock().error_ms().filter(|_| !has_ended)
-    }
-
-    fn stalled(&self) -> Option<Stalled> {
-        let for_ms = self.peers.with(|peers, now_ms| peers.presence.stalled_for_ms(now_ms))?;
-        let snapshot = self.ledger.snapshot();
-        if snapshot.progress.ending().is_some() {
-            return None;
-        }
+    fn stalled(&self, health: &Health) -> Option<Stalled> {
+        let for_ms = health.stalled_for_ms?;
         if let stranded @ [_, ..] = self.board.health().stranded.as_slice() {
             let Waiting { nodes, message } = waiting_for(self.round(), stranded.to_vec(), STRANDED);
             let message = format!("the board has stopped, and is {message}");
             return Some(Stalled { for_ms, nodes, for_good: true, message });
         }
-        let (nodes, message) = match waiting_for_quorum(self.round(), &self.missing()) {
+        let (nodes, message) = match waiting_for_quorum(self.round(), &self.missing(health)) {
             Some(Waiting { nodes, message }) => (nodes, format!("the board has stopped, and is {message}")),
             None => (Vec::new(), "the board has stopped, although this node hears votes from enough others; they may be overloaded, or unable to hear each other".to_owned()),
         };
         Some(Stalled { for_ms, nodes, for_good: false, message })
     }
 
-    fn missing(&self) -> Missing {
-        let Contact { in_step, present, .. } = self.contact();
+    fn missing(&self, health: &Health) -> Missing {
+        let Contact { in_step, present, .. } =
+            self.core.contact(self.caught_up(), self.driver.clock.now());
         let can_work =
             |&it: &_| present.contains(&it) && (self.has_worker || Some(it) != self.server());
         let unable = self.round().servers().filter(|server| in_step && !can_work(server));
-        let (absent, mut catching_up) =
-            self.peers.with(|peers, now_ms| (peers.absent(now_ms), peers.presence.catching_up()));
-        catching_up.extend((!self.caught_up()).then_some(self.me));
+        let (absent, catching_up) = (health.absent.clone(), health.catching_up.clone());
         let not_voting = self.board.health().not_voting;
         Missing { absent, catching_up, not_voting, unable: unable.collect() }
     }

@@ -13,7 +13,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hex::FromHex;
-use parmix_core::{disk::Disk, fork, peers::Pieces, tuning::download::REQUESTS_PER_PEER};
+use parmix_core::{Core, disk::Disk, peers::Pieces, tuning::download::REQUESTS_PER_PEER};
 use parmix_crypto::{Digest, sign::Signature};
 use parmix_protocol::{Blob, Round, chain::NodeId};
 use serde::Deserialize;
@@ -28,6 +28,7 @@ const PUBLIC_CHUNK_BYTES: usize = 1 << 16;
 const READ_BYTES: usize = 1 << 18;
 
 struct Service {
+    core: Arc<Core>,
     round: Arc<Round>,
     me: NodeId,
     files: Arc<Files>,
@@ -43,16 +44,12 @@ struct Asked {
     end: usize,
 }
 
-pub(crate) fn router(
-    round: Arc<Round>,
-    me: NodeId,
-    files: Arc<Files>,
-    arriving: Arc<Arriving>,
-) -> Router {
+pub(crate) fn router(core: Arc<Core>, files: Arc<Files>, arriving: Arc<Arriving>) -> Router {
     // Twice a peer's connections, to leave room for transfers that it abandoned when it restarted.
     let quota = Quota::new(usize::MAX, 2 * REQUESTS_PER_PEER);
     let stored = Stored::new(files.clone());
-    let service = Arc::new(Service { round, me, files, arriving, stored, quota });
+    let (round, me) = (core.ledger().round().clone(), core.ledger().me());
+    let service = Arc::new(Service { core, round, me, files, arriving, stored, quota });
     Router::new().route("/blobs/{digest}", get(pieces)).with_state(service)
 }
 
@@ -63,8 +60,7 @@ async fn pieces(
     headers: HeaderMap,
 ) -> Result<Response, StatusCode> {
     let from = service.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
-    // After a fork, the decryption shares that this node has already offered must not leave either.
-    if fork::is_known(service.files.as_ref()) {
+    if !service.core.may_serve_peers() {
         return Err(StatusCode::SERVICE_UNAVAILABLE);
     }
     let permit = Arc::new(service.quota.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?);

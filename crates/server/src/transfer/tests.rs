@@ -8,9 +8,9 @@ use std::{
 };
 
 use parmix_conformance::{Parties, Plan, Play};
-use parmix_core::{disk::Disk, peers::Pieces};
+use parmix_core::{Core, Setup, disk::Disk, peers::Pieces};
 use parmix_crypto::{BatchId, ServerId};
-use parmix_protocol::{Blob, Held, Task, chain::NodeId};
+use parmix_protocol::{Blob, Held, State, Task, chain::NodeId};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -19,7 +19,11 @@ use super::{
     arriving::{Arriving, Piece},
     router, tree,
 };
-use crate::{clock::Clock, disk::Files, peers::SharedPeers};
+use crate::{
+    clock::{Clock, RoundClock},
+    disk::Files,
+    peers::SharedPeers,
+};
 
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -55,12 +59,15 @@ impl Three {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             addresses.push(listener.local_addr().unwrap().to_string());
             tokio::spawn(
-                axum::serve(listener, router(round.clone(), node, files.clone(), arriving))
+                axum::serve(listener, router(core_of(&play, node, files), files.clone(), arriving))
                     .into_future(),
             );
         }
         let (me, [own, ..]) = (NodeId(0), files.clone());
-        let peers = Arc::new(SharedPeers::new(round.clone(), me, Arc::new(Clock::new())));
+        let peers = Arc::new(SharedPeers::new(
+            core_of(&play, me, &own),
+            RoundClock::start(Arc::new(Clock::new())),
+        ));
         let fetcher = Fetcher::new(
             &round,
             me,
@@ -76,6 +83,13 @@ impl Three {
             Held { blob, task: Task::Share { batch: BatchId(0) }, holders: vec![ServerId(1)] };
         Self { dirs, files, relayed, fetcher, bytes, held }
     }
+}
+
+fn core_of(play: &Play, me: NodeId, files: &Arc<Files>) -> Arc<Core> {
+    let (state, roll) = (State::new(play.round().clone()), Arc::new(play.parties.roll.clone()));
+    let key = Parties::node_key(me);
+    let setup = Setup { state, roll, me, key, has_worker: false, remix_after_ms: 0 };
+    Arc::new(Core::start(setup, files.clone()).unwrap())
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use parmix_api::Mirror;
 use parmix_board::{App, Board, Config, MAX_GOSSIP_BYTES, Proposal, Timeouts, Verdict, Work};
-use parmix_core::gossip::Gossip;
+use parmix_core::gossip::{Gossip, Heartbeat};
 use parmix_crypto::{BatchId, Digest, ServerId, sign::SigningKey};
 use parmix_protocol::{
     OfferId, Signed, Statement, Task,
@@ -201,13 +201,13 @@ fn junk_and_replays_from_a_peer_cost_bounded_memory_and_do_not_stop_the_round() 
     let fixed = [
         encode(Gossip::Submissions(forged.repeat(500))),
         encode(Gossip::Submissions(replayed.repeat(30))),
-        encode(Gossip::Heartbeat {
+        encode(Gossip::Heartbeat(Heartbeat {
             can_work: false,
             catching_up: false,
             gave_up: None,
-            now_ms: 0,
+            clock_ms: 0,
             ahead: vec![],
-        }),
+        })),
         says(0, Statement::Abort("in another's name".into())),
         vec![0xff; 100_000].into(),
         vec![0; MAX_GOSSIP_BYTES].into(),

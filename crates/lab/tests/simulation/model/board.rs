@@ -79,8 +79,8 @@ impl World {
             return self.next_view(SKIP_MS);
         }
         let (pending, clock_ms) = (self.pending(leader), self.clock_ms(leader));
-        let ledger = self.process(leader).ledger.clone();
-        let (waited_ms, work) = (self.now_ms - began_ms, ledger.work(&pending, clock_ms));
+        let core = self.process(leader).core.clone();
+        let (waited_ms, work) = (self.now_ms - began_ms, core.work(&pending, clock_ms));
         let can_wait = work == Work::Gather || !self.board.unsettled.is_empty();
         if work != Work::Urgent && !(can_wait && waited_ms >= GATHER_MS) {
             let is_heartbeat = waited_ms % GATHER_MS < GAP_MS;
@@ -89,10 +89,9 @@ impl World {
             }
             return self.after(GAP_MS, move |world| world.lead(began_ms));
         }
-        let mut proposal = ledger.propose(&pending, clock_ms);
-        if !self.save_extensions(leader) {
+        let Some(mut proposal) = self.save(leader, core.propose(&pending, clock_ms)) else {
             return self.next_view(SKIP_MS);
-        }
+        };
         if let Some(liar) = self.liar(leader) {
             proposal = liar.propose(proposal);
         }
@@ -109,14 +108,14 @@ impl World {
         let mut busy = 0;
         for &voter in voters {
             let (pending, clock_ms) = (self.pending(voter), self.clock_ms(voter));
-            busy += usize::from(self.process(voter).ledger.work(&pending, clock_ms).is_waiting());
+            busy += usize::from(self.process(voter).core.work(&pending, clock_ms).is_waiting());
         }
         if busy > self.nodes.len() - self.setup.round.committee().quorum() {
             return true;
         }
         for &voter in voters {
             let process = self.process(voter);
-            process.peers.presence.board_is_well(process.steady_ms, process.steady_ms);
+            process.rested_ms = Some(process.steady_ms);
         }
         self.spread_chain();
         false
@@ -148,22 +147,22 @@ impl World {
 
     /// How long the node waits before it votes for the block, if it does.
     fn vote(&mut self, node: usize, block: &Block) -> Option<u64> {
-        let (pending, clock_ms) = (self.pending(node), self.clock_ms(node));
-        let (ledger, liar) = (self.process(node).ledger.clone(), self.liar(node));
-        let verdict = |at_ms| {
-            let honest = ledger.verify(&pending, block, at_ms);
-            liar.map_or(honest, |liar| liar.vote(honest))
-        };
-        let wait_ms = match verdict(clock_ms) {
+        let clock_ms = self.clock_ms(node);
+        match self.verdict(node, block, clock_ms)? {
             Verdict::Accept => Some(0),
-            Verdict::NotBefore(at_ms)
-                if at_ms <= clock_ms + SOON_MS && verdict(at_ms) == Verdict::Accept =>
-            {
-                Some(at_ms - clock_ms)
+            Verdict::NotBefore(at_ms) if at_ms <= clock_ms + SOON_MS => {
+                (self.verdict(node, block, at_ms)? == Verdict::Accept).then(|| at_ms - clock_ms)
             }
             _ => None,
-        };
-        wait_ms.filter(|_| self.save_extensions(node))
+        }
+    }
+
+    /// `None` if the node's disk fails.
+    fn verdict(&mut self, node: usize, block: &Block, clock_ms: u64) -> Option<Verdict> {
+        let pending = self.pending(node);
+        let unsaved = self.process(node).core.vote(&pending, block, clock_ms);
+        let honest = self.save(node, unsaved)?;
+        Some(self.liar(node).map_or(honest, |liar| liar.vote(honest)))
     }
 
     fn notarize(&mut self, leader: usize, block: Arc<Block>) {

@@ -1,9 +1,10 @@
-//! Members, honest and not, and the way from a request to a node's ledger and back.
+//! Members, honest and not, and the way from a request to a node's core and back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parmix_core::{
-    gossip::{Gossip, Incoming, Outgoing},
+    Event, Now,
+    gossip::{Gossip, Outgoing},
     ledger::{Admission, Decision, Retry},
 };
 use parmix_crypto::{MemberId, PublicKey, hazmat};
@@ -226,10 +227,10 @@ impl World {
         self.after(rest_ms, move |world| world.try_next(number, asked));
     }
 
-    /// What a node's HTTP handler does with its ledger.
+    /// What a node's HTTP handler does with its core.
     fn take(&mut self, node: usize, number: usize) {
         let submission = self.clients[number].submission.clone().unwrap();
-        let (ledger, clock_ms) = (self.process(node).ledger.clone(), self.clock_ms(node));
+        let (core, clock_ms) = (self.process(node).core.clone(), self.clock_ms(node));
         match self.liar(node).and_then(|liar| liar.answer(&submission)) {
             Some(Answer::Never) => return,
             Some(Answer::Refuse { reason, posts }) => {
@@ -243,13 +244,15 @@ impl World {
         if !self.process(node).votes {
             return self.move_on(number);
         }
-        let admission = ledger.admit(&submission, clock_ms);
+        let admission = core.admit(&submission, clock_ms);
         // A liar takes submissions whatever its clock says.
         let is_late = matches!(admission, Admission::Wait | Admission::Retry(Retry::PastCutoff));
         if is_late && self.scenario.is_liar(node) {
-            let gossip = Gossip::Submissions(submission.bytes().to_vec());
-            let (from, arrived_ms) = (NodeId(node as u16), EPOCH_MS + CUTOFF_MS - 1);
-            ledger.hear_submissions(&[Incoming { from, arrived_ms, gossip }]);
+            let message = Gossip::Submissions(submission.bytes().to_vec()).to_bytes();
+            let relayed = Event::Gossip { from: NodeId(node as u16), message };
+            let backdated = Now { clock_ms: EPOCH_MS + CUTOFF_MS - 1, ..self.now(node) };
+            self.save(node, core.handle(relayed, backdated));
+            self.check_relays(node);
             self.relay(node, &submission);
         }
         match admission {
@@ -273,7 +276,7 @@ impl World {
     }
 
     pub(super) fn answer_clients(&mut self, node: usize) {
-        let ledger = self.process(node).ledger.clone();
+        let ledger = self.process(node).core.ledger();
         for number in std::mem::take(&mut self.process(node).asked_by) {
             match ledger.decision(self.clients[number].submission.as_ref().unwrap()) {
                 None => self.process(node).asked_by.push(number),

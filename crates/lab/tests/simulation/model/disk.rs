@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use parmix_core::disk::{Disk, Note, Release};
+use parmix_core::disk::{Disk, Note, PoolWrite, Release};
 use parmix_crypto::Digest;
 use parmix_protocol::Blob;
 
@@ -129,5 +129,18 @@ impl Disk for ModelDisk {
             platter.notes.insert(note, Bytes::copy_from_slice(bytes));
         }
         outcome
+    }
+
+    fn read_pool(&self) -> io::Result<Vec<u8>> {
+        Ok(self.platter().data.submissions.clone())
+    }
+
+    fn write_pool(&self, write: PoolWrite) -> io::Result<()> {
+        let file = &mut self.platter().data.submissions;
+        match write {
+            PoolWrite::Append(bytes) => file.extend(bytes),
+            PoolWrite::Replace(bytes) => *file = bytes,
+        }
+        Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! Faults: when they begin, what they do, and how they end.
 
+use parmix_core::Event;
 use parmix_lab::workload::Disk;
 use parmix_protocol::Statement;
 
@@ -119,8 +120,7 @@ impl World {
             }
             Harm::Brings(notes) => return self.nodes[node].disk.platter().notes = notes,
             Harm::Sees(fork) => {
-                let (disk, committee) = (&*self.nodes[node].disk, self.setup.round.committee());
-                return assert!(parmix_core::fork::keep(disk, committee, &fork).unwrap());
+                return assert!(self.handle(node, Event::Fork(fork)).unwrap().liars.is_empty());
             }
             Harm::Withhold => "withhold",
             Harm::Pause => "pause",

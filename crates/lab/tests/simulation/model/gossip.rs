@@ -1,8 +1,9 @@
-//! The ledgers' gossip and timers.
+//! Events for the nodes' cores, and the gossip that comes of them.
 
+use bytes::Bytes;
 use parmix_core::{
-    gossip::{Gossip, Incoming, Outgoing},
-    ledger::{Save, Tick},
+    Effects, Event, Unsaved,
+    gossip::{Gossip, Outgoing},
 };
 use parmix_crypto::ServerId;
 use parmix_protocol::{Consent, Extension, ExtensionState, Signed, Statement, chain::NodeId};
@@ -10,6 +11,23 @@ use parmix_protocol::{Consent, Extension, ExtensionState, Signed, Statement, cha
 use super::{World, setup::EPOCH_MS};
 
 impl World {
+    /// Gives a node's core an event. Returns `None` if the node is dead by then, or its disk fails.
+    pub(super) fn handle(&mut self, node: usize, event: Event) -> Option<Effects> {
+        self.nodes[node].process.as_ref()?;
+        let now = self.now(node);
+        let unsaved = self.process(node).core.handle(event, now);
+        self.save(node, unsaved)
+    }
+
+    /// If the write fails, the node stops.
+    pub(super) fn save<T>(&mut self, node: usize, unsaved: Unsaved<T>) -> Option<T> {
+        let saved = unsaved.save(self.nodes[node].disk.as_ref()).ok();
+        if saved.is_none() {
+            self.stop_for_disk(node);
+        }
+        saved
+    }
+
     /// Ticks a node's ledger as often as it asks for.
     pub(super) fn keep_ticking(&mut self, node: usize) {
         if self.process(node).progress().ending().is_some() {
@@ -17,53 +35,37 @@ impl World {
             return self.in_process(node, 1000, move |world| world.keep_ticking(node));
         }
         self.tick_ledger(node);
-        let (ledger, now_ms) = (self.process(node).ledger.clone(), self.clock_ms(node));
-        let disk = self.nodes[node].disk.clone();
-        match ledger.next_save(now_ms) {
-            Some(Save::Append(bytes)) => disk.platter().data.submissions.extend(bytes),
-            Some(Save::Replace(bytes)) => disk.platter().data.submissions = bytes,
-            None => {}
-        }
-        if !self.save_extensions(node) {
+        let (core, now_ms) = (self.process(node).core.clone(), self.clock_ms(node));
+        if self.handle(node, Event::SaveDue).is_none() {
             return;
         }
-        if let Some(Extension { cutoff_ms, .. }) = ledger.extension()
-            && ledger.extension_state(cutoff_ms) == ExtensionState::Held
+        if let Some(Extension { cutoff_ms, .. }) = core.ledger().extension()
+            && let Some(status) = self.save(node, core.extend(&[], cutoff_ms).unwrap())
+            && status.state == ExtensionState::Held
             && !self.scenario.is_liar(node)
             && self.watch.holds_extension(node, cutoff_ms - EPOCH_MS)
         {
             self.count("certain extension");
         }
-        let liar = self.liar(node).filter(|_| !ledger.snapshot().progress.closed());
+        let liar = self.liar(node).filter(|_| !core.ledger().snapshot().progress.closed());
         for outgoing in liar.map(|liar| liar.gossip(now_ms)).unwrap_or_default() {
             self.send(node, outgoing);
         }
-        let delay_ms = ledger.next_tick_ms(now_ms).unwrap_or(0);
+        let delay_ms = core.pace(now_ms).most_tick_ms.unwrap_or(0);
         self.in_process(node, delay_ms, move |world| world.keep_ticking(node));
-    }
-
-    /// Returns whether the node still runs.
-    pub(super) fn save_extensions(&mut self, node: usize) -> bool {
-        let disk = self.nodes[node].disk.clone();
-        let is_saved = self.process(node).ledger.save_extensions(disk.as_ref()).is_ok();
-        if !is_saved {
-            self.stop_for_disk(node);
-        }
-        is_saved
     }
 
     /// The operator gives the node their consent to a later cutoff.
     pub(super) fn consent(&mut self, node: usize, cutoff_ms: u64) {
         let (round, consent) = (self.setup.round.id(), Consent { cutoff_ms: EPOCH_MS + cutoff_ms });
         let signed = Signed::new(round, ServerId(node as u16), &self.key(node), consent);
-        assert!(self.process(node).ledger.hear_consents(&[signed]));
+        assert!(self.process(node).core.extend(&[signed], EPOCH_MS + cutoff_ms).is_some());
     }
 
     pub(super) fn tick_ledger(&mut self, node: usize) {
-        let (now_ms, key) = (self.clock_ms(node), self.key(node));
-        let process = self.process(node);
-        let tick = Tick { now_ms, read_until_ms: now_ms, caught_up: process.votes, key: &key };
-        for outgoing in process.ledger.tick(&tick) {
+        let caught_up = self.process(node).votes;
+        let Some(effects) = self.handle(node, Event::Tick { caught_up }) else { return };
+        for outgoing in effects.send {
             self.send(node, outgoing);
         }
     }
@@ -81,7 +83,8 @@ impl World {
                     Some(liar) => liar.tell(NodeId(peer as u16), gossip),
                     None => gossip,
                 };
-                self.in_process(peer, delay_ms, move |world| world.deliver(from, peer, gossip));
+                let message = gossip.to_bytes();
+                self.in_process(peer, delay_ms, move |world| world.deliver(from, peer, message));
             }
         }
     }
@@ -89,38 +92,33 @@ impl World {
     pub(super) fn tell(&mut self, from: usize, to: usize, signed: Signed<Statement>) {
         let gossip = Gossip::Statement(signed);
         if to == from {
-            self.deliver(from, to, gossip);
+            self.deliver(from, to, gossip.to_bytes());
         } else {
             self.send(from, Outgoing { to: Some(NodeId(to as u16)), gossip });
         }
     }
 
-    fn deliver(&mut self, sender: usize, to: usize, gossip: Gossip) {
-        let (ledger, arrived_ms) = (self.process(to).ledger.clone(), self.clock_ms(to));
+    /// The model's board asks for work by itself, so nothing needs to wake it.
+    pub(super) fn deliver(&mut self, sender: usize, to: usize, message: Bytes) {
         let from = NodeId(sender as u16);
-        let mut is_honest = true;
-        match gossip {
-            // Every statement here is authentic, and checking that would slow the runs down.
-            Gossip::Statement(signed) => {
-                let from_author = signed.server.index() == sender;
-                ledger.pool_statement(signed, from_author);
-            }
-            Gossip::Report(report) => ledger.hear_report(from, report, arrived_ms),
-            Gossip::Changes(changes) => is_honest = ledger.hear_changes(changes),
-            Gossip::Consents(consents) => is_honest = ledger.hear_consents(&consents),
-            Gossip::Appeal(appeal) => {
-                let process = self.process(to);
-                is_honest = process.peers.hear_appeal(from, appeal, process.steady_ms);
-            }
-            Gossip::EarlyOutput(early) => {
-                is_honest = self.process(to).peers.hear_early_output(from, early);
-            }
-            Gossip::Held(list) => is_honest = ledger.hear_held(list),
-            gossip => {
-                let incoming = Incoming { from, arrived_ms, gossip };
-                is_honest = ledger.hear_submissions(&[incoming]).is_empty();
-            }
+        let Some(mut effects) = self.handle(to, Event::Gossip { from, message }) else { return };
+        if effects.review_downloads {
+            self.review_within(to, 0);
         }
-        assert!(is_honest || self.scenario.is_liar(sender), "node {to} takes {sender} for a liar");
+        if effects.check_relays {
+            effects.liars.extend(self.check_relays(to));
+        }
+        for liar in effects.liars {
+            assert!(self.scenario.is_liar(liar.index()), "node {to} takes {liar} for a liar");
+        }
+    }
+
+    /// Returns the peers that relayed a forgery.
+    pub(super) fn check_relays(&mut self, node: usize) -> Vec<NodeId> {
+        let (now, mut liars) = (self.now(node), Vec::new());
+        while let Some(effects) = self.process(node).core.check_relays(now) {
+            liars.extend(effects.liars);
+        }
+        liars
     }
 }

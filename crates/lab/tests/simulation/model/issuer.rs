@@ -47,12 +47,11 @@ impl World {
     fn send_change(&mut self, change: SignedChange, server: usize, first_sent_ms: u64) {
         let votes = self.nodes[server].process.as_ref().is_some_and(|it| it.votes);
         if votes && self.is_awake(server) {
-            let (ledger, mut clock_ms) =
-                (self.process(server).ledger.clone(), self.clock_ms(server));
+            let (core, mut clock_ms) = (self.process(server).core.clone(), self.clock_ms(server));
             if self.scenario.is_liar(server) {
                 clock_ms = clock_ms.min(super::setup::EPOCH_MS + CUTOFF_MS - 1);
             }
-            match ledger.admit_change(&change, clock_ms) {
+            match core.admit(&change, clock_ms) {
                 Admission::Decided(Decision::Input(_)) => {
                     let in_time = first_sent_ms <= CUTOFF_MS + TOLERANCE_MS / 2 + DRIFT_MS;
                     assert!(in_time, "a change first sent at {first_sent_ms} ms is on the board");

@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use parmix_core::{
+    Assignments, Event,
     disk::Disk,
     gossip::{Gossip, Outgoing},
     job::{Job, JobError},
-    mixer::Plan,
     peers::{Appeal, EarlyOutput},
     scheduler::{Duty, Queue},
 };
 use parmix_crypto::{Digest, ServerId};
 use parmix_lab::lies::{LiarPlan, TargetedStatement};
 use parmix_protocol::{
-    Blob, Loss, Mix, Progress, RemixConsent, Signed, Statement, Task, chain::NodeId,
+    Blob, Held, Loss, Mix, Progress, RemixConsent, Signed, Statement, Task, chain::NodeId,
 };
 
 use super::{World, node::Process};
@@ -21,10 +21,10 @@ use crate::scenario::{Cue, Point};
 
 impl World {
     pub(super) fn poll(&mut self, node: usize) {
-        let (clock_ms, has_thin_links) = (self.clock_ms(node), self.scenario.thin_links.is_some());
+        let (now, mut contact) = (self.now(node), self.contact(node));
+        let has_thin_links = self.scenario.thin_links.is_some();
         let process = self.process(node);
-        let (progress, mut contact, steady_ms) =
-            (process.progress(), process.contact(), process.steady_ms);
+        let progress = process.progress();
         // On thin links, downloads know blobs by other lengths than the board does: see `want`.
         let on_board = |(peer, blob): (_, Blob)| {
             let offered = progress.mix().into_iter().flat_map(Mix::offers);
@@ -35,16 +35,19 @@ impl World {
         for loss in contact.downloads.iter_mut().filter(|_| has_thin_links) {
             loss.blob = on_board((NodeId(0), loss.blob)).1;
         }
-        contact.clock_ms = clock_ms;
-        let Some((mixer, _)) = &mut process.server else { return };
-        mixer.expect(process.ledger.expected_mix());
-        let mut plan = mixer.poll(&progress, &contact, steady_ms);
+        if process.worker.is_none() {
+            return;
+        }
+        let Assignments { start, fetch: mut wanted, effects, .. } =
+            process.core.plan(&contact, now);
+        // The statements that the simulation adds to the core's.
+        let mut extra = Vec::new();
         if let Some(LiarPlan { fetch, post, targeted }) = self.liar(node).map(|liar| liar.plan()) {
-            plan.fetch.extend(fetch);
+            wanted.extend(fetch);
             let post = post.into_iter().map(|signed| signed.body);
             match self.scenario.liars_delay_ms {
                 0 => {
-                    plan.post.extend(post);
+                    extra.extend(post);
                     self.tell_some(node, targeted);
                 }
                 delay_ms => self.in_process(node, delay_ms, move |world| {
@@ -54,29 +57,45 @@ impl World {
             }
         }
         if let Some(mix) = progress.mix().filter(|_| self.scenario.eager_checker == Some(node)) {
-            self.check_eagerly(node, &progress, mix, &mut plan);
+            self.check_eagerly(node, &progress, mix, &mut wanted, &mut extra);
         }
-        if let Some(appeal) = plan.appeal.filter(|_| !self.scenario.is_liar(node)) {
-            self.count(if appeal.missing.is_some() { "blob named" } else { "blob pursued" });
-            self.report.consenters.extend(appeal.consents.first().map(|_| node));
-            self.send(node, Outgoing::to_all(Gossip::Appeal(appeal)));
+        let (appeals, others): (Vec<_>, Vec<_>) =
+            effects.send.into_iter().partition(|sent| matches!(sent.gossip, Gossip::Appeal(_)));
+        for outgoing in appeals {
+            self.send_planned(node, outgoing);
         }
-        self.want(node, plan.fetch);
-        for (job, queue) in plan.start {
+        self.want(node, wanted);
+        for (job, queue) in start {
             self.begin(node, job, queue, progress.clone());
         }
-        for early in plan.early_outputs {
-            self.announce(node, early);
+        for outgoing in others {
+            self.send_planned(node, outgoing);
         }
-        for statement in plan.post {
+        for statement in extra {
             self.post(node, statement);
+        }
+    }
+
+    /// Sends a message of the core's plan, and shows it to whatever watches the run.
+    fn send_planned(&mut self, node: usize, outgoing: Outgoing) {
+        match outgoing.gossip {
+            Gossip::Statement(signed) => self.broadcast(node, signed),
+            Gossip::EarlyOutput(early) => self.announce(node, early),
+            // A liar's appeals are made by `appeal_falsely`.
+            Gossip::Appeal(_) if self.scenario.is_liar(node) => {}
+            Gossip::Appeal(ref appeal) => {
+                self.count(if appeal.missing.is_some() { "blob named" } else { "blob pursued" });
+                self.report.consenters.extend(appeal.consents.first().map(|_| node));
+                self.send(node, outgoing);
+            }
+            _ => self.send(node, outgoing),
         }
     }
 
     /// Names some blob of the record, and consents to a remix for that and for whatever others have named.
     pub(super) fn appeal_falsely(&mut self, node: usize) {
-        let (process, me) = (self.process(node), ServerId(node as u16));
-        let (record, appeals) = (process.progress().record_blobs(), process.contact().appeals);
+        let (me, appeals) = (ServerId(node as u16), self.contact(node).appeals);
+        let record = self.process(node).progress().record_blobs();
         let own = record.iter().cycle().nth((self.now_ms / 1000) as usize % 97);
         let missing = own.map(|held| Loss { batch: held.task.batch(), blob: held.blob });
         let (round, key, at_ms) = (self.setup.round.id(), self.key(node), self.clock_ms(node));
@@ -87,9 +106,16 @@ impl World {
     }
 
     /// Checks take no time here, so that liars' offers beat honest ones.
-    fn check_eagerly(&mut self, node: usize, progress: &Progress, mix: &Mix, plan: &mut Plan) {
+    fn check_eagerly(
+        &mut self,
+        node: usize,
+        progress: &Progress,
+        mix: &Mix,
+        wanted: &mut Vec<Held>,
+        post: &mut Vec<Statement>,
+    ) {
         let disk = self.nodes[node].disk.clone();
-        let Process { server, checked_eagerly, .. } = self.process(node);
+        let Process { worker, checked_eagerly, .. } = self.process(node);
         let shuffles = mix.due().filter(|task| matches!(task, Task::Shuffle { .. }));
         let offers = shuffles.flat_map(|task| mix.offers_for(task));
         for offered in offers.filter(|it| !it.judged_by(ServerId(node as u16))) {
@@ -97,10 +123,9 @@ impl World {
             let needs = [mix.source(offered.id().task).unwrap().blobs(), &offered.held()].concat();
             let lacking = Vec::from_iter(needs.into_iter().filter(|it| !disk.holds(it.blob)));
             if lacking.is_empty() && checked_eagerly.insert(offered.id()) {
-                plan.post
-                    .extend(server.as_ref().unwrap().1.run(&job, progress).unwrap().statements);
+                post.extend(worker.as_ref().unwrap().run(&job, progress).unwrap().statements);
             }
-            plan.fetch.extend(lacking);
+            wanted.extend(lacking);
         }
     }
 
@@ -110,14 +135,22 @@ impl World {
         }
     }
 
+    /// Posts a statement that the node's own core has not planned.
     pub(super) fn post(&mut self, node: usize, statement: Statement) {
+        let signed =
+            Signed::new(self.setup.round.id(), ServerId(node as u16), &self.key(node), statement);
+        let Some(effects) = self.handle(node, Event::Statement(signed)) else { return };
+        for signed in effects.statements {
+            self.broadcast(node, signed);
+        }
+    }
+
+    fn broadcast(&mut self, node: usize, signed: Signed<Statement>) {
         if self.nodes[node].process.is_none() {
             return;
         }
-        self.watch.posts(node, &statement);
-        let signed =
-            Signed::new(self.setup.round.id(), ServerId(node as u16), &self.key(node), statement);
-        (0..self.nodes.len()).for_each(|to| self.tell(node, to, signed.clone()));
+        self.watch.posts(node, &signed.body);
+        self.send(node, Outgoing::to_all(Gossip::Statement(signed.clone())));
         if let Statement::Offer(offer) = &signed.body {
             self.reach(node, Some(offer.task), Point::Posted);
         }
@@ -172,7 +205,7 @@ impl World {
 
     fn work(&mut self, node: usize, job: Job, progress: &Progress) {
         let (disk, threads) = (self.nodes[node].disk.clone(), self.nodes[node].restart.threads);
-        let worker = self.process(node).server.as_ref().unwrap().1.clone();
+        let worker = self.process(node).worker.clone().unwrap();
         disk.platter().exposed.clear();
         let run = || worker.run(&job, progress);
         let outcome = match threads {
@@ -204,8 +237,7 @@ impl World {
         }
         let (task, is_output) = (made(&job), matches!(job, Job::SendOutput { .. }));
         self.in_process(node, 1, move |world| {
-            let (mixer, _) = world.process(node).server.as_mut().unwrap();
-            match mixer.finished(job, outcome) {
+            match world.process(node).core.finished(job, outcome) {
                 Ok(()) => world.poll(node),
                 Err(_) => world.stop_for_disk(node),
             }

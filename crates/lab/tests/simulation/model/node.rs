@@ -6,23 +6,22 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use parmix_core::{
+    Core, Now, Setup, Vitals,
     disk::Disk,
-    drain::outage::Reading,
+    gossip::{Gossip, Outgoing},
     job::Worker,
-    ledger::Ledger,
-    mixer::{Losses, Mixer, owed},
-    peers::Announcement,
     peers::{Contact, Peers, Request},
     tuning::presence::HEARTBEAT_MS,
     worker::Honest,
 };
-use parmix_crypto::{RoundSecret, ServerId, sign::SigningKey};
+use parmix_crypto::{RoundSecret, sign::SigningKey};
 use parmix_lab::{
     lies::{Liar, Parts},
     workload::Disk as Kept,
 };
-use parmix_protocol::{Blob, Held, OfferId, Progress, chain::NodeId};
+use parmix_protocol::{Blob, Held, OfferId, Progress, State, chain::NodeId};
 
 use super::{
     Event, World,
@@ -51,8 +50,8 @@ pub struct Node {
 }
 
 pub struct Process {
-    pub ledger: Arc<Ledger>,
-    pub server: Option<(Mixer, Arc<dyn Worker>)>,
+    pub core: Arc<Core>,
+    pub worker: Option<Arc<dyn Worker>>,
     pub liar: Option<Arc<Liar>>,
     pub checked_eagerly: BTreeSet<OfferId>,
     pub votes: bool,
@@ -68,8 +67,10 @@ pub struct Process {
     pub asked_by: Vec<usize>,
     /// What came while it was paused.
     pub backlog: Vec<Event>,
-    pub peers: Peers,
     pub steady_ms: u64,
+    /// When the board was last seen at rest, by the steady clock.
+    pub rested_ms: Option<u64>,
+    started_ms: u64,
     /// When the last heartbeat on its way from each peer arrives.
     heartbeats_due_ms: BTreeMap<usize, u64>,
     read_ms: u64,
@@ -92,15 +93,15 @@ impl Node {
 
 impl Process {
     pub fn progress(&self) -> Arc<Progress> {
-        self.ledger.snapshot().progress
+        self.core.ledger().snapshot().progress
     }
 
     pub fn height(&self) -> usize {
-        self.ledger.snapshot().height as usize
+        self.core.ledger().snapshot().height as usize
     }
 
-    pub fn contact(&self) -> Contact {
-        self.peers.contact(self.votes, self.steady_ms)
+    pub fn peers(&self) -> MutexGuard<'_, Peers> {
+        self.core.peers(Now { steady_ms: self.steady_ms, ..Now::default() }).0
     }
 }
 
@@ -108,33 +109,37 @@ impl World {
     pub(super) fn start(&mut self, node: usize) {
         let (round, disk) = (self.setup.round.clone(), self.nodes[node].disk.clone());
         let (id, restart) = (NodeId(node as u16), self.nodes[node].restart);
-        let ledger = Arc::new(Ledger::new(round.clone(), self.setup.roll.clone(), id));
-        ledger.load_saved(&disk.platter().data.submissions);
-        ledger.load_extensions(disk.as_ref()).unwrap();
+        let setup = Setup {
+            state: State::new(round.clone()),
+            roll: self.setup.roll.clone(),
+            me: id,
+            key: self.key(node),
+            has_worker: round.as_server(id).is_some(),
+            remix_after_ms: self.scenario.remix_after_ms,
+        };
+        let core = Arc::new(Core::start(setup, disk.clone()).unwrap());
         let mut liar = None;
-        let server = round.as_server(id).map(|me| {
+        let worker = round.as_server(id).map(|me| -> Arc<dyn Worker> {
             let mut secret = self.setup.secrets[node];
             secret[0] ^= u8::from(restart.bad_memory);
-            let (secret, ledger) = (RoundSecret::from_bytes(secret), ledger.clone());
-            let worker: Arc<dyn Worker> = if self.scenario.is_liar(node) {
+            let (secret, core) = (RoundSecret::from_bytes(secret), core.clone());
+            if self.scenario.is_liar(node) {
                 let gang =
                     round.servers().filter(|it| *it != me && self.scenario.is_liar(it.index()));
-                let parts = Parts { me, key: self.key(node), secret, ledger, disk: disk.clone() };
+                let parts = Parts { me, key: self.key(node), secret, core, disk: disk.clone() };
                 let timed_lies = self.scenario.machines[node].timed_lies.clone();
                 liar.insert(Arc::new(Liar::new(parts, timed_lies, gang.collect()))).clone()
             } else {
-                Arc::new(Honest::new(me, secret, ledger, disk.clone()))
-            };
-            let losses = Losses::new(me, self.key(node), self.scenario.remix_after_ms);
-            (Mixer::new(me, disk.clone(), losses), worker)
+                Arc::new(Honest::new(me, secret, core.ledger(), disk.clone()))
+            }
         });
         for block in &self.board.chain[..disk.platter().data.blocks] {
-            ledger.finalize(block).unwrap();
+            core.finalize(block, Now::default()).unwrap();
         }
         self.nodes[node].life += 1;
         self.nodes[node].process = Some(Process {
-            ledger,
-            server,
+            core,
+            worker,
             liar,
             checked_eagerly: BTreeSet::new(),
             votes: false,
@@ -145,8 +150,9 @@ impl World {
             review_ms: None,
             asked_by: Vec::new(),
             backlog: Vec::new(),
-            peers: Peers::new(round, id),
             steady_ms: 0,
+            rested_ms: None,
+            started_ms: self.now_ms,
             heartbeats_due_ms: BTreeMap::new(),
             read_ms: self.now_ms,
             silent_until_ms: self.now_ms
@@ -157,7 +163,7 @@ impl World {
         }
         self.trace(format_args!("node {node} starts with {restart:?}"));
         let delay_ms = self.latency();
-        self.in_process(node, delay_ms, move |world| world.tick(node));
+        self.in_process(node, delay_ms, move |world| world.keep_beating(node));
         self.in_process(node, delay_ms, move |world| world.keep_ticking(node));
     }
 
@@ -198,6 +204,18 @@ impl World {
             .saturating_add_signed(self.nodes[node].drift_ms + skews.sum::<i64>())
     }
 
+    pub(super) fn now(&mut self, node: usize) -> Now {
+        let (clock_ms, world_ms) = (self.clock_ms(node), self.now_ms);
+        let process = self.process(node);
+        Now { clock_ms, steady_ms: process.steady_ms, uptime_ms: world_ms - process.started_ms }
+    }
+
+    pub(super) fn contact(&mut self, node: usize) -> Contact {
+        let now = self.now(node);
+        let process = self.process(node);
+        process.core.contact(process.votes, now)
+    }
+
     pub(super) fn liar(&self, node: usize) -> Option<&Arc<Liar>> {
         self.nodes[node].process.as_ref()?.liar.as_ref()
     }
@@ -207,20 +225,23 @@ impl World {
         self.report.told.extend(told.unwrap_or_default());
     }
 
-    fn tick(&mut self, node: usize) {
-        self.in_process(node, HEARTBEAT_MS, move |world| world.tick(node));
-        let now_ms = self.clock_ms(node);
+    fn keep_beating(&mut self, node: usize) {
+        self.in_process(node, HEARTBEAT_MS, move |world| world.keep_beating(node));
         let process = self.process(node);
-        process.peers.link.sample(process.steady_ms);
-        let hears_quorum =
-            process.peers.presence.has_quorum(&process.peers.link, process.steady_ms);
-        let has_quorum = hears_quorum && process.votes;
-        process.ledger.note_reading(Reading { now_ms, has_quorum, shed_ms: None });
-        let can_work = process.server.is_some() && process.contact().in_step;
-        let announcement = process.peers.announcement(process.steady_ms);
+        let board_rested_ago_ms = process.rested_ms.map(|ms| process.steady_ms - ms);
+        let vitals = Vitals { caught_up: process.votes, board_rested_ago_ms, shed_ms: None };
+        let Some(effects) = self.handle(node, parmix_core::Event::Heartbeat(vitals)) else {
+            return;
+        };
+        let mut messages = Vec::new();
+        for Outgoing { gossip, .. } in effects.send {
+            if self.scenario.spreads_forks || !matches!(gossip, Gossip::Fork(_)) {
+                messages.push(gossip.to_bytes());
+            }
+        }
         for peer in 0..self.nodes.len() {
             if peer != node && self.reaches(node, peer) && self.is_awake(peer) {
-                self.heartbeat(node, peer, can_work, announcement.clone());
+                self.heartbeat(node, peer, messages.clone());
             }
         }
         if self.scenario.liars_appeal && self.scenario.is_liar(node) {
@@ -230,19 +251,10 @@ impl World {
     }
 
     /// Heartbeats keep their order, so one that is held up holds up those after it.
-    fn heartbeat(
-        &mut self,
-        from: usize,
-        to: usize,
-        can_work: bool,
-        announcement: Option<Announcement>,
-    ) {
+    fn heartbeat(&mut self, from: usize, to: usize, messages: Vec<Bytes>) {
         let hear = move |world: &mut Self| {
-            let process = world.process(to);
-            process.peers.presence.heartbeat(NodeId(from as u16), can_work, process.steady_ms);
-            if let Some(heard) = &announcement {
-                process.peers.hear_announcement(NodeId(from as u16), heard, process.steady_ms);
-                world.review_within(to, 0);
+            for message in messages {
+                world.deliver(from, to, message);
             }
         };
         let (now_ms, queue_ms) = (self.now_ms, self.queue_ms(from, to));
@@ -262,17 +274,15 @@ impl World {
         for number in height..upto {
             let block = self.board.chain[number].clone();
             self.nodes[node].disk.platter().data.blocks = number + 1;
-            let process = self.process(node);
-            process.ledger.finalize(&block).expect("an invalid block became final");
-            process.peers.presence.block(process.progress().inputs(), process.steady_ms);
+            let now = self.now(node);
+            self.process(node).core.finalize(&block, now).expect("an invalid block became final");
         }
-        let (now_ms, disk, me) =
-            (self.now_ms, self.nodes[node].disk.clone(), ServerId(node as u16));
+        let (now_ms, now, disk) = (self.now_ms, self.now(node), self.nodes[node].disk.clone());
         let process = self.process(node);
         let (progress, is_liar) = (process.progress(), process.liar.is_some());
         let joins = !process.votes && has_peer && upto == tip && now_ms >= process.silent_until_ms;
         process.votes |= joins;
-        let is_whole = || is_liar || owed(&progress, me, disk.as_ref()).is_empty();
+        let is_whole = || is_liar || process.core.health(true, now).owed_blobs.is_empty();
         let becomes_ready = process.votes && !process.is_ready && upto == tip && is_whole();
         process.is_ready |= becomes_ready;
         if joins {

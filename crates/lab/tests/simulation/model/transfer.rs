@@ -25,12 +25,13 @@ impl World {
     /// Opens the requests that are new, and drops those that the core no longer wants.
     fn review_downloads(&mut self, node: usize) {
         let process = self.process(node);
-        let requests = process.peers.requests(&process.wanted, &[], process.steady_ms);
+        let requests = process.peers().requests(&process.wanted, &[], process.steady_ms);
         let new = Vec::from_iter(requests.difference(&process.requests).copied());
         process.requests = requests;
         process.arriving.retain(|blob, _| process.wanted.iter().any(|held| held.blob == *blob));
         let steady_ms = process.steady_ms;
-        if let Some(review_ms) = process.peers.next_review_ms(steady_ms) {
+        let next_review_ms = process.peers().next_review_ms(steady_ms);
+        if let Some(review_ms) = next_review_ms {
             self.review_within(node, review_ms - steady_ms);
         }
         new.into_iter().for_each(|request| self.ask(node, request));
@@ -71,7 +72,7 @@ impl World {
                 (Some(bytes), None) => world.receive(node, request, request.pieces(), &bytes),
                 (None, _) => {
                     let process = world.process(node);
-                    process.peers.failed(request, process.steady_ms);
+                    process.peers().failed(request, process.steady_ms);
                     world.review_within(node, 0);
                 }
             }
@@ -83,7 +84,7 @@ impl World {
         let peer = &self.nodes[request.peer.index()];
         peer.disk.intact_by_digest(request.blob.digest).or_else(|| {
             let process = peer.process.as_ref()?;
-            let arrived = process.peers.arrived(request.blob);
+            let arrived = process.peers().arrived(request.blob);
             let has_all = request.pieces().all(|piece| arrived.contains(piece));
             process.arriving.get(&request.blob).filter(|_| has_all).cloned()
         })
@@ -113,7 +114,7 @@ impl World {
     ) {
         let (process, Request { peer, blob, .. }) = (self.process(node), request);
         process.arriving.insert(blob, bytes.clone());
-        if !pieces.into_iter().any(|it| process.peers.received(request, it, process.steady_ms)) {
+        if !pieces.into_iter().any(|it| process.peers().received(request, it, process.steady_ms)) {
             return self.review_downloads(node);
         }
         self.trace(format_args!("node {node} gets {:?} from node {peer}", blob.digest));

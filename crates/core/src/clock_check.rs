@@ -8,7 +8,7 @@ use parmix_protocol::{Round, chain::NodeId};
 ///
 /// A heartbeat dated in the receiver's past may merely be late, but one dated in its future proves that
 /// the sender's clock is ahead. So receivers report those, and a slow link never looks like a wrong clock.
-pub struct ClockCheck {
+pub(crate) struct ClockCheck {
     me: NodeId,
     nodes: usize,
     allowed_ms: u64,
@@ -19,20 +19,26 @@ pub struct ClockCheck {
 impl ClockCheck {
     /// A clock counts as wrong beyond half the manifest's tolerance, which is all that the drain allows for
     /// network delay and clock error together.
-    pub fn new(round: &Round, me: NodeId) -> Self {
+    pub(crate) fn new(round: &Round, me: NodeId) -> Self {
         let manifest = round.manifest();
         let (nodes, allowed_ms) = (manifest.node_count(), manifest.times.tolerance_ms / 2);
         Self { me, nodes, allowed_ms, errors_ms: BTreeMap::new() }
     }
 
     /// For this node's heartbeat: the peers whose clocks are too far ahead of its own, and by how much.
-    pub fn peers_ahead(&self) -> Vec<(NodeId, u64)> {
+    pub(crate) fn peers_ahead(&self) -> Vec<(NodeId, u64)> {
         let ahead = self.errors_ms.iter().filter(|(_, error_ms)| **error_ms < 0);
         ahead.map(|(&peer, error_ms)| (peer, error_ms.unsigned_abs())).collect()
     }
 
     /// Takes a heartbeat that `from` dated `sent_ms`, with its [`peers_ahead`](Self::peers_ahead).
-    pub fn hear(&mut self, from: NodeId, sent_ms: u64, ahead: &[(NodeId, u64)], now_ms: u64) {
+    pub(crate) fn hear(
+        &mut self,
+        from: NodeId,
+        sent_ms: u64,
+        ahead: &[(NodeId, u64)],
+        now_ms: u64,
+    ) {
         let excess = |ms| (ms > self.allowed_ms).then(|| i64::try_from(ms).unwrap_or(i64::MAX));
         let behind_ms = excess(sent_ms.saturating_sub(now_ms)).map(|ms| -ms);
         let reported = ahead.iter().find(|(node, _)| *node == self.me);
@@ -43,7 +49,7 @@ impl ClockCheck {
     }
 
     /// How far this node's clock is ahead of most nodes' (behind, if negative), if that is too far.
-    pub fn error_ms(&self) -> Option<i64> {
+    pub(crate) fn error_ms(&self) -> Option<i64> {
         let mut errors_ms: Vec<_> = self.errors_ms.values().copied().collect();
         errors_ms.resize(self.nodes, 0);
         errors_ms.sort_unstable();

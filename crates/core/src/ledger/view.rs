@@ -1,0 +1,86 @@
+//! Reading a node's ledger.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parmix_crypto::{BatchId, Digest, MemberId};
+use parmix_protocol::{
+    Extension, Mix, Place, Roll, Round, SignedChange, Submission, chain::NodeId, store::StoreError,
+};
+
+use super::{Decision, Ledger, Snapshot};
+use crate::job::JobError;
+
+/// A handle for reading a node's ledger. Nothing can be changed through it, so its methods may be called in any
+/// order.
+#[derive(Clone)]
+pub struct LedgerView(Arc<Ledger>);
+
+impl LedgerView {
+    pub(crate) fn new(ledger: Arc<Ledger>) -> Self {
+        Self(ledger)
+    }
+
+    /// The round.
+    pub fn round(&self) -> &Arc<Round> {
+        &self.0.round
+    }
+
+    /// The node whose ledger this is.
+    pub fn me(&self) -> NodeId {
+        self.0.me
+    }
+
+    /// The roll.
+    pub fn roll(&self) -> &Arc<Roll> {
+        &self.0.roll
+    }
+
+    /// The latest final state.
+    pub fn snapshot(&self) -> Snapshot {
+        self.0.snapshot()
+    }
+
+    /// What the final state says of a submission. `None` means that it may yet become an input.
+    pub fn decision(&self, submission: &Submission) -> Option<Decision> {
+        self.0.decision(submission)
+    }
+
+    /// What the final state says of an authentic change. `None` means that it may yet get on the board.
+    pub fn change_decision(&self, change: &SignedChange) -> Option<Decision> {
+        self.0.change_decision(change)
+    }
+
+    /// Where the member's input is on the board, if they have one.
+    pub fn place_of(&self, member: MemberId) -> Result<Option<Place>, StoreError> {
+        self.0.state.read().inputs().place_of(member)
+    }
+
+    /// The extension in force at this node. It may not be on the board yet.
+    pub fn extension(&self) -> Option<Extension> {
+        let progress = self.snapshot().progress;
+        if progress.closed() {
+            return progress.extensions().last().cloned();
+        }
+        self.0.intake.lock().extensions.complete().cloned()
+    }
+
+    /// The cutoff in force at this node.
+    pub fn cutoff_ms(&self) -> u64 {
+        match self.extension() {
+            Some(extension) => extension.cutoff_ms,
+            None => self.round().manifest().times.cutoff_ms,
+        }
+    }
+
+    /// For each digest, the submission that waits here for a block, if one does.
+    pub fn pooled(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
+        let pool = &self.0.intake.lock().pool;
+        digests.iter().map(|&digest| Some(pool.get(digest)?.submission.bytes().clone())).collect()
+    }
+
+    /// The ciphertexts that the coin assigned to a batch.
+    pub(crate) fn batch(&self, mix: &Mix, batch: BatchId) -> Result<Vec<u8>, JobError> {
+        self.0.batch(mix, batch)
+    }
+}

@@ -1,0 +1,80 @@
+//! What a driver tells the core.
+
+use bytes::Bytes;
+use parmix_protocol::{
+    GiveUp, Signed, SignedChange, Statement, Submission,
+    chain::{Fork, NodeId},
+};
+
+/// A node's three clocks, read at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    /// The time of day, for the manifest's deadlines. It may be wrong, and may jump.
+    pub clock_ms: u64,
+    /// How long the round has run in this process, for timeouts. It stops while the process is paused, or a node
+    /// that wakes would conclude that all the others had fallen silent.
+    pub steady_ms: u64,
+    /// How long ago the process started, pauses included.
+    pub uptime_ms: u64,
+}
+
+/// Something that has happened to a node.
+#[derive(Debug)]
+pub enum Event {
+    /// A message has come over an authenticated link. Its [`Cost`](crate::gossip::Cost) says how long handling it
+    /// may take.
+    Gossip {
+        /// Its sender.
+        from: NodeId,
+        /// The encoded [`Gossip`](crate::gossip::Gossip), unchecked.
+        message: Bytes,
+    },
+    /// The timer that [`Pace`](crate::ledger::Pace) sets has fired.
+    Tick {
+        /// Whether the node has caught up with the board, and so votes.
+        caught_up: bool,
+    },
+    /// [`HEARTBEAT_MS`](crate::tuning::presence::HEARTBEAT_MS) have passed.
+    Heartbeat(Vitals),
+    /// The timer for saving undecided submissions has fired. It has the pace of the tick, but is apart from it so
+    /// that a slow disk delays no gossip.
+    SaveDue,
+    /// The driver has an authentic statement for the board, such as an operator's request to abort.
+    Statement(Signed<Statement>),
+    /// An operator has sent a notice that their server expects no result. It is unchecked.
+    GiveUp(Signed<GiveUp>),
+    /// This node's board has found evidence of a fork.
+    Fork(Box<Fork>),
+}
+
+/// What the driver knows of a node's condition, and the core cannot see for itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vitals {
+    /// Whether the node has caught up with the board, and so votes.
+    pub caught_up: bool,
+    /// How long ago a quorum last said that it needs no block.
+    pub board_rested_ago_ms: Option<u64>,
+    /// When the node last turned members away because of load, by its clock.
+    pub shed_ms: Option<u64>,
+}
+
+/// What a client asks a server to put on the board.
+#[derive(Clone, Copy, Debug)]
+pub enum Request<'a> {
+    /// A member's submission.
+    Submission(&'a Submission),
+    /// An issuer's change to the roll.
+    Change(&'a SignedChange),
+}
+
+impl<'a> From<&'a Submission> for Request<'a> {
+    fn from(submission: &'a Submission) -> Self {
+        Self::Submission(submission)
+    }
+}
+
+impl<'a> From<&'a SignedChange> for Request<'a> {
+    fn from(change: &'a SignedChange) -> Self {
+        Self::Change(change)
+    }
+}

@@ -1,0 +1,83 @@
+//! Whether a node is ready, and whether it may destroy its round secret.
+
+use parmix_crypto::Digest;
+use parmix_protocol::{GiveUp, Held, Signed, chain::NodeId};
+
+use super::{Core, Now};
+use crate::{fork, mixer::owed};
+
+/// A node whose peers are gone never catches up. After this long it goes by the blocks that it has.
+const ALONE_MS: u64 = 60_000;
+
+/// What is amiss with a node, and with the others as it sees them.
+#[derive(Debug)]
+pub struct Health {
+    /// For how long the board has stood still, if that is too long.
+    pub stalled_for_ms: Option<u64>,
+    /// Whether the node was paused until just now, and cannot tell yet whether the board has moved on.
+    pub has_just_woken: bool,
+    /// How far its clock is ahead of most nodes' (behind, if negative), if that is too far.
+    pub clock_error_ms: Option<i64>,
+    /// The blobs of the record that it signed for and does not hold.
+    pub owed_blobs: Vec<Held>,
+    /// The blobs that some server has named as lost, and that this one lacks. A remix may follow.
+    pub missing_blobs: Vec<Digest>,
+    /// The height at which the board has forked, if the node has evidence of that.
+    pub forked_at: Option<u64>,
+    /// The other nodes that have not been heard from lately.
+    pub absent: Vec<NodeId>,
+    /// The nodes that are catching up, this one included.
+    pub catching_up: Vec<NodeId>,
+    /// Servers' notices that they expect no result.
+    pub gave_up: Vec<Signed<GiveUp>>,
+    /// Whether the round has ended, and no remix is under way or in sight. Until then the round secret may be needed.
+    pub may_retire: bool,
+}
+
+impl Health {
+    /// Whether nothing here keeps a node that has caught up from calling itself ready.
+    pub fn is_ready(&self) -> bool {
+        self.stalled_for_ms.is_none()
+            && !self.has_just_woken
+            && self.clock_error_ms.is_none()
+            && self.owed_blobs.is_empty()
+    }
+}
+
+impl Core {
+    pub(super) fn examine(&self, caught_up: bool, now: Now) -> Health {
+        let (me, progress) = (self.ledger.me(), self.ledger.snapshot().progress);
+        // A node that has seen the round end has missed nothing, and has no deadline left to keep.
+        let is_running = progress.ending().is_none();
+        let owed_blobs = match progress.round().as_server(me) {
+            Some(server) => owed(&progress, server, self.disk.as_ref()),
+            None => Vec::new(),
+        };
+        let (missing_blobs, gave_up) = {
+            let notices = self.notices.lock();
+            (notices.missing_blobs.clone(), notices.all())
+        };
+        let clock_error_ms = self.clocks.lock().error_ms().filter(|_| is_running);
+        let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());
+        let knows_the_board = caught_up || now.steady_ms > ALONE_MS;
+        let lacks_blobs = !owed_blobs.is_empty() || !missing_blobs.is_empty();
+
+        let (peers, steady_ms) = self.peers(now);
+        let mut catching_up = peers.presence.catching_up();
+        if !caught_up {
+            catching_up.push(me);
+        }
+        Health {
+            stalled_for_ms: peers.presence.stalled_for_ms(steady_ms).filter(|_| is_running),
+            has_just_woken: is_running && peers.presence.has_just_woken(now.uptime_ms),
+            clock_error_ms,
+            owed_blobs,
+            missing_blobs,
+            forked_at,
+            absent: peers.absent(steady_ms),
+            catching_up,
+            gave_up,
+            may_retire: !is_running && knows_the_board && !lacks_blobs,
+        }
+    }
+}

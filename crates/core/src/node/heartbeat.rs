@@ -1,0 +1,57 @@
+//! The gossip that is about nodes and not about entries: heartbeats, and what goes out with them.
+
+use parmix_protocol::chain::NodeId;
+
+use super::{Core, Effects, Now, Vitals};
+use crate::{
+    drain::outage::Reading,
+    fork,
+    gossip::{Gossip, Heartbeat, Outgoing},
+};
+
+impl Core {
+    pub(super) fn beat(&self, vitals: Vitals, now: Now) -> Effects {
+        let Vitals { caught_up, board_rested_ago_ms, shed_ms } = vitals;
+        let (mut peers, steady_ms) = self.peers(now);
+        peers.presence.running(now.uptime_ms);
+        peers.link.sample(steady_ms);
+        if let Some(ago_ms) = board_rested_ago_ms {
+            peers.presence.board_is_well(steady_ms.saturating_sub(ago_ms), steady_ms);
+        }
+        let has_quorum = caught_up && peers.presence.has_quorum(&peers.link, steady_ms);
+        let in_step = peers.contact(caught_up, steady_ms).in_step;
+        let announcement = peers.announcement(steady_ms);
+        drop(peers);
+        self.ledger.note_reading(Reading { now_ms: now.clock_ms, has_quorum, shed_ms });
+
+        let server = self.ledger.round().as_server(self.ledger.me());
+        let gave_up = server.and_then(|me| self.notices.lock().of(me));
+        let heartbeat = Heartbeat {
+            can_work: self.mixer.is_some() && in_step,
+            catching_up: !caught_up,
+            gave_up,
+            clock_ms: now.clock_ms,
+            ahead: self.clocks.lock().peers_ahead(),
+        };
+        let mut send = vec![Outgoing::to_all(Gossip::Heartbeat(heartbeat))];
+        if let Some(announcement) = announcement {
+            send.push(Outgoing::to_all(Gossip::Downloads(announcement)));
+        }
+        // Nodes that cannot see the fork themselves must stop decrypting too.
+        if let Some(evidence) = fork::evidence(self.disk.as_ref()) {
+            send.push(Outgoing::to_all(Gossip::Fork(evidence.into())));
+        }
+        Effects { send, ..Effects::default() }
+    }
+
+    /// Returns whether an honest node could have sent it.
+    pub(super) fn hear_heartbeat(&self, from: NodeId, heartbeat: Heartbeat, now: Now) -> bool {
+        let Heartbeat { can_work, catching_up, gave_up, clock_ms, ahead } = heartbeat;
+        self.clocks.lock().hear(from, clock_ms, &ahead, now.clock_ms);
+        let (mut peers, steady_ms) = self.peers(now);
+        peers.presence.note_catching_up(from, catching_up);
+        peers.presence.heartbeat(from, can_work, steady_ms);
+        drop(peers);
+        gave_up.is_none_or(|notice| self.notices.lock().keep(self.ledger.round(), notice))
+    }
+}

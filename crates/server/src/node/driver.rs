@@ -1,0 +1,170 @@
+//! Brings gossip and timers to the core as events, and carries out their effects.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parmix_board::{Board, Mode};
+use parmix_core::{
+    Core, Effects, Event, PENALTY_MS, Vitals,
+    gossip::{Cost, Outgoing},
+    job::JobError,
+    tuning::presence::HEARTBEAT_MS,
+};
+use parmix_protocol::chain::NodeId;
+use tokio::{
+    sync::{Notify, mpsc},
+    task::{JoinSet, spawn_blocking},
+    time::{sleep, timeout},
+};
+
+use super::{events::Events, inbox::Unread, ledger::WatchedLedger, turned_away::Spells};
+use crate::{Error, clock::RoundClock, disk::Files, transfer::Fetcher};
+
+/// The core of one round, with all that its effects act on.
+pub struct Driver {
+    pub(crate) core: Arc<Core>,
+    pub(crate) ledger: Arc<WatchedLedger>,
+    pub(crate) board: Board,
+    pub(crate) files: Arc<Files>,
+    pub(crate) fetcher: Arc<Fetcher>,
+    pub(crate) clock: RoundClock,
+    pub(crate) events: Arc<Events>,
+    pub(crate) turned_away: Arc<Spells>,
+    pub(crate) tick_soon: Notify,
+}
+
+impl Driver {
+    /// Starts its tasks.
+    pub(crate) fn start(self: &Arc<Self>, unread: Unread, tasks: &mut JoinSet<Result<(), Error>>) {
+        for (from, queue) in unread.queues {
+            tasks.spawn(self.clone().keep_reading(from, queue));
+        }
+        tasks.spawn(self.clone().keep_checking_relays(unread.has_relays));
+        tasks.spawn(self.clone().keep_ticking());
+        tasks.spawn(self.clone().keep_beating());
+        tasks.spawn(self.clone().keep_saving());
+    }
+
+    /// Gives the core an event, on this thread, and carries out what follows. Returns whether the event's sender
+    /// was honest.
+    pub fn handle(&self, event: Event) -> Result<bool, Error> {
+        let unsaved = self.core.handle(event, self.clock.now());
+        let effects = unsaved.save(self.files.as_ref()).map_err(JobError::Disk)?;
+        let was_honest = effects.liars.is_empty();
+        self.carry_out(effects);
+        Ok(was_honest)
+    }
+
+    /// Sends a message.
+    pub fn send(&self, Outgoing { to, gossip }: &Outgoing) {
+        self.board.send(*to, gossip.to_bytes());
+    }
+
+    /// Says that the core has accepted something to relay and to propose.
+    pub(crate) fn wake(&self) {
+        self.tick_soon.notify_one();
+        self.board.wake();
+    }
+
+    /// Whether the node has caught up with the board, and so votes.
+    pub(crate) fn caught_up(&self) -> bool {
+        self.board.health().mode == Mode::Voting
+    }
+
+    pub(super) fn carry_out(&self, effects: Effects) {
+        // Only `Inboxes` hands over messages that are queued, and so only it is asked to check relays.
+        let Effects { send, wake_board, check_relays: _, review_downloads, liars, statements } =
+            effects;
+        for signed in &statements {
+            self.events.saw(signed);
+        }
+        for outgoing in &send {
+            self.send(outgoing);
+        }
+        if wake_board {
+            self.board.wake();
+        }
+        if review_downloads {
+            self.fetcher.review();
+        }
+        // Anyone can send an operator's request, and must not be able to fill the log that way.
+        for peer in liars.into_iter().filter(|&node| node != self.ledger.me()) {
+            tracing::warn!(%peer, "a peer sent forged or malformed gossip");
+        }
+    }
+
+    async fn handle_slow(self: &Arc<Self>, event: Event) -> Result<bool, Error> {
+        let this = self.clone();
+        spawn_blocking(move || this.handle(event)).await?
+    }
+
+    async fn keep_reading(
+        self: Arc<Self>,
+        from: NodeId,
+        mut queue: mpsc::Receiver<Bytes>,
+    ) -> Result<(), Error> {
+        while let Some(message) = queue.recv().await {
+            let (cost, event) = (Cost::of(&message), Event::Gossip { from, message });
+            let was_honest = match cost {
+                Cost::Queued | Cost::Quick => self.handle(event)?,
+                Cost::Slow => self.handle_slow(event).await?,
+            };
+            if !was_honest {
+                sleep(Duration::from_millis(PENALTY_MS)).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn keep_checking_relays(self: Arc<Self>, has_relays: Arc<Notify>) -> Result<(), Error> {
+        loop {
+            let gather_ms = self.core.pace(self.clock.now_ms()).gather_ms;
+            let (gathered, this) = (sleep(Duration::from_millis(gather_ms)), self.clone());
+            match spawn_blocking(move || this.core.check_relays(this.clock.now())).await? {
+                Some(effects) => {
+                    self.carry_out(effects);
+                    gathered.await;
+                }
+                None => has_relays.notified().await,
+            }
+        }
+    }
+
+    async fn keep_ticking(self: Arc<Self>) -> Result<(), Error> {
+        loop {
+            let pace = self.core.pace(self.clock.now_ms());
+            let Some(most_ms) = pace.most_tick_ms else {
+                // A remix takes the round up again.
+                let mut blocks = self.ledger.subscribe();
+                let _ = blocks.wait_for(|now| now.progress.ending().is_none()).await;
+                continue;
+            };
+            self.handle(Event::Tick { caught_up: self.caught_up() })?;
+            sleep(Duration::from_millis(pace.least_tick_ms)).await;
+            if let Some(more_ms @ 1..) = most_ms.checked_sub(pace.least_tick_ms) {
+                let _ = timeout(Duration::from_millis(more_ms), self.tick_soon.notified()).await;
+            }
+        }
+    }
+
+    async fn keep_beating(self: Arc<Self>) -> Result<(), Error> {
+        loop {
+            let board = self.board.health();
+            self.handle(Event::Heartbeat(Vitals {
+                caught_up: board.mode == Mode::Voting,
+                board_rested_ago_ms: board.last_seen_resting.map(|ago| ago.as_millis() as u64),
+                shed_ms: self.turned_away.last_ms(),
+            }))?;
+            sleep(Duration::from_millis(HEARTBEAT_MS)).await;
+        }
+    }
+
+    async fn keep_saving(self: Arc<Self>) -> Result<(), Error> {
+        while let Some(tick_ms) = self.core.pace(self.clock.now_ms()).most_tick_ms {
+            self.handle_slow(Event::SaveDue).await?;
+            sleep(Duration::from_millis(tick_ms)).await;
+        }
+        self.files.discard_pool();
+        Ok(())
+    }
+}
