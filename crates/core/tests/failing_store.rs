@@ -10,12 +10,12 @@ use std::sync::{
 };
 
 use parmix_conformance::{Plan, Play, TIMES};
-use parmix_core::ledger::Admission;
+use parmix_core::{gossip::Gossip, ledger::Admission};
 use parmix_crypto::{Digest, MemberId, ServerId};
 use parmix_protocol::{
-    BadBlock, Place, State, Submission, Track,
+    BadBlock, Place, Roll, State, Submission, Track,
     chain::Verdict,
-    store::{InputStore, MemoryInputs, StoreError},
+    store::{InputStore, MemoryInputs, RollStore, StoreError},
 };
 use support::Node;
 
@@ -91,4 +91,31 @@ fn an_input_that_cannot_be_read_is_not_refused() {
         assert!(!matches!(node.admit(&ballot, play.now_ms), Admission::Decided(_)));
         assert!(node.place_of(MemberId(0)).is_err());
     }
+}
+
+/// A roll that passed its check, and can no longer be read.
+struct LostRoll(Vec<u8>);
+
+impl RollStore for LostRoll {
+    fn name(&self) -> (Digest, u64) {
+        self.0.name()
+    }
+
+    fn read(&self, _: u64, _: &mut [u8]) -> Result<(), StoreError> {
+        Err(StoreError::Damaged { file: "roll.bin".into() })
+    }
+}
+
+#[test]
+fn a_peer_is_not_called_a_forger_because_the_roll_is_unreadable() {
+    let mut play = Play::new(Plan::SMALL);
+    let roll = LostRoll(play.open().parties.roll.to_bytes().unwrap());
+    let (me, state) = (ServerId(0).into(), State::new(play.round().clone()));
+    let node = Node::with_roll(Roll::new(play.round(), roll).unwrap(), me, state, Arc::default());
+    for block in &play.blocks {
+        node.finalize(block).unwrap();
+    }
+    let ballot = Submission::parse(play.round(), play.submission(0, 0)).unwrap();
+    assert!(node.hear(ServerId(1).into(), Gossip::Submissions(ballot.bytes().to_vec()), 0));
+    assert!(!node.is_pooled(&ballot));
 }

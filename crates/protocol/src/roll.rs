@@ -57,6 +57,11 @@ impl Roll {
         Ok(Some(VerifyingKey(key)))
     }
 
+    /// Whether its store still works. One that has failed once fails every read from then on.
+    pub fn is_readable(&self) -> bool {
+        self.key(IssuerId(0), MemberId(0)).is_ok()
+    }
+
     /// The file's content, a piece at a time.
     pub fn pieces(&self) -> impl Iterator<Item = Result<Vec<u8>, StoreError>> + use<> {
         let roll = self.clone();

@@ -63,7 +63,8 @@ impl Ledger {
         }
         if !self.are_authentic(unchecked.values().flatten()) {
             let forged = unchecked.extract_if(.., |_, sent| !self.are_authentic(sent.iter()));
-            liars.extend(forged.map(|(peer, _)| peer));
+            // A check that failed on this node's own roll says nothing about the peer.
+            liars.extend(forged.filter(|_| self.roll.is_readable()).map(|(peer, _)| peer));
         }
         let (state, mut intake) = (self.state.read(), self.intake.lock());
         for Unchecked { source, submission, arrived_ms } in unchecked.values().flatten() {

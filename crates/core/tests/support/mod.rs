@@ -24,7 +24,7 @@ use parmix_core::{
 };
 use parmix_crypto::Digest;
 use parmix_protocol::{
-    BadBlock, Blob, Consent, Entry, ExtensionState, Signed, State, Submission,
+    BadBlock, Blob, Consent, Entry, ExtensionState, Roll, Signed, State, Submission,
     chain::{Block, NodeId, Proposal, Verdict},
 };
 
@@ -44,7 +44,11 @@ impl Node {
     }
 
     pub fn start(play: &Play, me: NodeId, state: State, disk: Arc<MemoryDisk>) -> Self {
-        let (roll, key) = (Arc::new(play.parties.roll.clone()), Parties::node_key(me));
+        Self::with_roll(play.parties.roll.clone(), me, state, disk)
+    }
+
+    pub fn with_roll(roll: Roll, me: NodeId, state: State, disk: Arc<MemoryDisk>) -> Self {
+        let (roll, key) = (Arc::new(roll), Parties::node_key(me));
         let setup = Setup { state, roll, me, key, has_worker: true, remix_after_ms: PATIENCE_MS };
         let core = Core::start(setup, disk.clone()).unwrap();
         Self { ledger: core.ledger(), core, disk, steady_ms: AtomicU64::new(0) }
