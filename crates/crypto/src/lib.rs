@@ -44,6 +44,7 @@
 //! ```
 
 mod bulk;
+mod chain;
 pub mod coin;
 pub mod decrypt;
 mod digest;

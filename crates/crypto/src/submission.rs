@@ -9,6 +9,7 @@
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::Identity};
 use zeroize::Zeroizing;
 
+pub use crate::chain::{chain, chain_all};
 use crate::{
     Digest, Error, MemberId, PublicKey, Result, RoundId, bulk, ciphertext_len,
     dlog::{self, KnowledgeBatch, Statement},
@@ -20,17 +21,6 @@ use crate::{
 /// The size of a ciphertext of this width followed by its proof.
 pub const fn len(width: usize) -> usize {
     ciphertext_len(width) + dlog::proof_len(1, 1)
-}
-
-/// Hashes `points` onto `link`, from the last to the first.
-///
-/// From the zero digest, a ciphertext's points give its digest. So do its first points, from the link that the
-/// others give.
-pub fn chain(points: &[[u8; 32]], mut link: Digest) -> Digest {
-    for &point in points.iter().rev() {
-        link = Digest::of([point, link.0].as_flattened());
-    }
-    link
 }
 
 /// A ciphertext and its proof, as they were received.

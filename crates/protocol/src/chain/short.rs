@@ -47,13 +47,13 @@ impl<'a> Cut<'a> {
         (words.len() >= 2).then_some(Self { head, words, tail })
     }
 
-    /// The digest of the whole ciphertext.
-    pub fn digest(&self, extent: Extent) -> Digest {
+    /// The points and the link whose chain is the digest of the whole ciphertext.
+    pub fn points_and_link(&self, extent: Extent) -> (&'a [[u8; 32]], Digest) {
         match (extent, self.words.split_last()) {
-            (Extent::Short { .. }, Some((link, points))) => chain(points, Digest(*link)),
+            (Extent::Short { .. }, Some((link, points))) => (points, Digest(*link)),
             // A whole chain begins at zero, where a short one begins at its link. So a short entry can never
             // pass for a whole one, even where the two have one length.
-            _ => chain(self.words, Digest::default()),
+            _ => (self.words, Digest::default()),
         }
     }
 }

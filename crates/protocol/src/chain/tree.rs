@@ -8,7 +8,7 @@ use blake3::{
     Hasher,
     hazmat::{ContextKey, HasherExt, hash_derive_key_context},
 };
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, submission::chain_all};
 
 use super::{Extent, short::Cut};
 
@@ -29,7 +29,7 @@ impl Tree {
     /// Hashes `entries`.
     pub(super) fn new(entries: &[impl AsRef<[u8]>], extent: Extent) -> Self {
         let mut levels = Vec::new();
-        let mut level: Vec<_> = entries.iter().map(|entry| leaf(entry.as_ref(), extent)).collect();
+        let mut level = leaves(entries, extent);
         while level.len() > 1 {
             let (pairs, left_over) = level.as_chunks();
             let parents = pairs.iter().map(|[left, right]| branch(left, right));
@@ -68,7 +68,7 @@ pub(super) fn root_of_path(
         return None;
     }
     let mut siblings = path.iter();
-    let mut digest = leaf(entry, Extent::Whole);
+    let mut digest = leaves(&[entry], Extent::Whole).pop()?;
     while count > 1 {
         if index % 2 == 1 {
             digest = branch(siblings.next()?, &digest);
@@ -81,12 +81,23 @@ pub(super) fn root_of_path(
     siblings.next().is_none().then_some(digest)
 }
 
-fn leaf(entry: &[u8], extent: Extent) -> Digest {
-    let Some(cut) = Cut::of(entry) else {
-        return Digest(Hasher::new_from_context_key(&LEAF).update(entry).finalize().into());
-    };
-    let mut hasher = Hasher::new_from_context_key(&SUBMISSION_LEAF);
-    Digest(hasher.update(cut.head).update(&cut.digest(extent).0).update(cut.tail).finalize().into())
+fn leaves(entries: &[impl AsRef<[u8]>], extent: Extent) -> Vec<Digest> {
+    let cuts = Vec::from_iter(entries.iter().map(|entry| Cut::of(entry.as_ref())));
+    let chains = Vec::from_iter(cuts.iter().flatten().map(|cut| cut.points_and_link(extent)));
+    let mut ciphertexts = chain_all(&chains).into_iter();
+    let mut leaves = Vec::with_capacity(entries.len());
+    for (entry, cut) in entries.iter().zip(cuts) {
+        let leaf = match cut {
+            None => Hasher::new_from_context_key(&LEAF).update(entry.as_ref()).finalize(),
+            Some(cut) => {
+                let ciphertext = ciphertexts.next().expect("there is one for each cut");
+                let mut hasher = Hasher::new_from_context_key(&SUBMISSION_LEAF);
+                hasher.update(cut.head).update(&ciphertext.0).update(cut.tail).finalize()
+            }
+        };
+        leaves.push(Digest(leaf.into()));
+    }
+    leaves
 }
 
 fn branch(left: &Digest, right: &Digest) -> Digest {
