@@ -1,6 +1,6 @@
 # Comments apart from answers
 
-2027-01-05. In force, but [tracks-side-by-side](tracks-side-by-side.md) replaces what it says of the order in which tracks are mixed.
+2027-01-05. In force, but [tracks-side-by-side](tracks-side-by-side.md) replaces what it says of the order in which tracks are mixed, and [a-smaller-record](a-smaller-record.md) the form of the answers' record.
 
 **The problem.** Each output showed a member's answers beside their comment. A comment that gives its author away gave their vote
 away, and a buyer could ask for a code word in it. `with_comments_together_the_same_attacker_reads_every_answer` plays that: an attacker

@@ -305,7 +305,9 @@ fn memory(node: &Joined) -> Finding {
 fn link(round: &Round) -> Finding {
     let (threshold, manifest) = (round.threshold(), round.manifest());
     let shuffles = (2 * threshold * (threshold - 1) + threshold) * step_bytes(round);
-    let decrypted = 2 * (threshold - 1) * manifest.members as usize * manifest.form.row_len();
+    let form = &manifest.form;
+    let output: usize = form.tracks().iter().map(|&track| form.packed_len(track)).sum();
+    let decrypted = (threshold - 1) * manifest.members as usize * (form.row_len() + output);
     let bytes = ((shuffles + decrypted) / round.server_count()) as u64;
     let fact = format!(
         "at a full turnout a server receives about {} in the mix, which takes {} s at 100 Mbit/s",
