@@ -40,12 +40,6 @@ pub trait App: Send + Sync + 'static {
     /// Takes the evidence that a final block conflicts with this node's chain. No block follows.
     fn forked(&self, fork: Fork);
 
-    /// Polled once the node has caught up; it starts to vote when this is true. A real node always may, since no
-    /// vote rests on anything but the blocks. Tests use it to keep a node following without voting.
-    fn may_vote(&self) -> bool {
-        true
-    }
-
     /// Whether a final block has closed the input, so that a fork could no longer drop a receipt. A node
     /// that has lost its journal then rejoins with fewer peers.
     fn is_sealed(&self) -> bool;

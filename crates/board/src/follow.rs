@@ -73,11 +73,6 @@ impl BlockFollower {
         self.blocks.store.tip().view
     }
 
-    pub async fn app_may_vote(&self) -> Result<bool, Error> {
-        let app = self.app.clone();
-        self.tasks.blocking(move || Ok(app.may_vote())).await
-    }
-
     /// Waits until the node has caught up, and holds all ancestors of a block that builds on `parent`.
     pub async fn ancestry(&self, parent: Digest) -> Result<Ancestry, Error> {
         let Self { app, blocks, .. } = self;

@@ -14,8 +14,6 @@ pub enum Mode {
     /// It has replayed its own blocks, but too few nodes have answered to form a quorum with it,
     /// so it cannot know whether its disk is old.
     Waiting,
-    /// It has the blocks, and waits for [`App::may_vote`](crate::App::may_vote).
-    Repairing,
     /// Its vote journal may be lost, so it is silent until past every view it could have voted in.
     Rejoining,
     /// It takes full part, whether or not enough others do.

@@ -113,15 +113,10 @@ impl Joiner {
                 self.enter(Mode::CatchingUp);
                 survey.ask().await?;
             }
-            if self.tasks.since(asked) > self.backoff.base() * 2 {
-                continue;
-            }
-            if self.follower.app_may_vote().await? {
+            if self.tasks.since(asked) <= self.backoff.base() * 2 {
                 self.enter(Mode::Voting);
                 return Ok(guard);
             }
-            self.enter(Mode::Repairing);
-            survey.ask().await?;
         }
     }
 

@@ -92,23 +92,6 @@ fn a_corrupt_store_stops_its_node_and_a_restart_repairs_it() {
 }
 
 #[test]
-fn a_node_votes_only_once_its_app_has_repaired_itself() {
-    let mut cluster = Cluster::new(5);
-    let app = Counter::new(0, &cluster.offered);
-    app.repairing.store(true, SeqCst);
-    cluster.start_with(0, app.clone());
-    (1..5).for_each(|node| cluster.start(node));
-    let board = cluster.running[&0].board.clone();
-    cluster.finalize(5);
-    cluster.until(|| board.health().mode == Mode::Repairing);
-    let (_, finality) = block_on(board.finalized(1)).unwrap();
-    assert!(finality.certificate.votes.iter().all(|(voter, _)| *voter != NodeId(0)));
-    app.repairing.store(false, SeqCst);
-    cluster.stop(1);
-    cluster.finalize(5);
-}
-
-#[test]
 fn gossip_reaches_a_peer_that_is_known_by_name() {
     let mut cluster = Cluster::new(4);
     for node in 0..4 {

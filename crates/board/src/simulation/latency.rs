@@ -252,17 +252,15 @@ fn a_restored_node_keeps_up_with_a_busy_board_until_it_may_vote() {
         world.start_all();
         steady_load(world, 2).await;
         world.replace(0, Some(Folder::empty()), Some(Folder::empty()));
-        world.start(0);
-        let restored = world.running().next().unwrap().app.clone();
-        restored.repairing.store(true, SeqCst);
-        steady_load(world, 1).await;
-        // It misses one leader's blocks, and has to fetch them.
+        // It misses one leader's blocks, and has to fetch them. It also needs that node's answer to rejoin.
         world.network.cut.insert((1, 0));
+        world.start(0);
+        steady_load(world, 1).await;
         steady_load(world, 10).await;
         let heights = Vec::from_iter(world.running().map(|it| it.node.health().height));
         assert!(heights[0] + 30 > heights[1], "{heights:?}");
+        assert!(world.running().next().unwrap().node.joiner.guard.get().is_none());
         world.network.heal();
-        restored.repairing.store(false, SeqCst);
         steady_load(world, 3).await;
         assert!(world.running().all(|it| it.node.health().mode == Mode::Voting));
     });

@@ -12,7 +12,7 @@ mod quiet;
 mod referee;
 mod world;
 
-use std::{collections::BTreeMap, env, panic::catch_unwind, time::Duration};
+use std::{collections::BTreeMap, env, ops::Range, panic::catch_unwind, time::Duration};
 
 use bytes::Bytes;
 use parmix_protocol::chain::NodeId;
@@ -20,7 +20,7 @@ use rand::RngExt;
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 
-use self::world::simulate;
+use self::world::{World, simulate};
 use crate::{Mode, links::Channel, store::simulated::Folder};
 
 const SEEDS_A_CORE: u64 = 16;
@@ -251,17 +251,17 @@ fn with_five_of_eleven_restored_none_of_them_votes_and_every_node_names_them() {
 }
 
 /// Nobody votes on an idle board, so a node's silence shows something only while an entry waits.
-async fn tempt_to_vote(world: &mut world::World) {
+async fn tempt_to_vote(world: &mut World) {
     world.offer(1);
     world.pass(A_WHILE / 6).await;
 }
 
 /// Puts these nodes back to their keys alone.
-fn restore(world: &mut world::World, nodes: std::ops::Range<usize>) {
+fn restore(world: &mut World, nodes: Range<usize>) {
     nodes.for_each(|node| world.replace(node, Some(Folder::empty()), Some(Folder::empty())));
 }
 
-fn open_much_later(world: &mut world::World) {
+fn open_much_later(world: &mut World) {
     world.machines.iter_mut().for_each(|machine| machine.config.opens_ms = 1 << 50);
 }
 
@@ -314,55 +314,43 @@ fn restored_nodes_never_begin_a_second_board() {
     }
 }
 
-/// Issuers get receipts before the opening. Nodes 8 to 10 start late, so they have seen nothing.
+/// Nodes 0 to 7 finalize a block. Then the `restored` nodes lose their disks, and those before them lie: they run
+/// copies from before the start. Nodes 8 to 10 start only now, and nodes 5 to 7, who alone remember, are not heard.
+/// The restored nodes must wait for them.
+async fn lure_to_a_second_board(world: &mut World, restored: Range<usize>) {
+    let unused = world.machines[0].journal.synced();
+    (0..8).for_each(|node| world.start(node));
+    world.finalize(1, A_WHILE).await;
+    restore(world, restored.clone());
+    for liar in 0..restored.start {
+        world.crash(liar);
+        let machine = &mut world.machines[liar];
+        (machine.journal, machine.data) = (unused.synced(), Folder::empty());
+        machine.liar = Some(liar::Liar::truthful().into());
+    }
+    world.network.cut.extend((5..8).flat_map(|from| (0..11).map(move |to| (from, to))));
+    world.pass(Duration::from_secs(1)).await;
+    world.start_all();
+    world.pass(A_WHILE / 4).await;
+    let modes = Vec::from_iter(world.running().map(|process| process.node.health().mode));
+    assert_eq!(modes[restored.clone()], vec![Mode::Rejoining; restored.len()]);
+    world.network.heal();
+    world.finalize(1, A_WHILE).await;
+}
+
+/// Issuers get receipts before the opening, so a second board would drop some.
 #[test]
 fn three_liars_cannot_lead_two_restored_nodes_to_a_second_board_before_the_opening() {
     simulate(0, 11, async |world| {
         open_much_later(world);
-        let unused = world.machines[0].journal.synced();
-        (0..8).for_each(|node| world.start(node));
-        world.finalize(1, A_WHILE).await;
-        restore(world, 3..5);
-        for liar in 0..3 {
-            world.crash(liar);
-            let machine = &mut world.machines[liar];
-            (machine.journal, machine.data) = (unused.synced(), Folder::empty());
-            machine.liar = Some(liar::Liar::truthful().into());
-        }
-        world.network.cut.extend((5..8).flat_map(|from| (0..11).map(move |to| (from, to))));
-        world.pass(Duration::from_secs(1)).await;
-        world.start_all();
-        world.pass(A_WHILE / 4).await;
-        let modes = Vec::from_iter(world.running().map(|process| process.node.health().mode));
-        assert_eq!(modes[3..5], [Mode::Rejoining; 2]);
-        world.network.heal();
-        world.finalize(1, A_WHILE).await;
+        lure_to_a_second_board(world, 3..5).await;
     });
 }
 
-/// Nodes 8 to 10 start late. Four liars then run copies from before the start, so seven remember nothing.
+/// With four liars and three latecomers, seven nodes say that they remember nothing.
 #[test]
 fn three_servers_and_a_witness_cannot_lead_one_restored_node_to_a_second_board() {
-    simulate(0, 11, async |world| {
-        let unused = world.machines[0].journal.synced();
-        (0..8).for_each(|node| world.start(node));
-        world.finalize(1, A_WHILE).await;
-        restore(world, 4..5);
-        for liar in 0..4 {
-            world.crash(liar);
-            let machine = &mut world.machines[liar];
-            (machine.journal, machine.data) = (unused.synced(), Folder::empty());
-            machine.liar = Some(liar::Liar::truthful().into());
-        }
-        world.network.cut.extend((5..8).flat_map(|from| (0..11).map(move |to| (from, to))));
-        world.pass(Duration::from_secs(1)).await;
-        world.start_all();
-        world.pass(A_WHILE / 4).await;
-        let modes = Vec::from_iter(world.running().map(|process| process.node.health().mode));
-        assert_eq!(modes[4], Mode::Rejoining);
-        world.network.heal();
-        world.finalize(1, A_WHILE).await;
-    });
+    simulate(0, 11, async |world| lure_to_a_second_board(world, 4..5).await);
 }
 
 /// Every node votes in the first view, but only liars could have kept those votes. The referee fails

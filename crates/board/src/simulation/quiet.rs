@@ -108,6 +108,33 @@ fn a_node_that_missed_the_last_block_gets_it_although_no_other_follows() {
     });
 }
 
+/// Two runs with one seed finalize different blocks in the same view. A node of the first then joins the second.
+#[test]
+fn a_fork_whose_two_sides_rest_in_the_same_view_is_noticed() {
+    let rest_after = async |world: &mut World, entries| {
+        world.start_all();
+        world.finalize(entries, A_WHILE).await;
+        until_all_rest(world).await;
+        world.crash(3);
+        *world.referee.board.last().unwrap()
+    };
+    let (other_tip, data, journal) = simulate(0, 4, async |world| {
+        let tip = rest_after(world, 2).await;
+        (tip, world.machines[3].data.synced(), world.machines[3].journal.synced())
+    });
+    simulate(0, 4, async |world| {
+        let tip = rest_after(world, 1).await;
+        assert!(tip.view == other_tip.view && tip != other_tip);
+        // The referee would end the run at the other side's first block.
+        world.referee.board.clear();
+        (world.machines[3].data, world.machines[3].journal) = (data, journal);
+        world.start(3);
+        world.running().for_each(|process| process.app.expects_fork.store(true, SeqCst));
+        world.pass(SECOND * 5).await;
+        assert!(world.running().all(|process| process.app.has_seen_fork.load(SeqCst)));
+    });
+}
+
 #[test]
 fn every_node_of_an_idle_board_can_be_restored_in_turn_without_a_block() {
     at_rest(0, async |world| {

@@ -24,8 +24,9 @@ const ENTRY_LEN: usize = 330;
 pub struct Counter {
     /// How many entries clients have offered, shared by all nodes.
     pub offered: Arc<AtomicU64>,
-    /// While set, the app does not let its node vote.
-    pub repairing: AtomicBool,
+    /// Unless this is set, evidence of a fork fails the test.
+    pub expects_fork: AtomicBool,
+    pub has_seen_fork: AtomicBool,
     /// If not 0, gossip is taken to have brought this app the next entries, but for one in so many.
     /// Which ones differs from app to app.
     pub gossip_misses_every: AtomicU64,
@@ -122,11 +123,8 @@ impl App for Counter {
     }
 
     fn forked(&self, fork: Fork) {
-        panic!("the board has forked at height {}", fork.height());
-    }
-
-    fn may_vote(&self) -> bool {
-        !self.repairing.load(SeqCst)
+        assert!(self.expects_fork.load(SeqCst), "the board has forked at height {}", fork.height());
+        self.has_seen_fork.store(true, SeqCst);
     }
 
     fn is_sealed(&self) -> bool {

@@ -117,7 +117,7 @@ fn endless_dripping_oversized_and_false_blobs_do_not_stop_the_mix() {
     assert!(trickster.played.load(Relaxed) >= TRICKS.len() && !trickster.swallowed.load(Relaxed));
 }
 
-/// Follows the board without voting, and keeps the gossip that it hears.
+/// Follows the board, votes for no block, and keeps the gossip that it hears.
 #[derive(Default)]
 struct Eavesdropper {
     height: AtomicU64,
@@ -151,10 +151,6 @@ impl App for Eavesdropper {
 
     fn forked(&self, fork: Fork) {
         panic!("the board has forked at height {}", fork.height());
-    }
-
-    fn may_vote(&self) -> bool {
-        false
     }
 
     fn is_sealed(&self) -> bool {
