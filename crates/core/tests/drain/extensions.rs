@@ -64,6 +64,25 @@ fn a_node_that_holds_an_extension_votes_for_no_earlier_seal_even_after_a_restart
 }
 
 #[test]
+fn a_vote_for_the_seal_and_the_word_that_an_extension_is_held_are_saved_before_they_leave() {
+    let mut net = Net::new(1);
+    net.run_until(C + 3 * DELTA, &HONEST);
+    let (leader, voter, holder) = (0, 1, 2);
+    let seal = net.proposal(leader);
+    assert_eq!(net.approvals(&[voter], &seal), 1);
+    assert!(consent(&net, holder, 0..5, LATER));
+    assert_eq!(net.node(holder).extension_state(LATER), ExtensionState::Held);
+
+    // All three crash before their next tick.
+    [leader, voter, holder].into_iter().for_each(|node| net.restart(node));
+    assert_eq!(net.node(holder).cutoff_ms(), LATER);
+    for node in [leader, voter] {
+        assert!(consent(&net, node, 0..5, LATER));
+        assert_eq!(net.node(node).extension_state(LATER), ExtensionState::HeldAfterSealVote);
+    }
+}
+
+#[test]
 fn an_extension_lets_nothing_late_in_before_it_is_on_the_board() {
     let mut net = Net::new(1);
     net.now_ms = C + 3 * DELTA;

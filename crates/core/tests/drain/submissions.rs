@@ -2,7 +2,7 @@
 
 use parmix_conformance::Parties;
 use parmix_core::{
-    Event,
+    Event, Now, PENALTY_MS,
     drain::{
         holdings::HeldList,
         reports::{Drained, Report},
@@ -42,6 +42,54 @@ fn a_list_in_another_servers_name_is_refused() {
     let (key, digests) = (Parties::node_key(NodeId(6)), vec![net.ballot(0, 0).digest()]);
     let list = HeldList::new(net.play.round(), NodeId(0), &key, C, digests);
     assert!(!net.node(1).hear(NodeId(6), Gossip::Held(list), net.now_ms));
+}
+
+#[test]
+fn a_node_does_not_report_that_it_has_drained_while_a_relayed_ballot_is_unread() {
+    let net = Net::new(1);
+    let report_at = |node: u16, now_ms| {
+        let sent = net.node(node).handle(Event::Tick { caught_up: true }, now_ms).send;
+        sent.into_iter().find_map(|outgoing| match outgoing.gossip {
+            Gossip::Report(report) => Some(report.drained),
+            _ => None,
+        })
+    };
+    let message = Gossip::Submissions(net.ballot(0, 0).bytes().to_vec()).to_bytes();
+    assert!(net.node(1).handle(Event::Gossip { from: NodeId(0), message }, C).check_relays);
+    assert_eq!(report_at(1, C + 2 * DELTA), Some(Drained::Own));
+    assert_eq!(report_at(2, C + 2 * DELTA), Some(Drained::All));
+
+    // However late it is checked, the ballot counts as held from its arrival.
+    assert!(net.node(1).core.check_relays(net.node(1).now(C + 3 * DELTA)).is_some());
+    assert_eq!(net.node(1).propose(C + 3 * DELTA).entries.len(), 1);
+}
+
+#[test]
+fn a_peer_that_relays_a_forgery_is_ignored_for_a_while_and_no_other_is() {
+    let net = Net::new(2);
+    let (node, ballot) = (net.node(0), net.ballot(0, 0).bytes().to_vec());
+    let is_queued = |from: u16, bytes: &[u8], steady_ms| {
+        let message = Gossip::Submissions(bytes.to_vec()).to_bytes();
+        let now = Now { clock_ms: net.now_ms, steady_ms, uptime_ms: 0 };
+        let queued = node.core.handle(Event::Gossip { from: NodeId(from), message }, now);
+        queued.save(node.disk.as_ref()).unwrap().check_relays
+    };
+    assert!(is_queued(6, &ballot[1..], 0));
+    assert_eq!(node.core.check_relays(node.now(net.now_ms)).unwrap().liars, [NodeId(6)].into());
+    assert!(!is_queued(6, &ballot, PENALTY_MS - 1) && is_queued(5, &ballot, 0));
+    assert!(is_queued(6, &ballot, PENALTY_MS));
+}
+
+#[test]
+fn a_forgery_in_a_bundle_is_not_admitted_with_its_neighbours() {
+    let net = Net::new(3);
+    let mut forged = net.ballot(2, 0).bytes().to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    let forged = Submission::parse(net.play.round(), forged.into()).unwrap();
+    let [first, second] = [0, 1].map(|member| net.ballot(member, 0));
+    let admit = |bundle: &[&Submission]| net.node(0).core.admit_together(bundle, net.now_ms);
+    assert_eq!(admit(&[&first, &forged]), [None, None]);
+    assert_eq!(admit(&[&first, &second]), [Some(Admission::Accepted); 2]);
 }
 
 /// Both kinds of last moment: when a leader may still propose a ballot, and when it may only vote for one.

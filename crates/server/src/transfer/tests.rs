@@ -8,16 +8,21 @@ use std::{
 };
 
 use parmix_conformance::{Parties, Plan, Play};
-use parmix_core::{Core, Setup, disk::Disk, peers::Pieces};
+use parmix_core::{
+    Core, Setup,
+    disk::{Disk, Note},
+    peers::Pieces,
+};
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Blob, Held, State, Task, chain::NodeId};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use super::{
-    Fetcher,
+    Fetcher, PASS_HEADER,
     arriving::{Arriving, Piece},
-    router, tree,
+    fetch::client,
+    pass_digest, router, tree,
 };
 use crate::{
     clock::{Clock, RoundClock},
@@ -98,6 +103,31 @@ async fn a_blob_of_several_pieces_arrives_whole_over_several_connections() {
     three.fetcher.want(vec![three.held.clone()]);
     three.fetcher.stored().await;
     assert_eq!(fs::read(three.files[0].path(three.held.blob.digest)).unwrap(), three.bytes);
+}
+
+#[tokio::test]
+async fn a_node_that_knows_of_a_fork_serves_no_piece() {
+    let (play, dir) = (Play::new(Plan::SMALL), TempDir::new().unwrap());
+    let (files, blob) =
+        (Arc::new(Files::open(dir.path(), dir.path()).unwrap()), Blob::of(b"a share"));
+    files.write(blob, b"a share").unwrap();
+    let (asker, holder) = (NodeId(0), NodeId(1));
+    let arriving = Arc::new(Arriving::new(0, dir.path().to_owned()));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, Blob { digest, len }) = (listener.local_addr().unwrap(), blob);
+    let routes = router(core_of(&play, holder, &files), files.clone(), arriving);
+    tokio::spawn(axum::serve(listener, routes).into_future());
+
+    let pass = Parties::node_key(asker).sign(&pass_digest(play.round().id(), asker, holder).0);
+    let status = async || {
+        let url = format!("http://{address}/blobs/{digest}?len={len}&first=0&end=1");
+        let request = client().unwrap().get(url);
+        let request = request.header(PASS_HEADER, format!("{asker} {}", hex::encode(pass.0)));
+        request.send().await.unwrap().status()
+    };
+    assert_eq!(status().await, 200);
+    files.write_note(Note::Fork, b"evidence").unwrap();
+    assert_eq!(status().await, 503);
 }
 
 #[tokio::test]

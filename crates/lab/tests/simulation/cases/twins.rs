@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use parmix_core::disk::Note;
 use parmix_crypto::sign::SigningKey;
 use parmix_lab::workload::Disk;
 use parmix_protocol::{
@@ -95,6 +96,19 @@ fn servers_that_have_seen_a_fork_give_no_share_even_after_a_restart() {
     let report = play_all(&[sides[1].clone().with_strikes((3..6).flat_map(learn))]).remove(0);
     assert_eq!((report.authors.len(), report.ending), (2 * 8, None));
     assert!(!report.sharers.is_empty() && report.sharers.iter().all(|twin| *twin < 3));
+}
+
+#[test]
+fn one_witness_with_evidence_of_a_fork_stops_the_decryption() {
+    let round = Scenario::calm(0, 9, 2, 3);
+    let sides = [side(&round, 3..6), side(&round, 6..9)];
+    let fork = Box::new(fork_of(&round, &publish_all(&sides)));
+    let learn = Strike::for_good(10, Cue::Decrypt, 0, Harm::Sees(fork));
+    let warned = Scenario { spreads_forks: true, ..sides[1].clone() }.with_strikes([learn]);
+    let report = play_all(&[warned]).remove(0);
+    assert_eq!((report.authors.len(), report.ending), (2 * 8, None));
+    let knows = |node: usize| report.notes[node].contains_key(&Note::Fork);
+    assert!((0..6).all(knows));
 }
 
 #[test]

@@ -60,7 +60,9 @@ impl World {
         let (delay_ms, bytes) = match excuse {
             _ if self.nodes[peer].process.is_none() => (round_trip_ms, None),
             _ if !self.can_talk(node, peer) => (CONNECT_TIMEOUT_MS, None),
-            _ if self.withholds(peer) => (round_trip_ms, None),
+            _ if self.withholds(peer) || !self.process(peer).core.may_serve_peers() => {
+                (round_trip_ms, None)
+            }
             // A byte a second never makes a piece.
             Some(Excuse::Stall | Excuse::Drip) => return,
             Some(Excuse::NotFound | Excuse::Flood) => (round_trip_ms, None),

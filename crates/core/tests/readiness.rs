@@ -1,0 +1,145 @@
+//! When a node votes, serves, calls itself ready and may retire.
+
+#![allow(clippy::unwrap_used, reason = "this is test code")]
+
+mod support;
+
+use parmix_conformance::{Plan, Play, TIMES};
+use parmix_core::{
+    Event, Health, Now, Vitals,
+    disk::Disk,
+    gossip::{Gossip, Heartbeat},
+    peers::Appeal,
+    tuning::presence::{BOARD_STALLED_MS, HEARTBEAT_MS},
+};
+use parmix_protocol::{
+    Loss, State,
+    chain::{FinalHeader, Fork, Header, NodeId, Verdict},
+};
+use support::Node;
+
+const ME: NodeId = NodeId(0);
+
+fn node_after(play: &Play) -> Node {
+    let node = Node::new(play, ME);
+    for block in &play.blocks {
+        node.finalize(block).unwrap();
+    }
+    node
+}
+
+fn health(node: &Node) -> Health {
+    node.core.health(true, node.now(TIMES.open_ms))
+}
+
+fn give_back_owed_blobs(node: &Node, play: &Play) {
+    for held in health(node).owed_blobs {
+        node.disk.write(held.blob, play.blobs.get(&held.blob.digest).unwrap()).unwrap();
+    }
+}
+
+fn fork_of(play: &Play) -> Box<Fork> {
+    let header = *play.blocks.last().unwrap().header();
+    let prove = |header: Header| FinalHeader { header, finality: play.parties.certify(&header) };
+    let rival = Header { time_ms: header.time_ms + 1, ..header };
+    Box::new(Fork { first: prove(header), second: prove(rival) })
+}
+
+#[test]
+fn a_server_that_lacks_blobs_which_it_signed_for_votes_fetches_them_and_is_not_ready() {
+    let mut play = Play::new(Plan::SMALL);
+    let node = node_after(play.finish());
+    let owed = health(&node).owed_blobs;
+    assert!(!owed.is_empty() && !health(&node).is_ready());
+
+    let next = play.clone().post([]).blocks.pop().unwrap();
+    assert_eq!(node.vote(&next, play.now_ms), Verdict::Accept);
+    let now = node.now(play.now_ms);
+    let fetch = node.core.plan(&node.core.contact(true, now), now).fetch;
+    assert!(owed.iter().all(|held| fetch.contains(held)));
+
+    give_back_owed_blobs(&node, &play);
+    assert!(health(&node).is_ready());
+}
+
+#[test]
+fn a_server_keeps_its_secret_while_it_lacks_a_blob_or_a_remix_runs() {
+    let mut play = Play::new(Plan::SMALL);
+    let node = node_after(play.finish());
+    assert!(!health(&node).may_retire);
+    give_back_owed_blobs(&node, &play);
+    assert!(health(&node).may_retire);
+    assert!(!node.core.health(false, node.now(0)).may_retire, "it may have missed a remix");
+
+    let remixing = node_after(play.clone().remix(0));
+    give_back_owed_blobs(&remixing, &play);
+    assert!(!health(&remixing).may_retire);
+
+    // Another server names a blob that this one never signed for.
+    let progress = node.snapshot().progress;
+    let lacked = progress.record_blobs().into_iter().find(|held| !node.disk.holds(held.blob));
+    let missing = lacked.map(|held| Loss { batch: held.task.batch(), blob: held.blob });
+    assert!(node.hear(NodeId(1), Gossip::Appeal(Appeal { missing, consents: Vec::new() }), 0));
+    let _ = node.core.plan(&node.core.contact(true, node.now(0)), node.now(0));
+    assert!(!health(&node).may_retire);
+}
+
+#[test]
+fn a_node_that_hears_of_a_fork_serves_no_blob_and_tells_the_others_even_after_a_restart() {
+    let mut play = Play::new(Plan::SMALL);
+    let node = node_after(play.open());
+    let mut forged = fork_of(&play);
+    forged.second.header.time_ms += 1;
+    assert!(!node.hear(NodeId(1), Gossip::Fork(forged), 0) && node.core.may_serve_peers());
+    assert!(node.hear(NodeId(1), Gossip::Fork(fork_of(&play)), 0));
+
+    let restarted = Node::start(&play, ME, State::new(play.round().clone()), node.disk.clone());
+    for node in [node, restarted] {
+        assert!(!node.core.may_serve_peers());
+        let sent = node.handle(Event::Heartbeat(Vitals::default()), 0).send;
+        assert!(sent.iter().any(|outgoing| matches!(outgoing.gossip, Gossip::Fork(_))));
+    }
+}
+
+/// The word that the board rests has waited in the node's sockets, and looks new when it wakes.
+#[test]
+fn a_node_that_wakes_from_a_pause_is_not_ready_until_old_news_has_aged() {
+    let node = node_after(Play::new(Plan::SMALL).open());
+    let mut now = Now { clock_ms: TIMES.open_ms, steady_ms: 0, uptime_ms: 0 };
+    let beat_and_ask = |now: Now| {
+        let vitals = Vitals { caught_up: true, board_rested_ago_ms: Some(0), shed_ms: None };
+        let _ = node.core.handle(Event::Heartbeat(vitals), now).save(node.disk.as_ref()).unwrap();
+        node.core.health(true, now).is_ready()
+    };
+    assert!(beat_and_ask(now));
+
+    now.uptime_ms += BOARD_STALLED_MS + 1;
+    assert!(!node.core.health(true, now).is_ready(), "it is asked before its first heartbeat");
+    for _ in 0..=BOARD_STALLED_MS / HEARTBEAT_MS {
+        assert!(!beat_and_ask(now));
+        now.steady_ms += HEARTBEAT_MS;
+        now.uptime_ms += HEARTBEAT_MS;
+    }
+    assert!(beat_and_ask(now));
+}
+
+#[test]
+fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
+    let node = node_after(Play::new(Plan::SMALL).open());
+    assert!(health(&node).is_ready());
+    let stalled = Now { steady_ms: BOARD_STALLED_MS + 1, ..node.now(TIMES.open_ms) };
+    assert!(!node.core.health(true, stalled).is_ready());
+
+    let node = node_after(Play::new(Plan::SMALL).open());
+    let heartbeat = Heartbeat {
+        can_work: true,
+        catching_up: false,
+        gave_up: None,
+        clock_ms: TIMES.open_ms + TIMES.tolerance_ms,
+        ahead: Vec::new(),
+    };
+    for peer in node.round().nodes().filter(|&peer| peer != ME) {
+        assert!(node.hear(peer, Gossip::Heartbeat(heartbeat.clone()), TIMES.open_ms));
+    }
+    assert!(!health(&node).is_ready());
+}
