@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 const GROWTH: f64 = 1.5;
 const DECAY: f64 = 0.8;
-const MOST_STRETCH: f64 = 60.0;
+const MAX_STRETCH: f64 = 60.0;
 
 pub(crate) struct Backoff {
     base: Duration,
@@ -70,7 +70,7 @@ impl Backoff {
             _ if with_block => (2.0 * used).clamp(DECAY, 1.0),
             _ => 1.0,
         };
-        inner.stretch = (inner.stretch * factor).clamp(1.0, MOST_STRETCH);
+        inner.stretch = (inner.stretch * factor).clamp(1.0, MAX_STRETCH);
     }
 }
 

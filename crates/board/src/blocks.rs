@@ -73,7 +73,8 @@ impl Arrivals {
     }
 
     fn copies(&self, digest: Digest) -> impl Iterator<Item = &Bytes> {
-        self.blocks.values().flatten().filter(move |a| a.digest == digest).map(|a| &a.bytes)
+        let arrivals = self.blocks.values().flatten();
+        arrivals.filter(move |arrival| arrival.digest == digest).map(|arrival| &arrival.bytes)
     }
 
     fn retain(&mut self, keep: impl Fn(&Arrival) -> bool) {
@@ -99,11 +100,14 @@ impl Blocks {
             if let Some(bytes) = blocks.store.encoded(&digest)? {
                 return blocks.store.decode(&bytes).map(Some);
             }
-            let copies: Vec<_> = blocks.received.with(|it| it.copies(digest).cloned().collect());
+            let copies: Vec<_> =
+                blocks.received.with(|received| received.copies(digest).cloned().collect());
             for copy in copies {
                 match Block::from_bytes(&copy) {
                     Ok(block) => return Ok(Some(Arc::new(block))),
-                    Err(_) => blocks.received.with(|it| it.retain(|arrival| arrival.bytes != copy)),
+                    Err(_) => blocks
+                        .received
+                        .with(|received| received.retain(|arrival| arrival.bytes != copy)),
                 }
             }
             Ok(None)
@@ -247,13 +251,15 @@ fn read_history(store: &Store, from: u64) -> Result<History, Error> {
 /// The leading blocks of an answer that are final and at the heights asked for.
 fn check_history(committee: &Committee, from: u64, answer: &[u8]) -> Vec<(Arc<Block>, Finality)> {
     let history: History = borsh::from_slice(answer).unwrap_or_default();
-    let check = |((bytes, finality), height): ((Vec<u8>, Finality), u64)| {
-        let block =
-            Block::from_bytes(&bytes.into()).ok().filter(|b| b.header().height == height)?;
-        finality.verify(committee, block.header()).ok()?;
-        Some((Arc::new(block), finality))
-    };
-    history.into_iter().zip(from..).map_while(check).collect()
+    let mut checked = Vec::new();
+    for ((bytes, finality), height) in history.into_iter().zip(from..) {
+        let Ok(block) = Block::from_bytes(&bytes.into()) else { break };
+        if block.header().height != height || finality.verify(committee, block.header()).is_err() {
+            break;
+        }
+        checked.push((Arc::new(block), finality));
+    }
+    checked
 }
 
 #[cfg(test)]

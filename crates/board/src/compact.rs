@@ -25,7 +25,7 @@ use crate::{
 
 /// A smaller block is sent whole, which spares the round trip that a missing entry costs. Ten copies of
 /// it take 26 ms at 100 Mbit/s.
-const LARGEST_WHOLE: usize = 1 << 15;
+const MAX_WHOLE_BYTES: usize = 1 << 15;
 /// While the leader's answer is on its way, gossip may bring the entries first.
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
@@ -80,7 +80,7 @@ impl CompactBlocks {
 
     /// The message that carries this node's new block to its peers. It calls the app, and may be slow.
     pub fn announce(&self, block: &Arc<Block>) -> (Channel, Bytes) {
-        if block.encoded_len() <= LARGEST_WHOLE || !self.blocks.links.carries_compact_blocks() {
+        if block.encoded_len() <= MAX_WHOLE_BYTES || !self.blocks.links.carries_compact_blocks() {
             return (Channel::Blocks, encode(block));
         }
         let digests = Vec::from_iter(block.entries().iter().map(|entry| Digest::of(entry)));
@@ -103,7 +103,9 @@ impl CompactBlocks {
             }
             Ok(Message::Want(view, positions)) => self.serve(from, view, &positions),
             Ok(Message::Entries(view, entries)) => self.assembling.update(|all| {
-                if let Some(assembly) = all.get_mut(&from).filter(|it| it.view == view) {
+                if let Some(assembly) = all.get_mut(&from)
+                    && assembly.view == view
+                {
                     assembly.answer = Some(entries);
                 }
             }),
@@ -114,19 +116,26 @@ impl CompactBlocks {
     /// A peer can make this node assemble one block for each view that it leads, and none far ahead.
     fn admit(&self, from: NodeId, view: u64) -> bool {
         let horizon = self.certificates.view() + self.keys.in_order().len() as u64;
-        let is_new = |all: &mut BTreeMap<_, Assembly>| {
+        if view > horizon || self.keys.leader(view) != from {
+            return false;
+        }
+        self.assembling.with(|all| {
             let assembly = all.entry(from).or_default();
-            (view > assembly.view).then(|| *assembly = Assembly { view, answer: None }).is_some()
-        };
-        view <= horizon && self.keys.leader(view) == from && self.assembling.with(is_new)
+            let is_new = view > assembly.view;
+            if is_new {
+                *assembly = Assembly { view, answer: None };
+            }
+            is_new
+        })
     }
 
     /// Answers each peer once for each block, with no entry twice.
     fn serve(&self, peer: NodeId, view: u64, positions: &[u32]) {
         let mut own = self.own.lock();
-        let Some((block, unserved)) = own.as_mut().filter(|it| it.0.header().view == view) else {
+        let Some((block, unserved)) = own.as_mut() else { return };
+        if block.header().view != view {
             return;
-        };
+        }
         if unserved.contains(&peer) && positions.is_sorted_by(|a, b| a < b) {
             unserved.retain(|other| *other != peer);
             let entries = positions.iter().filter_map(|&at| block.entries().get(at as usize));
@@ -153,11 +162,13 @@ impl CompactBlocks {
         }
         while !partial.missing.is_empty() {
             let answer = self.assembling.until(|all| {
-                all.get_mut(&leader).filter(|it| it.view == header.view)?.answer.take()
+                all.get_mut(&leader).filter(|assembly| assembly.view == header.view)?.answer.take()
             });
             match tasks.within(LOOK_AGAIN, answer).await {
                 Some(entries) => {
-                    asked.iter().zip(entries).for_each(|(&at, it)| partial.fill(at, it.into()))
+                    for (&at, entry) in asked.iter().zip(entries) {
+                        partial.fill(at, entry.into());
+                    }
                 }
                 // Give up on assembling the block. If a quorum votes for it all the same, it is fetched whole.
                 None if tasks.since(began) > backoff.current() => return Ok(()),
@@ -175,7 +186,9 @@ impl CompactBlocks {
         let look_up = move || {
             let (positions, digests): (Vec<u32>, Vec<Digest>) = partial.missing.iter().unzip();
             for (at, entry) in positions.into_iter().zip(app.gossiped(&digests)) {
-                entry.into_iter().for_each(|entry| partial.fill(at, entry));
+                if let Some(entry) = entry {
+                    partial.fill(at, entry);
+                }
             }
             Ok(partial)
         };
@@ -213,9 +226,13 @@ impl Partial {
     /// The encoding of a block with this header, unless it would be too long for one.
     fn encode(&self, header: &Header) -> Option<Bytes> {
         let len: usize = self.entries.iter().map(Bytes::len).sum();
+        if len > Block::MAX_LEN {
+            return None;
+        }
         let mut bytes = Vec::from(encode(header));
-        (len <= Block::MAX_LEN).then_some(())?;
-        self.entries.iter().try_for_each(|entry| entry.as_ref().serialize(&mut bytes)).ok()?;
+        for entry in &self.entries {
+            entry.as_ref().serialize(&mut bytes).ok()?;
+        }
         Some(bytes.into())
     }
 }

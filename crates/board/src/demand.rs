@@ -19,10 +19,10 @@ use crate::{
 
 /// How often a node looks whether the entries that are gathering have become urgent.
 const GATHERING_POLL: Duration = Duration::from_millis(75);
-/// How often it looks for work that nobody woke it for. Its clock may have been set.
+/// How often an idle node looks for work without being woken, since its clock may have been set past a deadline.
 const IDLE_POLL: Duration = Duration::from_secs(1);
-/// Only a final block lets the engine forget earlier views. So one is made after this many views without.
-const MOST_UNSETTLED_VIEWS: u64 = 64;
+/// Only a final block lets the engine forget earlier views. So one is made after this many views with none.
+const MAX_UNSETTLED_VIEWS: u64 = 64;
 
 pub(crate) struct Demand {
     pub app: AppCalls,
@@ -47,8 +47,9 @@ impl Demand {
 
     async fn wait_for_cause(&self, Position { view, tip, .. }: Position) -> Result<Cause, Error> {
         let BlockFollower { blocks, tasks, work: woken, .. } = &*self.follower;
-        // After entries more are likely, so a leader that has failed is skipped before they come. That
-        // must end soon: nodes may disagree on who has failed, and could skip views for ever.
+        // A block with entries is usually followed by more, so a leader that has failed before is skipped at once,
+        // before the next entries would have to wait for it. This is done for a few views only: nodes may disagree
+        // on who has failed, and could otherwise skip views for ever.
         let is_skipped = self.pacemaker.is_skipped(view);
         if view <= EMPTY_VIEWS || (is_skipped && self.pacemaker.follows_entries(view)) {
             return Ok(Cause::Skip);
@@ -107,7 +108,7 @@ impl Demand {
             let has_entries = open.iter().any(|block| block.header().count > 0);
             let is_needed =
                 has_entries || (!open.is_empty() && app.work(settled, now_ms).is_waiting());
-            if is_needed || view > final_view + MOST_UNSETTLED_VIEWS { Work::Gather } else { work }
+            if is_needed || view > final_view + MAX_UNSETTLED_VIEWS { Work::Gather } else { work }
         };
         self.app.call(judge).await
     }

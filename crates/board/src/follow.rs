@@ -15,7 +15,7 @@ use crate::{
 const NEAR: u64 = 8;
 /// A node takes no part while its app is more final blocks behind than this, which slows the
 /// board to the pace of a quorum's apps.
-const MOST_UNAPPLIED: u64 = 8;
+const MAX_UNAPPLIED_BLOCKS: u64 = 8;
 /// The most blocks that are read in one go, and the bytes after which no more are.
 const DELIVERED_TOGETHER: usize = 128;
 const DELIVERED_BYTES: usize = 4 << 20;
@@ -97,7 +97,7 @@ impl BlockFollower {
         let final_view = self.certificates.final_view();
         let is_close = |applied: &mut Applied| {
             let tip = self.blocks.store.tip();
-            tip.view >= final_view && tip.height <= applied.height + MOST_UNAPPLIED
+            tip.view >= final_view && tip.height <= applied.height + MAX_UNAPPLIED_BLOCKS
         };
         self.applied.until_true(is_close).await;
     }
@@ -115,7 +115,8 @@ impl BlockFollower {
                 }
                 Err(missing) => missing,
             };
-            // The distance is to the latest finalization. The next one is near however far behind the node is.
+            // Fetching block by block is for short gaps. The gap is measured to the latest finalization, because the
+            // next one that the node has heard of is always near its tip, however far behind it is.
             if self.certificates.final_view() <= tip.view + NEAR {
                 let fetch = self.tasks.within(self.backoff.current(), blocks.fetch(missing));
                 if fetch.await.transpose()?.is_some() {

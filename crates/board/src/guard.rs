@@ -6,8 +6,8 @@
 //! one, and finds `c` the highest view among their certificates, has never voted above `c + 2`.
 //! That is its *bound*, up to which it is silent.
 //!
-//! Without its vote the others may be stuck below the bound, so there is one exception. When as
-//! many peers have voted to skip a view, the honest ones among them leave too few nodes to finalize
+//! Without its vote the others may be stuck below the bound, so there is one exception. When that
+//! same number of peers have voted to skip a view, the honest ones among them leave too few nodes to finalize
 //! it. Another vote to skip it then contradicts nothing that can ever count.
 //!
 //! `models/Rejoin.tla` checks these rules, and those of [`join`](crate::join).
@@ -24,15 +24,15 @@ use crate::{Error, store::File};
 /// although no peer holds a certificate, so a node that begins the board has no vote to contradict.
 pub(crate) const EMPTY_VIEWS: u64 = 2;
 
-/// How many peers meet every quorum in an honest node while a third of the nodes lie, or more
-/// where the board can spare them: 8 of 11, 7 of 10 and 6 of 9.
+/// How many peers a node without a journal must hear from: 8 of 11, 7 of 10 and 6 of 9. Any so many share an
+/// honest node with every quorum while a third of the nodes lie. Where the board can spare them, more are asked.
 pub(crate) fn peers_needed(nodes: usize) -> usize {
     quorum_for(nodes).min(nodes - nodes / 3)
 }
 
-/// How few peers meet every quorum in an honest node while a third of the nodes lie, or `tolerate` if that
-/// is more: 7 of 11. A node makes do with these after the seal, or if all the other nodes have lost their
-/// journals too.
+/// The smallest number of peers that share an honest node with every quorum, while a third of the nodes lie, or
+/// `tolerate` of them if that is more: 7 of 11. It replaces [`peers_needed`] after the seal, and when all the other
+/// nodes have lost their journals too.
 pub(crate) fn fewest_peers(nodes: usize, tolerate: usize) -> usize {
     (nodes + tolerate.max(nodes / 3) + 1 - quorum_for(nodes)).min(peers_needed(nodes))
 }
@@ -42,7 +42,7 @@ pub(crate) fn fewest_peers(nodes: usize, tolerate: usize) -> usize {
 pub(crate) struct Guard {
     bound: u64,
     fewest_peers: usize,
-    /// The peers that remembered, if all the others had lost their journals.
+    /// Set if every peer but these said that it had lost its journal.
     only_rememberers: Option<BTreeSet<NodeId>>,
     /// The seal is final in this view or an earlier one.
     sealed_by: OnceLock<u64>,
@@ -92,7 +92,8 @@ impl Guard {
         // fork that follows would drop no receipt.
         let is_above_seal = self.sealed_by.get().is_some_and(|seal| view > *seal);
         let needed = if is_above_seal { self.fewest_peers } else { peers_needed(skipped.len()) };
-        // Not any seven will do: liars could say that they have forgotten, and then be among them.
+        // The votes must be those of the peers that remembered. Counting any seven would let liars claim to have lost
+        // their journals, and then supply votes as well.
         let has_skipped = |peer: &NodeId| skipped.get(peer.index()) == Some(&view);
         let relied_on = self.only_rememberers.as_ref();
         count >= needed || relied_on.is_some_and(|peers| peers.iter().all(has_skipped))

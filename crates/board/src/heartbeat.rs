@@ -25,10 +25,10 @@ use crate::{
 const INTERVAL: Duration = Duration::from_millis(500);
 /// While views follow each other within this time, a node's votes say all that a heartbeat would.
 const BUSY: Duration = Duration::from_millis(350);
-/// A node that has lost its journal cannot vote until about three more views have passed. Its peers skip so
+/// A node that has lost its journal cannot vote until about three more views have passed. Its peers skip this
 /// many views for it at once, and then one more each time that [`SKIP_REFILL`] passes. The limit is for liars,
 /// who could otherwise keep a quiet board turning.
-const MOST_SKIPS: u32 = 30;
+const MAX_SKIPS_PER_NODE: u32 = 30;
 const SKIP_REFILL: Duration = Duration::from_mins(30);
 
 pub(crate) struct Heartbeats {
@@ -45,7 +45,7 @@ pub(crate) struct Heartbeats {
 #[derive(Clone, Copy)]
 struct Node {
     last: Option<(SystemTime, Heartbeat)>,
-    /// When it will have all its skips again.
+    /// When its allowance of skipped views will be full again. Each skip puts this off by [`SKIP_REFILL`].
     refilled: SystemTime,
 }
 
@@ -112,7 +112,7 @@ impl Heartbeats {
         for node in self.nodes.lock().iter_mut() {
             let is_silent = node.last.is_some_and(|(_, said)| said.silent_through >= view);
             let refilled = node.refilled.max(now) + SKIP_REFILL;
-            if is_silent && refilled <= now + SKIP_REFILL * MOST_SKIPS {
+            if is_silent && refilled <= now + SKIP_REFILL * MAX_SKIPS_PER_NODE {
                 node.refilled = refilled;
                 return true;
             }
@@ -125,21 +125,23 @@ impl Heartbeats {
     pub fn last_seen_resting(&self) -> Option<Duration> {
         // The certificates say where the board is, also while this node's engine does not run.
         let (view, tolerated) = (self.certificates.view() + 1, self.pacemaker.tolerated());
-        let (mut ready, mut calm) = (Vec::new(), Vec::new());
+        let (mut ready, mut idle) = (Vec::new(), Vec::new());
         let nodes = self.nodes.lock();
         for (heard, said) in nodes.iter().filter_map(|node| node.last) {
             if said.view == view && said.silent_through < view {
                 ready.push(self.tasks.since(heard));
                 if !said.is_due {
-                    calm.push(self.tasks.since(heard));
+                    idle.push(self.tasks.since(heard));
                 }
             }
         }
         ready.sort_unstable();
-        calm.sort_unstable();
-        // One honest node that is calm is enough. It would not be if work had reached more nodes than can be
-        // faulty, and liars must not be able to make the board look stalled by giving work to fewer.
-        Some(*ready.get(quorum_for(nodes.len()) - 1)?.max(calm.get(tolerated)?))
+        idle.sort_unstable();
+        // One honest node without work shows that no block is owed: if more nodes had work than can be faulty, every
+        // honest node would follow them. Asking for more would let liars make the board look stalled.
+        let quorum_was_ready = *ready.get(quorum_for(nodes.len()) - 1)?;
+        let honest_node_was_idle = *idle.get(tolerated)?;
+        Some(quorum_was_ready.max(honest_node_was_idle))
     }
 
     fn keep(&self, from: NodeId, heartbeat: Heartbeat) {

@@ -105,8 +105,8 @@ impl Joiner {
         };
         let guard = self.guard.get_or_init(|| Arc::new(guard)).clone();
 
-        // The tip moves on while the node catches up. So it repeats, until it reaches a freshly read tip
-        // quickly.
+        // The board moves on while the node catches up. So the node catches up again and again, until one pass is
+        // quick.
         loop {
             let (asked, target) = (self.tasks.now(), self.certificates.final_view());
             while !self.follower.applied().has_reached(stored_height, target) {
@@ -152,7 +152,7 @@ impl Joiner {
     pub async fn wait_out_silence(self: Arc<Self>, guard: Arc<Guard>) -> Result<(), Error> {
         while !self.may_vote_after(self.certificates.view()) {
             if self.follower.app.is_sealed() {
-                // This is read second, so it is at least the seal's view.
+                // The stored view is read after the app has shown the seal, so it is at least the seal's view.
                 guard.note_seal(self.follower.stored_view());
             }
             self.tasks.sleep(self.backoff.base()).await;
@@ -243,9 +243,9 @@ impl Joiner {
 enum Grounds {
     /// Enough peers remember their votes.
     EnoughRemember,
-    /// One peer fewer remembers, and the node holds the seal's certificate.
+    /// Only [`fewest_peers`](crate::guard::fewest_peers) remember, but the node holds the seal's certificate.
     Sealed,
-    /// One peer fewer remembers, and all the others say that they have lost their journals.
+    /// Only that many remember, but all the others say that they have lost their journals.
     AllOthersForgot,
     /// Every node has answered before the opening, and none shows a certificate.
     NotStarted,
@@ -286,8 +286,8 @@ impl<E: Environment, S: Storage> Survey<'_, E, S> {
 
     /// Whether nodes may begin a board although too few of them remember that none has begun.
     ///
-    /// Every node must have answered, since one that is away may hold the board. Even then all who held it
-    /// may have lost it, so this is assumed only while no ballot is at stake.
+    /// Every node must have answered, since one that is away may hold blocks. Even then, every node that held
+    /// blocks may have lost them. So the board is taken for unstarted only before the opening, when no ballot is at stake.
     fn board_has_not_started(&self, nodes: usize) -> bool {
         let Joiner { certificates, tasks, opens, .. } = self.joiner;
         let has_heard_all = self.answered.len() + 1 == nodes;

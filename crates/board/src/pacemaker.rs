@@ -38,7 +38,7 @@ use crate::{
 
 /// The short timeout is this many times the measured length of a view.
 const MARGIN: u32 = 3;
-const MOST_GROWTH: f64 = 16.0;
+const MAX_GROWTH: f64 = 16.0;
 /// Each view that ends with a block multiplies the short timeout's growth by this.
 const DECAY: f64 = 0.98;
 
@@ -169,7 +169,7 @@ impl Pacemaker {
         self.state.with(|state| self.treatment(state, view) == Treatment::Skip)
     }
 
-    /// Whether so few views have passed since a block with entries that they may all have had faulty leaders.
+    /// Whether `view` comes soon after the last block with entries: within as many views as there can be faulty leaders.
     pub fn follows_entries(&self, view: u64) -> bool {
         self.state.with(|state| view <= state.last_entries + state.reputation.tolerated() as u64)
     }
@@ -211,7 +211,7 @@ impl Pacemaker {
         });
     }
 
-    /// Notes that the engine has left `view` with a block of so many entries.
+    /// Notes that the engine has left `view` with a block, which has this `digest` and number of `entries`.
     pub fn note_block(&self, view: u64, digest: Digest, entries: u32) {
         self.state.update(|state| {
             let Position { view: current, tip, due, .. } = state.position;
@@ -251,7 +251,7 @@ impl Pacemaker {
                 let leader = self.keys.leader(view);
                 tracing::debug!(view, %leader, "a leader failed");
                 if state.reputation.note_failure(leader, view) {
-                    state.growth = (state.growth * 2.0).min(MOST_GROWTH);
+                    state.growth = (state.growth * 2.0).min(MAX_GROWTH);
                 }
             }
             self.enter(state, view + 1);
@@ -330,7 +330,7 @@ impl Pacemaker {
             state.proposed.get_or_insert_with(|| self.tasks.now());
             self.start_timer(state, Cause::Proposal);
         }
-        // At least one of so many peers is honest, and knows of work that has not reached this node.
+        // If more peers are busy than can be faulty, an honest one knows of work that has not reached this node.
         let busy = state.peers.iter().filter(|peer| peer.busy_in >= view).count();
         if busy > state.reputation.tolerated() {
             self.start_timer(state, Cause::Peers);

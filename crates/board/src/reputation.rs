@@ -49,8 +49,8 @@ impl Reputation {
             return Treatment::Usual;
         };
         // Among equals, the one that failed longest ago is the likeliest to have recovered.
-        let is_worse = |it: &&Record| {
-            it.failed_last && (it.level, it.failed_in) > (record.level, record.failed_in)
+        let is_worse = |other: &&Record| {
+            other.failed_last && (other.level, other.failed_in) > (record.level, record.failed_in)
         };
         if self.0.iter().filter(is_worse).count() >= self.tolerated() {
             return Treatment::Usual;
@@ -73,9 +73,10 @@ impl Reputation {
     /// Returns whether the timeout is to blame: more leaders have failed than can be faulty. A leader that
     /// fails again adds nothing to that evidence, unless most of them fail.
     pub fn note_failure(&mut self, leader: NodeId, view: u64) -> bool {
-        let Some(record) = self.0.get_mut(leader.index()).filter(|it| view > it.failed_in) else {
+        let Some(record) = self.0.get_mut(leader.index()) else { return false };
+        if view <= record.failed_in {
             return false;
-        };
+        }
         let (is_news, level) = (!record.failed_last, (record.level + PENALTY).min(HIGHEST_LEVEL));
         *record = Record { failed_last: true, failed_in: view, level, good_views: 0 };
         let failing = self.0.iter().filter(|record| record.failed_last).count();

@@ -15,7 +15,7 @@ use crate::{
 /// No honest message is longer, so a driver may drop those that are.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 18;
 /// The most bytes of submissions in one message.
-const MOST_SUBMISSION_BYTES: usize = 1 << 17;
+const MAX_SUBMISSION_BYTES: usize = 1 << 17;
 
 /// A message from one node to the others.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -137,7 +137,7 @@ impl Outgoing {
         let mut messages = Vec::<Vec<u8>>::new();
         for bytes in submissions.into_iter().map(Submission::bytes) {
             match messages.last_mut() {
-                Some(last) if last.len() + bytes.len() <= MOST_SUBMISSION_BYTES => {
+                Some(last) if last.len() + bytes.len() <= MAX_SUBMISSION_BYTES => {
                     last.extend_from_slice(bytes);
                 }
                 _ => messages.push(bytes.to_vec()),

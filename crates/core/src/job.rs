@@ -60,7 +60,8 @@ impl Job {
     /// The blobs that it reads. The shares to combine are not listed: they are chosen from those held.
     pub(crate) fn needs(&self, mix: &Mix) -> Vec<Held> {
         let offered = |id| mix.offer(id).map(Offered::held).unwrap_or_default();
-        let input = |task| mix.source(task).map(|it| it.blobs().to_vec()).unwrap_or_default();
+        let input =
+            |task| mix.source(task).map(|source| source.blobs().to_vec()).unwrap_or_default();
         match (self, self.duty()) {
             (&Self::ShuffleAhead(id), _) => offered(id).into_iter().take(1).collect(),
             (&Self::Permute { batch, step: Step(step @ 1..), after: Some(author) }, _) => {

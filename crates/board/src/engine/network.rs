@@ -32,9 +32,9 @@ use crate::{
 /// A certificate is relayed to this number divided by the number of peers, which bounds the signatures to
 /// check.
 const RELAYED_SIGNERS: usize = 100;
-const FEWEST_RELAYS: usize = 2;
+const MIN_RELAYS: usize = 2;
 /// On a board of eleven, one of so many is honest. More would only cost each node more messages.
-const MOST_RELAYS: usize = 4;
+const MAX_RELAYS: usize = 4;
 
 /// A queued message holds part of its sender's budget, which is what bounds the queues.
 type Queued = (NodeId, Bytes, OwnedSemaphorePermit);
@@ -162,7 +162,7 @@ impl CheckedSender for Addressed<'_> {
 /// certificates to all, and repeats the one that it entered the view by.
 fn relays(me: NodeId, mut others: Vec<NodeId>) -> Vec<NodeId> {
     others.sort_by_key(|&node| (node < me, node));
-    others.truncate((RELAYED_SIGNERS / others.len().max(1)).clamp(FEWEST_RELAYS, MOST_RELAYS));
+    others.truncate((RELAYED_SIGNERS / others.len().max(1)).clamp(MIN_RELAYS, MAX_RELAYS));
     others
 }
 

@@ -32,9 +32,9 @@ use crate::error::Error;
 
 /// The most callers that have yet to name their round. Beyond that the oldest is dropped, so that silent
 /// callers cannot keep a peer out.
-const MOST_UNNAMED: usize = 128;
+const MAX_UNNAMED: usize = 128;
 /// The most connections that wait for one board to take them.
-const MOST_QUEUED: usize = 128;
+const MAX_QUEUED: usize = 128;
 const NAMING_LIMIT: Duration = Duration::from_secs(2);
 
 /// A connection that has named its round, and where it came from. It belongs to no runtime, since each
@@ -72,7 +72,7 @@ impl Port {
 
     /// From now on, the connections that name `round` go to the returned queue.
     fn calls_for(&self, round: RoundId) -> mpsc::Receiver<Call> {
-        let (sender, calls) = mpsc::channel(MOST_QUEUED);
+        let (sender, calls) = mpsc::channel(MAX_QUEUED);
         let mut boards = self.0.lock();
         boards.retain(|_, board| !board.is_closed());
         boards.insert(round, sender);
@@ -89,7 +89,7 @@ impl Port {
                 continue;
             };
             unnamed.retain(|task| !task.is_finished());
-            if unnamed.len() == MOST_UNNAMED {
+            if unnamed.len() == MAX_UNNAMED {
                 unnamed.pop_front().inspect(AbortHandle::abort);
             }
             let hand_over = timeout(NAMING_LIMIT, self.clone().hand_over(stream, from));

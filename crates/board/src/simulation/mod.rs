@@ -23,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 use self::world::{World, simulate};
 use crate::{Mode, links::Channel, store::simulated::Folder};
 
-const SEEDS_A_CORE: u64 = 16;
+const SEEDS_PER_CORE: u64 = 16;
 const A_WHILE: Duration = Duration::from_secs(60);
 
 fn setting(name: &str) -> Option<u64> {
@@ -41,7 +41,7 @@ fn random_faults_never_fork_lose_or_stop_the_board() {
         return;
     }
     let cores = rayon::current_num_threads() as u64;
-    let seeds = 0..setting("BOARD_SEEDS").unwrap_or(SEEDS_A_CORE * cores.max(2));
+    let seeds = 0..setting("BOARD_SEEDS").unwrap_or(SEEDS_PER_CORE * cores.max(2));
     let runs = seeds.into_par_iter().map(|seed| (seed, catch_unwind(|| faults::run(seed)).ok()));
     let (mut happened, mut failed) = (BTreeMap::<_, usize>::new(), Vec::new());
     for (seed, outcome) in runs.collect::<Vec<_>>() {

@@ -14,7 +14,7 @@ use super::{
 use crate::watched::Watched;
 
 /// A node that is further behind than this gets the certificates with the blocks.
-const MOST_WAITING: usize = 256;
+const MAX_WAITING: usize = 256;
 
 pub(crate) struct Certificates {
     keys: Arc<Keys>,
@@ -41,7 +41,7 @@ impl Certificates {
             if let AnyCertificate::Finalization(finalization) = &certificate {
                 let block = digest(finalization.proposal.payload);
                 known.waiting.extend(self.keys.publish(finalization).map(|c| (view, (block, c))));
-                if known.waiting.len() > MOST_WAITING {
+                if known.waiting.len() > MAX_WAITING {
                     known.waiting.pop_first();
                 }
                 if view > view_of(&known.finalization) {

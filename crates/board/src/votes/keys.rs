@@ -25,7 +25,7 @@ use super::{
 use crate::{Config, Error, guard::Guard, message::Status};
 
 /// Two certificates of this many signatures still fit a [`Status`].
-const MOST_NODES: usize = 250;
+const MAX_NODES: usize = 250;
 
 pub(crate) struct Keys {
     private: PrivateKey,
@@ -60,7 +60,7 @@ impl Keys {
         let invalid = |what: &str| Error::Config(what.into());
         let committee = &config.committee;
         let count = committee.keys().len();
-        if count > MOST_NODES || committee.quorum() != quorum_for(count) {
+        if count > MAX_NODES || committee.quorum() != quorum_for(count) {
             return Err(invalid("the engine does not support this number of nodes and quorum"));
         }
         let in_order = committee.keys().iter().map(|key| PublicKey::decode(key.0.to_vec()));

@@ -3,12 +3,14 @@
 //! A node that holds a complete extension takes its cutoff for its own, and votes for no earlier seal.
 //! Once n − q + 1 honest nodes hold it without having voted for such a seal, no quorum is left for one.
 
+use std::cmp::Reverse;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::ServerId;
 use parmix_protocol::{Consent, Extension, Round, Signed};
 
 /// The most cutoffs for which one server's consent is kept. An operator may mistype a few.
-const CONSENTS_A_SERVER: usize = 8;
+const MAX_CONSENTS_PER_SERVER: usize = 8;
 
 /// The extension that a node holds, and the consents that may make another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,8 +25,8 @@ pub(crate) struct Extensions {
 
 impl Extensions {
     /// The most consents that an honest node sends at once.
-    pub(crate) fn most_consents(round: &Round) -> usize {
-        (CONSENTS_A_SERVER + 1) * round.server_count()
+    pub(crate) fn max_consents(round: &Round) -> usize {
+        (MAX_CONSENTS_PER_SERVER + 1) * round.server_count()
     }
 
     /// The part that goes in the journal. Consents without a majority stay out, or a liar could make every
@@ -49,7 +51,8 @@ impl Extensions {
 
     /// The cutoffs that `server` has consented to, and that have no majority yet.
     pub(crate) fn incomplete_of(&self, server: ServerId) -> impl Iterator<Item = u64> {
-        self.partial.iter().filter(move |it| it.server == server).map(|it| it.body.cutoff_ms)
+        let of_server = self.partial.iter().filter(move |consent| consent.server == server);
+        of_server.map(|consent| consent.body.cutoff_ms)
     }
 
     /// Takes authentic consents.
@@ -60,15 +63,19 @@ impl Extensions {
             self.adopt(&extension);
         }
         for consent in consents {
-            let is_same = |it: &Signed<_>| (it.server, it.body) == (consent.server, consent.body);
-            if self.is_later(consent.body.cutoff_ms) && !self.partial.iter().any(is_same) {
+            let cutoff_ms = consent.body.cutoff_ms;
+            let is_known = self.incomplete_of(consent.server).any(|ms| ms == cutoff_ms);
+            if self.is_later(cutoff_ms) && !is_known {
                 self.partial.push(consent.clone());
             }
         }
-        self.partial.sort_by_key(|it| (it.server, std::cmp::Reverse(it.body.cutoff_ms)));
-        let by_server = self.partial.chunk_by(|one, next| one.server == next.server);
-        self.partial =
-            by_server.flat_map(|it| it.iter().take(CONSENTS_A_SERVER)).cloned().collect();
+        // Keep each server's latest cutoffs, so that a liar crowds out only its own.
+        self.partial.sort_by_key(|consent| (consent.server, Reverse(consent.body.cutoff_ms)));
+        let mut kept = Vec::new();
+        for of_server in self.partial.chunk_by(|one, next| one.server == next.server) {
+            kept.extend(of_server.iter().take(MAX_CONSENTS_PER_SERVER).cloned());
+        }
+        self.partial = kept;
     }
 
     /// Takes a valid extension.

@@ -29,7 +29,7 @@ const LISTS_KEPT: usize = 3;
 type Nodes = u128;
 const _: () = assert!(MAX_NODES <= Nodes::BITS as usize);
 
-/// A node's signed word that it held some submissions by C + 2δ. Any node may pass it on.
+/// A node's signed claim that it held some submissions by C + 2δ. Any node may pass it on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldList {
     /// The signer.
@@ -43,7 +43,7 @@ pub struct HeldList {
 
 impl HeldList {
     /// The most digests in one list.
-    pub const MOST: usize = 4096;
+    pub const MAX_DIGESTS: usize = 4096;
 
     /// Signs a list.
     pub fn new(
@@ -59,7 +59,7 @@ impl HeldList {
 
     pub(crate) fn is_authentic(&self, round: &Round) -> bool {
         let digest = signed_digest(round, self.node, self.cutoff_ms, &self.submissions);
-        let signer = round.node(self.node).filter(|_| self.submissions.len() <= Self::MOST);
+        let signer = round.node(self.node).filter(|_| self.submissions.len() <= Self::MAX_DIGESTS);
         signer.is_some_and(|signer| signer.key.verify(&digest.0, &self.signature).is_ok())
     }
 }
@@ -85,9 +85,12 @@ pub(crate) struct Holdings {
 struct FromNode {
     /// The submissions that this peer has echoed, and when each arrived here.
     echoed: HashMap<Digest, u64>,
+    /// How many different submissions it has listed.
     listed: usize,
-    /// This peer's lists, to pass on to nodes that lack them, and the number of digests in them.
-    lists: (Vec<HeldList>, usize),
+    /// This peer's lists, to pass on to nodes that lack them.
+    lists: Vec<HeldList>,
+    /// The number of digests in those lists, with repeats.
+    digests_kept: usize,
 }
 
 impl Holdings {
@@ -115,7 +118,7 @@ impl Holdings {
             return;
         }
         let (signer, bit) = (self.from.entry(list.node).or_default(), bit(list.node));
-        if signer.lists.1 >= LISTS_KEPT * self.quota {
+        if signer.digests_kept >= LISTS_KEPT * self.quota {
             return;
         }
         let before = signer.listed;
@@ -127,16 +130,16 @@ impl Holdings {
             signer.listed += usize::from(*nodes & bit == 0);
             *nodes |= bit;
         }
-        let (lists, digests) = &mut signer.lists;
+        // Nodes repeat their lists every second, so one that adds nothing is not kept.
         if signer.listed > before {
-            *digests += list.submissions.len();
-            lists.push(list);
+            signer.digests_kept += list.submissions.len();
+            signer.lists.push(list);
         }
     }
 
     /// Whether the bytes were echoed to this node by `by_ms`.
     pub(crate) fn was_echoed_by(&self, submission: Digest, by_ms: u64) -> bool {
-        self.from.values().any(|it| it.echoed.get(&submission).is_some_and(|&ms| ms <= by_ms))
+        self.from.values().any(|peer| peer.echoed.get(&submission).is_some_and(|&ms| ms <= by_ms))
     }
 
     pub(crate) fn is_listed_by(&self, submission: Digest, node: NodeId) -> bool {
@@ -161,7 +164,7 @@ impl Holdings {
 
     /// The lists of `node` that told this node something new.
     pub(crate) fn lists_of(&self, node: NodeId) -> &[HeldList] {
-        self.from.get(&node).map_or(&[], |signer| &signer.lists.0)
+        self.from.get(&node).map_or(&[], |signer| &signer.lists)
     }
 
     fn listers(&self, submission: Digest) -> Nodes {

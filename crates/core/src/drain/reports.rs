@@ -27,7 +27,7 @@ use super::Cutoff;
 const REPORT_LIFETIME_MS: u64 = 2000;
 /// The grace lasts at least this long, however fast blocks come. A leader also waits this long for
 /// nodes outside the quorum that are still draining.
-const LEAST_GRACE_MS: u64 = 5000;
+const MIN_GRACE_MS: u64 = 5000;
 
 /// How far a node has drained.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -69,9 +69,9 @@ struct OwnDrain {
     grace_from_ms: u64,
     /// The height of the board at that time.
     grace_from_height: Option<u64>,
-    /// How many times over the grace has run out.
+    /// How many whole grace periods have passed.
     graces: u64,
-    /// Whether it would have, but for a submission that a quorum has listed.
+    /// True if the grace period is over, but a submission that a quorum listed is still pending.
     is_in_overtime: bool,
 }
 
@@ -80,6 +80,7 @@ impl Reports {
     pub(crate) fn new(round: Arc<Round>, cutoff: Cutoff, me: NodeId, honest_blocks: usize) -> Self {
         let nodes = round.manifest().node_count();
         let honest = nodes + 1 - round.threshold();
+        // Liars lead their share of the views, and one more rotation allows for where it starts.
         let grace_blocks = ((honest_blocks * nodes).div_ceil(honest) + nodes) as u64;
         Self { round, cutoff, me, grace_blocks, heard: BTreeMap::new(), own: None }
     }
@@ -92,11 +93,11 @@ impl Reports {
     }
 
     /// Notes how far this node has drained, with the board at `height`, and returns its report.
-    /// `has_sure_submission` says that it may still propose one that a quorum has listed.
+    /// `has_listed_submission` says that it may still propose a submission that a quorum has listed.
     pub(crate) fn update_own(
         &mut self,
         drained: Drained,
-        has_sure_submission: bool,
+        has_listed_submission: bool,
         wants_extension: bool,
         height: u64,
         now_ms: u64,
@@ -112,9 +113,10 @@ impl Reports {
         let own = self.own.get_or_insert(begun);
         if let Some(waited_ms) = now_ms.checked_sub(own.grace_from_ms) {
             let blocks = height - *own.grace_from_height.get_or_insert(height);
-            own.graces = (blocks / self.grace_blocks).min(waited_ms / LEAST_GRACE_MS);
-            own.is_in_overtime = has_sure_submission && own.graces > 0;
-            if has_sure_submission {
+            own.graces = (blocks / self.grace_blocks).min(waited_ms / MIN_GRACE_MS);
+            own.is_in_overtime = has_listed_submission && own.graces > 0;
+            // Every honest voter would approve that submission, so no number of empty blocks may seal it out.
+            if has_listed_submission {
                 own.graces = 0;
             }
         }
@@ -147,7 +149,7 @@ impl Reports {
 
     /// Whether more than T other nodes say that the cutoff has passed, so that an honest one does.
     pub(crate) fn others_have_passed_cutoff(&self, now_ms: u64) -> bool {
-        let others = self.round.nodes().filter(|&it| it != self.me && self.hears(it, now_ms));
+        let others = self.round.nodes().filter(|&node| node != self.me && self.hears(node, now_ms));
         others.count() >= self.round.threshold()
     }
 
@@ -171,8 +173,10 @@ impl Reports {
             return false;
         };
         let drained = self.count(Drained::All, now_ms);
-        let waited_for_others = now_ms >= own.grace_from_ms + LEAST_GRACE_MS
-            || (now_ms >= own.grace_from_ms && drained == self.count(Drained::No, now_ms))
+        // Every report is at least `No`, so this counts all the nodes that report.
+        let reporting = self.count(Drained::No, now_ms);
+        let waited_for_others = now_ms >= own.grace_from_ms + MIN_GRACE_MS
+            || (now_ms >= own.grace_from_ms && drained == reporting)
             || self.all_servers(Drained::All, now_ms);
         (now_ms < self.cutoff.propose_by_ms() && self.all_servers(Drained::Own, now_ms))
             || (drained >= self.round.committee().quorum() && waited_for_others)
@@ -181,6 +185,7 @@ impl Reports {
 
     /// Whether a voter may approve the seal, by the table in this module's documentation.
     pub(crate) fn may_approve_seal(&self, now_ms: u64) -> bool {
+        // This is q − T.
         let enough = self.round.committee().quorum() + 1 - self.round.threshold();
         (now_ms < self.cutoff.approve_by_ms() && self.all_servers(Drained::Own, now_ms))
             || self.count(Drained::All, now_ms) >= enough

@@ -2,7 +2,7 @@
 
 use parmix_protocol::{Invalid, Reason, Submission};
 
-use super::{Decision, Ledger, decision, pool::Source};
+use super::{Decision, Ledger, decision, pool::QueueId};
 use crate::drain::reports::Drained;
 
 /// The most submissions that are checked together. After a forgery, each of them is checked again alone.
@@ -48,9 +48,10 @@ impl Ledger {
         let decided = self.decision(submission);
         let pool = &self.intake.lock().pool;
         let has_room =
-            self.round.as_server(self.me).is_some_and(|me| pool.room(Source::Server(me)) > 0);
+            self.round.as_server(self.me).is_some_and(|me| pool.room(QueueId::Server(me)) > 0);
         match decided {
             Some(Decision::Input(_)) => false,
+            // A forgery is refused as such, and not for what its member has done.
             Some(Decision::Refused(_)) => true,
             None => has_room && !pool.contains(submission),
         }
@@ -62,7 +63,7 @@ impl Ledger {
         submissions: &[&Submission],
         arrived_ms: u64,
     ) -> Vec<Option<Admission>> {
-        let Some(own) = self.round.as_server(self.me).map(Source::Server) else {
+        let Some(own) = self.round.as_server(self.me).map(QueueId::Server) else {
             return vec![Some(Admission::Retry(Retry::Witness)); submissions.len()];
         };
         let mut admissions = vec![None; submissions.len()];
@@ -90,7 +91,7 @@ impl Ledger {
     ///
     /// The check takes 0.1 ms and runs on the caller's thread.
     pub(crate) fn admit(&self, submission: &Submission, arrived_ms: u64) -> Admission {
-        let Some(own) = self.round.as_server(self.me).map(Source::Server) else {
+        let Some(own) = self.round.as_server(self.me).map(QueueId::Server) else {
             return Admission::Retry(Retry::Witness);
         };
         let decided = self.decision(submission);
@@ -102,6 +103,7 @@ impl Ledger {
             (pool.contains(submission), pool.room(own) == 0)
         };
         if !is_pooled {
+            // An overloaded server spends no check on what it would turn away.
             if is_full && decided.is_none() {
                 return Admission::Retry(Retry::Busy);
             }
@@ -119,12 +121,13 @@ impl Ledger {
         self.admit_authentic(own, submission, arrived_ms)
     }
 
-    fn admit_authentic(&self, own: Source, submission: &Submission, arrived_ms: u64) -> Admission {
+    fn admit_authentic(&self, own: QueueId, submission: &Submission, arrived_ms: u64) -> Admission {
         let state = self.state.read();
         if let Some(decision) = decision(&state, submission) {
             return Admission::Decided(decision);
         }
         let (times, intake) = (self.round.manifest().times, &mut *self.intake.lock());
+        // Once it has reported its own ballots decided, a server must accept no more, whatever its clock said.
         let is_late =
             arrived_ms >= intake.cutoff.at_ms || intake.reports.own() >= Some(Drained::Own);
         let is_on_its_way = intake.pool.contains(submission)

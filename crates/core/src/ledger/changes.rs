@@ -12,9 +12,9 @@ use super::{Admission, Decision, Ledger, Retry, relay::Timer};
 use crate::gossip::{Gossip, Outgoing};
 
 /// How many changes each issuer may have waiting.
-const MOST_WAITING: usize = 512;
+const MAX_WAITING_PER_ISSUER: usize = 512;
 /// How many of each issuer's go in one block: about 1% of it, so that a flood of changes delays no ballot.
-const MOST_IN_A_BLOCK: usize = 128;
+const MAX_PER_ISSUER_PER_BLOCK: usize = 128;
 /// New changes are relayed together, at most this often, since heartbeats and statements share their queue.
 const RELAY_MS: u64 = 50;
 const RELAY_AGAIN_MS: u64 = 2000;
@@ -37,19 +37,18 @@ pub(super) struct ChangePool {
 impl ChangePool {
     /// Whether this very change is waiting, and so is known to be authentic.
     pub(super) fn contains(&self, change: &SignedChange) -> bool {
-        self.queues
-            .get(&change.body.issuer)
-            .is_some_and(|it| it.iter().any(|it| it.change == *change))
+        let Some(queue) = self.queues.get(&change.body.issuer) else { return false };
+        queue.iter().any(|waiting| waiting.change == *change)
     }
 
     /// Returns whether the change, or a rival for its slot, is waiting afterwards.
     fn insert(&mut self, change: SignedChange, is_own: bool) -> bool {
         let queue = self.queues.entry(change.body.issuer).or_default();
         if let Some(waiting) =
-            queue.iter_mut().find(|it| it.change.body.member == change.body.member)
+            queue.iter_mut().find(|waiting| waiting.change.body.member == change.body.member)
         {
             waiting.is_own |= is_own;
-        } else if queue.len() < MOST_WAITING {
+        } else if queue.len() < MAX_WAITING_PER_ISSUER {
             queue.push(Waiting { change, is_own, is_relayed: false });
         } else {
             return false;
@@ -68,8 +67,8 @@ impl ChangePool {
     pub(super) fn next(&self) -> impl Iterator<Item = &SignedChange> {
         self.queues
             .values()
-            .flat_map(|queue| queue.iter().take(MOST_IN_A_BLOCK))
-            .map(|it| &it.change)
+            .flat_map(|queue| queue.iter().take(MAX_PER_ISSUER_PER_BLOCK))
+            .map(|waiting| &waiting.change)
     }
 
     /// The changes that this server accepted and has not relayed, and now and then all that still wait.
@@ -78,12 +77,13 @@ impl ChangePool {
             return None;
         }
         let again = self.relay_again.is_due(now_ms, RELAY_AGAIN_MS);
-        let own = self.queues.values_mut().flatten().filter(|waiting| waiting.is_own);
-        let due = own.filter_map(|waiting| {
-            let is_new = !std::mem::replace(&mut waiting.is_relayed, true);
-            (is_new || again).then(|| waiting.change.clone())
-        });
-        let changes = Vec::from_iter(due);
+        let mut changes = Vec::new();
+        for waiting in self.queues.values_mut().flatten() {
+            if waiting.is_own && (again || !waiting.is_relayed) {
+                waiting.is_relayed = true;
+                changes.push(waiting.change.clone());
+            }
+        }
         (!changes.is_empty()).then(|| Outgoing::to_all(Gossip::Changes(changes)))
     }
 }
@@ -106,6 +106,7 @@ impl Ledger {
         if let Some(decision) = decision(&state, change) {
             Admission::Decided(decision)
         } else if state.allows(&change.body).is_err() {
+            // It builds on a change that is not final here yet.
             Admission::Retry(Retry::Early)
         } else if arrived_ms >= intake.cutoff.at_ms {
             Admission::Retry(Retry::PastCutoff)
@@ -118,21 +119,27 @@ impl Ledger {
 
     /// Takes the changes that a peer relayed. Returns whether an honest node could have sent them.
     pub(crate) fn hear_changes(&self, mut changes: Vec<SignedChange>) -> bool {
-        if changes.len() > MOST_WAITING * self.round.issuer_count() {
+        if changes.len() > MAX_WAITING_PER_ISSUER * self.round.issuer_count() {
             return false;
         }
         {
             let (state, intake) = (self.state.read(), self.intake.lock());
-            changes.retain(|it| state.allows(&it.body).is_ok() && !intake.changes.contains(it));
+            changes.retain(|change| {
+                state.allows(&change.body).is_ok() && !intake.changes.contains(change)
+            });
         }
-        let are_authentic = changes.iter().all(|change| change.check(&self.round).is_ok());
+        // Signatures are checked with no lock held.
+        if changes.iter().any(|change| change.check(&self.round).is_err()) {
+            return false;
+        }
         let (state, mut intake) = (self.state.read(), self.intake.lock());
-        for change in
-            changes.into_iter().filter(|it| are_authentic && state.allows(&it.body).is_ok())
-        {
-            intake.changes.insert(change, false);
+        for change in changes {
+            // A block may have decided the change meanwhile.
+            if state.allows(&change.body).is_ok() {
+                intake.changes.insert(change, false);
+            }
         }
-        are_authentic
+        true
     }
 }
 

@@ -23,10 +23,12 @@ impl Ledger {
             known.contains(consent)
                 || (consent.body.check(&self.round).is_ok() && consent.check(&self.round).is_ok())
         };
-        let are_valid = consents.len() <= Extensions::most_consents(&self.round)
+        let are_valid = consents.len() <= Extensions::max_consents(&self.round)
             && consents.iter().all(is_valid);
         if are_valid {
-            self.intake.lock().update_extensions(|it| it.add(&self.round, consents));
+            self.intake
+                .lock()
+                .update_extensions(|extensions| extensions.add(&self.round, consents));
         }
         are_valid
     }
@@ -37,7 +39,7 @@ impl Ledger {
         outage.note(reading, cutoff.at_ms);
     }
 
-    /// Signs the next rung of the ladder, if this server has cause.
+    /// Consents to a later cutoff, if this server has had trouble near the present one. See [`outage`](crate::drain::outage).
     pub(super) fn consent_if_cause(&self, intake: &mut Intake, tick: &Tick) {
         let Some(me) = self.round.as_server(self.me) else { return };
         let Some(cutoff_ms) = intake.rung_wanted(tick.now_ms) else { return };
@@ -50,7 +52,7 @@ impl Ledger {
              to a later one"
         );
         let consent = Signed::new(self.round.id(), me, tick.key, Consent { cutoff_ms });
-        intake.update_extensions(|it| it.add(&self.round, &[consent]));
+        intake.update_extensions(|extensions| extensions.add(&self.round, &[consent]));
         intake.relay.send_consents_now();
     }
 
@@ -75,13 +77,11 @@ impl Ledger {
     pub(crate) fn load_extensions(&self, disk: &dyn Disk) -> io::Result<()> {
         if let Some(bytes) = disk.note(Note::Extensions) {
             let saved: Extensions = borsh::from_slice(&bytes)?;
-            saved
-                .complete()
-                .map(|it| it.check(&self.round))
-                .transpose()
-                .map_err(io::Error::other)?;
+            if let Some(extension) = saved.complete() {
+                extension.check(&self.round).map_err(io::Error::other)?;
+            }
             self.saved_extensions.lock().clone_from(&saved);
-            self.intake.lock().update_extensions(|it| *it = saved);
+            self.intake.lock().update_extensions(|extensions| *extensions = saved);
         }
         Ok(())
     }

@@ -67,19 +67,22 @@ impl Intake {
     /// Changes what is known of extensions. If that moves the cutoff, the drain starts afresh.
     pub(super) fn update_extensions(&mut self, update: impl FnOnce(&mut Extensions)) {
         update(&mut self.extensions);
-        let at_ms = self.extensions.complete().map_or(self.cutoff.at_ms, |it| it.cutoff_ms);
-        if at_ms > self.cutoff.at_ms {
-            tracing::info!(cutoff_ms = at_ms, "a majority of the servers has extended the cutoff");
-            let (round, cutoff) = (&self.round, Cutoff { at_ms, ..self.cutoff });
-            self.holdings = Holdings::new(round.clone(), cutoff, self.pool.capacity());
-            self.reports =
-                Reports::new(round.clone(), cutoff, self.me, self.pool.blocks_to_drain());
-            self.outage.restart_wait();
-            self.proposed_late.clear();
-            self.has_overflowed = false;
-            self.relay.send_consents_now();
-            self.cutoff = cutoff;
+        let Some(at_ms) = self.extensions.complete().map(|extension| extension.cutoff_ms) else {
+            return;
+        };
+        if at_ms <= self.cutoff.at_ms {
+            return;
         }
+        tracing::info!(cutoff_ms = at_ms, "a majority of the servers has extended the cutoff");
+        // Lists and reports about the earlier cutoff say nothing of ballots that come before the new one.
+        let (round, cutoff) = (&self.round, Cutoff { at_ms, ..self.cutoff });
+        self.holdings = Holdings::new(round.clone(), cutoff, self.pool.capacity());
+        self.reports = Reports::new(round.clone(), cutoff, self.me, self.pool.blocks_to_drain());
+        self.outage.restart_wait();
+        self.proposed_late.clear();
+        self.has_overflowed = false;
+        self.relay.send_consents_now();
+        self.cutoff = cutoff;
     }
 
     /// The later cutoff that this node, if it is a server, has cause to sign by itself.
@@ -103,8 +106,9 @@ impl Intake {
             && !self.outage.has_waited_enough()
     }
 
-    /// Notes that a server relayed more than its queue takes. An honest server does that if this node lags
-    /// behind the board. What it relayed well before the cutoff, it relays again in the drain.
+    /// Notes that a relayed submission could not be kept. An honest server can overfill its queue here if this
+    /// node lags behind the board. The loss matters only near the cutoff: what was relayed earlier is relayed
+    /// again in the drain.
     pub(super) fn note_overflow(&mut self, arrived_ms: u64) {
         let from_ms = self.cutoff.at_ms.saturating_sub(self.cutoff.tolerance_ms);
         self.has_overflowed |= (from_ms..=self.cutoff.propose_by_ms()).contains(&arrived_ms);
@@ -119,7 +123,8 @@ impl Intake {
 
     /// Frees the memory of all that is of no use after the seal.
     pub(super) fn close(&mut self, state: &State) {
-        let is_left_out = |it: &&Pooled| state.refusal(&it.submission) == Some(Reason::Closed);
+        let is_left_out =
+            |pooled: &&Pooled| state.refusal(&pooled.submission) == Some(Reason::Closed);
         let left_out = self.pool.accepted().filter(is_left_out).count();
         if left_out > 0 && state.progress().seal().is_some() {
             tracing::warn!(

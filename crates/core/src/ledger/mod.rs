@@ -107,13 +107,14 @@ impl Ledger {
     /// The mix as it will be if the offers that wait for a block become final, if any wait.
     pub(crate) fn expected_mix(&self) -> Option<Mix> {
         let (state, statements) = (self.state.read(), self.statements.lock());
-        let is_offer = |entry: &&Entry| matches!(entry, Entry::Statement(it) if matches!(it.body, Statement::Offer(_)));
-        let mut offers =
-            statements.valid().map(|waiting| &waiting.entry).filter(is_offer).peekable();
-        offers.peek()?;
-        let mut draft = state.draft();
-        offers.for_each(|offer| _ = draft.apply(offer));
-        draft.progress().mix().cloned()
+        let mut draft = None;
+        for waiting in statements.valid() {
+            if let Entry::Statement(Signed { body: Statement::Offer(_), .. }) = &waiting.entry {
+                // An offer that another has beaten fails here, as it will in a block.
+                let _ = draft.get_or_insert_with(|| state.draft()).apply(&waiting.entry);
+            }
+        }
+        draft?.progress().mix().cloned()
     }
 
     /// What the final state says of a submission. `None` means that it may yet become an input.
@@ -167,10 +168,12 @@ impl Ledger {
         let entries = state.apply(block)?;
         let state = parking_lot::RwLockWriteGuard::downgrade(state);
         self.statements.lock().review(&state);
-        let inputs = entries.iter().filter_map(Entry::submission);
         {
             let mut intake = self.intake.lock();
-            inputs.for_each(|input| intake.pool.remove_member(input.member()));
+            for input in entries.iter().filter_map(Entry::submission) {
+                // A member has one input, so rival submissions of theirs go too.
+                intake.pool.remove_member(input.member());
+            }
             for change in entries.iter().filter_map(Entry::change) {
                 intake.pool.drop_refused(change.body.member, &state);
             }
@@ -191,9 +194,14 @@ impl Ledger {
             let mut draft = state.draft();
             (draft.apply_block(block)?, draft.progress().clone())
         };
-        let is_known = |entry: &Entry| entry.submission().is_some_and(|it| self.is_pooled(it));
-        let (indices, unknown): (Vec<_>, Vec<_>) =
-            entries.iter().enumerate().filter(|(_, entry)| !is_known(entry)).unzip();
+        let (mut indices, mut unknown) = (Vec::new(), Vec::new());
+        for (index, entry) in entries.iter().enumerate() {
+            // A pooled submission has been checked already.
+            if !entry.submission().is_some_and(|submission| self.is_pooled(submission)) {
+                indices.push(index);
+                unknown.push(entry);
+            }
+        }
         let forged = Entry::first_forged(&unknown, &self.roll, &after);
         let (position, why) = match forged {
             None => return Ok(()),

@@ -7,7 +7,7 @@ use parmix_crypto::MemberId;
 use parmix_protocol::{Signed, Statement, Submission, chain::NodeId};
 use rayon::prelude::*;
 
-use super::{Ledger, pool::Source};
+use super::{Ledger, pool::QueueId};
 use crate::{
     drain::{holdings::HeldList, reports::Report},
     gossip::{Gossip, Incoming},
@@ -15,7 +15,7 @@ use crate::{
 
 /// A submission that a server relayed, and that is not in the pool yet.
 struct Unchecked {
-    source: Source,
+    queue_id: QueueId,
     submission: Submission,
     arrived_ms: u64,
 }
@@ -54,22 +54,23 @@ impl Ledger {
         let (mut liars, mut unchecked) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let mut planned = HashSet::new();
         for message in messages {
-            if self
-                .sort_out(message, unchecked.entry(message.from).or_default(), &mut planned)
-                .is_none()
-            {
+            let of_sender = unchecked.entry(message.from).or_default();
+            if self.sort_out(message, of_sender, &mut planned).is_none() {
                 liars.insert(message.from);
             }
         }
         if !self.are_authentic(unchecked.values().flatten()) {
+            // There is a forgery among them. Checking each peer's submissions apart finds the sender, and none
+            // of that peer's is pooled.
             let forged = unchecked.extract_if(.., |_, sent| !self.are_authentic(sent.iter()));
             // A check that failed on this node's own roll says nothing about the peer.
             liars.extend(forged.filter(|_| self.roll.is_readable()).map(|(peer, _)| peer));
         }
         let (state, mut intake) = (self.state.read(), self.intake.lock());
-        for Unchecked { source, submission, arrived_ms } in unchecked.values().flatten() {
+        for Unchecked { queue_id, submission, arrived_ms } in unchecked.values().flatten() {
+            // A block may have decided it during the check.
             if state.refusal(submission).is_none() {
-                intake.pool.insert(*source, submission, *arrived_ms);
+                intake.pool.insert(*queue_id, submission, *arrived_ms);
             }
         }
         liars
@@ -81,12 +82,12 @@ impl Ledger {
         &self,
         message: &Incoming,
         unchecked: &mut Vec<Unchecked>,
-        planned: &mut HashSet<(Source, MemberId)>,
+        planned: &mut HashSet<(QueueId, MemberId)>,
     ) -> Option<()> {
         let &Incoming { from, arrived_ms, ref gossip } = message;
-        let (bytes, source) = match gossip {
+        let (bytes, queue_id) = match gossip {
             Gossip::Submissions(bytes) => {
-                (bytes, Some(Source::Server(self.round.as_server(from)?)))
+                (bytes, Some(QueueId::Server(self.round.as_server(from)?)))
             }
             Gossip::Echo(bytes) => (bytes, None),
             _ => return None,
@@ -97,32 +98,39 @@ impl Ledger {
             bytes.chunks(Submission::len(&self.round)).map(parse).collect::<Option<_>>()?;
 
         let (state, mut intake) = (self.state.read(), self.intake.lock());
-        let source = source.filter(|_| state.progress().key().is_some());
-        for submission in submissions.into_iter().filter(|it| state.refusal(it).is_none()) {
+        // Without the key nothing can be checked, so the submissions count as echoes.
+        let queue_id = queue_id.filter(|_| state.progress().key().is_some());
+        for submission in submissions {
+            if state.refusal(&submission).is_some() {
+                continue;
+            }
+            let (member, digest) = (submission.member(), submission.digest());
+            let Some(queue_id) = queue_id else {
+                intake.holdings.note_echo(from, digest, arrived_ms);
+                continue;
+            };
             if state.progress().credentials().is_early(&submission) {
-                intake.holdings.note_echo(from, submission.digest(), arrived_ms);
-                if source.is_some() && !intake.early.keep(from, submission, arrived_ms) {
+                intake.holdings.note_echo(from, digest, arrived_ms);
+                if !intake.early.keep(from, submission, arrived_ms) {
                     intake.note_overflow(arrived_ms);
                 }
                 continue;
             }
-            let pool = &mut intake.pool;
-            let fits = |&source: &Source| {
-                unchecked.len() < pool.room(source)
-                    && pool.of_member(source, submission.member()).is_none()
-                    && planned.insert((source, submission.member()))
-            };
-            match source.filter(fits) {
-                None => {
-                    if source.is_some_and(|source| unchecked.len() >= pool.room(source)) {
-                        intake.note_overflow(arrived_ms);
-                    }
-                    intake.holdings.note_echo(from, submission.digest(), arrived_ms);
-                }
-                Some(source) if pool.contains(&submission) => {
-                    pool.insert(source, &submission, arrived_ms);
-                }
-                Some(source) => unchecked.push(Unchecked { source, submission, arrived_ms }),
+            let has_room = unchecked.len() < intake.pool.room(queue_id);
+            let is_first_of_member = has_room
+                && intake.pool.of_member(queue_id, member).is_none()
+                && planned.insert((queue_id, member));
+            if !has_room {
+                intake.note_overflow(arrived_ms);
+            }
+            if !is_first_of_member {
+                // This node will not propose it, but has seen it in time and so may vote for it.
+                intake.holdings.note_echo(from, digest, arrived_ms);
+            } else if intake.pool.contains(&submission) {
+                // It is in another queue, and so has been checked.
+                intake.pool.insert(queue_id, &submission, arrived_ms);
+            } else {
+                unchecked.push(Unchecked { queue_id, submission, arrived_ms });
             }
         }
         Some(())
@@ -131,7 +139,7 @@ impl Ledger {
     fn are_authentic<'a>(&self, unchecked: impl Iterator<Item = &'a Unchecked>) -> bool {
         // The snapshot may lack keys that the state had when these were sorted out.
         let (progress, mut seen) = (self.state.read().progress().clone(), HashSet::new());
-        let all = unchecked.map(|it| &it.submission);
+        let all = unchecked.map(|unchecked| &unchecked.submission);
         let distinct = Vec::from_iter(all.filter(|submission| seen.insert(submission.digest())));
         let parts = distinct.par_chunks(Submission::CHECKED_TOGETHER);
         parts.all(|part| Submission::are_authentic(part, &self.roll, &progress))

@@ -13,16 +13,18 @@ use parmix_protocol::{
     chain::{ENTRY_OVERHEAD, MAX_BLOCK_BYTES},
 };
 
-/// A server says "busy" when so many blocks' worth of what it accepted is undecided.
+/// A server answers "busy" once the undecided submissions that it accepted would fill this many blocks.
 const OWN_QUOTA_BLOCKS: usize = 2;
 /// Other nodes allow a server's queue more blocks' worth, since they may learn of a final block later than that
 /// server does.
 const PEER_QUOTA_BLOCKS: usize = 3;
 
-/// Where a submission came from, which is the queue that it waits in.
+/// The queue that a submission waits in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Source {
+pub(super) enum QueueId {
+    /// This server says that it accepted the submission from a member.
     Server(ServerId),
+    /// The submission was first seen in a proposed block.
     Block,
 }
 
@@ -32,15 +34,15 @@ pub(super) struct Pooled {
     pub(super) held_ms: u64,
 }
 
-/// The queues of all sources. Submissions are numbered in the order in which they were pooled.
+/// All the queues. Submissions are numbered in the order in which they were pooled.
 pub(super) struct Pool {
-    own: Option<Source>,
+    own: Option<QueueId>,
     block_len: usize,
-    sources: usize,
+    queue_count: usize,
     next_number: u64,
     pooled: BTreeMap<u64, Pooled>,
     number_of: HashMap<Digest, u64>,
-    queues: BTreeMap<Source, Queue>,
+    queues: BTreeMap<QueueId, Queue>,
 }
 
 #[derive(Default)]
@@ -52,9 +54,9 @@ struct Queue {
 impl Pool {
     pub(super) fn new(round: &Round, me: Option<ServerId>) -> Self {
         Self {
-            own: me.map(Source::Server),
+            own: me.map(QueueId::Server),
             block_len: MAX_BLOCK_BYTES / (Submission::len(round) + ENTRY_OVERHEAD),
-            sources: round.server_count() + 1,
+            queue_count: round.server_count() + 1,
             next_number: 0,
             pooled: BTreeMap::new(),
             number_of: HashMap::new(),
@@ -64,12 +66,12 @@ impl Pool {
 
     /// The most submissions that a pool can hold.
     pub(super) fn capacity(&self) -> usize {
-        self.sources * PEER_QUOTA_BLOCKS * self.block_len
+        self.queue_count * PEER_QUOTA_BLOCKS * self.block_len
     }
 
     /// How many honest leaders' blocks empty an honest server's queue, however full the others are.
     pub(super) fn blocks_to_drain(&self) -> usize {
-        self.sources * OWN_QUOTA_BLOCKS
+        self.queue_count * OWN_QUOTA_BLOCKS
     }
 
     pub(super) fn len(&self) -> usize {
@@ -90,29 +92,35 @@ impl Pool {
     }
 
     /// How many more submissions a queue takes.
-    pub(super) fn room(&self, source: Source) -> usize {
-        let blocks = if Some(source) == self.own { OWN_QUOTA_BLOCKS } else { PEER_QUOTA_BLOCKS };
-        let used = self.queues.get(&source).map_or(0, |queue| queue.numbers.len());
+    pub(super) fn room(&self, queue_id: QueueId) -> usize {
+        let blocks = if Some(queue_id) == self.own { OWN_QUOTA_BLOCKS } else { PEER_QUOTA_BLOCKS };
+        let used = self.queues.get(&queue_id).map_or(0, |queue| queue.numbers.len());
         blocks * self.block_len - used
     }
 
     /// The submission that `member` has in a queue.
-    pub(super) fn of_member(&self, source: Source, member: MemberId) -> Option<&Pooled> {
-        self.pooled.get(self.queues.get(&source)?.of_member.get(&member)?)
+    pub(super) fn of_member(&self, queue_id: QueueId, member: MemberId) -> Option<&Pooled> {
+        self.pooled.get(self.queues.get(&queue_id)?.of_member.get(&member)?)
     }
 
     /// Adds an authentic submission to a queue. Returns false if the queue is full, or already has one
     /// of this member's.
-    pub(super) fn insert(&mut self, source: Source, submission: &Submission, held_ms: u64) -> bool {
-        if self.room(source) == 0 || self.of_member(source, submission.member()).is_some() {
+    pub(super) fn insert(
+        &mut self,
+        queue_id: QueueId,
+        submission: &Submission,
+        held_ms: u64,
+    ) -> bool {
+        if self.room(queue_id) == 0 || self.of_member(queue_id, submission.member()).is_some() {
             return false;
         }
         let number = *self.number_of.entry(submission.digest()).or_insert(self.next_number);
         self.next_number = self.next_number.max(number + 1);
         let new = || Pooled { submission: submission.clone(), held_ms };
         let pooled = self.pooled.entry(number).or_insert_with(new);
+        // Another peer's copy may have arrived earlier and been checked later.
         pooled.held_ms = pooled.held_ms.min(held_ms);
-        let queue = self.queues.entry(source).or_default();
+        let queue = self.queues.entry(queue_id).or_default();
         queue.numbers.insert(number);
         queue.of_member.insert(submission.member(), number);
         true
@@ -120,13 +128,15 @@ impl Pool {
 
     /// Any one of the submissions that a member has waiting.
     pub(super) fn any_of(&self, member: MemberId) -> Option<&Pooled> {
-        self.queues.keys().find_map(|&source| self.of_member(source, member))
+        self.queues.keys().find_map(|&queue_id| self.of_member(queue_id, member))
     }
 
     /// Drops a member's submissions if a change has shut them out. All were pooled under the same keys, so one
     /// stands for all. That frees their places for a submission under the new keys.
     pub(super) fn drop_refused(&mut self, member: MemberId, state: &State) {
-        if self.any_of(member).is_some_and(|it| state.refusal(&it.submission).is_some()) {
+        if let Some(pooled) = self.any_of(member)
+            && state.refusal(&pooled.submission).is_some()
+        {
             self.remove_member(member);
         }
     }
@@ -144,7 +154,7 @@ impl Pool {
     }
 
     pub(super) fn retain(&mut self, keep: impl Fn(&Submission) -> bool) {
-        for (number, pooled) in self.pooled.extract_if(.., |_, it| !keep(&it.submission)) {
+        for (number, pooled) in self.pooled.extract_if(.., |_, pooled| !keep(&pooled.submission)) {
             self.number_of.remove(&pooled.submission.digest());
             for queue in self.queues.values_mut() {
                 if queue.numbers.remove(&number) {
@@ -167,17 +177,24 @@ impl Pool {
     /// What this server accepted from members, oldest first.
     pub(super) fn accepted(&self) -> impl Iterator<Item = &Pooled> {
         let own = self.own.and_then(|own| self.queues.get(&own));
-        own.into_iter().flat_map(|queue| &queue.numbers).filter_map(|it| self.pooled.get(it))
+        own.into_iter()
+            .flat_map(|queue| &queue.numbers)
+            .filter_map(|number| self.pooled.get(number))
     }
 
     pub(super) fn is_accepted(&self, number: u64) -> bool {
-        self.own.is_some() && self.source_of(number) == self.own
+        self.own.is_some() && self.queue_of(number) == self.own
     }
 
     /// A queue that a submission waits in: this server's own, if it waits in that.
-    pub(super) fn source_of(&self, number: u64) -> Option<Source> {
-        let has = |it: &Source| self.queues.get(it).is_some_and(|it| it.numbers.contains(&number));
-        self.own.into_iter().chain(self.queues.keys().copied()).find(has)
+    pub(super) fn queue_of(&self, number: u64) -> Option<QueueId> {
+        let mut found = None;
+        for (&queue_id, queue) in &self.queues {
+            if queue.numbers.contains(&number) && (found.is_none() || Some(queue_id) == self.own) {
+                found = Some(queue_id);
+            }
+        }
+        found
     }
 
     /// The oldest of each queue, then the second oldest of each, and so on, among those that are
@@ -186,7 +203,8 @@ impl Pool {
         &self,
         wanted: impl Fn(&Pooled) -> bool,
     ) -> impl Iterator<Item = &Submission> {
-        let mut queues = VecDeque::from_iter(self.queues.values().map(|it| it.numbers.iter()));
+        let mut queues =
+            VecDeque::from_iter(self.queues.values().map(|queue| queue.numbers.iter()));
         std::iter::from_fn(move || {
             while let Some(mut queue) = queues.pop_front() {
                 let mut rest = queue.by_ref().filter_map(|number| self.pooled.get(number));

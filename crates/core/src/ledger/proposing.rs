@@ -16,7 +16,8 @@ use crate::drain::Cutoff;
 
 /// From this long before the cutoff, a submission no longer waits for others to share its block.
 const FULL_PACE_MS: u64 = 3000;
-/// So many submissions are worth a block at once. This also bounds what leaders gain by passing them over.
+/// With this many submissions waiting, a block is made at once. So leaders who pass submissions over can
+/// delay only this many.
 const ENOUGH_SUBMISSIONS: usize = 64;
 
 impl Ledger {
@@ -37,7 +38,9 @@ impl Ledger {
             return Work::Urgent;
         }
         let takes_changes = now_ms < progress.cutoff_ms();
-        if takes_changes && self.intake.lock().changes.next().any(|it| is_new(&it.to_entry())) {
+        if takes_changes
+            && self.intake.lock().changes.next().any(|change| is_new(&change.to_entry()))
+        {
             return Work::Urgent;
         }
         let in_pending: usize = pending.clone().map(|block| block.entries().len()).sum();
@@ -67,9 +70,11 @@ impl Ledger {
         if !draft.progress().closed() {
             let may_seal =
                 intake.reports.may_propose_seal(now_ms) && !intake.holds_back_seal(now_ms);
+            // If the two cutoffs differ, this node holds an extension that the board lacks.
             if cutoff_ms == intake.cutoff.at_ms && may_seal {
                 intake.extensions.note_seal_vote(cutoff_ms);
             } else {
+                // A block dated at the cutoff or later would seal the inputs.
                 time_ms = now_ms.min(cutoff_ms - 1);
             }
         }
@@ -134,7 +139,8 @@ impl Builder<'_> {
     /// Adds the `wanted` submissions that this node held by C + δ, and returns their digests.
     fn add_submissions(&mut self, intake: &Intake, wanted: impl Fn(Digest) -> bool) -> Vec<Digest> {
         let by_ms = self.propose_by_ms(intake);
-        let may_propose = |it: &Pooled| it.held_ms <= by_ms && wanted(it.submission.digest());
+        let may_propose =
+            |pooled: &Pooled| pooled.held_ms <= by_ms && wanted(pooled.submission.digest());
         let mut added = Vec::new();
         for submission in intake.pool.in_rotation(may_propose) {
             match self.add(&Entry::Submission(submission.clone()), submission.bytes()) {
@@ -153,13 +159,18 @@ impl Builder<'_> {
     /// no submissions once, because the grace is counted in final blocks and would otherwise never end.
     fn add_submissions_late(&mut self, intake: &Intake) -> Vec<Digest> {
         let Intake { pool, holdings, proposed_late, .. } = intake;
-        let mut last_time = proposed_late.iter().filter_map(|&digest| pool.get(digest));
-        if last_time.any(|pooled| self.draft.admits(&pooled.submission)) {
+        let mut last_proposed = proposed_late.iter().filter_map(|&digest| pool.get(digest));
+        let was_refused = last_proposed.any(|pooled| self.draft.admits(&pooled.submission));
+        if was_refused {
             return Vec::new();
         }
-        let surest_first: [&dyn Fn(Digest) -> bool; 3] =
-            [&|it| holdings.is_listed_by_quorum(it), &|it| holdings.is_attested(it), &|_| true];
-        let mut attempts = surest_first.into_iter().map(|is| self.add_submissions(intake, is));
-        attempts.find(|added| !added.is_empty()).unwrap_or_default()
+        let mut added = self.add_submissions(intake, |digest| holdings.is_listed_by_quorum(digest));
+        if added.is_empty() {
+            added = self.add_submissions(intake, |digest| holdings.is_attested(digest));
+        }
+        if added.is_empty() {
+            added = self.add_submissions(intake, |_| true);
+        }
+        added
     }
 }

@@ -20,7 +20,7 @@ const LIST_AGAIN_MS: u64 = 1000;
 const REPORT_AGAIN_MS: u64 = 100;
 const CONSENTS_AGAIN_MS: u64 = 250;
 /// With a tiny tolerance, δ/2 would be too short a pause between echoes.
-const LEAST_ECHO_AGAIN_MS: u64 = 50;
+const MIN_ECHO_AGAIN_MS: u64 = 50;
 
 /// Says when a periodic action is next due.
 #[derive(Default)]
@@ -71,8 +71,9 @@ impl Relay {
         if pool.has_backlog() || !self.relay_again.is_due(now_ms, RELAY_AGAIN_MS) {
             return Vec::new();
         }
-        let old = pool.accepted().filter(|it| now_ms.abs_diff(it.held_ms) >= RELAY_AGAIN_MS / 2);
-        Outgoing::of_submissions(None, Gossip::Submissions, old.map(|it| &it.submission))
+        let old =
+            pool.accepted().filter(|pooled| now_ms.abs_diff(pooled.held_ms) >= RELAY_AGAIN_MS / 2);
+        Outgoing::of_submissions(None, Gossip::Submissions, old.map(|pooled| &pooled.submission))
     }
 
     /// The digests for this node's next lists, and whether they repeat all the earlier ones.
@@ -110,33 +111,48 @@ impl Relay {
         if !(cutoff.at_ms + pause_ms..cutoff.approve_by_ms()).contains(&now_ms) {
             return Vec::new();
         }
-        let again = self.echo_again.is_due(now_ms, pause_ms.max(LEAST_ECHO_AGAIN_MS));
+        let again = self.echo_again.is_due(now_ms, pause_ms.max(MIN_ECHO_AGAIN_MS));
         let from = std::mem::replace(&mut self.echoed, pool.next_number());
-        let new = pool.since(if again { 0 } else { from });
-        let proposable = new.filter(|(_, pooled)| pooled.held_ms <= cutoff.propose_by_ms());
-        let (accepted, others): (Vec<_>, Vec<_>) = proposable
-            .map(|(number, pooled)| (number, &pooled.submission))
-            .partition(|&(number, _)| pool.is_accepted(number));
-        let for_peer = |peer, kind: fn(_) -> _, submissions: &[(u64, &Submission)]| {
-            let all = submissions.iter().map(|&(_, submission)| submission);
-            let lacking = all.filter(|it| !holdings.is_listed_by(it.digest(), peer));
-            Outgoing::of_submissions(Some(peer), kind, lacking)
-        };
-        let both = |peer| {
-            [for_peer(peer, Gossip::Submissions, &accepted), for_peer(peer, Gossip::Echo, &others)]
-        };
-        peers.flat_map(both).flatten().collect()
+        let (mut accepted, mut others) = (Vec::new(), Vec::new());
+        for (number, pooled) in pool.since(if again { 0 } else { from }) {
+            if pooled.held_ms > cutoff.propose_by_ms() {
+                continue;
+            }
+            // Peers pool what this server accepted, so that they can propose it. Of the rest they need only know.
+            if pool.is_accepted(number) {
+                accepted.push(&pooled.submission);
+            } else {
+                others.push(&pooled.submission);
+            }
+        }
+        let mut outgoing = Vec::new();
+        for peer in peers {
+            let lacks =
+                |submission: &&Submission| !holdings.is_listed_by(submission.digest(), peer);
+            let (accepted, others) = (accepted.iter().copied(), others.iter().copied());
+            outgoing.extend(Outgoing::of_submissions(
+                Some(peer),
+                Gossip::Submissions,
+                accepted.filter(lacks),
+            ));
+            outgoing.extend(Outgoing::of_submissions(
+                Some(peer),
+                Gossip::Echo,
+                others.filter(lacks),
+            ));
+        }
+        outgoing
     }
 
-    /// An extension has just become complete, and may be in a race with the seal.
+    /// Makes the consents due at the next tick, since an extension may be in a race with the seal.
     pub(super) fn send_consents_now(&mut self) {
         self.consents_again = Timer::default();
     }
 
     /// Whether to send the consents to an extension. They also go before each report, so that a
     /// leader that hears the report has heard of them.
-    pub(super) fn consents_are_due(&mut self, reports: bool, now_ms: u64) -> bool {
-        self.consents_again.is_due(now_ms, CONSENTS_AGAIN_MS) || reports
+    pub(super) fn consents_are_due(&mut self, with_report: bool, now_ms: u64) -> bool {
+        self.consents_again.is_due(now_ms, CONSENTS_AGAIN_MS) || with_report
     }
 
     /// This node's report, if it has changed or is due again.

@@ -12,7 +12,7 @@ use parmix_protocol::{Mix, Offer, OfferId, Progress, Signed, Statement, TwoOffer
 /// Gossip can be lost, so a sighting is sent again after this long, and then after pauses that double.
 const FIRST_PAUSE_MS: u64 = 200;
 /// The most sightings of one author's offers that a node sends in a tick, to leave room in its peers' queues.
-const MOST_AT_ONCE: usize = 4;
+const MAX_PER_AUTHOR_PER_TICK: usize = 4;
 
 /// At most two offers for each task and author, none larger than an honest one.
 #[derive(Default)]
@@ -57,21 +57,26 @@ impl Sightings {
             !progress.blamed().contains_key(&id.author) && mix.attempt_of(id.task.batch()).is_some()
         });
         let mut exposed = BTreeSet::new();
-        for (&id, sighting) in self.0.iter_mut().filter(|(_, it)| it.next_ms <= now_ms) {
+        for (&id, sighting) in &mut self.0 {
+            if now_ms < sighting.next_ms {
+                continue;
+            }
             let pair = <&[_; 2]>::try_from(sighting.offers.as_slice()).ok();
             if let Some(offers) = pair.filter(|_| is_server) {
+                // One pair is enough to blame its author.
                 if exposed.insert(id.author) {
                     due.evidence.push(TwoOffers { author: id.author, offers: offers.clone() });
                 }
             } else {
-                let sent = due.offers.iter().filter(|it| it.server == id.author).count();
+                let sent = due.offers.iter().filter(|signed| signed.server == id.author).count();
                 let has_stray = sighting.offers.iter().any(|(offer, _)| is_stray(mix, id, offer));
-                if !has_stray || sent >= MOST_AT_ONCE {
+                if !has_stray || sent >= MAX_PER_AUTHOR_PER_TICK {
                     continue;
                 }
-                due.offers.extend(sighting.offers.iter().cloned().map(|(offer, signature)| {
-                    Signed { server: id.author, body: Statement::Offer(offer), signature }
-                }));
+                for (offer, signature) in sighting.offers.iter().cloned() {
+                    let body = Statement::Offer(offer);
+                    due.offers.push(Signed { server: id.author, body, signature });
+                }
             }
             sighting.next_ms = now_ms + (FIRST_PAUSE_MS << sighting.times_sent.min(10));
             sighting.times_sent += 1;

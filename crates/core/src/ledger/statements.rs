@@ -8,11 +8,11 @@ use parmix_protocol::{CONSENT_LIFE_MS, Entry, Invalid, Signed, State, Statement}
 
 use super::sightings::Sightings;
 
-/// For how many blocks a statement is kept that is not valid yet at this node. Its author repeats it anyway.
+/// A statement that is not valid yet at this node is kept for this many blocks. Its author repeats it anyway.
 const EARLY_BLOCKS: u64 = 50;
 /// What one server may have waiting, in statements and in bytes.
-const MOST_STATEMENTS: usize = 512;
-const MOST_BYTES: usize = 1 << 20;
+const MAX_STATEMENTS_PER_SERVER: usize = 512;
+const MAX_BYTES_PER_SERVER: usize = 1 << 20;
 
 pub(super) struct Waiting {
     pub(super) entry: Entry,
@@ -35,7 +35,8 @@ impl StatementPool {
         self.sightings.note(state.progress(), &signed);
         let (queue, bytes) = (self.queues.entry(signed.server).or_default(), signed.to_entry());
         let used: usize = queue.iter().map(|waiting| waiting.bytes.len()).sum();
-        let full = queue.len() >= MOST_STATEMENTS || used + bytes.len() > MOST_BYTES;
+        let full =
+            queue.len() >= MAX_STATEMENTS_PER_SERVER || used + bytes.len() > MAX_BYTES_PER_SERVER;
         if full || queue.iter().any(|waiting| waiting.bytes == bytes) {
             return;
         }
@@ -49,9 +50,8 @@ impl StatementPool {
     /// Whether this very statement is waiting, and so is known to be authentic.
     pub(super) fn contains(&self, signed: &Signed<Statement>) -> bool {
         let bytes = signed.to_entry();
-        self.queues
-            .get(&signed.server)
-            .is_some_and(|queue| queue.iter().any(|it| it.bytes == bytes))
+        let Some(queue) = self.queues.get(&signed.server) else { return false };
+        queue.iter().any(|waiting| waiting.bytes == bytes)
     }
 
     /// Drops what a new final block has made obsolete.
@@ -97,7 +97,7 @@ pub(super) fn has_lapsed(entry: &Entry, life_ms: u64, now_ms: u64) -> bool {
 impl Waiting {
     /// Checks the statement against `state` again, and returns whether it is worth keeping.
     fn review(&mut self, state: &State) -> bool {
-        // It waits for the next block. A remix is not valid in the block of the result.
+        // Judge the statement as part of a new block: a remix is not valid in the block that ends the round.
         let mut draft = state.draft();
         draft.begin_block(0);
         let verdict = draft.apply(&self.entry);

@@ -1,6 +1,6 @@
 //! What a ledger does as time passes.
 
-use parmix_crypto::sign::SigningKey;
+use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{Signed, State, Statement};
 
 use super::{Ledger, intake::Intake};
@@ -17,7 +17,7 @@ const SHORT_TICK_MS: u64 = 10;
 const PRUNE_MS: u64 = 1000;
 const DRAIN_PRUNE_MS: u64 = 100;
 /// The most digests of a silent server's lists that a node passes on at a time.
-const MOST_PASSED_ON: usize = 2 * HeldList::MOST;
+const MAX_DIGESTS_PASSED_ON: usize = 2 * HeldList::MAX_DIGESTS;
 /// The least time between two checks of relayed submissions. Each check has a fixed cost of about ten
 /// submissions, so it pays to gather them.
 const GATHER_MS: u64 = 16;
@@ -28,9 +28,9 @@ const LONG_GATHER_MS: u64 = 50;
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     /// The least time until the next tick. Submissions that are accepted meanwhile are relayed together.
-    pub least_tick_ms: u64,
+    pub min_tick_ms: u64,
     /// The most time until the next tick. None is needed once the round has ended, unless a remix follows.
-    pub most_tick_ms: Option<u64>,
+    pub max_tick_ms: Option<u64>,
     /// The least time until the next check of relayed submissions.
     pub gather_ms: u64,
 }
@@ -50,12 +50,12 @@ pub(crate) struct Tick<'a> {
 impl Ledger {
     pub(crate) fn pace(&self, now_ms: u64) -> Pace {
         let progress = self.snapshot().progress;
-        let least_tick_ms = self.round.spread_ms(SHORT_TICK_MS);
+        let min_tick_ms = self.round.spread_ms(SHORT_TICK_MS);
         let is_near = !progress.closed() && now_ms + TICK_MS >= self.intake.lock().cutoff.at_ms;
-        let tick_ms = if is_near { least_tick_ms } else { TICK_MS };
+        let tick_ms = if is_near { min_tick_ms } else { TICK_MS };
         Pace {
-            least_tick_ms,
-            most_tick_ms: progress.ending().is_none().then_some(tick_ms),
+            min_tick_ms,
+            max_tick_ms: progress.ending().is_none().then_some(tick_ms),
             gather_ms: if self.may_gather(now_ms) { LONG_GATHER_MS } else { GATHER_MS },
         }
     }
@@ -75,8 +75,8 @@ impl Ledger {
             outgoing = self.tend_pool(&mut intake, &state, tick);
         }
         // Consents are sent even by a node that has not caught up, since none can while the board is down.
-        let reports = outgoing.iter().any(|it| matches!(it.gossip, Gossip::Report(_)));
-        if intake.relay.consents_are_due(reports, tick.now_ms) {
+        let has_report = outgoing.iter().any(|sent| matches!(sent.gossip, Gossip::Report(_)));
+        if intake.relay.consents_are_due(has_report, tick.now_ms) {
             let extensions = intake.extensions.clone();
             drop(intake);
             outgoing.splice(..0, self.spread(&extensions, &state, tick.key));
@@ -88,11 +88,13 @@ impl Ledger {
     fn share_sightings(&self, state: &State, tick: &Tick) -> Vec<Outgoing> {
         let (me, mut statements) = (self.round.as_server(self.me), self.statements.lock());
         let mut due = statements.sightings.due(state.progress(), me.is_some(), tick.now_ms);
-        for (evidence, me) in due.evidence.into_iter().filter_map(|it| Some((it, me?))) {
-            let statement = Statement::Expose(Box::new(evidence));
-            let signed = Signed::new(self.round.id(), me, tick.key, statement);
-            statements.insert(state, signed.clone(), true);
-            due.offers.push(signed);
+        if let Some(me) = me {
+            for evidence in due.evidence {
+                let statement = Statement::Expose(Box::new(evidence));
+                let signed = Signed::new(self.round.id(), me, tick.key, statement);
+                statements.insert(state, signed.clone(), true);
+                due.offers.push(signed);
+            }
         }
         due.offers.into_iter().map(Gossip::Statement).map(Outgoing::to_all).collect()
     }
@@ -102,10 +104,14 @@ impl Ledger {
         let is_new = |cutoff_ms| cutoff_ms > state.progress().cutoff_ms();
         let mut consents = extensions.consents();
         consents.retain(|consent| is_new(consent.body.cutoff_ms));
-        let mut gossip =
-            Vec::from_iter((!consents.is_empty()).then_some(Gossip::Consents(consents)));
-        let complete = extensions.complete().filter(|it| is_new(it.cutoff_ms));
-        if let Some((me, extension)) = self.round.as_server(self.me).zip(complete) {
+        let mut gossip = Vec::new();
+        if !consents.is_empty() {
+            gossip.push(Gossip::Consents(consents));
+        }
+        if let Some(me) = self.round.as_server(self.me)
+            && let Some(extension) = extensions.complete()
+            && is_new(extension.cutoff_ms)
+        {
             let signed =
                 Signed::new(self.round.id(), me, key, Statement::Extend(extension.clone()));
             self.statements.lock().insert(state, signed.clone(), true);
@@ -125,6 +131,7 @@ impl Ledger {
         if is_draining {
             outgoing.extend(self.drain(intake, state, tick));
         } else {
+            // The clock may have been set back since this node reported.
             intake.reports.withdraw_own();
             outgoing.extend(intake.relay.overdue(&intake.pool, now_ms));
             outgoing.extend(intake.changes.relay(now_ms));
@@ -134,14 +141,14 @@ impl Ledger {
 
     fn drain(&self, intake: &mut Intake, state: &State, tick: &Tick) -> Vec<Outgoing> {
         let (cutoff, now_ms) = (intake.cutoff, tick.now_ms);
-        let (drained, has_sure) = (drained(intake, tick), has_sure_submission(intake));
+        let (drained, has_listed) = (drained(intake, tick), has_listed_submission(intake));
         let wants = intake.wants_extension(now_ms);
-        let report = intake.reports.update_own(drained, has_sure, wants, state.height(), now_ms);
+        let report = intake.reports.update_own(drained, has_listed, wants, state.height(), now_ms);
         let mut outgoing = Vec::from_iter(intake.relay.report(&self.round, report, now_ms));
 
         let (unlisted, is_repeat) = intake.relay.unlisted(&intake.pool, cutoff, now_ms);
         let mut lists = Vec::new();
-        for part in unlisted.chunks(HeldList::MOST) {
+        for part in unlisted.chunks(HeldList::MAX_DIGESTS) {
             let list = HeldList::new(&self.round, self.me, tick.key, cutoff.at_ms, part.to_vec());
             intake.holdings.note_list(list.clone());
             lists.push(list);
@@ -160,39 +167,53 @@ impl Ledger {
         outgoing
     }
 
-    /// One more list of each node that names a submission which holds up the seal. Listers that have lost
-    /// their disks no longer vote for it, and need their own lists back.
+    /// For each node, one of its lists that names a submission which holds up the seal. A node that listed the
+    /// submission and then lost its disk no longer votes for it, until it gets the lists back.
     fn next_proofs(&self, intake: &mut Intake) -> Vec<HeldList> {
         let Intake { pool, holdings, relay, .. } = intake;
-        let turn = relay.next_proof();
-        let is_proof = |list: &&HeldList| {
-            let mut digests = list.submissions.iter();
-            digests.any(|&it| pool.get(it).is_some() && holdings.is_listed_by_quorum(it))
-        };
-        let next_of = |node| {
-            let proofs = Vec::from_iter(holdings.lists_of(node).iter().filter(is_proof));
-            proofs.get(turn.checked_rem(proofs.len())?).copied().cloned()
-        };
-        self.round.nodes().filter_map(next_of).collect()
+        let holds_up_seal =
+            |&digest: &Digest| pool.get(digest).is_some() && holdings.is_listed_by_quorum(digest);
+        let (turn, mut chosen) = (relay.next_proof(), Vec::new());
+        for node in self.round.nodes() {
+            let lists = holdings.lists_of(node).iter();
+            let proofs =
+                Vec::from_iter(lists.filter(|list| list.submissions.iter().any(holds_up_seal)));
+            // The lists take turns, since all of them at once could fill the peers' queues.
+            if let Some(index) = turn.checked_rem(proofs.len())
+                && let Some(&list) = proofs.get(index)
+            {
+                chosen.push(list.clone());
+            }
+        }
+        chosen
     }
 
-    /// A node that was away may need the lists of servers that have gone since.
+    /// The lists of servers that no longer report, which a node that was away at the cutoff may need.
     fn lists_of_silent_servers(&self, intake: &Intake, now_ms: u64) -> Vec<HeldList> {
-        let servers = self.round.servers().map(Into::into);
-        let silent = servers.filter(|&server| !intake.reports.hears(server, now_ms));
-        let is_of_use =
-            |list: &&HeldList| list.submissions.iter().any(|&it| intake.pool.get(it).is_some());
-        let lists_of = |server| {
+        let mut passed_on = Vec::new();
+        for server in self.round.servers() {
+            if intake.reports.hears(server.into(), now_ms) {
+                continue;
+            }
             let mut digests = 0;
-            intake.holdings.lists_of(server).iter().filter(is_of_use).take_while(move |list| {
+            for list in intake.holdings.lists_of(server.into()) {
+                // A list whose submissions are all decided is of no use to anyone.
+                if list.submissions.iter().all(|&digest| intake.pool.get(digest).is_none()) {
+                    continue;
+                }
                 digests += list.submissions.len();
-                digests <= MOST_PASSED_ON
-            })
-        };
-        silent.flat_map(lists_of).cloned().collect()
+                if digests > MAX_DIGESTS_PASSED_ON {
+                    break;
+                }
+                passed_on.push(list.clone());
+            }
+        }
+        passed_on
     }
 }
 
+/// How far this node has drained. It has drained all only if nothing that arrived by C + δ is unread, was dropped
+/// for lack of room, waits for its key, or waits for a block.
 fn drained(Intake { pool, early, cutoff, has_overflowed, .. }: &Intake, tick: &Tick) -> Drained {
     let by_ms = cutoff.propose_by_ms();
     if pool.accepted().next().is_some() {
@@ -200,7 +221,7 @@ fn drained(Intake { pool, early, cutoff, has_overflowed, .. }: &Intake, tick: &T
     } else if tick.read_until_ms <= by_ms
         || *has_overflowed
         || early.has_any_by(by_ms)
-        || pool.since(0).any(|(_, it)| it.held_ms <= by_ms)
+        || pool.since(0).any(|(_, pooled)| pooled.held_ms <= by_ms)
     {
         Drained::Own
     } else {
@@ -209,7 +230,9 @@ fn drained(Intake { pool, early, cutoff, has_overflowed, .. }: &Intake, tick: &T
 }
 
 /// Whether this node may still propose a submission that a quorum has listed.
-fn has_sure_submission(Intake { pool, holdings, cutoff, .. }: &Intake) -> bool {
-    let mut proposable = pool.since(0).filter(|(_, it)| it.held_ms <= cutoff.propose_by_ms());
-    proposable.any(|(_, it)| holdings.is_listed_by_quorum(it.submission.digest()))
+fn has_listed_submission(Intake { pool, holdings, cutoff, .. }: &Intake) -> bool {
+    pool.since(0).any(|(_, pooled)| {
+        pooled.held_ms <= cutoff.propose_by_ms()
+            && holdings.is_listed_by_quorum(pooled.submission.digest())
+    })
 }

@@ -7,7 +7,7 @@ use parmix_protocol::{
     chain::{Block, Verdict},
 };
 
-use super::{Ledger, draft_after, intake::Intake, pool::Source, statements::has_lapsed};
+use super::{Ledger, draft_after, intake::Intake, pool::QueueId, statements::has_lapsed};
 use crate::drain::{Cutoff, reports::Drained};
 
 /// A block can overtake the reports and relays that justify it. A voter waits this long for them, and
@@ -15,8 +15,8 @@ use crate::drain::{Cutoff, reports::Drained};
 const DOUBT_MS: u64 = 250;
 const LOOK_AGAIN_MS: u64 = 10;
 
-/// What a valid block does.
-struct Effect {
+/// A valid block, applied to a draft of the state.
+struct Applied {
     entries: Vec<Entry>,
     /// The latest deadline that it passes.
     passed_ms: Option<u64>,
@@ -31,24 +31,24 @@ impl Ledger {
     /// for the [drain](crate::drain), and no late submission gets in. A block's time is checked in no
     /// other way, so after the seal a wrong clock matters only to a remix.
     pub(crate) fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
-        let effect = match self.effect_of(pending, block) {
-            Ok(effect) => effect,
+        let applied = match self.try_apply(pending, block) {
+            Ok(applied) => applied,
             Err(verdict) => return verdict,
         };
         // Liars must not keep a majority's consents for a time when the blob is back. Voters allow twice the age
         // that leaders do, so that their clocks need not agree.
-        if effect.entries.iter().any(|entry| has_lapsed(entry, 2 * CONSENT_LIFE_MS, now_ms)) {
+        if applied.entries.iter().any(|entry| has_lapsed(entry, 2 * CONSENT_LIFE_MS, now_ms)) {
             return Verdict::Reject;
         }
-        match self.intake.lock().timeliness(block, &effect, now_ms) {
+        match self.intake.lock().timeliness(block, &applied, now_ms) {
             Verdict::Accept => {}
             verdict => return verdict,
         }
-        self.authenticate_proposed(effect, now_ms)
+        self.authenticate_proposed(applied, now_ms)
     }
 
     /// An error is the verdict on a block that is invalid, or at a height that is decided.
-    fn effect_of(&self, pending: &[Arc<Block>], block: &Block) -> Result<Effect, Verdict> {
+    fn try_apply(&self, pending: &[Arc<Block>], block: &Block) -> Result<Applied, Verdict> {
         let state = self.state.read();
         if block.header().height <= state.height() {
             let is_tip = block.digest() == state.tip();
@@ -61,7 +61,7 @@ impl Ledger {
             Verdict::Reject
         })?;
         let after = draft.progress();
-        Ok(Effect {
+        Ok(Applied {
             entries,
             passed_ms: Some(after.passed_ms()).filter(|&ms| ms > before_ms),
             seals: after.seal() != was_sealed,
@@ -70,7 +70,11 @@ impl Ledger {
     }
 
     /// Checks the entries that are not pooled, and pools the submissions among them.
-    fn authenticate_proposed(&self, Effect { entries, after, .. }: Effect, now_ms: u64) -> Verdict {
+    fn authenticate_proposed(
+        &self,
+        Applied { entries, after, .. }: Applied,
+        now_ms: u64,
+    ) -> Verdict {
         let unseen: Vec<&Entry> = {
             let (statements, intake) = (self.statements.lock(), self.intake.lock());
             let seen = |entry: &Entry| match entry {
@@ -94,7 +98,7 @@ impl Ledger {
                 continue;
             }
             if key_is_final && state.refusal(submission).is_none() {
-                intake.pool.insert(Source::Block, submission, now_ms);
+                intake.pool.insert(QueueId::Block, submission, now_ms);
             }
         }
         Verdict::Accept
@@ -102,43 +106,49 @@ impl Ledger {
 }
 
 impl Intake {
-    fn timeliness(&mut self, block: &Block, effect: &Effect, now_ms: u64) -> Verdict {
-        self.follow(&effect.after);
-        let cutoff = Cutoff { at_ms: effect.after.cutoff_ms(), ..self.cutoff };
-        if now_ms > cutoff.propose_by_ms() && effect.entries.iter().any(|it| it.change().is_some())
-        {
+    fn timeliness(&mut self, block: &Block, applied: &Applied, now_ms: u64) -> Verdict {
+        self.follow(&applied.after);
+        let cutoff = Cutoff { at_ms: applied.after.cutoff_ms(), ..self.cutoff };
+        // Blocks are dated before the cutoff all through the drain, so only this keeps out a late change.
+        let has_change = applied.entries.iter().any(|entry| entry.change().is_some());
+        if has_change && now_ms > cutoff.propose_by_ms() {
             return Verdict::Reject;
         }
-        if effect.seals && cutoff != self.cutoff {
+        // This node holds an extension that the block ignores.
+        if applied.seals && cutoff != self.cutoff {
             return Verdict::Reject;
         }
-        if effect.seals && self.holds_back_seal(now_ms) {
+        if applied.seals && self.holds_back_seal(now_ms) {
             // The reports that show an extension to be impossible may be on their way.
             return self.doubt(block, now_ms);
         }
-        if effect.seals && !self.reports.may_approve_seal(now_ms) {
+        if applied.seals && !self.reports.may_approve_seal(now_ms) {
             // Reject at once a seal that is plainly early. Waiting for it to become timely would hold up
             // members' receipts.
             let is_plausible = self.reports.own() >= Some(Drained::Own);
             return if is_plausible { self.doubt(block, now_ms) } else { Verdict::Reject };
         }
-        if let Some(deadline) = effect.passed_ms.filter(|&deadline| now_ms < deadline) {
+        if let Some(deadline) = applied.passed_ms.filter(|&deadline| now_ms < deadline) {
             return Verdict::NotBefore(deadline);
         }
-        if effect.seals {
+        if applied.seals {
             self.extensions.note_seal_vote(cutoff.at_ms);
         }
-        let mut submissions = effect.entries.iter().filter_map(Entry::submission);
-        if submissions.all(|it| self.is_in_time(it.digest(), cutoff, now_ms)) {
+        let mut submissions = applied.entries.iter().filter_map(Entry::submission);
+        if submissions.all(|submission| self.is_in_time(submission.digest(), cutoff, now_ms)) {
             Verdict::Accept
         } else {
             self.doubt(block, now_ms)
         }
     }
 
+    /// Asks for the block to be judged again shortly, until it has waited too long for its justification.
     fn doubt(&mut self, block: &Block, now_ms: u64) -> Verdict {
-        let earlier = self.doubted.filter(|&(digest, _)| digest == block.digest());
-        let (_, since_ms) = *self.doubted.insert(earlier.unwrap_or((block.digest(), now_ms)));
+        let since_ms = match self.doubted {
+            Some((digest, since_ms)) if digest == block.digest() => since_ms,
+            _ => now_ms,
+        };
+        self.doubted = Some((block.digest(), since_ms));
         if now_ms.abs_diff(since_ms) < DOUBT_MS {
             Verdict::NotBefore(now_ms + LOOK_AGAIN_MS)
         } else {

@@ -30,7 +30,7 @@ impl Liar {
                 (some.iter().map(Submission::digest), self.ledger.cutoff_ms());
             HeldList::new(self.round(), self.me.into(), &self.key, cutoff_ms, digests.collect())
         };
-        submissions.chunks(HeldList::MOST).map(list).map(Gossip::Held).collect()
+        submissions.chunks(HeldList::MAX_DIGESTS).map(list).map(Gossip::Held).collect()
     }
 
     /// How long ago the cutoff was, in units of δ, which is half the tolerance.

@@ -133,15 +133,15 @@ impl Driver {
     async fn keep_ticking(self: Arc<Self>) -> Result<(), Error> {
         loop {
             let pace = self.core.pace(self.clock.now_ms());
-            let Some(most_ms) = pace.most_tick_ms else {
+            let Some(max_ms) = pace.max_tick_ms else {
                 // A remix takes the round up again.
                 let mut blocks = self.ledger.subscribe();
                 let _ = blocks.wait_for(|now| now.progress.ending().is_none()).await;
                 continue;
             };
             self.handle(Event::Tick { caught_up: self.caught_up() })?;
-            sleep(Duration::from_millis(pace.least_tick_ms)).await;
-            if let Some(more_ms @ 1..) = most_ms.checked_sub(pace.least_tick_ms) {
+            sleep(Duration::from_millis(pace.min_tick_ms)).await;
+            if let Some(more_ms @ 1..) = max_ms.checked_sub(pace.min_tick_ms) {
                 let _ = timeout(Duration::from_millis(more_ms), self.tick_soon.notified()).await;
             }
         }
@@ -160,7 +160,7 @@ impl Driver {
     }
 
     async fn keep_saving(self: Arc<Self>) -> Result<(), Error> {
-        while let Some(tick_ms) = self.core.pace(self.clock.now_ms()).most_tick_ms {
+        while let Some(tick_ms) = self.core.pace(self.clock.now_ms()).max_tick_ms {
             self.handle_slow(Event::SaveDue).await?;
             sleep(Duration::from_millis(tick_ms)).await;
         }

@@ -51,7 +51,7 @@ impl World {
         for outgoing in liar.map(|liar| liar.gossip(now_ms)).unwrap_or_default() {
             self.send(node, outgoing);
         }
-        let delay_ms = core.pace(now_ms).most_tick_ms.unwrap_or(0);
+        let delay_ms = core.pace(now_ms).max_tick_ms.unwrap_or(0);
         self.in_process(node, delay_ms, move |world| world.keep_ticking(node));
     }
 
