@@ -212,8 +212,11 @@ impl Replica {
                 Ok(Control::WantBlock(digest)) => self.blocks.serve_block(from, digest),
                 Ok(Control::WantHistory(height)) => self.blocks.serve_history(from, height),
                 Ok(Control::Heartbeat(heartbeat)) => {
-                    let (view, block) = self.certificates.final_view_and_block();
-                    if heartbeat.final_view == view && heartbeat.final_block != block {
+                    // The stored block counts. A node that lost its journal has its certificates from its peers.
+                    let tip = self.blocks.store.tip();
+                    let names_another =
+                        heartbeat.final_block.is_some_and(|block| block != tip.digest);
+                    if heartbeat.final_view == tip.view && names_another {
                         self.rivals.note_disagreement(from);
                     }
                     self.heartbeats.hear(from, heartbeat);

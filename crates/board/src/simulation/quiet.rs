@@ -18,6 +18,7 @@ use crate::{
     Mode,
     links::Channel,
     message::{Control, Heartbeat, encode},
+    store::simulated::Folder,
     votes::Keys,
 };
 
@@ -108,9 +109,20 @@ fn a_node_that_missed_the_last_block_gets_it_although_no_other_follows() {
     });
 }
 
-/// Two runs with one seed finalize different blocks in the same view. A node of the first then joins the second.
 #[test]
 fn a_fork_whose_two_sides_rest_in_the_same_view_is_noticed() {
+    bring_a_node_across_a_fork(true);
+}
+
+/// It learns its latest finalization from its new peers, while its blocks are the other side's.
+#[test]
+fn a_fork_whose_two_sides_rest_is_noticed_although_a_node_has_lost_its_journal() {
+    bring_a_node_across_a_fork(false);
+}
+
+/// Two runs with one seed finalize different blocks in the same view. Node 3 of the first then joins the second.
+/// The others must get evidence, which real apps pass on.
+fn bring_a_node_across_a_fork(has_journal: bool) {
     let rest_after = async |world: &mut World, entries| {
         world.start_all();
         world.finalize(entries, A_WHILE).await;
@@ -127,11 +139,12 @@ fn a_fork_whose_two_sides_rest_in_the_same_view_is_noticed() {
         assert!(tip.view == other_tip.view && tip != other_tip);
         // The referee would end the run at the other side's first block.
         world.referee.board.clear();
+        let journal = if has_journal { journal } else { Folder::empty() };
         (world.machines[3].data, world.machines[3].journal) = (data, journal);
         world.start(3);
         world.running().for_each(|process| process.app.expects_fork.store(true, SeqCst));
         world.pass(SECOND * 5).await;
-        assert!(world.running().all(|process| process.app.has_seen_fork.load(SeqCst)));
+        assert!(world.running().take(3).all(|process| process.app.has_seen_fork.load(SeqCst)));
     });
 }
 
