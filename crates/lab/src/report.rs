@@ -10,9 +10,7 @@ use std::{
 use anyhow::Result;
 use parmix_api::Mirror;
 use parmix_crypto::{BatchId, Digest, ServerId};
-use parmix_protocol::{
-    Progress, Task, Track, anonymity, ballot::Comments, constituency::ConstituencyId,
-};
+use parmix_protocol::{Progress, Task, Track, anonymity, constituency::ConstituencyId};
 use parmix_record::{Input, Output, Record};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -21,7 +19,7 @@ use crate::{
     Played, Rehearsal,
     cluster::Gauge,
     jsonl,
-    judge::fingerprint,
+    judge::{Shuffles, fingerprint},
     progress,
     summary::{self, Breach, Shuffle, Spread, Summary, rounded},
 };
@@ -101,7 +99,7 @@ impl Rehearsal {
         // A block that cannot be read has already failed the record's verification.
         let recorded = record.iter().flat_map(Record::blocks).flatten().map_while(Result::ok);
         let mut judge = self.judge(&played, recorded.chain(unfinished_blocks.unwrap_or_default()));
-        let mut shuffles = self.shuffles(progress, judge.shuffles().batches());
+        let mut shuffles = self.shuffles(progress, judge.shuffles());
         // The record may end before a remix that the nodes went on to.
         shuffles.retain(|shuffle| !judge.shuffles().is_of_later_attempt(shuffle.batch.0));
         jsonl::write(&self.out.shuffles(), &shuffles)?;
@@ -110,7 +108,7 @@ impl Rehearsal {
             judge.reported_accepted(offered.id(), offered.digest());
         }
         blamed.iter().for_each(|&server| judge.blamed(server));
-        judge.ended(outcome, &Vec::from_iter(outputs.iter().map(|&(output, _)| output)));
+        judge.ended(outcome, &outputs);
         played.broken.extend_from_slice(judge.breaches());
         played.broken.extend(self.process_breaches(&played, &judge, &blamed));
         played.broken.extend(self.load_breaches(&played, &judge));
@@ -223,11 +221,15 @@ impl Rehearsal {
                 Some((*known.get(&input.submission)?, input.comment_batch.or(input.batch)?))
             })
             .collect();
-        let paths =
-            outputs.iter().filter_map(|(output, to)| Some((came_from.remove(output)?, *to)));
+        let mut paths = Vec::from_iter(
+            outputs.iter().filter_map(|(output, to)| Some((came_from.remove(output)?, *to))),
+        );
         let mix = progress.and_then(Progress::mix).filter(|_| !outputs.is_empty());
         let exact = |mix: &parmix_protocol::Mix| {
-            let track = mix.tracks().last()?;
+            // Comments that stay with their answers may be in several tracks. The report is of the largest.
+            let others = mix.tracks().filter(|track| track.name() != Track::Local);
+            let track = others.max_by_key(|track| track.layout().inputs())?;
+            paths.retain(|&(from, _)| track.layout().contains(from));
             let figures = anonymity::exact(track.layout(), paths);
             Some(figures.map(|it| it.less_leaks_of(&mix.decrypted_before(track), &mix.coin())))
         };
@@ -244,8 +246,8 @@ impl Rehearsal {
         )
     }
 
-    /// Every shuffle that a node saw offered, or that is on the record's board. Each track has so many `batches`.
-    fn shuffles(&self, progress: Option<&Progress>, batches: u32) -> Vec<Shuffle> {
+    /// Every shuffle that a node saw offered, or that is on the record's board.
+    fn shuffles(&self, progress: Option<&Progress>, judged: &Shuffles) -> Vec<Shuffle> {
         // Whether each was accepted, and whether it was seen only after the ending.
         let mut offers = BTreeMap::new();
         let mut note = |id, digest, is_accepted, is_after_ending| {
@@ -264,9 +266,7 @@ impl Rehearsal {
             }
         }
         let track_of = |batch: BatchId| {
-            let is_first = batch.0.checked_div(batches).is_some_and(|track| track % 2 == 0);
-            let track = if is_first { Track::Answers } else { Track::Comments };
-            (self.workload.round.comments == Comments::Apart).then_some(track)
+            judged.track_of(batch.0).map(|track| track.kind).filter(|&kind| kind != Track::Ballots)
         };
         (offers.into_iter())
             .filter_map(|((id, digest), (accepted, after_ending))| match id.task {

@@ -9,9 +9,14 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED;
 use parmix_crypto::{
-    Digest, MemberId, PublicKey, RoundId, ciphertext_len, hazmat, sign::SigningKey, submission,
+    Digest, MemberId, PublicKey, RoundId, ciphertext_len, encoding::BYTES_PER_POINT, hazmat,
+    sign::SigningKey, submission,
 };
-use parmix_protocol::{Submission, ballot::Form};
+use parmix_protocol::{
+    Submission,
+    ballot::{Ballot, Form},
+    constituency::ConstituencyId,
+};
 use rayon::prelude::*;
 
 use crate::{
@@ -59,7 +64,9 @@ impl Survey {
             chunk
                 .par_iter()
                 .try_for_each(|request| match request.action.ballot() {
-                    Some(ballot) => form.encode(ballot).map(drop).context(request.id),
+                    Some(_) => plaintext(form, &workload.round, &request.action)
+                        .map(drop)
+                        .context(request.id),
                     None => Ok(()),
                 })
                 .context("a request does not fit the round's questions")
@@ -94,6 +101,26 @@ impl Survey {
             .filter(|line| self.quoted.contains(&line.id))
             .map(|line| (line.id, line.clone()))
     }
+}
+
+/// The plaintext of the ballot that `action` names. If that has no `local`, its local answers are blank.
+fn plaintext(form: &Form, round: &workload::Round, action: &Action) -> Result<Vec<u8>> {
+    let (constituency, ballot) = completed(form, round, action)?;
+    Ok(form.encode_in(constituency, &ballot)?)
+}
+
+fn completed(
+    form: &Form,
+    round: &workload::Round,
+    action: &Action,
+) -> Result<(ConstituencyId, Ballot)> {
+    let constituency = ConstituencyId(round.constituency_of(action.member().unwrap_or(0)) as u16);
+    let mut ballot = action.ballot().context("the request has no ballot")?.clone();
+    // Only a `submit` is ever decrypted, so only its local answers need fit the member's constituency.
+    if ballot.local.is_empty() || !matches!(action, Action::Submit { .. }) {
+        ballot.local = vec![Vec::new(); form.local_questions(constituency).len()];
+    }
+    Ok((constituency, ballot))
 }
 
 /// Times a sample under a stand-in key, since the real one comes only once the open time is fixed.
@@ -143,7 +170,8 @@ impl Author<'_> {
             let (later, now): (Vec<_>, Vec<_>) =
                 chunk.into_iter().partition(|r| r.action.quotes().is_some());
             quoting.extend(later);
-            let made = now.par_iter().map(|request| self.line(request, &HashMap::new()));
+            let made =
+                now.par_iter().map(|request| self.line(&workload.round, request, &HashMap::new()));
             let made = made.collect::<Result<Vec<_>>>()?;
             quotable.extend(survey.quotable(&made));
             lines.extend(made);
@@ -154,7 +182,8 @@ impl Author<'_> {
                 |r: &mut Request| r.action.quotes().is_some_and(|of| quotable.contains_key(&of));
             let ready: Vec<_> = quoting.extract_if(.., is_ready).collect();
             ensure!(!ready.is_empty(), "some requests are `of` each other in a circle");
-            let made = ready.par_iter().map(|request| self.line(request, &quotable));
+            let made =
+                ready.par_iter().map(|request| self.line(&workload.round, request, &quotable));
             let made = made.collect::<Result<Vec<_>>>()?;
             quotable.extend(survey.quotable(&made));
             lines.extend(made);
@@ -163,14 +192,23 @@ impl Author<'_> {
         Ok(lines)
     }
 
-    fn line(&self, request: &Request, quotable: &HashMap<i64, Line>) -> Result<Line> {
+    fn line(
+        &self,
+        round: &workload::Round,
+        request: &Request,
+        quotable: &HashMap<i64, Line>,
+    ) -> Result<Line> {
         let &Request { id, at_ms, via, ref action } = request;
         let quoted = |of| quotable.get(of).context("the quoted request is not made yet");
-        let valid = |member, output| Some(Valid::new(member, output, self.form.comments));
+        let valid =
+            |member, output: Option<&Ballot>| Some(Valid::new(member, output, self.form.comments));
+        let encoded = || plaintext(self.form, round, action);
         let (bytes, valid) = match action {
-            &Action::Submit { member, ref vote, .. } => {
-                let body = self.encrypt(self.round, id, member, &self.form.encode(vote)?)?;
-                (self.sign(member, &body), valid(member, Some(vote)))
+            &Action::Submit { member, .. } => {
+                let (constituency, vote) = completed(self.form, round, action)?;
+                let plaintext = self.form.encode_in(constituency, &vote)?;
+                let body = self.encrypt(self.round, id, member, &plaintext)?;
+                (self.sign(member, &body), valid(member, Some(&vote)))
             }
             &Action::Garbage { member } => {
                 let body = self.encrypt(self.round, id, member, &self.garbage(id))?;
@@ -187,17 +225,17 @@ impl Author<'_> {
             &Action::Mangled { member, how } => {
                 (self.sign(member, &self.mangled(id, member, how)?), None)
             }
-            Action::Stranger { vote } => {
+            Action::Stranger { .. } => {
                 // Strangers claim, by turns, a place beyond the roll and a member's place.
                 let claimed =
                     if id % 2 == 0 { self.members } else { id as u32 % self.members.max(1) };
-                let body = self.encrypt(self.round, id, claimed, &self.form.encode(vote)?)?;
+                let body = self.encrypt(self.round, id, claimed, &encoded()?)?;
                 let key = SigningKey::from_seed(&self.seed.derive("stranger", id));
                 (Submission::sign(self.round, MemberId(claimed), &key, &body), None)
             }
-            &Action::Foreign { member, ref vote } => {
+            &Action::Foreign { member, .. } => {
                 let round = RoundId(Digest(self.seed.derive("another round", 0)));
-                let body = self.encrypt(round, id, member, &self.form.encode(vote)?)?;
+                let body = self.encrypt(round, id, member, &encoded()?)?;
                 (self.sign_in(round, member, &body), None)
             }
             Action::Raw { hex } => (hex.clone().into(), None),
@@ -232,8 +270,14 @@ impl Author<'_> {
     fn garbage(&self, id: i64) -> Vec<u8> {
         let spoiled = self.form.spoiled();
         let noise = self.seed.derive("garbage", id).into_iter().cycle();
-        let noise: Vec<u8> = noise.take(spoiled.len()).collect();
-        if self.form.decode(&noise).is_none() { noise } else { spoiled }
+        let mut noise: Vec<u8> = noise.take(spoiled.len()).collect();
+        // A part whose first bit is clear is spoiled, whatever follows.
+        for &track in self.form.tracks() {
+            if let Some(first) = noise.get_mut(self.form.columns(track).start * BYTES_PER_POINT) {
+                *first &= 0x7F;
+            }
+        }
+        noise
     }
 
     /// The ciphertext and proof in `original`, which may be any bytes at all.

@@ -13,6 +13,7 @@ use parmix_protocol::{
     Round,
     ballot::{Form, Kind, Question},
     chain::NodeId,
+    constituency::Constituency,
     federation::{Federation, RoundKeys, RoundProposal, Terms},
     manifest::{self, Issuing, Manifest, Times},
 };
@@ -105,12 +106,22 @@ pub fn form(round: &workload::Round) -> Form {
         rule: None,
         random_order: false,
     };
-    let numbered = || (1..).zip(&round.questions).map(question).collect();
+    let numbered = |asked: &[workload::Question]| (1..).zip(asked).map(question).collect();
+    let constituency = |(number, it): (u32, &workload::Constituency)| Constituency {
+        name: format!("Constituency {number}").into(),
+        members: it.members,
+        late_members: 0,
+        assumed_known: it.assumed_known,
+        min_inputs: it.min_inputs.max(1),
+        questions: numbered(&it.questions),
+    };
+    let worded = round.wording.as_ref().map(|it| it.questions.clone());
     Form {
-        questions: round.wording.as_ref().map_or_else(numbered, |it| it.questions.clone()),
+        questions: worded.unwrap_or_else(|| numbered(&round.questions)),
         comment_bytes: round.comment_bytes,
         comments: round.comments,
-        ..Form::default()
+        constituencies: (1..).zip(&round.constituencies).map(constituency).collect(),
+        by_constituency: round.by_constituency && !round.constituencies.is_empty(),
     }
 }
 
@@ -216,8 +227,12 @@ impl<'a> Organiser<'a> {
             (0..federation.nodes.len()).into_par_iter().map(offer).collect::<Result<_, _>>()?;
         let keys = RoundKeys { salt: Digest(self.seed.derive("salt", 0)), of_nodes };
         let (servers, witnesses) = keys.nodes(federation);
-        let batches =
-            manifest::default_batches(&form(settings), settings.members, settings.servers);
+        let (mut form, members) = (form(settings), (self.roll.len() / 32) as u32);
+        let batches = manifest::default_batches(&form, settings.members, settings.servers);
+        // The last constituency has whoever the workload leaves over, and the guests.
+        if let Some((last, others)) = form.constituencies.split_last_mut() {
+            last.members = members - others.iter().map(|it| it.members).sum::<u32>();
+        }
         let round = Arc::new(Round::new(Manifest {
             version: manifest::VERSION,
             languages: vec![],
@@ -228,8 +243,8 @@ impl<'a> Organiser<'a> {
             tolerate: settings.tolerate,
             servers,
             witnesses,
-            form: form(settings),
-            members: (self.roll.len() / 32) as u32,
+            form,
+            members,
             roll: Digest::of(&self.roll),
             issuing: Issuing {
                 reissues: self.reissues,

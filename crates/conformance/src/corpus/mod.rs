@@ -2,6 +2,7 @@
 
 mod changed;
 mod declared;
+mod divided;
 mod forged;
 mod honest;
 mod remixed;

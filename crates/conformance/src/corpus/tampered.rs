@@ -204,7 +204,7 @@ fn results(files: &Files) -> Vec<Case> {
     ]
 }
 
-fn replace(text: &mut Vec<u8>, from: &str, to: &str) {
+pub(super) fn replace(text: &mut Vec<u8>, from: &str, to: &str) {
     let before = str::from_utf8(text).unwrap();
     assert!(before.contains(from));
     *text = before.replacen(from, to, 1).into();

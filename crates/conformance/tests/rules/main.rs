@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
 mod changes;
+mod constituencies;
 mod declaring;
 mod ending;
 mod intake;

@@ -6,7 +6,7 @@ use parmix_protocol::{Mix, OfferId, Progress, Statement, Task};
 
 use super::Mixer;
 use crate::{
-    job::Job,
+    job::{Job, MOST_DRAFTS},
     scheduler::{Duty, follows_on},
 };
 
@@ -26,7 +26,9 @@ impl Mixer {
             })
         });
         let mut jobs = Vec::from_iter(early.map(|offered| Job::ShuffleAhead(offered.id())));
-        jobs.sort_by_key(|job| job.duty().map(Duty::step));
+        // The worker keeps few shuffles in memory, and would drop any more before they were used.
+        jobs.sort_by_key(|job| (!self.has_begun(mix, job), job.duty().map(Duty::step)));
+        jobs.truncate(MOST_DRAFTS - 1);
         jobs
     }
 

@@ -29,6 +29,11 @@ impl Mixer {
         }
         [begun, others].concat()
     }
+
+    /// Whether `job` is a shuffle whose output is made.
+    pub(super) fn has_begun(&self, mix: &Mix, job: &Job) -> bool {
+        permutation_for(mix, job).is_some_and(|permute| self.done.contains_key(&permute))
+    }
 }
 
 /// The job that makes the output of a shuffle. It is the same for a shuffle in advance and for the duty that follows.

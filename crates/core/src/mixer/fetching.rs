@@ -5,7 +5,7 @@
 //! that is the one that it shuffles next, and it makes every author send to one checker at a time.
 
 use parmix_crypto::{ServerId, Step};
-use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task};
+use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task, layout::Layout};
 
 use super::Mixer;
 use crate::scheduler::{Duty, current};
@@ -18,7 +18,9 @@ impl Mixer {
     /// `expected` is `mix` with the offers that are on their way to the board.
     pub(super) fn wanted(&self, progress: &Progress, mix: &Mix, expected: &Mix) -> Vec<Held> {
         let mut wants = self.for_duties(progress, expected);
-        wants.extend(self.for_second_phase(progress, mix));
+        for attempt in current(mix).attempts() {
+            wants.extend(self.for_second_phase(progress, mix, attempt.track().layout()));
+        }
         wants.extend(self.for_combining(progress, expected));
         wants.sort_by_key(|&(task, place, _)| (Duty::Do(task).step(), place));
         wants.into_iter().flat_map(|(.., blobs)| blobs).collect()
@@ -49,8 +51,7 @@ impl Mixer {
 
     /// A batch of the second phase has a part from every batch of the first. Its committee fetches each
     /// part once that is accepted, while the slowest batches are still being shuffled.
-    fn for_second_phase(&self, progress: &Progress, mix: &Mix) -> Vec<Want> {
-        let layout = current(mix).track().layout();
+    fn for_second_phase(&self, progress: &Progress, mix: &Mix, layout: Layout) -> Vec<Want> {
         let (step, batches) = (Step(mix.phase_steps()), layout.batch_ids());
         let last = |batch| Task::Shuffle { batch, step: Step(step.0 - 1) };
         let accepted =

@@ -39,8 +39,8 @@ impl Demotions {
         self.timed_out.contains(&(server, queue)) || self.slowest.contains(&server)
     }
 
-    /// Adds to a server's total delay, or takes off it, now that it has answered `call`.
-    pub(super) fn note(
+    /// Learns how long duties usually take, now that a server has answered `call`.
+    pub(super) fn learn(
         &mut self,
         mix: &Mix,
         duty: Duty,
@@ -48,15 +48,18 @@ impl Demotions {
         call: &Call,
         now_ms: u64,
     ) {
-        if call.is_starved || !matches!(duty.task(), Task::Shuffle { .. }) {
-            return;
-        }
-        let usual = self.usual.entry(duty.queue()).or_default();
         // A shuffle that was made in advance seems to take no time.
-        if duty.queue() == Queue::Checking || !follows_on(mix, duty.task()) {
-            usual.note(server, now_ms - call.at_ms, mix);
+        let is_timed = duty.queue() == Queue::Checking || !follows_on(mix, duty.task());
+        if is_timed && is_weighed(duty, call) {
+            self.usual.entry(duty.queue()).or_default().note(server, now_ms - call.at_ms, mix);
         }
-        self.add_delay(mix, duty, server, call);
+    }
+
+    /// Adds to a server's total delay, or takes off it, now that it has answered `call`.
+    pub(super) fn note(&mut self, mix: &Mix, duty: Duty, server: ServerId, call: &Call) {
+        if is_weighed(duty, call) {
+            self.add_delay(mix, duty, server, call);
+        }
     }
 
     /// Weighs the time that `call` has taken so far.
@@ -110,4 +113,8 @@ impl Demotions {
     pub(super) fn forget_usual_times(&mut self) {
         self.usual.clear();
     }
+}
+
+fn is_weighed(duty: Duty, call: &Call) -> bool {
+    !call.is_starved && matches!(duty.task(), Task::Shuffle { .. })
 }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parmix_crypto::{ServerId, Step};
-use parmix_protocol::{Attempt, Mix, OfferId, Offered, Progress, Task};
+use parmix_protocol::{Mix, OfferId, Offered, Progress, Task};
+
+use super::group::current;
 
 /// Something that the round needs from some server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,12 +56,6 @@ impl Duty {
     }
 }
 
-/// The track that servers work on: the first that is not published.
-pub fn current(mix: &Mix) -> &Attempt {
-    let unpublished = mix.attempts().find(|attempt| !attempt.is_published());
-    unpublished.or(mix.attempts().last()).expect("a form has a track")
-}
-
 /// How many more servers a duty needs.
 pub(super) fn needed(progress: &Progress, mix: &Mix, duty: Duty) -> usize {
     let threshold = progress.round().threshold();
@@ -83,7 +79,9 @@ pub(super) fn needed(progress: &Progress, mix: &Mix, duty: Duty) -> usize {
 pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
     let threshold = progress.round().threshold();
     let unblamed = |server| !progress.blamed().contains_key(&server);
-    let to_do = mix.due_in(current(mix)).filter(|&task| match task {
+    let group = current(mix);
+    let due = group.attempts().flat_map(|attempt| mix.due_in(attempt));
+    let to_do = due.filter(|&task| match task {
         Task::Output { batch } => {
             let shares = mix.offers_for(Task::Share { batch });
             shares.filter(|share| unblamed(share.id().author)).count() >= threshold
@@ -92,9 +90,9 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
     });
     let to_check = mix.offers().filter(|offered| {
         let OfferId { task, author } = offered.id();
-        let is_current = current(mix).track().layout().contains(task.batch());
-        let needs_vouches =
-            || !matches!(task, Task::Share { .. }) && is_current && mix.is_due(task);
+        let needs_vouches = || {
+            !matches!(task, Task::Share { .. }) && group.contains(task.batch()) && mix.is_due(task)
+        };
         offered.vouchers().len() < threshold
             && unblamed(author)
             && (!offered.accusers().is_empty() || needs_vouches())

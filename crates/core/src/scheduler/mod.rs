@@ -3,7 +3,7 @@
 //! This is policy. No promise but speed rests on it, and each node runs a scheduler of its own. Where two
 //! disagree, work is done twice or waits for a timeout; the state machine alone says what is valid.
 //!
-//! The board says which [`Duty`]s are open and how many servers each needs (`duty.rs`), and in which
+//! The board says which tracks are worked on (`group.rs`), which [`Duty`]s are open and how many servers each needs (`duty.rs`), and in which
 //! order servers are called to it (`order.rs`). Every update walks that order afresh, until the duty has
 //! enough servers that can be counted on. Each server's call is then in one of these states:
 //!
@@ -21,6 +21,7 @@
 mod call;
 mod demotions;
 mod duty;
+mod group;
 mod order;
 mod starving;
 mod timeouts;
@@ -29,12 +30,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use call::{Call, CallState, Calls};
 use demotions::Demotions;
-pub use duty::{Duty, Queue, current};
+pub use duty::{Duty, Queue};
 use duty::{beaten_shuffles, committee, needed, open_duties};
+pub use group::{Group, current};
 use order::Order;
-pub use order::{first_choice, follows_on};
+pub use order::{Ring, follows_on};
 use parmix_crypto::{BatchId, ServerId};
-use parmix_protocol::{Mix, OfferId, Progress, Task, layout::Layout};
+use parmix_protocol::{Mix, OfferId, Progress, Task};
 use timeouts::Timeouts;
 
 use crate::{
@@ -51,7 +53,13 @@ pub struct Scheduler {
     spot_checks: Vec<OfferId>,
     timeouts: Timeouts,
     demotions: Demotions,
-    track: Option<Layout>,
+    /// Whether the group that servers work on is the questions', and the number of remixes. All that is learned is
+    /// about these.
+    work: Option<(bool, usize)>,
+    /// How many batches of that group have an output on offer.
+    outputs_on_offer: usize,
+    /// For each author and step, which of its offers out of turn is checked. It holds for one update.
+    chosen_spot_checks: BTreeMap<(ServerId, u16), Option<Task>>,
     contact: Contact,
     now_ms: u64,
 }
@@ -66,16 +74,19 @@ impl Scheduler {
     pub fn update(&mut self, progress: &Progress, contact: &Contact, now_ms: u64) {
         self.contact.clone_from(contact);
         self.spot_checks.clear();
+        self.chosen_spot_checks.clear();
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.now_ms, now_ms));
         let Some(mix) = progress.mix().filter(|_| progress.ending().is_none()) else {
             return self.duties.clear();
         };
-        // Each track has batches of its own size.
-        let layout = current(mix).track().layout();
-        if self.track.replace(layout) != Some(layout) {
-            (self.order, self.timeouts) = Default::default();
+        // Each group has batches of its own sizes, and a remix brings new ones.
+        let work = (current(mix).has_questions(), mix.remixes().len());
+        if self.work.replace(work) != Some(work) {
+            (self.order, self.timeouts) = (Order::new(progress, mix), Timeouts::new(mix));
             self.demotions.forget_usual_times();
         }
+        let has_output = |&batch: &BatchId| mix.offers_for(Task::Output { batch }).next().is_some();
+        self.outputs_on_offer = current(mix).batch_ids().filter(has_output).count();
         self.order.update(progress, mix);
         self.pass_time(progress, elapsed_ms);
         let mut before = std::mem::take(&mut self.duties);
@@ -185,8 +196,11 @@ impl Scheduler {
                 }
                 if is_wanted && call.is_asked() {
                     delivered.push((server, duty, call.at_ms));
-                    self.timeouts.note(mix, duty, server, call.at_ms, self.now_ms);
-                    self.demotions.note(mix, duty, server, call, self.now_ms);
+                    if self.timeouts.learns_from(mix, duty) {
+                        self.timeouts.note(mix, duty, server, call.at_ms, self.now_ms);
+                        self.demotions.learn(mix, duty, server, call, self.now_ms);
+                    }
+                    self.demotions.note(mix, duty, server, call);
                 }
                 call.deliver(self.now_ms);
             }
@@ -237,7 +251,10 @@ impl Scheduler {
         if !self.is_out_of_turn(progress, id) {
             return false;
         }
-        if self.contact.congested || !self.order.is_spot_check(progress, mix, id) {
+        let chosen = self.chosen_spot_checks.entry((id.author, duty.step()));
+        if self.contact.congested
+            || *chosen.or_insert_with(|| self.order.spot_check(mix, id)) != Some(id.task)
+        {
             return true;
         }
         // Only a shuffle can be spot-checked in spare time. A false output shows only through endorsements, so
@@ -283,7 +300,7 @@ impl Scheduler {
 
     /// The timeout rules. Marks the call as late if one of them applies.
     fn can_count_on(&mut self, mix: &Mix, duty: Duty, server: ServerId, call: &mut Call) -> bool {
-        let exceeds = |times, queue| call.waited_ms > times * self.timeouts.limit_ms(queue, mix);
+        let exceeds = |times, queue| call.waited_ms > times * self.timeouts.limit_ms(queue);
         match duty {
             // Whoever has not delivered gets one timeout.
             _ if !call.delivered => call.is_late |= exceeds(1, duty.queue()),
@@ -310,10 +327,8 @@ impl Scheduler {
     /// Whether a share and its combiner have both been waited for too long, with no output on offer that can be
     /// counted on. The short timeout applies once T+1 other batches have outputs on offer.
     fn is_stuck(&self, mix: &Mix, batch: BatchId, share: &Call) -> bool {
-        let has_output = |&batch: &BatchId| mix.offers_for(Task::Output { batch }).next().is_some();
-        let is_behind = mix.track_of(batch).layout().batch_ids().filter(has_output).count()
-            >= mix.phase_steps().into();
-        let limit_ms = self.timeouts.limit_ms(Queue::Making, mix);
+        let is_behind = self.outputs_on_offer >= mix.phase_steps().into();
+        let limit_ms = self.timeouts.limit_ms(Queue::Making);
         let limit_ms = self.timeouts.short_limit_ms().filter(|_| is_behind).unwrap_or(limit_ms);
         let is_overdue = |call: &Call| call.is_late || call.waited_ms > limit_ms;
         is_overdue(share)

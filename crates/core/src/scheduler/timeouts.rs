@@ -7,6 +7,7 @@ use parmix_protocol::{Mix, Task};
 
 use super::{
     duty::{Duty, Queue},
+    group::{current, weight},
     order::follows_on,
 };
 use crate::tuning::timeout::{FLOOR_MS, SLACK, UNMEASURED_MS_PER_ROW};
@@ -15,6 +16,9 @@ use crate::tuning::timeout::{FLOOR_MS, SLACK, UNMEASURED_MS_PER_ROW};
 /// and there are too few of them to learn from, so they get a shuffle's timeout.
 #[derive(Default)]
 pub(super) struct Timeouts {
+    /// The most rows in a batch that is still to be done, and the greatest weight of one.
+    most_rows: u64,
+    most_weight: u64,
     shuffles: Times,
     checks: Times,
     /// When each batch's latest shuffle was offered.
@@ -24,6 +28,23 @@ pub(super) struct Timeouts {
 }
 
 impl Timeouts {
+    /// With nothing learned, for the tracks that servers work on now.
+    pub(super) fn new(mix: &Mix) -> Self {
+        let mut timeouts = Self::default();
+        for attempt in current(mix).attempts().filter(|attempt| !attempt.is_published()) {
+            let layout = attempt.track().layout();
+            timeouts.most_rows = timeouts.most_rows.max(layout.size(layout.first_batch()) as u64);
+            timeouts.most_weight = timeouts.most_weight.max(weight(attempt.track()));
+        }
+        timeouts
+    }
+
+    /// Whether the time that `duty` took says how long any may take. One timeout serves for every batch, so it must
+    /// be learned from the large ones: many small ones would make it too short for those.
+    pub(super) fn learns_from(&self, mix: &Mix, duty: Duty) -> bool {
+        2 * weight(mix.track_of(duty.task().batch())) >= self.most_weight
+    }
+
     /// Notes that `server` has delivered what it was called for at `called_ms`.
     pub(super) fn note(
         &mut self,
@@ -68,10 +89,9 @@ impl Timeouts {
     }
 
     /// How long a server may take over one duty.
-    pub(super) fn limit_ms(&self, queue: Queue, mix: &Mix) -> u64 {
+    pub(super) fn limit_ms(&self, queue: Queue) -> u64 {
         let learned = |times: &Times| Some(FLOOR_MS + SLACK * times.usual_ms?);
-        let layout = super::current(mix).track().layout();
-        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * layout.size(layout.first_batch()) as u64;
+        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * self.most_rows;
         let making = learned(&self.shuffles).unwrap_or(guess);
         match queue {
             Queue::Making => making,

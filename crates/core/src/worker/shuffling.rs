@@ -9,10 +9,7 @@ use parmix_crypto::{
 use parmix_protocol::{Blob, Mix, Offer, OfferId, Source, Task};
 
 use super::Honest;
-use crate::job::{JobError, Outcome};
-
-/// How many unreleased shuffles are kept. Only after failures are more than two of use.
-const MOST_DRAFTS: usize = 4;
+use crate::job::{JobError, MOST_DRAFTS, Outcome};
 
 /// A shuffle that has not been offered. Its input need not be final.
 pub(super) struct Draft {

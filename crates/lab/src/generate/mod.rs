@@ -12,7 +12,7 @@ use parmix_protocol::ballot::Comments;
 pub use scenario::Scenario;
 use traffic::Traffic;
 
-use crate::workload::{self, Clients, FaultLine, Question, Round, Wording, Workload};
+use crate::workload::{self, Clients, Constituency, FaultLine, Question, Round, Wording, Workload};
 
 /// What a generated workload looks like. The same shape always gives the same files.
 #[derive(Clone, Debug, Parser)]
@@ -62,6 +62,15 @@ pub struct Shape {
     /// Add a ranked question
     #[arg(long)]
     pub ranked: bool,
+    /// Divide the roll into constituencies, each with a question of its own. The k-th is 1/k as large as the first
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub constituencies: u16,
+    /// Give the common questions' results for each constituency
+    #[arg(long, requires = "constituencies")]
+    pub by_constituency: bool,
+    /// A constituency with fewer inputs is pooled with others
+    #[arg(long, default_value_t = 1, value_name = "INPUTS")]
+    pub min_inputs_each: u32,
     /// The share of inputs that the attacker knows
     #[arg(long, default_value_t = 0.4)]
     pub known: f64,
@@ -118,6 +127,29 @@ impl Shape {
         Workload::create(dir, &round, traffic, &faults)
     }
 
+    fn divide(&self, members: u32) -> Vec<Constituency> {
+        let all_shares: f64 = (1..=self.constituencies).map(|rank| 1.0 / f64::from(rank)).sum();
+        let (mut constituencies, mut left) = (Vec::new(), members);
+        // The smallest come first here, so that the largest takes what rounding leaves.
+        for rank in (1..=self.constituencies).rev() {
+            let share = (f64::from(members) / f64::from(rank) / all_shares) as u32;
+            let members = if rank == 1 { left } else { share };
+            left -= members;
+            constituencies.push(Constituency {
+                members,
+                assumed_known: 0,
+                min_inputs: self.min_inputs_each,
+                questions: vec![Question {
+                    options: 4 + rank % 5,
+                    max: 1 + rank % 2,
+                    ranked: false,
+                }],
+            });
+        }
+        constituencies.reverse();
+        constituencies
+    }
+
     fn round(&self) -> Round {
         let mut questions = Vec::new();
         if !self.messages {
@@ -127,10 +159,12 @@ impl Shape {
         if self.ranked {
             questions.push(Question { options: 5, max: 5, ranked: true });
         }
+        let members =
+            self.members.unwrap_or(self.submissions.saturating_add(self.submissions / 4 + 8));
         Round {
-            members: self
-                .members
-                .unwrap_or(self.submissions.saturating_add(self.submissions / 4 + 8)),
+            members,
+            constituencies: self.divide(members),
+            by_constituency: self.by_constituency,
             window_s: self.window_s,
             servers: self.servers,
             tolerate: self.tolerate,

@@ -88,7 +88,7 @@ impl Traffic {
             self.plan_soon(at_ms, Action::Resend { of: id });
         }
         if self.rng.random_bool(SECOND_BALLOTS) || id == 0 {
-            let vote = self.tastes.vote(&mut self.rng, None);
+            let vote = self.tastes.vote(&mut self.rng, member, None);
             self.plan_soon(at_ms, Action::Submit { member, vote, known: false });
         }
         if self.rng.random_bool(HOSTILE) || self.hostile < HOSTILE_KINDS {
@@ -98,7 +98,7 @@ impl Traffic {
         if id == 0 {
             self.plan(self.window_ms + LATE_MS, Action::Resend { of: id });
             if let Some(member) = self.abstainers.pop() {
-                let vote = self.tastes.vote(&mut self.rng, None);
+                let vote = self.tastes.vote(&mut self.rng, member, None);
                 self.plan(self.window_ms + LATE_MS, Action::Submit { member, vote, known: false });
             }
         }
@@ -110,7 +110,7 @@ impl Traffic {
 
     fn submit(&mut self, member: u32) -> Action {
         let known = self.rng.random_bool(self.known) && self.tastes.can_mark();
-        let vote = self.tastes.vote(&mut self.rng, known.then_some(member));
+        let vote = self.tastes.vote(&mut self.rng, member, known.then_some(member));
         Action::Submit { member, vote, known }
     }
 
@@ -127,8 +127,8 @@ impl Traffic {
             2 => Action::Mangled { member, how: Mangling::Proof },
             3 => Action::Mangled { member, how: Mangling::Point },
             4 => Action::Mangled { member, how: Mangling::Width },
-            5 => Action::Stranger { vote: self.tastes.vote(rng, None) },
-            6 => Action::Foreign { member, vote: self.tastes.vote(rng, None) },
+            5 => Action::Stranger { vote: self.tastes.vote(rng, member, None) },
+            6 => Action::Foreign { member, vote: self.tastes.vote(rng, member, None) },
             7 => Action::Raw { hex: (0..rng.random_range(1..600)).map(|_| rng.random()).collect() },
             _ => Action::Raw { hex: Vec::new() },
         }

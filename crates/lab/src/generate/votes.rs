@@ -72,6 +72,9 @@ impl Popularity {
 /// What the members like, and how much they write.
 pub struct Tastes {
     questions: Vec<(Question, Popularity)>,
+    /// The same for each constituency's own questions.
+    local: Vec<Vec<(Question, Popularity)>>,
+    round: Round,
     comment_bytes: usize,
     full_comments: bool,
     phrases: &'static [&'static str],
@@ -79,10 +82,14 @@ pub struct Tastes {
 
 impl Tastes {
     pub fn new(rng: &mut ChaCha8Rng, round: &Round, full_comments: bool) -> Self {
-        let questions = round.questions.iter().map(|&q| (q, Popularity::new(rng, q.options)));
+        let mut liked = |questions: &[Question]| {
+            Vec::from_iter(questions.iter().map(|&q| (q, Popularity::new(rng, q.options))))
+        };
         let (ordinary, _) = PHRASES.split_at(PHRASES.len() - HOSTILE);
         Self {
-            questions: questions.collect(),
+            questions: liked(&round.questions),
+            local: round.constituencies.iter().map(|it| liked(&it.questions)).collect(),
+            round: round.clone(),
             comment_bytes: round.comment_bytes.into(),
             full_comments,
             phrases: if round.wording.is_some() { ordinary } else { PHRASES },
@@ -94,10 +101,12 @@ impl Tastes {
         self.comment_bytes >= MARK_BYTES
     }
 
-    /// A vote whose comment, given a `mark`, is the only one with that mark.
-    pub fn vote(&self, rng: &mut ChaCha8Rng, mark: Option<u32>) -> Ballot {
+    /// A member's vote. Its comment, given a `mark`, is the only one with that mark.
+    pub fn vote(&self, rng: &mut ChaCha8Rng, member: u32, mark: Option<u32>) -> Ballot {
         let choices = self.questions.iter().map(|(q, options)| choose(rng, q, options)).collect();
-        Ballot { choices, comment: self.comment(rng, mark), local: vec![] }
+        let local = self.local.get(self.round.constituency_of(member)).into_iter().flatten();
+        let local = local.map(|(q, options)| choose(rng, q, options)).collect();
+        Ballot { choices, local, comment: self.comment(rng, mark) }
     }
 
     fn comment(&self, rng: &mut ChaCha8Rng, mark: Option<u32>) -> String {

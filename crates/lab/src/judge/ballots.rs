@@ -1,14 +1,14 @@
 //! The rules about submissions: what clients sent and were told, what was counted, and what came out.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use parmix_crypto::Digest;
+use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
     Action, Change, Reason, Track,
     ballot::{Ballot, Comments},
 };
 
-use super::{findings::Findings, terms::Terms};
+use super::{findings::Findings, shuffles::Shuffles, terms::Terms};
 
 /// What a well-formed submission holds.
 #[derive(Clone, Copy, Debug)]
@@ -17,8 +17,10 @@ pub struct Valid {
     pub member: u32,
     /// The version of the credential that signed it. The lab's rounds have one issuer.
     pub version: u8,
-    /// The [`fingerprint`] of the output that it must come out as, in the first track.
+    /// The [`fingerprint`] of the output that it must come out as, in its common track.
     pub output: Digest,
+    /// The same for its local track, if it has one.
+    pub local_output: Digest,
     /// With comments apart, the same for the comments' track.
     pub comment_output: Option<Digest>,
 }
@@ -26,11 +28,15 @@ pub struct Valid {
 impl Valid {
     /// A member's `ballot`, or garbage, in a round with such `comments`.
     pub fn new(member: u32, ballot: Option<&Ballot>, comments: Comments) -> Self {
+        let local = ballot.map(|it| Ballot { choices: it.local.clone(), ..Ballot::default() });
+        let local_output = fingerprint(Track::Local, local.as_ref());
         if comments == Comments::Together {
+            let whole = ballot.map(|it| Ballot { local: Vec::new(), ..it.clone() });
             return Self {
                 member,
                 version: 0,
-                output: fingerprint(Track::Ballots, ballot),
+                output: fingerprint(Track::Ballots, whole.as_ref()),
+                local_output,
                 comment_output: None,
             };
         }
@@ -40,7 +46,16 @@ impl Valid {
             member,
             version: 0,
             output: fingerprint(Track::Answers, answers.as_ref()),
+            local_output,
             comment_output: Some(fingerprint(Track::Comments, comment.as_ref())),
+        }
+    }
+
+    fn output_in(&self, kind: Track) -> Digest {
+        match kind {
+            Track::Ballots | Track::Answers => self.output,
+            Track::Local => self.local_output,
+            Track::Comments => self.comment_output.unwrap_or_default(),
         }
     }
 }
@@ -75,6 +90,8 @@ pub struct Ballots {
     /// The inputs on the board, and those of them that no client was seen to send.
     pub inputs: u32,
     unseen_inputs: usize,
+    /// The members that the inputs on the board name.
+    pub voters: BTreeSet<u32>,
 }
 
 impl Ballots {
@@ -117,7 +134,8 @@ impl Ballots {
         self.counted_ms.contains_key(&member)
     }
 
-    pub fn input(&mut self, digest: Digest, terms: &Terms, found: &mut Findings) {
+    pub fn input(&mut self, digest: Digest, member: u32, terms: &Terms, found: &mut Findings) {
+        self.voters.insert(member);
         self.inputs += 1;
         let Some(sent) = self.sent.get_mut(&digest) else {
             self.unseen_inputs += 1;
@@ -191,20 +209,38 @@ impl Ballots {
         found.note_if(!is_true, 1, "a valid submission was refused for a false reason", case);
     }
 
-    /// Checks that the outputs, given by their fingerprints, are the inputs in some order,
-    /// once for each track.
-    pub fn outputs(&self, outputs: &[Digest], terms: &Terms, found: &mut Findings) {
-        let mut owed = HashMap::<Digest, (u32, i64)>::new();
+    /// Checks that each track's outputs, given by their fingerprints and batches, are its inputs in some order.
+    pub fn outputs(
+        &self,
+        outputs: &[(Digest, BatchId)],
+        shuffles: &Shuffles,
+        terms: &Terms,
+        found: &mut Findings,
+    ) {
+        let mut tracks_of = vec![Vec::new(); terms.regions.len()];
+        for (position, track) in shuffles.tracks().iter().enumerate() {
+            for &region in &track.regions {
+                tracks_of
+                    .get_mut(region)
+                    .into_iter()
+                    .for_each(|it| it.push((position, track.kind)));
+            }
+        }
+        let mut owed = HashMap::<(usize, Digest), (u32, i64)>::new();
         for sent in self.sent.values() {
-            for output in
-                sent.valid.iter().flat_map(|it| it.comment_output.into_iter().chain([it.output]))
-            {
+            let Some(valid) = sent.valid else { continue };
+            let region = terms.regions.iter().position(|region| region.has(valid.member));
+            for &(position, kind) in region.and_then(|it| tracks_of.get(it)).into_iter().flatten() {
+                let output = (position, valid.output_in(kind));
                 owed.entry(output).or_insert((0, sent.request)).0 += sent.times_on_board;
             }
         }
-        let mut guests_left = self.unseen_inputs.min(terms.guests) * usize::from(terms.tracks);
-        for (output, number) in outputs.iter().zip(1u64..) {
-            match owed.get_mut(output).filter(|(left, _)| *left > 0) {
+        // Guests come last on the roll.
+        let mut guests_left =
+            self.unseen_inputs.min(terms.guests) * tracks_of.last().map_or(0, Vec::len);
+        for (&(output, batch), number) in outputs.iter().zip(1u64..) {
+            let track = shuffles.position_of(batch.0).unwrap_or(usize::MAX);
+            match owed.get_mut(&(track, output)).filter(|(left, _)| *left > 0) {
                 Some((left, _)) => *left -= 1,
                 None if guests_left > 0 => guests_left -= 1,
                 None => found.note_if(

@@ -14,10 +14,11 @@ mod shuffles;
 mod terms;
 #[cfg(test)]
 mod tests;
+mod tracks;
 
 use std::collections::BTreeSet;
 
-use parmix_crypto::{Digest, ServerId};
+use parmix_crypto::{BatchId, Digest, ServerId};
 use parmix_protocol::{
     Entry, Extension, Offer, OfferId, Reason, Remix, Round, Statement, chain::Block,
 };
@@ -31,7 +32,8 @@ pub use self::{
     outages::{Outage, Outages},
     pace::{IN_TIME_UNDER_FLOOD_MS, Pace},
     shuffles::{Shuffles, Slot, slot},
-    terms::Terms,
+    terms::{Region, Terms},
+    tracks::Expected,
 };
 
 /// How a round stood when its observer stopped watching.
@@ -64,6 +66,8 @@ pub struct Judge {
     /// Whether it has been shown the board. A rehearsal that never sealed has none to show.
     has_board: bool,
     is_sealed: bool,
+    /// Whether the seal holds too few inputs.
+    has_too_few: bool,
     extended_by_ms: u64,
     abort_requests: BTreeSet<ServerId>,
     /// Servers that signed two shuffles for one slot.
@@ -76,10 +80,11 @@ impl Judge {
     pub fn new(terms: Terms) -> Self {
         Self {
             ballots: Ballots::default(),
-            shuffles: Shuffles::new(terms.tolerate, terms.tracks.into()),
+            shuffles: Shuffles::new(terms.tolerate),
             terms,
             has_board: false,
             is_sealed: false,
+            has_too_few: false,
             extended_by_ms: 0,
             abort_requests: BTreeSet::new(),
             equivocators: BTreeSet::new(),
@@ -147,7 +152,7 @@ impl Judge {
         let case = format_args!("block {}", block.header().height);
         for bytes in block.entries() {
             match Entry::parse(round, bytes.clone()) {
-                Ok(Entry::Submission(_)) => self.input(Digest::of(bytes)),
+                Ok(Entry::Submission(input)) => self.input(Digest::of(bytes), input.member().0),
                 Ok(Entry::Change(change)) if change.check(round).is_ok() => {
                     self.ballots.change(&change.body, &mut self.found)
                 }
@@ -166,7 +171,9 @@ impl Judge {
         if !self.is_sealed && !self.may_abort() {
             self.is_sealed = true;
             self.ballots.sealed(&mut self.found);
-            self.shuffles.batches = self.terms.batches(self.ballots.inputs).into();
+            let tracks;
+            (tracks, self.has_too_few) = tracks::expected(&self.terms, &self.ballots.voters);
+            self.shuffles.begin(tracks);
         }
     }
 
@@ -197,9 +204,9 @@ impl Judge {
         }
     }
 
-    fn input(&mut self, digest: Digest) {
+    fn input(&mut self, digest: Digest, member: u32) {
         self.found.note_if(self.is_sealed, 1, "an input came after the seal", digest);
-        self.ballots.input(digest, &self.terms, &mut self.found);
+        self.ballots.input(digest, member, &self.terms, &mut self.found);
     }
 
     fn statement(&mut self, server: ServerId, statement: Statement, changes: &mut Vec<MixChange>) {
@@ -221,7 +228,7 @@ impl Judge {
             }
             Statement::Abort(_) => {
                 let what = "a request to abort came after the last shuffle";
-                self.found.note_if(self.shuffles.first_track_was_mixed(), 2, what, case);
+                self.found.note_if(self.shuffles.questions_were_mixed(), 2, what, case);
                 self.abort_requests.insert(server);
                 return;
             }
@@ -260,8 +267,8 @@ impl Judge {
         );
     }
 
-    /// The round has come to `outcome`, with outputs that have these [`fingerprint`]s.
-    pub fn ended(&mut self, outcome: RoundOutcome, outputs: &[Digest]) {
+    /// The round has come to `outcome`, with outputs that have these [`fingerprint`]s and batches.
+    pub fn ended(&mut self, outcome: RoundOutcome, outputs: &[(Digest, BatchId)]) {
         let (is_mixed, may_abort) = (self.shuffles.is_mixed(), self.may_abort());
         let (inputs, least) = (self.ballots.inputs, self.terms.min_inputs);
         let case = format_args!("{inputs} inputs, where min_inputs is {least}");
@@ -269,7 +276,7 @@ impl Judge {
             _ if !self.has_board => {}
             RoundOutcome::Waiting => {}
             RoundOutcome::Aborted => self.found.note_if(
-                self.shuffles.mixed_tracks() > 0 || !may_abort,
+                self.shuffles.mixed_groups() > 0 || !may_abort,
                 4,
                 "the round aborted without cause",
                 case,
@@ -277,7 +284,7 @@ impl Judge {
             RoundOutcome::Published => {
                 self.found.note_if(may_abort, 6, "a round that had to abort was decrypted", case);
                 self.found.note_if(!is_mixed, 6, "a batch missed a shuffle", case);
-                self.ballots.outputs(outputs, &self.terms, &mut self.found);
+                self.ballots.outputs(outputs, &self.shuffles, &self.terms, &mut self.found);
             }
         }
     }
@@ -287,7 +294,6 @@ impl Judge {
     }
 
     fn may_abort(&self) -> bool {
-        let too_few = self.is_sealed && self.ballots.inputs < self.terms.min_inputs;
-        too_few || self.majority_asks_to_abort()
+        self.has_too_few || self.majority_asks_to_abort()
     }
 }

@@ -1,11 +1,15 @@
 //! The rules about shuffles: one for each server and slot, accepted once, in order, by distinct servers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use parmix_crypto::{Digest, ServerId};
-use parmix_protocol::{OfferId, Task};
+use parmix_protocol::{OfferId, Task, Track};
 
-use super::{findings::Findings, terms::Terms};
+use super::{findings::Findings, terms::Terms, tracks::Expected};
 
 /// A batch and a step.
 pub type Slot = (u32, u16);
@@ -22,10 +26,14 @@ struct SeenOffer {
 pub struct Shuffles {
     /// T+1.
     phase_len: u16,
-    /// The number of the first batch of each track's latest attempt, in units of `batches`.
-    tracks: Vec<u32>,
-    /// How many batches each track has; 0 before the seal.
-    pub(super) batches: u32,
+    /// The round's tracks; none before the seal.
+    tracks: Vec<Expected>,
+    /// The number of each one's latest attempt.
+    attempts: Vec<u32>,
+    /// Whether the latest attempts at the questions have ever all had their last shuffles, which ends aborts.
+    questions_were_mixed: bool,
+    /// The first batches of the attempts that were in such a set.
+    released: BTreeSet<u32>,
     offers: BTreeMap<OfferId, SeenOffer>,
     accepted: BTreeMap<Slot, OfferId>,
     /// The first digest that each server was seen to sign for each shuffle, on the board or off it.
@@ -43,13 +51,47 @@ pub fn slot(task: Task) -> Option<Slot> {
 }
 
 impl Shuffles {
-    pub(super) fn new(tolerate: u16, tracks: u32) -> Self {
-        Self { phase_len: tolerate + 1, tracks: (0..tracks).collect(), ..Self::default() }
+    pub(super) fn new(tolerate: u16) -> Self {
+        Self { phase_len: tolerate + 1, ..Self::default() }
     }
 
-    /// How many batches each track has, once the inputs are sealed.
-    pub fn batches(&self) -> u32 {
-        self.batches
+    pub(super) fn begin(&mut self, tracks: Vec<Expected>) {
+        (self.attempts, self.tracks) = (vec![0; tracks.len()], tracks);
+    }
+
+    /// The round's tracks, once the inputs are sealed.
+    pub fn tracks(&self) -> &[Expected] {
+        &self.tracks
+    }
+
+    /// The batches of all tracks together, in one attempt.
+    fn all_batches(&self) -> u32 {
+        self.tracks.last().map_or(0, |track| track.batches.end)
+    }
+
+    /// Which of the tracks `batch` is of, in any attempt.
+    pub fn position_of(&self, batch: u32) -> Option<usize> {
+        let first_attempts = batch.checked_rem(self.all_batches())?;
+        Some(self.tracks.partition_point(|track| track.batches.end <= first_attempts))
+    }
+
+    /// The track of `batch`.
+    pub fn track_of(&self, batch: u32) -> Option<&Expected> {
+        self.tracks.get(self.position_of(batch)?)
+    }
+
+    /// All batches of the attempt that `batch` is of.
+    pub fn batches_beside(&self, batch: u32) -> Range<u32> {
+        let Some(track) = self.track_of(batch) else { return 0..0 };
+        let earlier = batch - batch % self.all_batches();
+        earlier + track.batches.start..earlier + track.batches.end
+    }
+
+    /// The first batch of the latest attempt at each track of questions, or of comments.
+    fn latest(&self, of_comments: bool) -> impl Iterator<Item = u32> {
+        let tracks = self.tracks.iter().zip(&self.attempts);
+        let group = tracks.filter(move |(track, _)| (track.kind == Track::Comments) == of_comments);
+        group.map(|(track, attempt)| attempt * self.all_batches() + track.batches.start)
     }
 
     /// The accepted offer of each slot that has one.
@@ -62,27 +104,32 @@ impl Shuffles {
         self.offers.get(&id).is_some_and(|seen| seen.signers.contains(&server))
     }
 
-    /// How many tracks have had the last shuffle of every batch.
-    pub fn mixed_tracks(&self) -> usize {
-        self.tracks.iter().filter(|&track| self.is_shuffled(track * self.batches)).count()
+    /// In how many of the two groups, the questions and the comments, every batch has had its last shuffle.
+    pub fn mixed_groups(&self) -> usize {
+        let is_mixed = |of_comments| {
+            self.latest(of_comments).next().is_some()
+                && self.latest(of_comments).all(|batch| self.is_shuffled(batch))
+        };
+        usize::from(is_mixed(false)) + usize::from(is_mixed(true))
     }
 
-    /// Whether any attempt at the first track has, which ends aborts.
-    pub(super) fn first_track_was_mixed(&self) -> bool {
-        let latest = self.tracks.first().copied().unwrap_or(0);
-        let mut attempts = (0..=latest).step_by(self.tracks.len().max(1));
-        attempts.any(|track| self.is_shuffled(track * self.batches))
+    pub(super) fn questions_were_mixed(&self) -> bool {
+        self.questions_were_mixed
     }
 
-    /// Whether every track has.
+    /// Whether every batch of every track has had its last shuffle.
     pub fn is_mixed(&self) -> bool {
-        self.mixed_tracks() == self.tracks.len()
+        !self.tracks.is_empty()
+            && self.latest(false).chain(self.latest(true)).all(|it| self.is_shuffled(it))
     }
 
-    /// Whether `batch` may be decrypted. Comments are shuffled beside the answers, but nobody may see one
-    /// while the round can still be aborted.
+    /// Whether `batch` may be decrypted. Tracks are shuffled side by side, but nobody may see any output while the
+    /// round can still be aborted, or a track of questions still be stopped.
     pub fn may_decrypt(&self, batch: u32) -> bool {
-        self.is_shuffled(batch) && self.first_track_was_mixed()
+        match self.track_of(batch).map(|track| track.kind) {
+            Some(Track::Comments) => self.is_shuffled(batch) && self.questions_were_mixed,
+            _ => self.released.contains(&self.batches_beside(batch).start),
+        }
     }
 
     /// Whether every batch in the track of `batch` has had its last shuffle.
@@ -90,33 +137,35 @@ impl Shuffles {
         self.all_passed(batch, 2 * self.phase_len - 1)
     }
 
+    /// How the attempt of `batch` compares with the latest at its track.
+    fn age(&self, batch: u32) -> Option<Ordering> {
+        let latest = self.attempts.get(self.position_of(batch)?)?;
+        Some((batch / self.all_batches()).cmp(latest))
+    }
+
     /// Whether `batch` is of its track's latest attempt.
     pub fn is_current(&self, batch: u32) -> bool {
-        batch.checked_div(self.batches).is_some_and(|track| self.tracks.contains(&track))
+        self.age(batch) == Some(Ordering::Equal)
     }
 
     /// Whether `batch` is of an attempt that the board has not begun.
     pub fn is_of_later_attempt(&self, batch: u32) -> bool {
-        let Some(attempt) = batch.checked_div(self.batches) else { return false };
-        let count = self.tracks.len() as u32;
-        self.tracks.iter().any(|&latest| latest % count == attempt % count && latest < attempt)
+        self.age(batch) == Some(Ordering::Greater)
     }
 
     /// Notes a remix of the track of `batch`.
     pub(super) fn remix(&mut self, batch: u32, found: &mut Findings) {
         found.note_if(!self.is_current(batch), 3, "one attempt was replaced twice", batch);
-        let (tracks, replaced) = (self.tracks.len() as u32, batch.checked_div(self.batches));
-        for track in self.tracks.iter_mut().filter(|track| Some(**track) == replaced) {
-            *track += tracks;
+        let replaced = self.position_of(batch).filter(|_| self.is_current(batch));
+        if let Some(attempt) = replaced.and_then(|position| self.attempts.get_mut(position)) {
+            *attempt += 1;
         }
     }
 
     /// Whether every batch in the track of `batch` has passed `step`.
     fn all_passed(&self, batch: u32, step: u16) -> bool {
-        batch.checked_rem(self.batches).is_some_and(|position| {
-            let mut track = batch - position..batch - position + self.batches;
-            track.all(|batch| self.accepted.contains_key(&(batch, step)))
-        })
+        let mut batches = self.batches_beside(batch);
+        !batches.is_empty() && batches.all(|batch| self.accepted.contains_key(&(batch, step)))
     }
 
     /// Notes that a server signed a shuffle. Returns whether it had signed another for that slot.
@@ -172,6 +221,10 @@ impl Shuffles {
         let repeats = earlier.any(|(_, earlier)| earlier.author == id.author);
         found.note_if(repeats, 6, "a batch did not pass T+1 distinct servers", id);
         self.accepted.insert((batch, step), id);
+        if !self.tracks.is_empty() && self.latest(false).all(|batch| self.is_shuffled(batch)) {
+            self.questions_were_mixed = true;
+            self.released.extend(Vec::from_iter(self.latest(false)));
+        }
     }
 
     /// Checks an honest node's word that a shuffle is accepted, against other nodes and the board.
@@ -198,13 +251,22 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn comments_that_are_mixed_first_may_not_be_decrypted_until_the_answers_are_mixed() {
-        let mut shuffles = Shuffles { batches: 1, ..Shuffles::new(0, 2) };
-        for (batch, may_decrypt) in [(1, false), (0, true)] {
+    /// Gives the last shuffle to one track after another, and says after each whether the second may be decrypted.
+    fn may_decrypt_the_second(kind: Track) -> [bool; 2] {
+        let mut shuffles = Shuffles::new(0);
+        let track = |kind, batch| Expected { kind, regions: [0].into(), batches: batch..batch + 1 };
+        shuffles.begin(vec![track(Track::Answers, 0), track(kind, 1)]);
+        [1, 0].map(|batch| {
             let task = Task::Shuffle { batch: BatchId(batch), step: Step(1) };
-            shuffles.accepted.insert((batch, 1), OfferId { task, author: ServerId(0) });
-            assert_eq!(shuffles.may_decrypt(1), may_decrypt);
-        }
+            let id = OfferId { task, author: ServerId(0) };
+            shuffles.accept((batch, 1), id, &mut Findings::default());
+            shuffles.may_decrypt(1)
+        })
+    }
+
+    #[test]
+    fn a_track_that_is_mixed_first_may_not_be_decrypted_until_the_answers_are_mixed() {
+        assert_eq!(may_decrypt_the_second(Track::Comments), [false, true]);
+        assert_eq!(may_decrypt_the_second(Track::Local), [false, true]);
     }
 }

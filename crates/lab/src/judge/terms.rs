@@ -1,7 +1,30 @@
 //! What the judge is told about a round before it begins.
 
+use std::ops::Range;
+
 use parmix_crypto::ServerId;
 use parmix_protocol::{ballot::Comments, manifest::Manifest};
+
+/// A constituency, as far as the promises depend on it.
+#[derive(Clone, Debug, Default)]
+pub struct Region {
+    /// Its slots on the roll.
+    pub slots: Range<u32>,
+    /// Its late slots.
+    pub late_slots: Range<u32>,
+    /// The manifest's `assumed_known` for it.
+    pub assumed_known: u32,
+    /// The manifest's `min_inputs` for it.
+    pub min_inputs: u32,
+    /// Whether it has questions of its own.
+    pub has_questions: bool,
+}
+
+impl Region {
+    pub(super) fn has(&self, member: u32) -> bool {
+        self.slots.contains(&member) || self.late_slots.contains(&member)
+    }
+}
 
 /// The settings that the promises depend on. Times are milliseconds on the observer's clock.
 #[derive(Clone, Debug)]
@@ -10,8 +33,12 @@ pub struct Terms {
     pub servers: usize,
     /// Dishonest servers tolerated, T.
     pub tolerate: u16,
-    /// How many tracks are mixed: 2 with comments apart, and otherwise 1.
-    pub tracks: u16,
+    /// Whether comments are mixed apart.
+    pub comments: Comments,
+    /// The constituencies. A round that lists none has one.
+    pub regions: Vec<Region>,
+    /// Whether the common questions are counted in each.
+    pub by_constituency: bool,
     /// With fewer inputs the round must abort.
     pub min_inputs: u32,
     /// The manifest's `batches`: the most that there may be.
@@ -41,7 +68,9 @@ impl Terms {
         Self {
             servers: manifest.servers.len(),
             tolerate: manifest.tolerate,
-            tracks: if manifest.form.comments == Comments::Apart { 2 } else { 1 },
+            comments: manifest.form.comments,
+            regions: regions(manifest),
+            by_constituency: manifest.form.by_constituency,
             min_inputs: manifest.min_inputs,
             most_batches: manifest.batches,
             min_cell: manifest.min_cell,
@@ -59,10 +88,23 @@ impl Terms {
     pub fn is_honest(&self, server: ServerId) -> bool {
         !self.liars.contains(&server.index())
     }
+}
 
-    /// The number of batches that the specification gives for so many inputs.
-    pub(super) fn batches(&self, inputs: u32) -> u16 {
-        let cells = inputs.saturating_sub(self.assumed_known) / self.min_cell.max(1);
-        cells.isqrt().min(self.most_batches.into()).max(1) as u16
+fn regions(manifest: &Manifest) -> Vec<Region> {
+    let (mut regions, mut slot, mut late_slot) = (Vec::new(), 0, manifest.members);
+    for listed in &manifest.form.constituencies {
+        regions.push(Region {
+            slots: slot..slot + listed.members,
+            late_slots: late_slot..late_slot + listed.late_members,
+            assumed_known: listed.assumed_known,
+            min_inputs: listed.min_inputs,
+            has_questions: !listed.questions.is_empty(),
+        });
+        (slot, late_slot) = (slot + listed.members, late_slot + listed.late_members);
     }
+    if regions.is_empty() {
+        let (slots, late_slots) = (0..manifest.members, manifest.members..u32::MAX);
+        regions.push(Region { slots, late_slots, ..Region::default() });
+    }
+    regions
 }

@@ -3,6 +3,8 @@
 use parmix_crypto::{BatchId, MemberId, Step, sign::VerifyingKey};
 use parmix_protocol::{Action, Change, IssuerId, Task};
 
+use parmix_protocol::ballot::Comments;
+
 use super::*;
 
 const LIAR: u16 = 3;
@@ -32,7 +34,7 @@ fn digest(number: u8) -> Digest {
 }
 
 fn valid(member: u32, version: u8, bytes: u8) -> Valid {
-    Valid { member, version, output: digest(bytes), comment_output: None }
+    Valid { member, version, output: digest(bytes), local_output: digest(0), comment_output: None }
 }
 
 fn shuffle(author: u16, step: u16) -> OfferId {
@@ -81,7 +83,9 @@ impl History {
         let mut judge = Judge::new(Terms {
             servers: 4,
             tolerate: 1,
-            tracks: 1,
+            comments: Comments::Together,
+            regions: vec![Region { slots: 0..256, ..Region::default() }],
+            by_constituency: false,
             min_inputs: self.min_inputs,
             most_batches: 1,
             min_cell: 1,
@@ -98,7 +102,7 @@ impl History {
             judge.sent(request, digest(bytes), valid, at_ms);
         }
         judge.has_board = true;
-        self.inputs.iter().for_each(|&bytes| judge.input(digest(bytes)));
+        self.inputs.iter().for_each(|&bytes| judge.input(digest(bytes), bytes.into()));
         judge.seal();
         for &(signer, id, offer) in &self.board {
             if signer == id.author.0 {
@@ -117,7 +121,10 @@ impl History {
         judge.signed(shuffle(0, 0), digest(0));
         [1, 2].into_iter().for_each(|offer| judge.signed(shuffle(LIAR, 0), digest(offer)));
         judge.blamed(ServerId(LIAR));
-        judge.ended(self.outcome, &Vec::from_iter(self.outputs.iter().copied().map(digest)));
+        judge.ended(
+            self.outcome,
+            &Vec::from_iter(self.outputs.iter().map(|&it| (digest(it), BatchId(0)))),
+        );
         judge
     }
 }
@@ -171,7 +178,7 @@ fn wrong_inputs_are_caught() {
     assert_breaks("an input was sent by no client", |h| h.inputs.push(9));
     assert_breaks_afterwards("an input came after the seal", |judge| {
         judge.sent(9, digest(9), Some(valid(9, 0, 9)), 1.0);
-        judge.input(digest(9));
+        judge.input(digest(9), 9);
     });
 }
 
@@ -195,7 +202,7 @@ fn a_change_to_the_roll_excuses_only_the_refusal_of_the_credential_that_it_ends(
         assert_breaks_afterwards("a replaced or revoked credential was counted", |judge| {
             change(judge, 9, action);
             judge.sent(9, digest(9), Some(valid(9, 0, 9)), 1.0);
-            judge.ballots.input(digest(9), &judge.terms, &mut judge.found);
+            judge.ballots.input(digest(9), 9, &judge.terms, &mut judge.found);
         });
     }
 }
@@ -219,7 +226,7 @@ fn wrong_answers_are_caught() {
         });
     }
     let mut judge = History::honest().judge();
-    judge.input(digest(5));
+    judge.input(digest(5), 5);
     assert!(broken(&judge).contains(&"refused bytes were counted"));
 }
 

@@ -310,9 +310,9 @@ impl Liar {
                 matches!(timed_lie.name, Name::BadShare | Name::FalseAccuse | Name::FalseTally);
             timed_lie.has_begun(self, progress)
                 && (!needs_decryption
-                    || progress
-                        .mix()
-                        .is_some_and(|mix| parmix_core::scheduler::current(mix).is_shuffled()))
+                    || progress.mix().is_some_and(|mix| {
+                        parmix_core::scheduler::current(mix).attempts().all(|it| it.is_shuffled())
+                    }))
         };
         self.accomplices.contains(&server) && self.timed_lies.iter().all(is_due)
     }

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 pub use fault::{Disk, Fault, FaultLine, Flood, FloodKind, Harm, Misbehaviour, Moment};
 pub use request::{Action, Copying, Mangling, Request};
-pub use round::{Clients, Question, Round, Wording};
+pub use round::{Clients, Constituency, Question, Round, Wording};
 pub(crate) use round::{default_round_trip_ms, default_shared_addresses, default_think_s};
 use serde::{Deserialize, Deserializer};
 

@@ -29,6 +29,12 @@ pub struct Round {
     /// None, in a round of messages alone.
     #[serde(default)]
     pub questions: Vec<Question>,
+    /// The members are numbered through these, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constituencies: Vec<Constituency>,
+    /// Whether the common questions' results are given for each constituency.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_constituency: bool,
     /// Board-only nodes. By default, as many as bring the board to 3T+2, or as the witness rule allows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub witnesses: Option<u16>,
@@ -92,6 +98,22 @@ pub struct Wording {
     pub questions: Vec<ballot::Question>,
 }
 
+/// A part of the roll.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Constituency {
+    /// How many of the members it has.
+    pub members: u32,
+    /// How many of its inputs an attacker is assumed to know.
+    #[serde(default)]
+    pub assumed_known: u32,
+    /// With fewer inputs it is pooled with others, and its own questions are aborted.
+    #[serde(default = "default_min_inputs")]
+    pub min_inputs: u32,
+    /// Its own questions.
+    #[serde(default)]
+    pub questions: Vec<Question>,
+}
+
 /// A question on the ballot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
@@ -132,6 +154,18 @@ impl Round {
         let by_default =
             || (0..=wanted).rfind(|&witnesses| self.allows(witnesses)).unwrap_or(wanted);
         servers + self.witnesses.map_or_else(by_default, usize::from)
+    }
+
+    /// The number of a member's constituency. The last also has whoever comes after them all.
+    pub fn constituency_of(&self, member: u32) -> usize {
+        let mut end = 0;
+        for (number, constituency) in self.constituencies.iter().enumerate() {
+            end += constituency.members;
+            if member < end {
+                return number;
+            }
+        }
+        self.constituencies.len().saturating_sub(1)
     }
 
     /// What a node is called.
@@ -197,6 +231,12 @@ impl Round {
         ensure!((0.0..=7_776_000.0).contains(&self.reveal_s), "reveal_s must be from 0 to 90 days");
         ensure!((0.0..YEAR_S).contains(&self.think_s), "think_s must be from 0 to a year");
         ensure!((0.0..60e3).contains(&self.round_trip_ms), "round_trip_ms must be under a minute");
+        let divided: u64 = self.constituencies.iter().map(|it| u64::from(it.members)).sum();
+        ensure!(
+            divided <= u64::from(self.members),
+            "the constituencies have {divided} members, and the roll has {}",
+            self.members
+        );
         if let Some(Wording { nodes, questions, .. }) = &self.wording {
             let worded = questions.iter().map(|it| (it.options.len(), it.kind.max()));
             let asked = self.questions.iter().map(|it| (it.options.into(), it.max.into()));

@@ -164,7 +164,8 @@ impl Played {
             assert!(fault.applied_ms.is_some(), "the round ended before {:?}", fault.fault);
         }
         let tracks = 1 + usize::from(self.summary.close_to_answers_s.is_some());
-        assert_eq!(self.lines("output.jsonl").len(), tracks * self.summary.inputs);
+        let everybodys = self.lines("output.jsonl").into_iter().filter(|it| it["track"] != "local");
+        assert_eq!(everybodys.count(), tracks * self.summary.inputs);
         self
     }
 

@@ -4,6 +4,7 @@
 
 mod attacks;
 mod browsers;
+mod constituencies;
 mod cutoff;
 mod driver;
 mod faults;

@@ -90,6 +90,13 @@ fn three_liars_who_fall_silent_and_a_machine_lost_mid_mix_cost_only_a_remix() {
 }
 
 #[test]
+fn a_lost_blob_costs_a_remix_of_only_some_constituencies_tracks() {
+    let shape = Shape { constituencies: 4, by_constituency: true, ..shape() };
+    let remixes = assert_mirrors_outlast(&shape, loss("step:5"));
+    assert!(remixes.iter().all(|remix| remix.constituencies.len() == 1));
+}
+
+#[test]
 fn three_liars_and_a_disk_lost_in_decryption_cost_only_a_remix() {
     assert!(assert_mirrors_outlast(&shape(), loss("decrypt"))[0].decrypted);
 }

@@ -50,6 +50,9 @@ pub struct Scenario {
     pub strict_secrecy: bool,
     /// With comments apart, the form also has a question.
     pub comments: Comments,
+    /// The first constituencies, if the roll is divided. One more has all other members. Each has a local question.
+    pub regions: Vec<Region>,
+    pub by_constituency: bool,
     /// Whether the cues of the mix come from the comments' track, and not from the first.
     pub strikes_comments: bool,
     /// Servers, then witnesses.
@@ -69,6 +72,12 @@ pub struct Scenario {
     pub watched_until_ms: u64,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Region {
+    pub members: u32,
+    pub min_inputs: u32,
+}
+
 /// One side of a network that is cut in two for good. Until the cut, the runs of both sides are the same.
 #[derive(Clone, Debug)]
 pub struct Partition {
@@ -82,7 +91,7 @@ pub struct Partition {
 
 #[derive(Clone, Debug)]
 pub struct Machine {
-    /// How long it takes over a shuffle.
+    /// How long it takes over a shuffle of the largest batch.
     pub shuffle_ms: u64,
     pub timed_lies: Vec<TimedLie>,
 }
@@ -244,6 +253,8 @@ impl Scenario {
             min_inputs: 1,
             strict_secrecy: false,
             comments: Comments::Together,
+            regions: Vec::new(),
+            by_constituency: false,
             strikes_comments: false,
             machines: vec![
                 Machine { shuffle_ms: 200, timed_lies: Vec::new() };

@@ -16,7 +16,7 @@ use parmix_protocol::{
     Blob, Ending, Offer, OfferId, Progress, Reason, Round, SignedChange, Statement, Task,
     ballot::Ballot,
     chain::Block,
-    result::{Outcome, RoundResult, TrackResult},
+    result::{Outcome, RoundResult, TrackOutcome, TrackResult},
     tally::Tally,
 };
 
@@ -147,7 +147,7 @@ impl Watch {
     pub fn block(&mut self, block: &Block, now_ms: u64) -> Vec<Cue> {
         let is_refused = |entry| self.refused_changes.contains(entry);
         assert!(!block.entries().iter().any(is_refused), "a refused change is on the board");
-        let (round, mixed) = (self.round.clone(), self.judge.shuffles().mixed_tracks());
+        let (round, mixed) = (self.round.clone(), self.judge.shuffles().mixed_groups());
         let changes = self.tell(|judge| judge.block(&round, block));
         let cutoff_ms = self.judge.cutoff_ms() as u64;
         let is_early = self.judge.is_sealed()
@@ -174,7 +174,7 @@ impl Watch {
                 MixChange::Accepted(id) => slot(id.task).map(|(_, step)| Cue::Accepted(step)),
             });
         }
-        if self.judge.shuffles().mixed_tracks() > mixed {
+        if self.judge.shuffles().mixed_groups() > mixed {
             let last = cues.iter().rposition(|cue| matches!(cue, Cue::Accepted(_))).unwrap();
             cues.insert(last + 1, Cue::Decrypt);
         }
@@ -226,7 +226,8 @@ impl Watch {
         let shuffles = self.judge.shuffles();
         let has_input = step == 0 || shuffles.accepted().contains_key(&(batch, step - 1));
         assert!(has_input, "node {node} lets out {slot:?} before its input is accepted");
-        let parts = if step + 1 == self.phase_steps() { shuffles.batches() as usize } else { 1 };
+        let parts =
+            if step + 1 == self.phase_steps() { shuffles.batches_beside(batch).len() } else { 1 };
         let (outputs, proofs) = self.released.entry((node, slot)).or_default();
         outputs.extend(output);
         proofs.extend(proof);
@@ -305,11 +306,17 @@ impl Watch {
             Some(_) => return self.tell(|judge| judge.ended(RoundOutcome::Aborted, &[])),
         }
         let result = RoundResult::of(progress, |blob| Ok::<_, ()>(read(blob))).unwrap().unwrap();
-        let Outcome::Published { anonymity, tally, comments, .. } = result.outcome else {
+        let Outcome::Published { anonymity, tally, comments, by_track, .. } = result.outcome else {
             panic!("no result")
         };
-        let results =
-            Vec::from_iter([TrackResult { tally, anonymity }].into_iter().chain(comments));
+        let mut results =
+            Vec::from_iter(by_track.is_empty().then_some(TrackResult { tally, anonymity }));
+        for track in by_track {
+            if let TrackOutcome::Published { tally, anonymity } = track.outcome {
+                results.push(TrackResult { tally, anonymity });
+            }
+        }
+        results.extend(comments);
         let (mix, mut outputs) = (progress.mix().unwrap(), Vec::new());
         assert_eq!(results.len(), mix.tracks().count(), "a track has no result");
         for (track, TrackResult { tally, anonymity }) in mix.tracks().zip(results) {
@@ -318,10 +325,12 @@ impl Watch {
             });
             let (form, plaintexts) = (track.form(), Vec::from_iter(blobs).concat());
             let rows = plaintexts.chunks(form.row_len());
-            outputs
-                .extend(rows.map(|row| fingerprint(track.name(), form.decode_row(row).as_ref())));
+            let first = track.layout().first_batch();
+            outputs.extend(
+                rows.map(|row| (fingerprint(track.name(), form.decode_row(row).as_ref()), first)),
+            );
             assert_eq!(tally, Tally::of(form, &plaintexts), "the tally is not the outputs'");
-            let batches = self.judge.shuffles().batches() as usize;
+            let batches = self.judge.shuffles().batches_beside(first.0).len();
             let covers_all = anonymity.iter().all(|it| it.figures.batches.len() == batches);
             assert!(
                 !anonymity.is_empty() && covers_all,

@@ -3,9 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parmix_api::{BatchStatus, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting};
-use parmix_core::{
-    Health, peers::Contact, scheduler::first_choice, tuning::presence::HEARTBEAT_MS,
-};
+use parmix_core::{Health, peers::Contact, scheduler::Ring, tuning::presence::HEARTBEAT_MS};
 use parmix_crypto::{BatchId, ServerId, Step};
 use parmix_protocol::{
     Mix, Progress, Round, Stage, Task,
@@ -37,9 +35,7 @@ impl Node {
         let progress = snapshot.progress.as_ref();
         let health = self.health();
         let missing = self.missing(&health);
-        let batches = progress
-            .mix()
-            .map(|mix| mix.batch_ids().map(|batch| batch_status(progress, mix, batch)).collect());
+        let batches = progress.mix().map(|mix| batch_statuses(progress, mix));
         let lost_secret = self.lost_secret();
         Status {
             round: self.round().id(),
@@ -156,11 +152,16 @@ impl Node {
     }
 }
 
-fn batch_status(progress: &Progress, mix: &Mix, batch: BatchId) -> BatchStatus {
+fn batch_statuses(progress: &Progress, mix: &Mix) -> Vec<BatchStatus> {
+    let ring = Ring::new(progress, mix);
+    mix.batch_ids().map(|batch| batch_status(&ring, mix, batch)).collect()
+}
+
+fn batch_status(ring: &Ring, mix: &Mix, batch: BatchId) -> BatchStatus {
     let offers = |task| mix.offers_for(task).map(|offered| offered.id().author).collect();
     let status = |task| TaskStatus {
         due: mix.is_due(task),
-        first_choice: first_choice(progress, task),
+        first_choice: ring.first_choice(mix, task),
         offers: offers(task),
         accepted: mix.accepted_offer(task).map(|offered| offered.id().author),
     };

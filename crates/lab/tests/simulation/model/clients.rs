@@ -170,10 +170,12 @@ impl World {
         let Client { member, kind, .. } = self.clients[number];
         let (round, seed) = (self.setup.round.clone(), self.dice.bytes());
         let choices = vec![vec![number as u16 % 3]; round.manifest().form.questions.len()];
-        let ballot = Ballot { choices, comment: format!("ballot {number}"), local: vec![] };
+        let local =
+            vec![vec![member.0 as u16 % 3]; round.manifest().form.has_local_questions().into()];
+        let ballot = Ballot { choices, local, comment: format!("ballot {number}") };
         let (body, content) = match kind {
             Kind::Ballot | Kind::Changed(_) => {
-                let plaintext = round.manifest().form.encode(&ballot).unwrap();
+                let plaintext = round.encode(member, &ballot).unwrap();
                 let body =
                     parmix_crypto::submission::encrypt(round.id(), key, member, &plaintext, &seed);
                 (body.unwrap(), Content::Ballot(ballot))

@@ -13,7 +13,7 @@ use parmix_core::{
 use parmix_crypto::{Digest, ServerId};
 use parmix_lab::lies::{LiarPlan, TargetedStatement};
 use parmix_protocol::{
-    Blob, Held, Loss, Mix, Progress, RemixConsent, Signed, Statement, Task, chain::NodeId,
+    Blob, Held, Loss, Mix, MixTrack, Progress, RemixConsent, Signed, Statement, Task, chain::NodeId,
 };
 
 use super::{World, node::Process};
@@ -190,8 +190,13 @@ impl World {
             Job::Check(_) | Job::Share { .. } => 60,
             _ => 1,
         };
-        let least_ms =
+        let mut least_ms =
             self.slowness(node) * self.scenario.machines[node].shuffle_ms * percent / 100;
+        if let Some((mix, duty)) = progress.mix().zip(job.duty()) {
+            let rows = |track: &MixTrack| track.layout().size(track.layout().first_batch()) as u64;
+            least_ms = least_ms * rows(mix.track_of(duty.task().batch()))
+                / mix.tracks().map(rows).max().unwrap();
+        }
         let load = 100 + self.dice.between(0, self.scenario.weather.load_percent);
         let task = made(&job);
         self.in_process(node, least_ms * load / 100, move |world| {

@@ -6,12 +6,13 @@ use parmix_crypto::{Digest, RoundSecret, sign::SigningKey};
 use parmix_protocol::{
     Roll, Round,
     ballot::{Comments, Form, Kind, Question},
+    constituency::Constituency,
     manifest::{Issuing, Manifest, NodeInfo, Times, VERSION},
 };
 
 use crate::{
     random::Dice,
-    scenario::{CUTOFF_MS, OPEN_MS, Scenario, TOLERANCE_MS},
+    scenario::{CUTOFF_MS, OPEN_MS, Region, Scenario, TOLERANCE_MS},
 };
 
 /// The time of day at which a run starts.
@@ -62,7 +63,8 @@ impl Setup {
                 questions: Vec::from_iter(question),
                 comment_bytes: 16,
                 comments: scenario.comments,
-                ..Form::default()
+                constituencies: constituencies(scenario, members.len() as u32),
+                by_constituency: scenario.by_constituency,
             },
             members: members.len() as u32,
             roll: Digest::of(&roll),
@@ -95,4 +97,27 @@ impl Setup {
             members,
         }
     }
+}
+
+/// The scenario's constituencies, and one for the rest of the `members`. The first and the last share the late slots.
+fn constituencies(scenario: &Scenario, members: u32) -> Vec<Constituency> {
+    let constituency = |region: &Region| Constituency {
+        name: "".into(),
+        members: region.members,
+        late_members: 0,
+        assumed_known: 0,
+        min_inputs: region.min_inputs,
+        questions: vec![Question::new("", [""; 3], Kind::One)],
+    };
+    let mut all = Vec::from_iter(scenario.regions.iter().map(constituency));
+    let rest =
+        Region { members: members - all.iter().map(|it| it.members).sum::<u32>(), min_inputs: 1 };
+    if let Some(first) = all.first_mut() {
+        first.late_members = scenario.changed_members / 2;
+        all.push(Constituency {
+            late_members: scenario.changed_members.div_ceil(2),
+            ..constituency(&rest)
+        });
+    }
+    all
 }

@@ -1,0 +1,59 @@
+//! The tracks that servers work on side by side.
+//!
+//! All tracks of questions are one group, and their batches are scheduled as one set. So a round with 200
+//! constituencies takes no more steps than one with none. The comments are the other group, and come second.
+
+use parmix_crypto::BatchId;
+use parmix_protocol::{Attempt, Mix, MixTrack};
+
+/// The questions' tracks, or the comments'.
+#[derive(Clone, Copy)]
+pub struct Group<'a> {
+    mix: &'a Mix,
+    has_questions: bool,
+}
+
+/// The group that servers work on: that of the first track that is not published.
+pub fn current(mix: &Mix) -> Group<'_> {
+    let unpublished = mix.attempts().find(|attempt| !attempt.is_published());
+    let has_questions = unpublished.or(mix.attempts().last()).is_some_and(Attempt::has_questions);
+    Group { mix, has_questions }
+}
+
+impl<'a> Group<'a> {
+    /// Both groups, in order. The second may be empty.
+    pub fn both(mix: &'a Mix) -> [Self; 2] {
+        [true, false].map(|has_questions| Self { mix, has_questions })
+    }
+
+    /// The group of `batch`.
+    pub fn of(mix: &'a Mix, batch: BatchId) -> Self {
+        Self { mix, has_questions: mix.attempt_of(batch).is_some_and(Attempt::has_questions) }
+    }
+
+    /// Whether it is the questions', and not the comments'.
+    pub fn has_questions(self) -> bool {
+        self.has_questions
+    }
+
+    /// The latest attempt at each of its tracks.
+    pub fn attempts(self) -> impl Iterator<Item = &'a Attempt> {
+        self.mix.attempts().filter(move |attempt| attempt.has_questions() == self.has_questions)
+    }
+
+    /// Every batch of those.
+    pub fn batch_ids(self) -> impl Iterator<Item = BatchId> {
+        self.attempts().flat_map(|attempt| attempt.track().layout().batch_ids())
+    }
+
+    /// Whether `batch` is one of those.
+    pub fn contains(self, batch: BatchId) -> bool {
+        self.mix.attempt_of(batch).is_some_and(|it| it.has_questions() == self.has_questions)
+    }
+}
+
+/// A measure of the work on one batch of `track`: the points in its largest.
+pub(super) fn weight(track: &MixTrack) -> u64 {
+    let layout = track.layout();
+    (layout.size(layout.first_batch()) * (track.width() + 1)) as u64
+}
