@@ -224,6 +224,7 @@ def attack(name, folder):
     with contextlib.suppress(OSError, KeyError, ValueError):
         spells = json.loads(server.get("127.202.0.2", server.prefix + "/v1/status"))["turned_away"]
         found["says_it_dropped"] = sum(spell["connections"] for spell in spells)
+        found["says_overloaded"] = any(spell["overloaded"] for spell in spells)
     return found
 
 

@@ -11,6 +11,7 @@ Rows:
   idle               the blocks of a board with nothing to do, in the window and after the result
   fault:NAME         500 a second, while the three busiest servers fail or lie; `faults` is all of them
   flood:KIND         500 a second, under a flood through the last minute; `floods` is all five
+  flood:KIND@COUNT   the same from that many of the members' own addresses, the 20 that they share first
   one-core:RATE      that rate, with every node's port held to one core
   overload:RATExK    the same, with a burst at K times that rate
 """
@@ -58,6 +59,7 @@ class Row:
     think_s: int = 30
     flags: str = ""
     fault: str = ""
+    members_addresses: int = 0
     one_core: bool = False
     watches_blocks: bool = False
     burst: tuple = ()
@@ -79,8 +81,9 @@ def row(name):
         return Row([(1, 20), (150, 0)], think_s=0, watches_blocks=True)
     if kind == "fault" and detail in FAULTS:
         return Row([(45, 500)], fault=detail)
-    if kind == "flood" and detail in FLOODS:
-        return Row([(65, 500)], flags=f"--faults flood-{detail}")
+    flood, _, addresses = detail.partition("@")
+    if kind == "flood" and flood in FLOODS:
+        return Row([(65, 500)], flags=f"--faults flood-{flood}", members_addresses=int(addresses or 0))
     # In these two, members think for less, so that a short run has look-ups and ballots at the same time.
     if kind == "one-core":
         return Row([(35, int(detail))], think_s=10, one_core=True)
@@ -112,6 +115,9 @@ def write_workload(build, it, folder, seed):
             # The nodes run until the last request is answered.
             requests.append({"id": count, "at_ms": (it.window_s + 90) * 1000, "via": 0, "do": "resend", "of": 0})
         path.write_text("".join(json.dumps(request) + "\n" for request in requests))
+    if it.members_addresses:
+        flood = json.loads((folder / "faults.jsonl").read_text())
+        (folder / "faults.jsonl").write_text(json.dumps(flood | {"among_members": True, "addresses": it.members_addresses}) + "\n")
     if it.fault:
         busiest = [server for server, _ in Counter(request["via"] for request in requests).most_common(3)]
         (folder / "faults.jsonl").write_text("".join(json.dumps(line) + "\n" for line in FAULTS[it.fault](busiest)))
@@ -173,9 +179,11 @@ def under_overload(it, out):
     began, ended = it.burst
     gone = next((at for at in range(ended, it.window_s) if waiting(at) < it.capacity), it.window_s)
     tens = "/".join(f"{rate(at, at + 10):.0f}" for at in range(0, gone + 1, 10))
+    worst = min((rate(at, at + 10) for at in range(ended, gone - 9)), default=rate(ended, gone))
     return [
         f"in_burst={rate(began, ended):.0f}",
         f"until_gone={rate(ended, gone):.0f}",
+        f"worst_10_s={worst:.0f}",
         f"gone_after_s={gone - ended if gone < it.window_s else 'never'}",
         f"each_10_s={tens}",
     ]

@@ -122,7 +122,8 @@ pub enum Voting {
     Closed,
 }
 
-/// A spell in which a node was too busy for some members. Their pages send again, here and to other servers.
+/// A spell in which a node turned away ballots, or connections that may have been members'. Pages then send again,
+/// here and to other servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TurnedAway {
     /// When it began, by the node's clock.
@@ -133,6 +134,9 @@ pub struct TurnedAway {
     pub ballots: u64,
     /// How many connections were dropped before they could say what they wanted. The kernel may have dropped more.
     pub connections: u64,
+    /// Whether it had no room for a ballot, or could not keep up with its callers for five seconds in ten. Only that
+    /// is cause for an extension. Anyone can have a few connections dropped.
+    pub overloaded: bool,
 }
 
 /// One node's view of the round.

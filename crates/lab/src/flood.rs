@@ -31,9 +31,9 @@ use tokio_rustls::{
     rustls::{ClientConfig, ClientConnection},
 };
 
-use crate::{dial, workload::FloodKind};
+use crate::{browsers, dial, workload::FloodKind};
 
-/// The flood's addresses follow this one. No browser has one of them.
+/// The flood's addresses follow this one, unless it is among the members. No browser has one of them.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 200, 0, 1);
 /// How many connections a thread keeps busy. It is enough to fill the thread even when servers answer slowly.
 const BUSY_CONNECTIONS: usize = 2048;
@@ -64,6 +64,7 @@ const READS: [(Method, &str); 14] = [
 pub struct Orders {
     pub kind: FloodKind,
     pub addresses: u32,
+    pub among_members: bool,
     pub servers: Vec<SocketAddr>,
     pub has_tls: bool,
     #[serde(with = "hex")]
@@ -147,7 +148,8 @@ impl Attacker {
 
     async fn connect(&self, server: SocketAddr) -> Result<TcpStream> {
         let number = rand::random_range(0..self.orders.addresses);
-        let source = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + number);
+        let first = if self.orders.among_members { browsers::FIRST_ADDRESS } else { FIRST_ADDRESS };
+        let source = Ipv4Addr::from_bits(first.to_bits() + number);
         let socket = timeout(PATIENCE, dial::connect(Some(source), server)).await??;
         // A reset leaves nothing in TIME_WAIT, which the members' side of this host would have to share.
         socket.set_zero_linger()?;

@@ -49,6 +49,7 @@ pub fn measure(certificate: Option<Arc<Certificate>>, threads: usize) -> io::Res
             accounts: Arc::new(Accounts::new(NonZeroU32::MAX)),
             intake: Handle::current(),
             reading: Handle::current(),
+            spare: None,
             busy: Router::new(),
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),

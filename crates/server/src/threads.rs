@@ -47,14 +47,17 @@ pub(crate) struct PortThreads {
     pub(crate) intake: Runtime,
     /// For all that the public only reads.
     pub(crate) reading: Runtime,
+    /// For the handshakes of addresses in debt, beyond their budget.
+    pub(crate) spare: Runtime,
 }
 
 impl PortThreads {
-    /// Has `threads` for intake, and half as many for reading.
+    /// Has `threads` for intake, half as many for reading, and one that is spare.
     pub(crate) fn new(threads: usize) -> io::Result<Self> {
         Ok(Self {
             intake: port_runtime("port intake", threads, INTAKE_NICENESS)?,
             reading: port_runtime("port reading", threads.div_ceil(2), READING_NICENESS)?,
+            spare: port_runtime("port spare", 1, SPARE_NICENESS)?,
         })
     }
 }

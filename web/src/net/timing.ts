@@ -18,13 +18,15 @@ export const TIMING = {
 
   /** The bounds on the pause before each further request, apart from its random factor. */
   shortestPauseMs: 1_000,
-  longestPauseMs: 16_000,
+  longestPauseMs: 8_000,
+  /** The pause instead, while T+1 requests are open. */
+  waitingPauseMs: 16_000,
   /** For this long before the cutoff, pauses are divided by `lastCallDivisor`. */
   lastCallMs: 5_000,
   lastCallDivisor: 8,
 
-  /** One request is cancelled after this long. */
-  timeoutMs: 15_000,
+  /** One request is cancelled after this long, which is as long as a browser waits for a handshake. */
+  timeoutMs: 30_000,
 };
 
 export type Timing = typeof TIMING;

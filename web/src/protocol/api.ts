@@ -162,12 +162,13 @@ export interface BatchStatus {
   output: TaskStatus;
 }
 
-/** A spell of overload at one node. */
+/** A spell in which one node turned away ballots, or connections that may have been members'. */
 export interface TurnedAway {
   from_ms: number;
   until_ms: number;
   ballots: number;
   connections: number;
+  overloaded: boolean;
 }
 
 export interface Status {

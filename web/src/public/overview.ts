@@ -114,10 +114,14 @@ export function troubles(manifest: Manifest, status: Status): Child {
 function turnedAway(spells: TurnedAway[]): HTMLElement {
   const item = ({ from_ms, until_ms, ballots, connections }: TurnedAway) =>
     h("li", {}, t("away.spell", { when: period(from_ms, until_ms), ballots, connections }));
-  const [first, last] = [spells[0]!, spells.at(-1)!];
+  // Anyone can make a node drop a few connections, so that alone is no warning.
+  const overloads = spells.filter((spell) => spell.overloaded);
+  const isOverload = overloads.length > 0;
+  const told = isOverload ? overloads : spells;
+  const [first, last] = [told[0]!, told.at(-1)!];
   return note(
-    "warn",
-    t("away.lead", { when: period(first.from_ms, last.until_ms) }),
+    isOverload ? "warn" : "calm",
+    t(isOverload ? "away.lead" : "away.mild", { when: period(first.from_ms, last.until_ms) }),
     h("details", {}, h("summary", {}, t("away.details")), h("ul", {}, spells.map(item))),
   );
 }

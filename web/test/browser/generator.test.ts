@@ -8,6 +8,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type TestContext, after, before, test } from "node:test";
 import { toHex } from "../../src/crypto/bytes.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
@@ -41,7 +42,7 @@ const tls = () => ({
 const nextMember = () =>
   cluster.credential((text) => readCredential(text).member % MODULUS === REMAINDER);
 
-async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
+async function openInChromium(t: TestContext, taps: Tap[]) {
   const rules = taps.map(
     ({ port }, n) => `MAP ${new URL(cluster.urls[n]!).host} 127.0.0.1:${port}`,
   );
@@ -54,6 +55,11 @@ async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
   const { page } = await device(t, browser, cluster.origins, DESKTOP);
   t.after(() => browser.close());
   await page.goto(cluster.link(nextMember()));
+  return page;
+}
+
+async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
+  const page = await openInChromium(t, taps);
   // A person reads the review for longer than its look-up takes.
   const lookedUp = page.waitForEvent("requestfinished", (it) => it.url().endsWith("?keep"));
   await review(page, BALLOT);
@@ -61,13 +67,12 @@ async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
   await cast(page);
 }
 
-async function labVotes(t: TestContext, taps: Tap[]): Promise<void> {
+async function labVotes(t: TestContext, taps: Tap[], think_ms = 4000): Promise<void> {
   const { round } = cluster;
   const certificate = await (await fetch(`${cluster.urls[0]}/v1/key`)).arrayBuffer();
   const key = checkKey(round, new Uint8Array(certificate));
   const credential = readCredential(nextMember());
   const bytes = toHex(new SealedBallot(round, key, credential, BALLOT).cast());
-  const think_ms = 4000;
   const at_ms = Date.now() + think_ms - round.manifest.times.open_ms;
   const job = {
     manifest: readFileSync(cluster.path("manifest.json"), "hex"),
@@ -131,3 +136,32 @@ for (const [when, silence, mostConnections] of CASES) {
     assert.ok(chromium.flat().length <= mostConnections);
   });
 }
+
+test("in an overload, both send the ballot on a connection that a look-up began", async (t) => {
+  const ports = cluster.urls.map((url) => Number(new URL(url).port));
+  const silentTaps = async () => {
+    const taps = await Promise.all(ports.map((port) => tap(port, tls(), "always")));
+    t.after(() => taps.forEach((it) => it.close()));
+    return taps;
+  };
+  const lines = (taps: Tap[]) =>
+    taps.map((it) => it.connections.map(({ requests }) => requests.map(({ line }) => line)));
+  // The two look-ups call all four servers. The last of them answers only after Cast.
+  const [last, expected] = [2, [[[]], [[]], [["POST /v1/submissions"]], [[]]]];
+
+  const chromium = await silentTaps();
+  const page = await openInChromium(t, chromium);
+  const isAtLast = (url: string) => url.startsWith(cluster.urls[last]!);
+  const called = page.waitForRequest((it) => isAtLast(it.url()) && it.url().endsWith("?keep"));
+  await page.waitForEvent("requestfailed");
+  await review(page, BALLOT);
+  await called;
+  const posted = page.waitForRequest((it) => isAtLast(it.url()) && it.method() === "POST");
+  await Promise.all([cast(page), posted.then(() => sleep(500)).then(chromium[last]!.wake)]);
+  assert.deepEqual(lines(chromium), expected);
+
+  // The lab's browser shows no more than its connections, so it is woken by the clock.
+  const [lab, thinkMs] = [await silentTaps(), 12_000];
+  await Promise.all([labVotes(t, lab, thinkMs), sleep(thinkMs + 4_000).then(lab[last]!.wake)]);
+  assert.deepEqual(lines(lab), expected);
+});

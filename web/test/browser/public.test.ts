@@ -235,12 +235,23 @@ test("a share is of those who chose, and the turnout is of those who could vote"
 
 test("the page says that ballots were turned away, and when", async (t) => {
   const from_ms = Date.UTC(2030, 0, 8, 19, 58, 30);
-  const turned_away = [{ from_ms, until_ms: from_ms + 45_000, ballots: 812, connections: 40_000 }];
+  const turned_away = [
+    { from_ms, until_ms: from_ms + 45_000, ballots: 812, connections: 40_000, overloaded: true },
+  ];
   const page = await visit(t, { status: { ...STATUS, phase: "intake", turned_away } });
   await page.getByText(/was overloaded.*8 January 2030.*19:58:30.*19:59:15/).waitFor();
   await page.getByText("Each time that it happened").click();
   await page.getByText("Ballots turned away: 812. Connections dropped unread: 40,000.").waitFor();
   await inspect(page, "public-turned-away");
+});
+
+test("the page does not call a few dropped connections an overload", async (t) => {
+  const from_ms = Date.UTC(2030, 0, 8, 19, 58, 30);
+  const spell = { from_ms, until_ms: from_ms + 2_000, ballots: 0, connections: 9_000 };
+  const turned_away = [{ ...spell, overloaded: false }];
+  const page = await visit(t, { status: { ...STATUS, phase: "intake", turned_away } });
+  await page.getByText(/dropped some connections.*19:58:30.*cannot tell whose/).waitFor();
+  await inspect(page, "public-dropped-some");
 });
 
 test("the page says that a track is being mixed again, and numbers its new batches", async (t) => {

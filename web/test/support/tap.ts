@@ -4,7 +4,8 @@ import { once } from "node:events";
 import { type AddressInfo, type Socket, createConnection, createServer } from "node:net";
 import { type TLSSocket, type TlsOptions, connect, createServer as secure } from "node:tls";
 
-/** How a server fails: it never shakes hands, it sheds each connection, or it swallows the ballot. */
+/** How a server fails: it never shakes hands, it sheds each connection, or it swallows the ballot.
+ * One that never shakes hands can be woken. */
 export type Silence = "always" | "resets" | "at the ballot";
 
 export interface Connection {
@@ -24,6 +25,8 @@ export interface Hello {
 export interface Tap {
   port: number;
   connections: Connection[];
+  /** Goes on with the handshakes that have been left waiting. */
+  wake(): void;
   close(): void;
 }
 
@@ -41,14 +44,16 @@ export async function tap(nodePort: number, tls: TlsOptions, silence?: Silence):
     connection.isResumed = client.isSessionReused();
     carry(hold(client), hold(node), connection, silence);
   });
+  const waiting: Socket[] = [];
+  const wake = () => waiting.splice(0).forEach((socket) => handshakes.emit("connection", socket));
   const door = createServer((socket) => {
     const connection: Connection = { atMs: performance.now(), requests: [] };
     connections.set(socket.remotePort!, connection);
     hold(socket).once("data", (bytes) => {
       connection.hello = readHello(bytes);
       if (silence === "resets") socket.resetAndDestroy();
-      else if (silence !== "always")
-        handshakes.emit("connection", (socket.pause().unshift(bytes), socket));
+      else waiting.push((socket.pause().unshift(bytes), socket));
+      if (silence !== "always") wake();
     });
   });
   await once(door.listen(0, "127.0.0.1"), "listening");
@@ -57,6 +62,7 @@ export async function tap(nodePort: number, tls: TlsOptions, silence?: Silence):
     get connections() {
       return [...connections.values()];
     },
+    wake,
     close: () => [door.close(), sockets.forEach((socket) => socket.destroy())],
   };
 }
@@ -65,7 +71,7 @@ function carry(client: TLSSocket, node: TLSSocket, { requests }: Connection, sil
   client.on("data", (bytes: Buffer) => {
     const head = /^([A-Z]+) \S*(\/v1\/\S+) HTTP/.exec(bytes.toString("latin1"));
     if (head) requests.push({ atMs: performance.now(), line: `${head[1]} ${head[2]}` });
-    if (!silence || !requests.at(-1)?.line.startsWith("POST")) node.write(bytes);
+    if (silence !== "at the ballot" || !requests.at(-1)?.line.startsWith("POST")) node.write(bytes);
   });
   node.on("data", () => (requests.at(-1)!.answeredAtMs ??= performance.now()));
   node.pipe(client);

@@ -18,7 +18,7 @@ const NEVER_MS = 120_000;
 const TIMING = {
   ...REAL_TIMING,
   ...{ hedgeMs: 1, latestHedgeMs: 1, silenceMs: 1, shortestPauseMs: 1, longestPauseMs: 1 },
-  ...{ lookUpMs: NEVER_MS, keyMs: NEVER_MS, timeoutMs: NEVER_MS },
+  ...{ waitingPauseMs: 1, lookUpMs: NEVER_MS, keyMs: NEVER_MS, timeoutMs: NEVER_MS },
 };
 const UNHEDGED = { ...TIMING, hedgeMs: NEVER_MS, latestHedgeMs: NEVER_MS, silenceMs: NEVER_MS };
 

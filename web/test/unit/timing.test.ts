@@ -47,6 +47,11 @@ class Visit {
     return { found: outcome!.found, isCertain: outcome!.isCertain, asked };
   }
 
+  /** Shows the review for `forMs`, and returns the servers that it asked meanwhile. */
+  async review(forMs: number) {
+    return (await this.#runFor(forMs, () => this.servers.lookUp(7, "keep", credential))).asked;
+  }
+
   /** What a ballot has done after `forMs`, or by its outcome. */
   cast(reply: Visit["reply"], forMs = Infinity) {
     this.reply = reply;
@@ -185,10 +190,10 @@ test("a device whose clock is slow learns from T+1 servers that the cutoff is ne
   }
 });
 
-test("a reset counts as busy, and after T+1 the pauses double up to 16 s", async (t) => {
+test("a reset counts as busy, and after T+1 the pauses double up to 8 s", async (t) => {
   for (const fault of [down, busy]) {
     const seconds = (await new Visit(t).cast(fault, 64_000)).times.map((ms) => ms / 1_000);
-    assert.deepEqual(seconds, [0, 0, 0, 0, 1, 2, 4, 8, 16, 32, 48, 64]);
+    assert.deepEqual(seconds, [0, 0, 0, 0, 1, 2, 4, 8, 16, 24, 32, 40, 48, 56, 64]);
   }
 });
 
@@ -198,7 +203,50 @@ test("a member who is crowded out from the start sends one request at a time", a
   const [opening, review] = [await visit.lookUp(), await visit.lookUp()];
   assert.deepEqual([opening.found, opening.asked, review.asked], ["unknown", [0, 1], [2, 3]]);
   const { times } = await visit.cast(down, 40_000);
-  assert.deepEqual(times, [0, 1_000, 2_000, 4_000, 8_000, 16_000, 32_000]);
+  assert.deepEqual(times, [0, 1_000, 2_000, 4_000, 8_000, 16_000, 24_000, 32_000, 40_000]);
+});
+
+test("a ballot goes to the servers that the look-ups were still calling, and for long to no other", async (t) => {
+  const visit = new Visit(t);
+  visit.reply = silent;
+  assert.deepEqual(
+    [(await visit.lookUp()).asked, await visit.review(3_000)],
+    [
+      [0, 1],
+      [2, 3],
+    ],
+  );
+  const { asked, times } = await visit.cast(silent, 16_000);
+  assert.deepEqual(
+    [asked, times],
+    [
+      [2, 3, 0, 1, 4],
+      [0, 0, 0, 0, 16_000],
+    ],
+  );
+});
+
+test("two servers that are silent at the review do not delay the ballot", async (t) => {
+  const visit = new Visit(t);
+  await visit.lookUp();
+  visit.reply = silent;
+  await visit.review(3_000);
+  const { outcome, times } = await visit.cast((server) => (server < 2 ? "silent" : ok(receipt)));
+  assert.deepEqual([outcome?.kind, times], ["receipt", [0, 0, 0]]);
+});
+
+test("a ballot that an overload kept out gets its T+1 refusals together", async (t) => {
+  const isOver = () => Date.now() > CUTOFF_MS + 10_000;
+  const reply = (server: number) => (isOver() ? no(refusal(server, submission, "closed")) : "down");
+  const { outcome, times } = await new Visit(t, 30_000).cast(reply);
+  assert.equal(outcome?.kind, "refused");
+  assert.equal(times.at(-4), times.at(-1));
+});
+
+test("a server that refuses again and again does not hurry a page that the others turn away", async (t) => {
+  const reply = (server: number) => (server === 8 ? no(refusal(8, submission, "closed")) : "down");
+  const { asked } = await new Visit(t).cast(reply, 200_000);
+  assert.ok(asked.length <= (await new Visit(t).cast(down, 200_000)).asked.length + 1);
 });
 
 test("a ballot begun 5 s before the cutoff has twenty tries, and one that is old has few", async (t) => {
@@ -207,7 +255,7 @@ test("a ballot begun 5 s before the cutoff has twenty tries, and one that is old
     return times.filter((ms) => ms >= leftMs - 5_000).length;
   };
   assert.ok((await triesInLastCall(5_000)) >= 20);
-  assert.equal(await triesInLastCall(60_000), 2);
+  assert.equal(await triesInLastCall(60_000), 5);
 });
 
 test("a ballot is tried past the cutoff, and gets in during an extension that it never heard of", async (t) => {
@@ -235,7 +283,7 @@ test("with no answer there is no outcome, and silence brings in every server in 
   const { outcome, times, asked } = await visit.cast(silent, 120_000);
   assert.equal(outcome, undefined);
   assert.deepEqual(asked.slice(0, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
-  assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 1_500, 3_000, 6_000, 12_000, 24_000]);
+  assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 16_500, 30_500, 38_500, 46_500, 54_500]);
   assert.ok(times.at(-1)! >= 120_000 - 16_000, "the page gave up");
 });
 

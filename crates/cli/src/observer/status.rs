@@ -153,7 +153,9 @@ async fn list_nodes(client: &Client, output: Output) -> Result<ExitCode> {
                     Mirror::Refuted(why) => format!(", REFUTES the record: {}", printable(why)),
                 };
                 let overload = status.turned_away.last().map_or(String::new(), |spell| {
-                    format!(", TURNED BALLOTS AWAY until {}", utc(spell.until_ms))
+                    let what =
+                        if spell.overloaded { "OVERLOADED" } else { "dropped some connections" };
+                    format!(", {what} until {}", utc(spell.until_ms))
                 });
                 let stage = stage_name(*stage);
                 let mut words = format!(
@@ -235,12 +237,12 @@ impl fmt::Display for Words<'_> {
         if let Some(waiting) = status.waiting.as_ref().filter(|_| !is_named) {
             writeln!(f, "  It is {}", printable(&waiting.message))?;
         }
-        for spell in &status.turned_away {
+        for spell in status.turned_away.iter().filter(|spell| spell.overloaded) {
             let (from, until) = (utc(spell.from_ms), utc(spell.until_ms));
             writeln!(
                 f,
-                "  OVERLOADED: node {} turned ballots away from {from} to {until}.",
-                status.node
+                "  OVERLOADED: from {from} to {until}, node {} turned away {} ballots and {} unread connections.",
+                status.node, spell.ballots, spell.connections
             )?;
         }
         if !status.absent.is_empty() {

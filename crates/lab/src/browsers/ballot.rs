@@ -26,8 +26,10 @@ const CLOSING: Duration = Duration::from_millis(1500);
 const HURRY: Duration = Duration::from_secs(5);
 const HURRY_DIVISOR: u32 = 8;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(16);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// The pause while T+1 requests are open.
+const WAITING_PAUSE: Duration = Duration::from_secs(16);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How a ballot ends.
 pub enum Verdict {
@@ -42,12 +44,16 @@ struct Sending<'a> {
     cast: Instant,
     /// None if the look-ups found the servers busy. The page then asks one server after each pause, and no more.
     hedge_at: Option<Instant>,
-    /// The place in the member's order of the next server to ask.
+    /// The servers in the order in which they are asked, and the place in it of the next.
+    order: Vec<usize>,
     next: usize,
     asked: BTreeSet<usize>,
     open: BTreeSet<usize>,
     latest_request: Instant,
-    pause: Duration,
+    /// The random factor of the pause after that.
+    jitter: f64,
+    /// Whether a server has refused for the first time since then.
+    has_new_refusal: bool,
     /// How many different servers must have been asked by now.
     wanted: usize,
     refusers: BTreeMap<Reason, BTreeSet<ServerId>>,
@@ -88,16 +94,30 @@ impl<'a> Sending<'a> {
     fn new(page: &'a Page<'a>) -> Self {
         let cast = Instant::now();
         let hedge = page.answer_took.get().map_or(LATEST_HEDGE, |took| HEDGE + took / 2);
+        let (round, is_crowded_out) = (&page.site.round, page.failed_look_ups.get() >= 2);
+        let mut order = page.silent.borrow().clone();
+        order.truncate(round.threshold());
+        let silent = order.len();
+        let at_once =
+            if is_crowded_out { silent.max(1) } else { round.threshold().min(silent + 1) };
+        for step in 0..round.server_count() {
+            let server = page.server_at(page.start.get() + step);
+            if !order.contains(&server) {
+                order.push(server);
+            }
+        }
         Self {
             page,
             cast,
-            hedge_at: (page.failed_look_ups.get() < 2).then(|| cast + hedge.min(LATEST_HEDGE)),
-            next: page.start.get(),
+            hedge_at: (!is_crowded_out).then(|| cast + hedge.min(LATEST_HEDGE)),
+            order,
+            next: 0,
             asked: BTreeSet::new(),
             open: BTreeSet::new(),
             latest_request: cast,
-            pause: SHORTEST_PAUSE,
-            wanted: 1,
+            jitter: 1.0,
+            has_new_refusal: false,
+            wanted: at_once,
             refusers: BTreeMap::new(),
         }
     }
@@ -116,19 +136,23 @@ impl<'a> Sending<'a> {
         let hedges = asked < self.threshold() && self.hedge_at.is_some_and(|at| now >= at);
         let is_closing = self.closing_spans().any(|(from, until)| from <= now && now <= until);
         let widens = is_closing && self.open.len() < self.threshold() && asked < self.servers();
-        asked < self.wanted || hedges || widens || self.pause_end().is_some_and(|end| now >= end)
+        self.has_new_refusal
+            || asked < self.wanted
+            || hedges
+            || widens
+            || self.pause_end().is_some_and(|end| now >= end)
     }
 
     /// The next server that has no request open, if there is one.
     fn take_next(&mut self, now: Instant) -> Option<usize> {
-        let is_free = |&place: &usize| !self.open.contains(&self.page.server_at(place));
-        let place = (self.next..self.next + self.servers()).find(is_free)?;
-        let server = self.page.server_at(place);
+        let mut in_turn =
+            self.order.iter().enumerate().cycle().skip(self.next).take(self.servers());
+        let (place, &server) = in_turn.find(|(_, server)| !self.open.contains(server))?;
         self.next = place + 1;
         self.asked.insert(server);
         self.open.insert(server);
         self.latest_request = now;
-        self.pause = (now - self.cast).clamp(SHORTEST_PAUSE, LONGEST_PAUSE).mul_f64(jitter());
+        (self.jitter, self.has_new_refusal) = (jitter(), false);
         Some(server)
     }
 
@@ -155,12 +179,16 @@ impl<'a> Sending<'a> {
         if self.hedge_at.is_some() && self.asked.len() < self.threshold() {
             return None;
         }
-        let mut end = self.latest_request + self.pause;
         // With T+1 requests open, one is with an honest server, and there is no need to hurry.
-        let may_hurry = self.open.len() < self.threshold();
+        if self.open.len() >= self.threshold() {
+            return Some(self.latest_request + WAITING_PAUSE.mul_f64(self.jitter));
+        }
+        let age = self.latest_request - self.cast;
+        let pause = age.clamp(SHORTEST_PAUSE, LONGEST_PAUSE).mul_f64(self.jitter);
+        let mut end = self.latest_request + pause;
         for cutoff in self.cutoffs() {
-            if may_hurry && self.latest_request < cutoff {
-                end = end.min(self.latest_request.max(cutoff - HURRY) + self.pause / HURRY_DIVISOR);
+            if self.latest_request < cutoff {
+                end = end.min(self.latest_request.max(cutoff - HURRY) + pause / HURRY_DIVISOR);
             }
         }
         Some(end)
@@ -186,6 +214,8 @@ impl<'a> Sending<'a> {
         refusal.check(&site.round)?;
         let Refusal { submission, reason } = refusal.body;
         ensure!(submission == Digest::of(bytes), "the refusal is for other bytes");
+        self.has_new_refusal |=
+            !self.refusers.values().any(|servers| servers.contains(&refusal.server));
         let refusers = self.refusers.entry(reason).or_default();
         refusers.insert(refusal.server);
         let agreeing = refusers.len();

@@ -37,7 +37,7 @@ use crate::{
 };
 
 /// Browsers' addresses follow this one, and end before the flood's.
-const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 1);
+pub const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 1);
 const ADDRESSES: u32 = 1 << 23;
 /// One in so many browsers is on a mobile network.
 const SHARING_ONE_IN: usize = 5;

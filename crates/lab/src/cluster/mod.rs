@@ -166,6 +166,7 @@ impl Cluster {
             let orders = Orders {
                 kind: flood.kind,
                 addresses: flood.addresses,
+                among_members: flood.among_members,
                 servers: self.public_ports().get(targets).unwrap_or_default().to_vec(),
                 has_tls: workload.round.has_browsers(),
                 manifest: round.manifest().to_bytes(),

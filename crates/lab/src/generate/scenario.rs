@@ -104,6 +104,7 @@ fn flood(kind: FloodKind, window_ms: i64) -> Vec<FaultLine> {
         for_ms: Some(ahead_ms.unsigned_abs() * 3 / 2),
         kind,
         addresses: Flood::default_addresses(),
+        among_members: false,
         server: None,
     })]
 }

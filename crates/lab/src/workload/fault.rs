@@ -119,6 +119,9 @@ pub struct Flood {
     /// How many addresses it comes from.
     #[serde(default = "Flood::default_addresses")]
     pub addresses: u32,
+    /// Whether those are the first of the browsers' own addresses, and so include all that members share.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub among_members: bool,
     /// Its only target. If absent, it floods every server.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub server: Option<usize>,

@@ -99,6 +99,7 @@ pub fn serve_with(
     // A node is safe to kill at any moment, so there is nothing to wait for.
     port.intake.shutdown_background();
     port.reading.shutdown_background();
+    port.spare.shutdown_background();
     inner.shutdown_background();
     outcome
 }

@@ -91,7 +91,7 @@ impl Uplink {
     }
 }
 
-fn bytes_per_second(mbit_s: NonZeroU32) -> u64 {
+pub(super) fn bytes_per_second(mbit_s: NonZeroU32) -> u64 {
     u64::from(mbit_s.get()) * 1_000_000 / 8
 }
 

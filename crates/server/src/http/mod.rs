@@ -91,6 +91,7 @@ struct PortLimits {
     accounts: Arc<Accounts>,
     intake: Handle,
     reading: Handle,
+    spare: Handle,
     submitting: Quota<Origin>,
     turns: bundles::Turns,
     visitors: crowd::Visitors,
@@ -108,6 +109,7 @@ impl PortLimits {
             accounts: Arc::new(Accounts::new(address_scale)),
             intake: threads.intake.handle().clone(),
             reading: threads.reading.handle().clone(),
+            spare: threads.spare.handle().clone(),
             submitting: Quota::new(submitting, submitting),
             turns: bundles::Turns::new(connections),
             visitors: crowd::Visitors::new(),
@@ -229,7 +231,7 @@ impl Api {
 
     /// Says "busy" to `ballots` ballots, and keeps the record of that.
     fn turn_away(&self, ballots: usize) -> Unavailable {
-        self.node.turned_away.note(self.node.clock.now_ms(), ballots as u64, 0);
+        self.node.turned_away.note_ballots(self.node.clock.now_ms(), ballots as u64);
         BUSY
     }
 

@@ -17,13 +17,13 @@ use tokio::runtime::Handle;
 
 use super::{
     BUSY, PortLimits, Unavailable, any_origin,
-    crowd::{Shares, Uplink},
+    crowd::{Shares, Uplink, bytes_per_second},
 };
 use crate::{
     exchange::Exchange,
     folder::Settings,
     memory::Budget,
-    net::{Access, Accounts, Lane, Origin, RequestBody, Rights, Route, Service},
+    net::{Access, Accounts, Lane, Origin, RequestBody, Rights, Route, Service, Shed, Spare},
     node::Node,
     threads::PortThreads,
     tls::Certificate,
@@ -180,7 +180,10 @@ impl Site {
             }
             chosen
         };
-        let (site, doorman) = (self.clone(), self.clone());
+        let (site, doorman, host) = (self.clone(), self.clone(), self.clone());
+        // After the seal no ballot is at stake, and the mix needs the link.
+        let rate = bytes_per_second(self.access.readers_mbit_s);
+        let spare = Spare::new(self.limits.spare.clone(), rate, move || host.any_is_open());
         Service {
             routes: Arc::new(routes),
             tls: self.certificate.clone().map(Certificate::acceptor),
@@ -188,9 +191,10 @@ impl Site {
             accounts: self.limits.accounts.clone(),
             intake: self.limits.intake.clone(),
             reading: self.limits.reading.clone(),
+            spare: Some(spare),
             busy: Router::new().fallback(async || BUSY).layer(any_origin()),
             has_room_for: Box::new(move |origin| doorman.has_room_for(origin)),
-            on_shed: Box::new(move |connections| site.note_shed(connections)),
+            on_shed: Box::new(move |shed| site.note_shed(shed)),
         }
     }
 
@@ -208,6 +212,7 @@ impl Site {
             accounts: Arc::new(Accounts::new(NonZeroU32::MIN)),
             intake: Handle::current(),
             reading: Handle::current(),
+            spare: None,
             busy: Router::new(),
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
@@ -235,11 +240,11 @@ impl Site {
     }
 
     /// A connection that is dropped before its handshake has named no round, so it counts in each that is open.
-    fn note_shed(&self, connections: u64) {
+    fn note_shed(&self, shed: Shed) {
         for Served { node, round, .. } in self.running.read().values().map(Arc::as_ref) {
             let now_ms = node.clock.now_ms();
             if (round.manifest().times.open_ms..node.ledger.cutoff_ms()).contains(&now_ms) {
-                node.turned_away.note(now_ms, 0, connections);
+                node.turned_away.note_connections(now_ms, shed.connections, shed.is_overload);
             }
         }
     }

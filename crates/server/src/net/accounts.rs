@@ -24,9 +24,13 @@ const DOUBTFUL_DEBT: f32 = 64.0;
 /// What a ballot pays: enough for the neighbours who only look, or whose ballots go to other servers.
 const BALLOT_CREDIT: f32 = 16.0;
 const MAX_CREDIT: f32 = 256.0;
-/// What all debtors together may cost in a second, even on an idle port. It is about a tenth of a core, so a flood
+/// What all debtors together may cost the intake threads in a second. It is about a tenth of a core, so a flood
 /// leaves the rest to the board and the mix.
 const DEBTORS_PER_SECOND: f32 = 400.0;
+/// A member on a flooded address is likely to miss the cutoff once this many are dropped for each that is served.
+const WORST_ODDS: i32 = 3;
+/// The odds are those of about this many of the latest connections.
+const ODDS_MEMORY: i32 = 1000;
 
 /// The accounts are a cache of this many sets of [`WAYS`], which takes 1 MiB.
 const SETS: usize = 1 << 14;
@@ -46,8 +50,21 @@ pub(super) enum Standing {
     Fresh,
     /// As a member who has had to try a few times.
     Good,
+    /// In debt, but it has brought a ballot. Members may share it with a flood.
+    Shared,
     Doubtful,
     Bad,
+}
+
+/// Who may have been behind a connection that was dropped unread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Dropped {
+    /// An address that only costs.
+    Stranger,
+    /// It may have been a member, but any small flood has such connections dropped.
+    MaybeMember,
+    /// The same, and it takes an overload or a large flood to have such a connection dropped.
+    LikelyMember,
 }
 
 /// The kinds of work that are charged.
@@ -76,6 +93,8 @@ struct Books {
     /// A token bucket that holds one second's worth for debtors.
     debtors_tokens: f32,
     refilled: Instant,
+    /// Positive while the odds of addresses that several members share are worse than [`WORST_ODDS`].
+    shared_losses: i32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -85,7 +104,7 @@ struct Account {
     debt: f32,
     /// When `debt` was last faded, in whole seconds since the start.
     faded_s: u32,
-    has_brought_ballots: bool,
+    ballots: u8,
 }
 
 impl Origin {
@@ -109,7 +128,8 @@ impl Origin {
 }
 
 impl Standing {
-    pub(super) const ALL: [Self; 4] = [Self::Fresh, Self::Good, Self::Doubtful, Self::Bad];
+    pub(super) const ALL: [Self; 5] =
+        [Self::Fresh, Self::Good, Self::Shared, Self::Doubtful, Self::Bad];
 
     pub(super) fn is_debtor(self) -> bool {
         self > Self::Good
@@ -130,7 +150,12 @@ impl Accounts {
     /// Each address counts as `scale` addresses.
     pub(crate) fn new(scale: NonZeroU32) -> Self {
         let (began, sets) = (Instant::now(), vec![Default::default(); SETS]);
-        let books = Books { sets, debtors_tokens: DEBTORS_PER_SECOND, refilled: began };
+        let books = Books {
+            sets,
+            debtors_tokens: DEBTORS_PER_SECOND,
+            refilled: began,
+            shared_losses: -ODDS_MEMORY,
+        };
         Self { began, scale: scale.get() as f32, hasher: RandomState::new(), books: books.into() }
     }
 
@@ -138,15 +163,24 @@ impl Accounts {
         self.standing_of(origin, self.read(origin, now))
     }
 
-    /// Whether turning `origin` away may keep a member out.
-    pub(super) fn may_be_member(&self, origin: Origin, now: Instant) -> bool {
+    /// Notes that a connection from `origin` was dropped unread, and says who that may have kept out.
+    pub(super) fn note_dropped(&self, origin: Origin, now: Instant) -> Dropped {
         let account = self.read(origin, now);
-        account.has_brought_ballots || !self.standing_of(origin, account).is_debtor()
+        match self.standing_of(origin, account) {
+            Standing::Fresh => Dropped::LikelyMember,
+            Standing::Good if origin.is_listed => Dropped::LikelyMember,
+            Standing::Shared if account.has_several_members() => {
+                let are_odds_bad = self.books.lock().add_shared_losses(1);
+                if are_odds_bad { Dropped::LikelyMember } else { Dropped::MaybeMember }
+            }
+            Standing::Good | Standing::Shared => Dropped::MaybeMember,
+            Standing::Doubtful | Standing::Bad => Dropped::Stranger,
+        }
     }
 
+    /// Charges for work on the intake threads, which for a debtor comes out of the debtors' budget too.
     pub(crate) fn charge(&self, origin: Origin, cost: Cost, now: Instant) {
-        let before = self.update(origin, now, |account| account.debt += cost.amount());
-        if self.standing_of(origin, before).is_debtor() {
+        if self.charge_outside_budget(origin, cost, now).is_debtor() {
             let mut books = self.books.lock();
             books.refill(now);
             // Connections that are in already are charged without waiting. With no floor they could spend minutes
@@ -155,12 +189,27 @@ impl Accounts {
         }
     }
 
+    /// Charges only the address, and returns how it stood before.
+    pub(super) fn charge_outside_budget(
+        &self,
+        origin: Origin,
+        cost: Cost,
+        now: Instant,
+    ) -> Standing {
+        let before = self.update(origin, now, |account| account.debt += cost.amount());
+        let standing = self.standing_of(origin, before);
+        if standing == Standing::Shared && before.has_several_members() {
+            self.books.lock().add_shared_losses(-WORST_ODDS);
+        }
+        standing
+    }
+
     /// Notes that `origin` has brought what only a member can, and only once. That also clears its debt, or an
     /// address whose members all came to look first would never stand well again.
     pub(crate) fn credit(&self, origin: Origin, now: Instant) {
         self.update(origin, now, |account| {
             account.debt = (account.debt.min(0.0) - BALLOT_CREDIT).max(-MAX_CREDIT * self.scale);
-            account.has_brought_ballots = true;
+            account.ballots = account.ballots.saturating_add(1);
         });
     }
 
@@ -176,10 +225,10 @@ impl Accounts {
             ..FRESH_DEBT => Standing::Fresh,
             ..GOOD_DEBT => Standing::Good,
             _ if origin.is_listed => Standing::Good,
+            // A flood may come from an address that members share. They must not also compete with the floods
+            // from a thousand other addresses.
+            _ if account.ballots > 0 => Standing::Shared,
             ..DOUBTFUL_DEBT => Standing::Doubtful,
-            // A flood may come from an address that members share. In the last line they would never be served,
-            // since a few hundred other addresses can use up the debtors' budget from the line before.
-            _ if account.has_brought_ballots => Standing::Doubtful,
             _ => Standing::Bad,
         }
     }
@@ -222,6 +271,12 @@ impl Accounts {
 }
 
 impl Books {
+    /// Adds to `shared_losses`, and returns whether the odds are now too bad.
+    fn add_shared_losses(&mut self, losses: i32) -> bool {
+        self.shared_losses = (self.shared_losses + losses).clamp(-ODDS_MEMORY, ODDS_MEMORY);
+        self.shared_losses > 0
+    }
+
     fn refill(&mut self, now: Instant) {
         let earned =
             now.saturating_duration_since(self.refilled).as_secs_f32() * DEBTORS_PER_SECOND;
@@ -231,6 +286,11 @@ impl Books {
 }
 
 impl Account {
+    /// One ballot may be the attacker's own.
+    fn has_several_members(&self) -> bool {
+        self.ballots >= 2
+    }
+
     fn faded(self, now_s: u32) -> Self {
         let halvings = now_s.saturating_sub(self.faded_s) as f32 / HALF_LIFE_S;
         Self { debt: self.debt * (-halvings).exp2(), faded_s: self.faded_s.max(now_s), ..self }
@@ -269,16 +329,35 @@ mod tests {
         }
         let now = start + Duration::from_secs(60);
         assert_eq!(accounts.standing(attacker, now), Standing::Bad);
-        assert!(!accounts.may_be_member(attacker, now));
+        assert_eq!(accounts.note_dropped(attacker, now), Dropped::Stranger);
         assert_eq!(accounts.standing(attacker, now + Duration::from_secs(300)), Standing::Fresh);
     }
 
     #[test]
-    fn a_flood_from_an_address_that_members_share_does_not_put_them_behind_other_floods() {
+    fn a_flood_from_an_address_that_members_share_puts_them_ahead_of_other_floods() {
         let (accounts, now) = (Accounts::new(NonZeroU32::MIN), Instant::now());
         accounts.credit(origin(0), now);
         (0..1000).for_each(|_| accounts.charge(origin(0), Cost::Connection, now));
-        assert_eq!(accounts.standing(origin(0), now), Standing::Doubtful);
+        assert_eq!(accounts.standing(origin(0), now), Standing::Shared);
+    }
+
+    #[test]
+    fn drops_from_a_flooded_address_suggest_members_only_if_several_share_it_and_few_get_in() {
+        let (accounts, now) = (Accounts::new(NonZeroU32::MIN), Instant::now());
+        let flood = |dropped_for_each_served| {
+            let mut last = Dropped::Stranger;
+            for _ in 0..2000 {
+                accounts.charge(origin(0), Cost::Connection, now);
+                for _ in 0..dropped_for_each_served {
+                    last = accounts.note_dropped(origin(0), now);
+                }
+            }
+            last
+        };
+        accounts.credit(origin(0), now);
+        assert_eq!(flood(9), Dropped::MaybeMember);
+        accounts.credit(origin(0), now);
+        assert_eq!([flood(2), flood(9)], [Dropped::MaybeMember, Dropped::LikelyMember]);
     }
 
     #[test]

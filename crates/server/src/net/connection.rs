@@ -35,8 +35,9 @@ use tower::ServiceExt;
 
 use super::{
     access::{Access, Rights, Sender},
-    accounts::{Accounts, Cost, Origin, Standing},
+    accounts::{Accounts, Cost, Dropped, Origin, Standing},
     socket::{Meter, Metered},
+    spare::Spare,
     table::{Place, Table},
 };
 
@@ -58,12 +59,27 @@ pub(crate) struct Service {
     pub(crate) intake: Handle,
     /// The threads of [`Lane::Reading`].
     pub(crate) reading: Handle,
+    pub(crate) spare: Option<Spare>,
     /// The answer to a debtor behind a proxy, for whom there is no time now.
     pub(crate) busy: Router,
     /// Is asked before a caller in good standing joins the queue. One that it refuses is dropped.
     pub(crate) has_room_for: Box<dyn Fn(Origin) -> bool + Send + Sync>,
-    /// Is told how many connections were dropped that may have been members'.
-    pub(crate) on_shed: Box<dyn Fn(u64) + Send + Sync>,
+    pub(crate) on_shed: Box<dyn Fn(Shed) + Send + Sync>,
+}
+
+/// Connections that were dropped unread, and may have been members'.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Shed {
+    pub(crate) connections: u64,
+    /// Whether the port had no time even for those who stand best, or for most of those who share an address.
+    pub(crate) is_overload: bool,
+}
+
+impl Shed {
+    pub(super) fn add(&mut self, dropped: Dropped) {
+        self.connections += u64::from(dropped != Dropped::Stranger);
+        self.is_overload |= dropped == Dropped::LikelyMember;
+    }
 }
 
 /// Where one request goes.
@@ -95,14 +111,40 @@ pub(crate) enum RequestBody {
     Streamed,
 }
 
-/// Readers have a table of their own. Their threads can be slow to close an evicted connection, and a member must
-/// not wait for that.
+/// Which threads poll a connection, and so which table it is in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Threads {
+    Intake,
+    Reading,
+    /// Only until its first request.
+    Spare,
+}
+
+/// The threads of low priority have tables of their own. They can be slow to close an evicted connection, and a
+/// member must not wait for that.
 #[derive(Clone)]
 pub(super) struct Tables {
     pub(super) intake: Arc<Table>,
     pub(super) readers: Arc<Table>,
+    pub(super) spare: Arc<Table>,
     /// Whether the door is turning members away.
     pub(super) is_overloaded: Arc<AtomicBool>,
+}
+
+impl Tables {
+    pub(super) fn of(&self, threads: Threads) -> &Arc<Table> {
+        match threads {
+            Threads::Intake => &self.intake,
+            Threads::Reading => &self.readers,
+            Threads::Spare => &self.spare,
+        }
+    }
+}
+
+/// The right to a handshake on some threads.
+pub(super) struct Turn {
+    pub(super) threads: Threads,
+    pub(super) permit: OwnedSemaphorePermit,
 }
 
 pub(super) struct Connection {
@@ -113,7 +155,7 @@ pub(super) struct Connection {
     own: IpAddr,
     meter: Arc<Meter>,
     has_had_request: AtomicBool,
-    is_reading: Mutex<bool>,
+    threads: Mutex<Threads>,
     changed_lane: Notify,
 }
 
@@ -125,14 +167,15 @@ impl Connection {
         socket: TcpStream,
         peer: IpAddr,
         place: Place,
-        turn: OwnedSemaphorePermit,
+        turn: Turn,
     ) {
         let Ok(own) = socket.local_addr() else { return };
         let connection = Self::new(service, tables, peer, own.ip().to_canonical(), place);
+        *connection.threads.lock() = turn.threads;
         let this = connection.clone();
         let serving = async move {
             let _ = socket.readable().await;
-            drop(turn);
+            drop(turn.permit);
             let mut socket = TimeoutStream::new(Metered { socket, meter: this.meter.clone() });
             socket.set_write_timeout(Some(PATIENCE));
             let socket = Box::pin(socket);
@@ -152,7 +195,7 @@ impl Connection {
         own: IpAddr,
         place: Place,
     ) -> Arc<Self> {
-        let (has_had_request, is_reading, changed_lane) = Default::default();
+        let (has_had_request, changed_lane) = Default::default();
         let meter = Meter::new(place);
         Arc::new(Self {
             service,
@@ -161,7 +204,7 @@ impl Connection {
             own,
             meter,
             has_had_request,
-            is_reading,
+            threads: Threads::Intake.into(),
             changed_lane,
         })
     }
@@ -170,7 +213,11 @@ impl Connection {
     /// connection moves then, and a download's encryption moves with it.
     fn spawn(self: Arc<Self>, mut serving: BoxFuture<'static, ()>) {
         let service = self.service.clone();
-        let threads = if *self.is_reading.lock() { &service.reading } else { &service.intake };
+        let threads = match (*self.threads.lock(), &service.spare) {
+            (Threads::Reading, _) => &service.reading,
+            (Threads::Spare, Some(spare)) => &spare.threads,
+            (Threads::Intake | Threads::Spare, _) => &service.intake,
+        };
         threads.spawn(async move {
             let place = self.meter.place();
             tokio::select! {
@@ -257,8 +304,10 @@ impl Connection {
         }
         let (accounts, now) = (&self.service.accounts, Instant::now());
         if sender.is_proxied && self.must_wait(sender.origin, now) {
-            if accounts.may_be_member(sender.origin, now) {
-                (self.service.on_shed)(1);
+            let mut shed = Shed::default();
+            shed.add(accounts.note_dropped(sender.origin, now));
+            if shed.connections > 0 {
+                (self.service.on_shed)(shed);
             }
             return false;
         }
@@ -273,14 +322,14 @@ impl Connection {
 
     /// Moves to the table and the threads of `lane`. Returns false if that table has no room.
     async fn move_to(&self, lane: Lane) -> bool {
-        let (is_reading, now) = (lane == Lane::Reading, Instant::now());
-        if *self.is_reading.lock() == is_reading {
+        let threads = if lane == Lane::Reading { Threads::Reading } else { Threads::Intake };
+        if *self.threads.lock() == threads {
             return true;
         }
-        let table = if is_reading { &self.tables.readers } else { &self.tables.intake };
+        let (table, now) = (self.tables.of(threads), Instant::now());
         let Some(place) = table.take(self.standing(lane, now), now) else { return false };
         self.meter.change_place(place);
-        *self.is_reading.lock() = is_reading;
+        *self.threads.lock() = threads;
         self.changed_lane.notify_one();
         // The task that polls this next is on the other threads.
         yield_now().await;
@@ -353,12 +402,17 @@ mod tests {
             accounts: Arc::new(Accounts::new(NonZeroU32::MIN)),
             intake: Handle::current(),
             reading,
+            spare: None,
             busy: Router::new(),
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
         };
-        let tables =
-            Tables { intake: Table::new(1), readers: Table::new(1), is_overloaded: Arc::default() };
+        let tables = Tables {
+            intake: Table::new(1),
+            readers: Table::new(1),
+            spare: Table::new(1),
+            is_overloaded: Arc::default(),
+        };
         let place = tables.intake.take(Standing::Fresh, Instant::now()).unwrap();
         Connection::new(
             Arc::new(service),

@@ -23,8 +23,8 @@ use tokio::{
 };
 
 use super::{
-    accounts::{Cost, Origin, Standing},
-    connection::{Connection, PATIENCE, Service, Tables},
+    accounts::{Cost, Dropped, Origin, Standing},
+    connection::{Connection, PATIENCE, Service, Shed, Tables, Threads, Turn},
     queue::Queue,
     table::{Place, Table},
 };
@@ -41,21 +41,28 @@ const SHORT_BACKLOG_KEPT: Duration = Duration::from_secs(5);
 const QUEUE_SHARE: usize = 4;
 /// The same for the readers' table.
 const READERS_SHARE: usize = 4;
+/// The same for the table of spare handshakes.
+const SPARE_SHARE: usize = 8;
 /// Handshakes that may have been let in and not yet begun, for each thread.
 const TURNS_PER_THREAD: usize = 2;
-/// While fresh callers wait, so many more are accepted for each handshake. That keeps resetting them to a small part
-/// of the threads' time.
-const FRESH_PER_HANDSHAKE: usize = 3;
+/// While fresh callers wait, so many more are accepted for each handshake. Resetting them then takes about half of
+/// the threads' time. With fewer, more callers are left to their kernels, which go on connecting for a minute, also
+/// when the ballot has long been counted elsewhere. Those handshakes then crowd out the end of a backlog.
+const FRESH_PER_HANDSHAKE: usize = 12;
 /// The most other callers that are accepted for each turn. It is far more, since they must not fill the kernel's
 /// backlog ahead of members.
 const OTHERS_PER_TURN: usize = 128;
 /// If the kernel's backlog has not been empty for this long, the kernel is taken to be dropping callers.
 const BACKLOG_STANDING: Duration = Duration::from_secs(2);
+/// That is reported this often for as long as it lasts.
+const BETWEEN_STANDING_REPORTS: Duration = Duration::from_millis(500);
+/// How often waiting debtors are offered a spare turn, if nothing else wakes the door.
+const SPARE_TICK: Duration = Duration::from_millis(5);
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 const BETWEEN_FLOOD_WARNINGS: Duration = Duration::from_secs(60);
 
 /// At most `connections`, and at most one in `share` of the files that the process may open. With its queue, its
-/// readers and the connections that are leaving, a port holds two thirds more. The rest is for the board and the disk.
+/// other tables and the files that it sends, a port holds twice that. The rest is for the board and the disk.
 pub(crate) fn connection_limit(connections: usize, share: u64) -> usize {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     connections.min(usize::try_from(files / share).unwrap_or(usize::MAX))
@@ -84,9 +91,9 @@ pub(crate) struct Door {
     fresh_allowance: usize,
     /// Set while the backlog is short.
     last_overloaded: Option<Instant>,
-    /// Since when callers have been waiting in the kernel's backlog without a break.
-    backlog_since: Option<Instant>,
-    members_shed: u64,
+    /// While callers wait in the kernel's backlog without a break: when that is next to be reported.
+    backlog_report_at: Option<Instant>,
+    members_shed: Shed,
     debtors_shed: u64,
     next_flood_warning: Instant,
 }
@@ -118,14 +125,15 @@ impl Door {
             tables: Tables {
                 intake: Table::new(connections),
                 readers: Table::new(connections / READERS_SHARE),
+                spare: Table::new(connections / SPARE_SHARE),
                 is_overloaded: Arc::default(),
             },
             send_back,
             come_back,
             fresh_allowance: FRESH_PER_HANDSHAKE,
             last_overloaded: None,
-            backlog_since: None,
-            members_shed: 0,
+            backlog_report_at: None,
+            members_shed: Shed::default(),
             debtors_shed: 0,
             next_flood_warning: now,
         })
@@ -159,12 +167,12 @@ impl Door {
             while let Some(caller) = self.queue.shed(now) {
                 self.reset(caller, now);
             }
-            let next = self.next(now);
+            let next = self.next(turn, now);
             self.adjust_backlog(now);
             self.watch_backlog(may_have_more, now);
             self.report(now);
             match next {
-                Some((caller, place)) => self.begin(caller, place, turn, now),
+                Some((caller, place, turn)) => self.begin(caller, place, turn, now),
                 None if may_have_more => yield_now().await,
                 None => self.wait_for_work(now).await,
             }
@@ -222,10 +230,12 @@ impl Door {
     /// A flood that comes faster than it can be reset keeps members out unseen. Nobody can count them, so this
     /// reports one, which marks the time.
     fn watch_backlog(&mut self, has_callers: bool, now: Instant) {
-        let since = self.backlog_since.unwrap_or(now);
-        let is_standing = has_callers && now >= since + BACKLOG_STANDING;
-        self.members_shed += u64::from(is_standing);
-        self.backlog_since = has_callers.then_some(if is_standing { now } else { since });
+        let mut report_at = self.backlog_report_at.unwrap_or(now + BACKLOG_STANDING);
+        if has_callers && now >= report_at {
+            self.members_shed.add(Dropped::LikelyMember);
+            report_at = now + BETWEEN_STANDING_REPORTS;
+        }
+        self.backlog_report_at = has_callers.then_some(report_at);
     }
 
     fn adjust_backlog(&mut self, now: Instant) {
@@ -242,30 +252,46 @@ impl Door {
         }
     }
 
-    /// The caller whose turn it is, with its place in the table.
-    fn next(&mut self, now: Instant) -> Option<(Caller, Place)> {
+    /// The caller whose turn it is, with its place in a table. `permit` is a turn on the intake threads.
+    fn next(
+        &mut self,
+        permit: OwnedSemaphorePermit,
+        now: Instant,
+    ) -> Option<(Caller, Place, Turn)> {
+        let mut turn = Turn { threads: Threads::Intake, permit };
         loop {
-            let line = self.queue.best()?;
-            if line.is_debtor() && !self.service.accounts.debtors_wait(now).is_zero() {
-                return None;
+            let is_over_budget = self.queue.best()?.is_debtor()
+                && !self.service.accounts.debtors_wait(now).is_zero();
+            if is_over_budget && turn.threads == Threads::Intake {
+                turn = Turn {
+                    threads: Threads::Spare,
+                    permit: self.service.spare.as_ref()?.turn(now)?,
+                };
             }
-            let caller = self.queue.pop(line, now)?;
+            let (line, caller) = self.queue.pop(now)?;
             // An address is charged only when served, so it may have queued many while it still stood well.
             let standing = self.service.accounts.standing(caller.origin, now);
             if standing > line {
                 self.queue.push(standing, caller, now);
                 continue;
             }
-            match self.tables.intake.take(standing, now) {
-                Some(place) => return Some((caller, place)),
+            match self.tables.of(turn.threads).take(standing, now) {
+                Some(place) => return Some((caller, place, turn)),
                 None => self.reset(caller, now),
             }
         }
     }
 
-    fn begin(&mut self, caller: Caller, place: Place, turn: OwnedSemaphorePermit, now: Instant) {
-        if !caller.is_back {
-            self.service.accounts.charge(caller.origin, Cost::Connection, now);
+    fn begin(&mut self, caller: Caller, place: Place, turn: Turn, now: Instant) {
+        let accounts = &self.service.accounts;
+        match turn.threads {
+            _ if caller.is_back => {}
+            Threads::Spare => {
+                _ = accounts.charge_outside_budget(caller.origin, Cost::Connection, now)
+            }
+            Threads::Intake | Threads::Reading => {
+                accounts.charge(caller.origin, Cost::Connection, now)
+            }
         }
         match caller.socket.peek(&mut [0]) {
             Ok(1..) => {
@@ -291,7 +317,8 @@ impl Door {
 
     async fn wait_for_work(&mut self, now: Instant) {
         // Only debtors can be left in the queue.
-        let debtors_wait = self.queue.best().map(|_| self.service.accounts.debtors_wait(now));
+        let debtors_wait =
+            self.queue.best().map(|_| self.service.accounts.debtors_wait(now).min(SPARE_TICK));
         tokio::select! {
             _ = self.listener.readable() => {}
             Some((caller, _place)) = self.come_back.recv() => {
@@ -303,17 +330,17 @@ impl Door {
 
     /// Closing a socket whose hello is unread resets it, which tells a page at once to try another server.
     fn reset(&mut self, caller: Caller, now: Instant) {
-        if self.service.accounts.may_be_member(caller.origin, now) {
-            self.members_shed += 1;
-        } else {
-            self.debtors_shed += 1;
-        }
+        let dropped = self.service.accounts.note_dropped(caller.origin, now);
+        self.members_shed.add(dropped);
+        self.debtors_shed += u64::from(dropped == Dropped::Stranger);
     }
 
     fn report(&mut self, now: Instant) {
-        let members = std::mem::take(&mut self.members_shed) + self.tables.intake.take_cut_short();
-        if members > 0 {
-            (self.service.on_shed)(members);
+        for _ in 0..self.tables.intake.take_cut_short() {
+            self.members_shed.add(Dropped::LikelyMember);
+        }
+        if self.members_shed.connections > 0 {
+            (self.service.on_shed)(std::mem::take(&mut self.members_shed));
         }
         if self.debtors_shed > 0 && now >= self.next_flood_warning {
             let connections = std::mem::take(&mut self.debtors_shed);
@@ -366,6 +393,7 @@ async fn a_backlog_that_never_empties_is_reported_as_turning_members_away() {
         accounts: Arc::new(Accounts::new(std::num::NonZeroU32::MIN)),
         intake: Handle::current(),
         reading: Handle::current(),
+        spare: None,
         busy: Router::new(),
         has_room_for: Box::new(|_| true),
         on_shed: Box::new(drop),
@@ -374,7 +402,7 @@ async fn a_backlog_that_never_empties_is_reported_as_turning_members_away() {
         (Door::open(([127, 0, 0, 1], 0).into(), 8, service).unwrap(), Instant::now());
     let mut shed_after = |seconds, has_callers| {
         door.watch_backlog(has_callers, start + Duration::from_secs(seconds));
-        door.members_shed
+        door.members_shed.connections
     };
     let seen = [(0, true), (1, false), (9, true), (10, true), (11, true)];
     assert_eq!(

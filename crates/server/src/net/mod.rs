@@ -6,6 +6,7 @@
 //!    cost lately, against the ballots that it has brought?
 //! 2. The connection waits in the [`queue`], behind those of better standing, until the threads have nothing older
 //!    to do. If that takes too long it is reset. In an overload, the kernel drops most before that.
+//!    Addresses in debt share a small budget, and beyond that get only [`spare`] time.
 //! 3. It takes a place in the [`table`], from the connection that has been idle longest if need be.
 //! 4. The [`connection`] reads each request whole, and moves to the table and threads of that request's [`Lane`].
 
@@ -16,11 +17,13 @@ mod door;
 mod queue;
 mod quota;
 mod socket;
+mod spare;
 mod table;
 
 pub use access::Access;
 pub(crate) use access::Rights;
 pub(crate) use accounts::{Accounts, Cost, Origin};
-pub(crate) use connection::{Lane, RequestBody, Route, Service};
+pub(crate) use connection::{Lane, RequestBody, Route, Service, Shed};
 pub(crate) use door::{Door, connection_limit};
 pub(crate) use quota::{Permit, Quota};
+pub(crate) use spare::Spare;

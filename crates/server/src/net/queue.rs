@@ -17,9 +17,17 @@ const SLOW: Duration = Duration::from_millis(50);
 const INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait in an overload. It ends before a page's hedge, so the page asks one more server and not three.
 const TARGET: Duration = Duration::from_millis(250);
+/// The debtors' lines take turns in this order. An address that members share is in one of the last two lines until
+/// its first ballot gets in, so those must move too.
+const DEBTORS_ROTA: [Standing; 6] = {
+    use Standing::{Bad, Doubtful, Shared};
+    [Shared, Shared, Doubtful, Shared, Shared, Bad]
+};
 
 pub(super) struct Queue<T> {
     capacity: usize,
+    /// The place in [`DEBTORS_ROTA`].
+    debtors_turn: usize,
     lines: [Line<T>; Standing::ALL.len()],
 }
 
@@ -38,7 +46,7 @@ impl<T> Line<T> {
 impl<T> Queue<T> {
     pub(super) fn new(capacity: usize, now: Instant) -> Self {
         let line = |_| Line { waiting: VecDeque::new(), last_empty: now };
-        Self { capacity, lines: Standing::ALL.map(line) }
+        Self { capacity, debtors_turn: 0, lines: Standing::ALL.map(line) }
     }
 
     pub(super) fn push(&mut self, standing: Standing, item: T, now: Instant) {
@@ -69,12 +77,20 @@ impl<T> Queue<T> {
         lines.find(|(_, line)| !line.waiting.is_empty()).map(|(standing, _)| standing)
     }
 
-    /// The next to be served of those with this standing.
-    pub(super) fn pop(&mut self, standing: Standing, now: Instant) -> Option<T> {
+    /// The next to be served, and the line that it was in.
+    pub(super) fn pop(&mut self, now: Instant) -> Option<(Standing, T)> {
+        let mut standing = self.best()?;
+        if standing.is_debtor() {
+            self.debtors_turn = (self.debtors_turn + 1) % DEBTORS_ROTA.len();
+            let &due = DEBTORS_ROTA.get(self.debtors_turn)?;
+            if !self.lines.get(due as usize)?.waiting.is_empty() {
+                standing = due;
+            }
+        }
         let waiting = &mut self.lines.get_mut(standing as usize)?.waiting;
         let is_slow = now >= waiting.front()?.0 + SLOW;
         let (_, item) = if is_slow { waiting.pop_back() } else { waiting.pop_front() }?;
-        Some(item)
+        Some((standing, item))
     }
 
     /// The next that must be dropped, since it has waited too long or there is no room for it.
@@ -102,9 +118,9 @@ mod tests {
         let start = Instant::now();
         let mut queue = Queue::new(10, start);
         (0..3).for_each(|number| queue.push(Standing::Fresh, number, start));
-        assert_eq!(queue.pop(Standing::Fresh, start + MS), Some(0));
+        assert_eq!(queue.pop(start + MS), Some((Standing::Fresh, 0)));
         assert_eq!(queue.shed(start + 900 * MS), None);
-        assert_eq!(queue.pop(Standing::Fresh, start + 900 * MS), Some(2));
+        assert_eq!(queue.pop(start + 900 * MS), Some((Standing::Fresh, 2)));
     }
 
     #[test]
@@ -113,12 +129,24 @@ mod tests {
         let mut queue = Queue::new(usize::MAX, start);
         for now in (0..3000).map(|ms| start + ms * MS) {
             (0..10).for_each(|_| queue.push(Standing::Fresh, now, now));
-            let served = queue.pop(Standing::Fresh, now).unwrap();
+            let (_, served) = queue.pop(now).unwrap();
             while let Some(joined) = queue.shed(now) {
                 assert!(now < start + INTERVAL + MS || now - joined == TARGET);
             }
             assert!(now < start + 2 * SLOW || served == now);
         }
+    }
+
+    #[test]
+    fn addresses_that_members_share_get_most_of_the_debtors_turns_and_no_line_gets_none() {
+        let now = Instant::now();
+        let mut queue = Queue::new(usize::MAX, now);
+        for standing in [Standing::Shared, Standing::Doubtful, Standing::Bad] {
+            (0..60).for_each(|_| queue.push(standing, (), now));
+        }
+        let mut served = [0; Standing::ALL.len()];
+        (0..60).for_each(|_| served[queue.pop(now).unwrap().0 as usize] += 1);
+        assert_eq!(served, [0, 0, 40, 10, 10]);
     }
 
     #[test]

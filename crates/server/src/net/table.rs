@@ -60,7 +60,7 @@ fn grace(standing: Standing) -> Duration {
     Duration::from_secs(match standing {
         Standing::Fresh => 8,
         Standing::Good => 4,
-        Standing::Doubtful => 2,
+        Standing::Shared | Standing::Doubtful => 2,
         Standing::Bad => 1,
     })
 }

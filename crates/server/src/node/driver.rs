@@ -153,7 +153,7 @@ impl Driver {
             self.handle(Event::Heartbeat(Vitals {
                 caught_up: board.mode == Mode::Voting,
                 board_rested_ago_ms: board.last_seen_resting.map(|ago| ago.as_millis() as u64),
-                shed_ms: self.turned_away.last_ms(),
+                shed_ms: self.turned_away.last_overloaded_ms(),
             }))?;
             sleep(Duration::from_millis(HEARTBEAT_MS)).await;
         }

@@ -1,4 +1,7 @@
-//! The record of when this node turned members away, for its status and its log.
+//! The record of when this node dropped connections or turned ballots away, for its status and its log.
+//!
+//! A node cannot tell whose connection it dropped, and anyone can make it drop some for a moment. So it says that it
+//! was overloaded, which is cause for an extension, only if it had no room for a ballot or the trouble lasted.
 
 use std::collections::VecDeque;
 
@@ -8,52 +11,125 @@ use parmix_api::TurnedAway;
 /// A spell ends once nobody has been turned away for this long.
 const SPELL_GAP_MS: u64 = 10_000;
 const MAX_SPELLS: usize = 16;
+/// Dropped connections are an overload if they fall in this many of the last [`SECONDS_WATCHED`] seconds. Anything
+/// shorter costs no ballot that was begun five seconds before the cutoff, since the page tries again.
+const OVERLOADED_SECONDS: usize = 5;
+const SECONDS_WATCHED: u64 = 10;
 
-/// The latest spells of overload, oldest first.
 #[derive(Default)]
-pub(crate) struct Spells(Mutex<VecDeque<TurnedAway>>);
+pub(crate) struct Spells(Mutex<Inner>);
+
+#[derive(Default)]
+struct Inner {
+    /// The latest, oldest first.
+    spells: VecDeque<TurnedAway>,
+    /// The latest seconds of the node's clock in which the port could not keep up.
+    busy_seconds: Vec<u64>,
+    last_overloaded_ms: Option<u64>,
+}
 
 impl Spells {
-    /// Notes that `ballots` were told "busy", and that `connections` were dropped unheard.
-    pub(crate) fn note(&self, now_ms: u64, ballots: u64, connections: u64) {
-        let mut spells = self.0.lock();
-        if let Some(last) = spells.back_mut().filter(|last| now_ms < last.until_ms + SPELL_GAP_MS) {
-            let has_lasted = (now_ms.saturating_sub(last.from_ms)) / SPELL_GAP_MS
-                > (last.until_ms - last.from_ms) / SPELL_GAP_MS;
-            last.until_ms = last.until_ms.max(now_ms);
-            last.ballots += ballots;
-            last.connections += connections;
-            if has_lasted {
-                let TurnedAway { ballots, connections, .. } = *last;
-                tracing::warn!(ballots, connections, "still overloaded, and turning ballots away");
-            }
-            return;
+    /// Notes that `ballots` were told "busy". Only valid ballots can fill a node so far.
+    pub(crate) fn note_ballots(&self, now_ms: u64, ballots: u64) {
+        self.0.lock().note(now_ms, ballots, 0, true);
+    }
+
+    /// Notes that `connections` were dropped unread. `is_busy` says that a small flood would not explain it.
+    pub(crate) fn note_connections(&self, now_ms: u64, connections: u64, is_busy: bool) {
+        let (mut inner, second) = (self.0.lock(), now_ms / 1000);
+        inner.busy_seconds.retain(|&earlier| earlier.abs_diff(second) < SECONDS_WATCHED);
+        if is_busy && !inner.busy_seconds.contains(&second) {
+            inner.busy_seconds.push(second);
         }
-        tracing::warn!("overloaded: ballots are being turned away, and will be sent again");
-        if spells.len() == MAX_SPELLS {
-            spells.pop_front();
-        }
-        spells.push_back(TurnedAway { from_ms: now_ms, until_ms: now_ms, ballots, connections });
+        let is_overloaded = is_busy && inner.busy_seconds.len() >= OVERLOADED_SECONDS;
+        inner.note(now_ms, 0, connections, is_overloaded);
     }
 
     pub(crate) fn all(&self) -> Vec<TurnedAway> {
-        self.0.lock().iter().copied().collect()
+        self.0.lock().spells.iter().copied().collect()
     }
 
-    pub(crate) fn last_ms(&self) -> Option<u64> {
-        self.0.lock().back().map(|spell| spell.until_ms)
+    pub(crate) fn last_overloaded_ms(&self) -> Option<u64> {
+        self.0.lock().last_overloaded_ms
+    }
+}
+
+impl Inner {
+    fn note(&mut self, now_ms: u64, ballots: u64, connections: u64, is_overloaded: bool) {
+        if self.spells.back().is_none_or(|last| now_ms >= last.until_ms + SPELL_GAP_MS) {
+            self.begin_spell(now_ms);
+        }
+        let Some(spell) = self.spells.back_mut() else { return };
+        let has_lasted = now_ms.saturating_sub(spell.from_ms) / SPELL_GAP_MS
+            > (spell.until_ms - spell.from_ms) / SPELL_GAP_MS;
+        let is_first = spell.ballots + spell.connections == 0;
+        spell.until_ms = spell.until_ms.max(now_ms);
+        spell.ballots += ballots;
+        spell.connections += connections;
+        let TurnedAway { ballots, connections, .. } = *spell;
+        if is_overloaded && (!spell.overloaded || has_lasted) {
+            tracing::warn!(
+                ballots,
+                connections,
+                "overloaded: turning away ballots or connections; pages send again"
+            );
+        } else if is_first || has_lasted {
+            tracing::warn!(
+                connections,
+                "dropped connections unread, which may be members'; pages send again"
+            );
+        }
+        if is_overloaded {
+            spell.overloaded = true;
+            self.last_overloaded_ms = Some(now_ms);
+        }
+    }
+
+    fn begin_spell(&mut self, now_ms: u64) {
+        if self.spells.len() == MAX_SPELLS {
+            // Brief floods must not push a real overload out of the list.
+            let first_mild = self.spells.iter().position(|spell| !spell.overloaded);
+            self.spells.remove(first_mild.unwrap_or(0));
+        }
+        let (from_ms, until_ms) = (now_ms, now_ms);
+        self.spells.push_back(TurnedAway {
+            from_ms,
+            until_ms,
+            ballots: 0,
+            connections: 0,
+            overloaded: false,
+        });
     }
 }
 
 #[test]
 fn a_quiet_gap_ends_a_spell_and_only_the_latest_are_kept() {
     let spells = Spells::default();
-    spells.note(1_000, 1, 0);
-    spells.note(9_000, 2, 5);
-    let first = TurnedAway { from_ms: 1_000, until_ms: 9_000, ballots: 3, connections: 5 };
+    spells.note_ballots(1_000, 3);
+    spells.note_connections(9_000, 5, false);
+    let first = TurnedAway {
+        from_ms: 1_000,
+        until_ms: 9_000,
+        ballots: 3,
+        connections: 5,
+        overloaded: true,
+    };
     assert_eq!(spells.all(), [first]);
     for minute in 1..=100 {
-        spells.note(minute * 60_000, 1, 0);
+        spells.note_ballots(minute * 60_000, 1);
     }
-    assert_eq!((spells.all().len(), spells.last_ms()), (MAX_SPELLS, Some(6_000_000)));
+    assert_eq!((spells.all().len(), spells.last_overloaded_ms()), (MAX_SPELLS, Some(6_000_000)));
+}
+
+#[test]
+fn dropped_connections_are_cause_for_an_extension_only_if_the_port_was_busy_in_five_of_ten_seconds()
+{
+    let spells = Spells::default();
+    // A small flood all the time, and in each ten seconds a burst that takes four.
+    for now_ms in (0..60_000).step_by(100) {
+        spells.note_connections(now_ms, 1000, now_ms % 10_000 >= 6_000);
+    }
+    assert_eq!((spells.last_overloaded_ms(), spells.all()[0].overloaded), (None, false));
+    spells.note_connections(60_000, 1, true);
+    assert_eq!((spells.last_overloaded_ms(), spells.all()[0].overloaded), (Some(60_000), true));
 }

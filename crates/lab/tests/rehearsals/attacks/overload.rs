@@ -225,11 +225,16 @@ fn more_members_than_the_port_holds_are_turned_away_it_says_so_and_all_get_in_wh
         nodes.keep(Outcome::Receipt(receipt));
     }
 
-    assert!(nodes.log(0).contains("ballots are being turned away"));
+    assert!(nodes.log(0).contains("dropped connections unread, which may be members"));
     let manifest = nodes.path("manifest.json");
     fs::write(&manifest, nodes.stage.round.manifest().to_bytes()).unwrap();
     let said = parmix().args(["status", "--nodes", "--manifest"]).arg(manifest).output().unwrap();
-    assert!(String::from_utf8_lossy(&said.stdout).contains("TURNED BALLOTS AWAY"), "{said:?}");
+    // On a slow host the trouble lasts long enough to be an overload.
+    let said = String::from_utf8_lossy(&said.stdout);
+    assert!(
+        said.contains("dropped some connections until") || said.contains("OVERLOADED until"),
+        "{said}"
+    );
     nodes.finish(0);
 }
 
