@@ -171,13 +171,14 @@ def uplink(server):
 
 
 def downloads(server):
-    """Asks for blocks from 80 addresses, and reads none, until 25 s after the cutoff."""
+    """Asks for blocks from 1,000 addresses, and reads none, until 25 s after the cutoff."""
     wait_until(server.cutoff - 30)
     held, path = [], server.prefix + "/v1/blocks?from=1"
-    for source in OWN[:80]:
-        held.append(server.connect(source, window=8192))
+    for source in OWN:
+        with contextlib.suppress(OSError):
+            held.append(server.connect(source, window=8192))
     answers = collections.Counter()
-    for source in OWN[100:]:
+    for source in (f"127.202.1.{n}" for n in range(1, 255)):
         if time.time() > server.cutoff + 25:
             break
         # A small round's answers fit into the kernel's buffers, so it takes a few to fill them.
@@ -188,7 +189,7 @@ def downloads(server):
         if time.time() > server.cutoff:
             with contextlib.suppress(OSError), server.connect(source) as stream:
                 answers[ask(stream, "GET", path)[0]] += 1
-    return {"a_newcomer_got": answers}
+    return {"held": len(held), "a_newcomer_got": answers}
 
 
 def cold(server):

@@ -10,7 +10,6 @@ use crate::{
 };
 
 const KEY_LEN: usize = 32;
-const PIECE_BYTES: u64 = 1 << 18;
 
 /// The roll that a manifest names. As a file it is the 32-byte keys, concatenated. Clones share them.
 #[derive(Clone)]
@@ -62,14 +61,21 @@ impl Roll {
         self.key(IssuerId(0), MemberId(0)).is_ok()
     }
 
+    /// The length of each piece of the file but the last.
+    pub const PIECE_BYTES: u64 = 1 << 18;
+
+    /// One piece of the file, by its number from 0.
+    pub fn piece(&self, number: u64) -> Result<Vec<u8>, StoreError> {
+        let offset = number.saturating_mul(Self::PIECE_BYTES).min(self.len);
+        let mut piece = vec![0; Self::PIECE_BYTES.min(self.len - offset) as usize];
+        self.store.read(offset, &mut piece)?;
+        Ok(piece)
+    }
+
     /// The file's content, a piece at a time.
     pub fn pieces(&self) -> impl Iterator<Item = Result<Vec<u8>, StoreError>> + use<> {
         let roll = self.clone();
-        (0..self.len).step_by(PIECE_BYTES as usize).map(move |offset| {
-            let mut piece = vec![0; PIECE_BYTES.min(roll.len - offset) as usize];
-            roll.store.read(offset, &mut piece)?;
-            Ok(piece)
-        })
+        (0..self.len.div_ceil(Self::PIECE_BYTES)).map(move |number| roll.piece(number))
     }
 
     /// The file's whole content, in memory.

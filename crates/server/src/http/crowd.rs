@@ -120,7 +120,7 @@ pub(super) async fn share_uplink(request: Request, next: Next) -> Response {
         Body::from_stream(pieces.try_flatten().and_then(move |piece| {
             let Shares { uplink, any_is_open } = shares.clone();
             async move {
-                // A long download that stayed slow after the seal would keep its permit from the auditors.
+                // An auditor's download that began before the seal must not stay slow after it.
                 if any_is_open() {
                     uplink.pace.admit(LEAST_BYTES.max(piece.len() as u64), uplink.rate).await;
                 }
@@ -249,7 +249,9 @@ fn paced_download(body: Body, api: Arc<Api>) -> Body {
 
 #[cfg(test)]
 mod tests {
+    use axum::{Router, body::to_bytes, middleware::from_fn};
     use tokio::time::timeout;
+    use tower::ServiceExt;
 
     use super::*;
 
@@ -263,6 +265,21 @@ mod tests {
         assert!(visitors.admit(origin(0)));
         tokio::time::advance(Duration::from_millis(500)).await;
         assert_eq!(admitted(), 150);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_download_that_began_while_the_round_was_open_is_not_paced_after_the_seal() {
+        let began = Instant::now();
+        let uplink = Arc::new(Uplink::new(NonZeroU32::MIN));
+        let is_open = move || began.elapsed() < Duration::from_secs(10);
+        let mut request = Request::new(Body::empty());
+        request.extensions_mut().insert(Shares { uplink, any_is_open: Arc::new(is_open) });
+        // At 1 Mbit/s, the whole would take 80 s.
+        let router =
+            Router::new().fallback(async || vec![0_u8; 10_000_000]).layer(from_fn(share_uplink));
+        let body = router.oneshot(request).await.unwrap().into_body();
+        assert_eq!(to_bytes(body, usize::MAX).await.unwrap().len(), 10_000_000);
+        assert_eq!(began.elapsed().as_secs(), 10);
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,6 +14,8 @@ mod members;
 mod monitoring;
 mod openapi;
 mod pages;
+mod parts;
+mod range;
 mod record;
 mod results;
 mod site;
@@ -156,7 +158,7 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
         port: site.limits.clone(),
         changing: Quota::new(changes::MOST_AT_ONCE, changes::MOST_AN_ORIGIN),
-        record: record::Downloads::new(node.round()),
+        record: record::Downloads::new(node),
         crowd: crowd::Crowd::new(site.access.readers_mbit_s),
         overview: Kept::default(),
         archives: archive::Archives::new(),

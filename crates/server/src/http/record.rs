@@ -1,7 +1,15 @@
 //! The public record, piece by piece.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    fs, io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
 
+use async_stream::try_stream;
 use axum::{
     Extension, Json,
     body::Body,
@@ -10,38 +18,35 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
 use parmix_api::{Mirror, Records};
 use parmix_core::{
     disk::{Disk, Note},
     peers::may_fetch_for_public,
 };
 use parmix_crypto::Digest;
-use parmix_protocol::{
-    Held, Roll, Round, Task, chain::Extent, manifest::Manifest, result::RoundResult,
-};
+use parmix_protocol::{Held, Roll, Task, manifest::Manifest, result::RoundResult};
 use serde::Deserialize;
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::timeout};
 
 use super::{
     Api, BUSY, Origin, Permit, Quota, Shared, Unavailable,
     cached::{File, Lifetime, Reader, Version},
-    crowd::Pace,
     openapi::{Binary, JSON},
+    parts::{Part, Parts},
+    range::Wanted,
 };
-use crate::{Node, node::Published, transfer::file_response};
+use crate::{Node, node::Published};
 
-const MOST_AT_ONCE: usize = 64;
-const MOST_AN_ORIGIN: usize = 16;
+const MAX_PER_ADDRESS: usize = 16;
 const PAGE_BYTES: usize = 4 << 20;
 const PAGE_BLOCKS: usize = 1024;
-/// Old blocks and the roll are read at this many bytes a second at most, which takes a quarter of a core.
-const PAGES_RATE: u64 = 64_000_000;
-/// Reading a block costs as much as this many bytes of a large one.
-const LEAST_BLOCK_BYTES: usize = 4096;
-const RECENT_BLOCKS: u64 = 16;
-/// An answer of this size is gone as soon as it is written, and so needs no permit.
-const SMALL_BYTES: usize = 64 << 10;
+/// Small enough that a chunk of a blob holds up a thin link for only a moment.
+const CHUNK_BYTES: u64 = 64 << 10;
+/// A blob's hash is checked before it is sent, unless that was done this recently and the file has not changed.
+/// Otherwise each request of a flood would cost a reading of a whole blob.
+const CHECK_LASTS: Duration = Duration::from_secs(60);
 const BINARY: [(header::HeaderName, &str); 1] =
     [(header::CONTENT_TYPE, "application/octet-stream")];
 const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
@@ -60,21 +65,48 @@ pub(super) const NOT_HERE: Unavailable =
 /// What auditors' requests share.
 pub(super) struct Downloads {
     manifest: File,
-    /// Parts of the record that are being sent.
+    /// Only each address has a bound. With one for all together, a few addresses that ask and never read could keep
+    /// every auditor out. The readers' table bounds the connections, and evicts the one that has stood still longest.
     quota: Quota<Origin>,
-    /// The same for addresses that the operator has listed, which no flood can then keep from auditing.
-    listed: Quota<Origin>,
-    pages: Pace,
+    parts: Arc<Parts>,
+    /// For each blob that has been asked for. The lock lets one request at a time check or fetch it.
+    checks: Mutex<HashMap<Digest, Arc<tokio::sync::Mutex<Option<Check>>>>>,
 }
 
+/// When a blob's file was found sound, and when it had then been changed last.
+#[derive(Clone, Copy)]
+struct Check(Instant, SystemTime);
+
 impl Downloads {
-    pub(super) fn new(round: &Round) -> Self {
+    pub(super) fn new(node: &Arc<Node>) -> Self {
         Self {
-            manifest: File::new("application/json", Lifetime::Settled, round.manifest().to_bytes()),
-            quota: Quota::new(MOST_AT_ONCE, MOST_AN_ORIGIN),
-            listed: Quota::new(MOST_AT_ONCE, MOST_AN_ORIGIN),
-            pages: Pace::new(),
+            manifest: File::new(
+                "application/json",
+                Lifetime::Settled,
+                node.round().manifest().to_bytes(),
+            ),
+            quota: Quota::new(usize::MAX, MAX_PER_ADDRESS),
+            parts: Arc::new(Parts::new(node.clone())),
+            checks: Mutex::default(),
         }
+    }
+
+    /// Opens a sound copy of a blob. A check or a fetch that has begun outlives the request.
+    async fn open(&self, node: &Arc<Node>, held: Held) -> io::Result<fs::File> {
+        let lock = self.checks.lock().entry(held.blob.digest).or_default().clone();
+        let (mut last, node) = (lock.lock_owned().await, node.clone());
+        let opening = async move {
+            let path = node.files.path(held.blob.digest);
+            let modified = async || tokio::fs::metadata(&path).await?.modified();
+            let recent =
+                last.filter(|check| check.0.elapsed() < CHECK_LASTS && node.files.holds(held.blob));
+            if recent.is_none() || recent.map(|check| check.1) != modified().await.ok() {
+                obtain(&node, &held).await?;
+                *last = Some(Check(Instant::now(), modified().await?));
+            }
+            Ok(tokio::fs::File::open(&path).await?.into_std().await)
+        };
+        tokio::spawn(opening).await?
     }
 }
 
@@ -82,9 +114,16 @@ impl Api {
     /// The permit to be sent a part of the record.
     fn download(&self, origin: Origin) -> Result<Permit<Origin>, Unavailable> {
         self.port.visitors.note_auditor(origin);
-        let quota = if origin.is_listed() { &self.record.listed } else { &self.record.quota };
-        quota.take(origin).ok_or(BUSY)
+        self.record.quota.take(origin).ok_or(BUSY)
     }
+}
+
+/// A body that holds `permit` until its last byte is sent.
+fn holding(
+    permit: Permit<Origin>,
+    content: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+) -> Body {
+    Body::from_stream(content.inspect(move |_| _ = &permit))
 }
 
 /// `manifest.json`, byte for byte. Check it against the round's id.
@@ -95,7 +134,7 @@ pub(super) async fn manifest(State(api): Shared, reader: Reader) -> Response {
     api.record.manifest.send(&reader)
 }
 
-/// `roll.bin`.
+/// `roll.bin`, or the bytes of it that a `Range` names.
 #[utoipa::path(get, path = "/v1/roll", tag = "record",
     responses((status = OK, content_type = "application/octet-stream", body = Binary), Unavailable),
 )]
@@ -103,21 +142,24 @@ pub(super) async fn roll(
     State(api): Shared,
     Extension(origin): Extension<Origin>,
     reader: Reader,
+    wanted: Wanted,
 ) -> Result<Response, Unavailable> {
     let version = Version(api.node.round().manifest().roll, Lifetime::Settled);
     if let Some(unchanged) = version.unchanged(&reader) {
         return Ok(unchanged);
     }
     let permit = api.download(origin)?;
-    let len = [(header::CONTENT_LENGTH, Roll::file_len(api.node.round()))];
-    let content = roll_content(&api.node).and_then(move |piece| {
-        let (api, _held_to_the_end) = (api.clone(), &permit);
-        async move {
-            api.record.pages.admit(piece.len() as u64, PAGES_RATE).await;
-            Ok(piece)
-        }
-    });
-    Ok(version.label((BINARY, len, Body::from_stream(content))))
+    let content = |range: Range<u64>| {
+        let numbers = range.start / Roll::PIECE_BYTES..range.end.div_ceil(Roll::PIECE_BYTES);
+        let spans = numbers.map(move |number| {
+            let within = |at: u64| {
+                at.saturating_sub(number * Roll::PIECE_BYTES).min(Roll::PIECE_BYTES) as usize
+            };
+            (Part::Roll(number), within(range.start)..within(range.end))
+        });
+        holding(permit, api.record.parts.clone().send(Vec::new(), spans, origin))
+    };
+    Ok(version.label(wanted.answer(Roll::file_len(api.node.round()), content)))
 }
 
 /// The roll, read and checked a piece at a time.
@@ -133,12 +175,8 @@ pub(super) fn roll_content(node: &Node) -> impl Stream<Item = io::Result<Bytes>>
 #[utoipa::path(get, path = "/v1/result", tag = "result",
     responses((status = OK, body = RoundResult), Unavailable),
 )]
-pub(super) async fn result(
-    State(api): Shared,
-    Extension(origin): Extension<Origin>,
-    reader: Reader,
-) -> Result<Response, Unavailable> {
-    send_result(&api, api.node.results.published.get(), origin, &reader)
+pub(super) async fn result(State(api): Shared, reader: Reader) -> Result<Response, Unavailable> {
+    send_result(&api, api.node.results.published.get(), &reader)
 }
 
 /// The `result.json` of the answers alone, which comes before the comments are mixed. With comments
@@ -146,19 +184,14 @@ pub(super) async fn result(
 #[utoipa::path(get, path = "/v1/answers", tag = "result",
     responses((status = OK, body = RoundResult), Unavailable),
 )]
-pub(super) async fn answers(
-    State(api): Shared,
-    Extension(origin): Extension<Origin>,
-    reader: Reader,
-) -> Result<Response, Unavailable> {
+pub(super) async fn answers(State(api): Shared, reader: Reader) -> Result<Response, Unavailable> {
     let first = api.node.results.answers.get().or(api.node.results.published.get());
-    send_result(&api, first, origin, &reader)
+    send_result(&api, first, &reader)
 }
 
 fn send_result(
     api: &Api,
     result: Option<&Published>,
-    origin: Origin,
     reader: &Reader,
 ) -> Result<Response, Unavailable> {
     let Published { json, digest, .. } = match unrefuted(&api.node, result) {
@@ -169,13 +202,8 @@ fn send_result(
     if let Some(unchanged) = version.unchanged(reader) {
         return Ok(unchanged);
     }
-    // Rankings can run to many megabytes.
-    let body = if json.len() > SMALL_BYTES {
-        Bytes::from_owner(Sending(json.clone(), api.download(origin)?))
-    } else {
-        json.clone()
-    };
-    Ok(version.label((JSON, body)))
+    // All who are sent it share these bytes, so it needs no permit.
+    Ok(version.label((JSON, json.clone())))
 }
 
 /// The result, unless this node has verified the record and found it wrong, which takes more than T
@@ -220,27 +248,26 @@ pub(super) async fn blocks(
     }
     let snapshot = node.ledger.snapshot();
     let last = snapshot.progress.end_height().unwrap_or(snapshot.height);
-    let extent = if page.short { node.round().answers_extent() } else { Extent::Whole };
-    let (mut blocks, mut len) = (Vec::new(), 0);
-    for height in (page.from.max(1)..=last).take(PAGE_BLOCKS) {
-        let (block, finality) = node.board.finalized(height).await.ok_or(BUSY)?;
-        // An auditor who keeps up with the board must not wait behind those who read its past.
-        if height + RECENT_BLOCKS <= last {
-            let cost = block.encoded_len().max(LEAST_BLOCK_BYTES);
-            api.record.pages.admit(cost as u64, PAGES_RATE).await;
-        }
-        let block = block.shortened(extent);
-        len += block.encoded_len();
-        blocks.push((block, finality));
+    let (parts, first) = (api.record.parts.clone(), page.from.max(1));
+    let block = move |height| Part::Block { height, is_short: page.short };
+    let (mut lens, mut len) = (Vec::new(), 0);
+    for height in (first..=last).take(PAGE_BLOCKS) {
+        let block_len = parts.len(block(height), origin).await.map_err(|_| BUSY)?;
+        lens.push(block_len);
+        len += block_len;
         if len >= PAGE_BYTES {
             break;
         }
     }
     // A page that is not full will grow, and an auditor is waiting for that.
-    let is_full = len >= PAGE_BYTES || blocks.len() == PAGE_BLOCKS;
+    let is_full = len >= PAGE_BYTES || lens.len() == PAGE_BLOCKS;
     let lifetime = if is_full { Lifetime::Settled.header() } else { NO_STORE };
-    let bytes = borsh::to_vec(&blocks).map_err(|_| BUSY)?;
-    Ok((lifetime, Bytes::from_owner(Sending(bytes.into(), permit))).into_response())
+    // A list begins with the number of its items.
+    let head = (lens.len() as u32).to_le_bytes().to_vec();
+    let len = [(header::CONTENT_LENGTH, head.len() + len)];
+    let spans =
+        lens.into_iter().zip(first..=last).map(move |(len, height)| (block(height), 0..len));
+    Ok((BINARY, lifetime, len, holding(permit, parts.send(head, spans, origin))).into_response())
 }
 
 /// The answer to a HEAD request, where only making the body would give its length.
@@ -267,7 +294,8 @@ pub(super) async fn fork(State(api): Shared) -> Result<Bytes, StatusCode> {
     api.node.files.note(Note::Fork).ok_or(StatusCode::NOT_FOUND)
 }
 
-/// A blob of the record, from the moment that its offer is accepted. Any cache may keep it for ever.
+/// A blob of the record, from the moment that its offer is accepted, or the bytes of it that a `Range` names. Any
+/// cache may keep it for ever.
 #[utoipa::path(get, path = "/v1/blobs/{digest}", tag = "record",
     params(("digest" = String, Path, description = "Its hash, in hexadecimal.")),
     responses(
@@ -281,8 +309,9 @@ pub(super) async fn blob(
     Extension(origin): Extension<Origin>,
     method: Method,
     Path(digest): Path<Digest>,
+    wanted: Wanted,
 ) -> Result<Response, Unavailable> {
-    let (node, permit) = (api.ready()?.clone(), api.download(origin)?);
+    let (node, permit) = (api.ready()?, api.download(origin)?);
     let progress = node.ledger.snapshot().progress;
     // An earlier record is still served, but nobody is asked for its blobs: one of them is lost.
     let replaced = progress.replaced_blobs().into_iter().filter(|held| node.files.holds(held.blob));
@@ -298,31 +327,40 @@ pub(super) async fn blob(
     if !node.files.holds(held.blob) && !may_fetch_for_public(&progress, held.task) {
         return Err(MIXING);
     }
-    let (files, task) = (node.files.clone(), held.task);
-    let obtaining = tokio::spawn(async move { obtain(&node, &held).await.map(|()| permit) });
-    let Ok(Ok(Ok(permit))) = tokio::time::timeout(FETCH_WAIT, obtaining).await else {
+    let Ok(Ok(file)) = timeout(FETCH_WAIT, api.record.open(node, held.clone())).await else {
         return Err(NOT_HERE);
     };
-    let response = file_response(files, digest, permit).await.ok_or(NOT_HERE)?;
-    Ok(Version(digest, Lifetime::ForEver).label(response.map(|body| paced(body, api, task))))
+    let content = |range| holding(permit, blob_content(api.clone(), held.task, file, range));
+    Ok(Version(digest, Lifetime::ForEver).label(wanted.answer(held.blob.len, content)))
 }
 
-/// Holds each chunk of a blob back until the link can spare it.
-fn paced(body: Body, api: Arc<Api>, task: Task) -> Body {
-    Body::from_stream(body.into_data_stream().and_then(move |chunk| {
-        api.note_download();
-        let (node, bytes) = (api.node.clone(), chunk.len() as u64);
-        let may_send = move || {
-            let progress = node.ledger.snapshot().progress;
-            node.peers.with(|peers, now_ms| peers.may_send_public(&progress, task, bytes, now_ms))
-        };
-        async move {
-            while !may_send() {
+/// Reads each chunk of a blob once the reader has made room for it, and the link can spare it.
+fn blob_content(
+    api: Arc<Api>,
+    task: Task,
+    file: fs::File,
+    range: Range<u64>,
+) -> impl Stream<Item = io::Result<Bytes>> {
+    let file = Arc::new(file);
+    try_stream! {
+        for offset in range.clone().step_by(CHUNK_BYTES as usize) {
+            let (file, len) = (file.clone(), CHUNK_BYTES.min(range.end - offset));
+            api.note_download();
+            while !may_send(&api.node, task, len) {
                 tokio::time::sleep(PACING_TICK).await;
             }
-            Ok(chunk)
+            let read = move || {
+                let mut chunk = vec![0; len as usize];
+                file.read_exact_at(&mut chunk, offset).map(|()| Bytes::from(chunk))
+            };
+            yield spawn_blocking(read).await??;
         }
-    }))
+    }
+}
+
+fn may_send(node: &Node, task: Task, bytes: u64) -> bool {
+    let progress = node.ledger.snapshot().progress;
+    node.peers.with(|peers, now_ms| peers.may_send_public(&progress, task, bytes, now_ms))
 }
 
 /// Makes sure that this node has a sound copy of a blob.
@@ -330,17 +368,4 @@ pub(super) async fn obtain(node: &Node, held: &Held) -> io::Result<()> {
     let (files, digest) = (node.files.clone(), held.blob.digest);
     tokio::task::spawn_blocking(move || files.scrub(digest)).await?;
     node.fetch(held).await
-}
-
-/// A response body that holds its permit until the last byte is sent, which bounds the memory that slow readers
-/// take.
-pub(super) struct Sending(
-    pub Bytes,
-    #[expect(dead_code, reason = "it is only held")] pub Permit<Origin>,
-);
-
-impl AsRef<[u8]> for Sending {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
 }

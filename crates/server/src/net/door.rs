@@ -374,39 +374,62 @@ async fn wait_until_it_speaks(
 }
 
 #[cfg(test)]
-#[tokio::test]
-async fn a_backlog_that_never_empties_is_reported_as_turning_members_away() {
+mod tests {
     use axum::Router;
     use tokio::runtime::Handle;
 
-    use super::{Access, Accounts, Lane, RequestBody, Route};
+    use super::{
+        super::{Access, Accounts, Lane, RequestBody, Route, Spare},
+        *,
+    };
 
-    let route = |_: &mut _, _| Route {
-        router: Router::new(),
-        lane: Lane::Peer,
-        body: RequestBody::Whole(0),
-    };
-    let service = Service {
-        routes: Arc::new(route),
-        tls: None,
-        access: Access::default(),
-        accounts: Arc::new(Accounts::new(std::num::NonZeroU32::MIN)),
-        intake: Handle::current(),
-        reading: Handle::current(),
-        spare: None,
-        busy: Router::new(),
-        has_room_for: Box::new(|_| true),
-        on_shed: Box::new(drop),
-    };
-    let (mut door, start) =
-        (Door::open(([127, 0, 0, 1], 0).into(), 8, service).unwrap(), Instant::now());
-    let mut shed_after = |seconds, has_callers| {
-        door.watch_backlog(has_callers, start + Duration::from_secs(seconds));
-        door.members_shed.connections
-    };
-    let seen = [(0, true), (1, false), (9, true), (10, true), (11, true)];
-    assert_eq!(
-        seen.map(|(seconds, has_callers)| shed_after(seconds, has_callers)),
-        [0, 0, 0, 0, 1]
-    );
+    fn door(spare: Option<Spare>) -> Door {
+        let route = |_: &mut _, _| Route {
+            router: Router::new(),
+            lane: Lane::Peer,
+            body: RequestBody::Whole(0),
+        };
+        let service = Service {
+            routes: Arc::new(route),
+            tls: None,
+            access: Access::default(),
+            accounts: Arc::new(Accounts::new(std::num::NonZeroU32::MIN)),
+            intake: Handle::current(),
+            reading: Handle::current(),
+            spare,
+            busy: Router::new(),
+            has_room_for: Box::new(|_| true),
+            on_shed: Box::new(drop),
+        };
+        Door::open(([127, 0, 0, 1], 0).into(), 8, service).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_backlog_that_never_empties_is_reported_as_turning_members_away() {
+        let (mut door, start) = (door(None), Instant::now());
+        let mut shed_after = |seconds, has_callers| {
+            door.watch_backlog(has_callers, start + Duration::from_secs(seconds));
+            door.members_shed.connections
+        };
+        let seen = [(0, true), (1, false), (9, true), (10, true), (11, true)];
+        assert_eq!(
+            seen.map(|(seconds, has_callers)| shed_after(seconds, has_callers)),
+            [0, 0, 0, 0, 1]
+        );
+    }
+
+    #[tokio::test]
+    async fn a_debtor_beyond_the_budget_gets_the_spare_threads_while_they_are_wanted() {
+        for is_wanted in [true, false] {
+            let mut door = door(Some(Spare::new(Handle::current(), 1_000_000, move || is_wanted)));
+            let (peer, now) = (IpAddr::from([10, 0, 0, 1]), Instant::now());
+            let origin = Origin::of(peer);
+            (0..1000).for_each(|_| door.service.accounts.charge(origin, Cost::Connection, now));
+            let socket = net::TcpStream::connect(door.address().unwrap()).unwrap();
+            door.enqueue(Caller { socket, peer, origin, is_back: false }, now);
+            let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+            let threads = door.next(permit, now).map(|(_, _, turn)| turn.threads);
+            assert!(threads == is_wanted.then_some(Threads::Spare));
+        }
+    }
 }

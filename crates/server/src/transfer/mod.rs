@@ -18,7 +18,7 @@ pub(crate) use arriving::Arriving;
 pub(crate) use fetch::{Fetcher, client};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::chain::NodeId;
-pub(crate) use serve::{file_response, router};
+pub(crate) use serve::router;
 
 use crate::net::connection_limit;
 

@@ -18,13 +18,10 @@ use parmix_crypto::{Digest, sign::Signature};
 use parmix_protocol::{Blob, Round, chain::NodeId};
 use serde::Deserialize;
 use tokio::task::spawn_blocking;
-use tokio_util::io::ReaderStream;
 
 use super::{PASS_HEADER, arriving::Arriving, pass_digest, stored::Stored, tree};
 use crate::{disk::Files, net::Quota};
 
-/// Small enough that a chunk for an auditor holds up a thin link for only a moment.
-const PUBLIC_CHUNK_BYTES: usize = 1 << 16;
 const READ_BYTES: usize = 1 << 18;
 
 struct Service {
@@ -94,17 +91,6 @@ impl Service {
         let signed = pass_digest(self.round.id(), from, self.me);
         self.round.node(from)?.key.verify(&signed.0, &Signature(signature)).ok().map(|()| from)
     }
-}
-
-/// Streams a whole blob, and holds `permit` until it is sent.
-pub(crate) async fn file_response(
-    files: Arc<Files>,
-    digest: Digest,
-    permit: impl Send + 'static,
-) -> Option<Response> {
-    let file = tokio::fs::File::open(files.path(digest)).await.ok()?;
-    let len = file.metadata().await.ok()?.len();
-    Some(response(len, ReaderStream::with_capacity(file, PUBLIC_CHUNK_BYTES), permit))
 }
 
 fn response(

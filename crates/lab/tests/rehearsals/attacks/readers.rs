@@ -14,7 +14,12 @@ use parmix_api::Mirror;
 use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::ballot::Ballot;
 use parmix_server::folder::{Moderation, Settings};
-use reqwest::{Client, StatusCode, header::HeaderMap};
+use reqwest::{Client, Method, StatusCode, header::HeaderMap};
+use serde_json::json;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpSocket,
+};
 
 use super::nodes::{Nodes, eventually};
 
@@ -134,6 +139,75 @@ fn a_crowd_gets_cacheable_files_at_a_bounded_rate_and_takes_nothing_from_auditor
     assert!(bytes > 0 && (bytes as f64) < most, "{bytes} bytes in {:?}", began.elapsed());
     assert!(statuses.iter().all(|status| *status == Some(StatusCode::OK)), "{statuses:?}");
     nodes.finish(0);
+}
+
+#[test]
+fn addresses_that_ask_and_never_read_keep_nobody_from_the_record() {
+    parmix_server::make_room_for_files();
+    // The roll must not fit into a socket's buffers.
+    let mut nodes = Nodes::with(json!({"members": 140_000}));
+    nodes.configure(0, &as_deployed(&nodes, 0));
+    nodes.open();
+    nodes.vote(32);
+    nodes.close();
+    nodes.until_status(0, |status| status.mirror == Mirror::Verified);
+    let (port, url) = (nodes.settings(0).listen.http, nodes.url(0));
+    let request = format!("GET {}/v1/roll HTTP/1.1\r\nhost: x\r\n\r\n", nodes.prefix());
+    let stall = async |number: u8| {
+        let socket = TcpSocket::new_v4().ok()?;
+        socket.set_recv_buffer_size(4096).ok()?;
+        socket.bind(([127, 200, 0, number], 0).into()).ok()?;
+        let (mut stream, mut status) = (socket.connect(port).await.ok()?, [0; 12]);
+        stream.write_all(request.as_bytes()).await.ok()?;
+        stream.read_exact(&mut status).await.ok()?;
+        assert!(status.ends_with(b"200"), "reader {number} was kept out by those before it");
+        Some(stream)
+    };
+    let stalled =
+        Vec::from_iter((1..=200).map(|number| {
+            eventually("a download began", || nodes.runtime.block_on(stall(number)))
+        }));
+
+    // An auditor's browser, on a page of another origin.
+    let page = [("origin", "https://audit.example.org")];
+    let mut blobs = fs::read_dir(nodes.in_round(0, "data/blobs"))
+        .unwrap()
+        .flatten()
+        .map(|file| format!("/v1/blobs/{}", file.file_name().display()));
+    let auditor = reader(1);
+    let fetch = |path: &str, headers: &[_]| {
+        eventually("an answer came", || {
+            nodes.runtime.block_on(get(&auditor, url.clone() + path, headers))
+        })
+    };
+    let blob = blobs.find(|path| fetch(path, &page).status == StatusCode::OK).unwrap();
+    assert_eq!(fetch("/v1/blocks?from=1", &page).headers["access-control-allow-origin"], "*");
+    for (path, first) in [("/v1/roll", 300_000), (&blob, 7)] {
+        let (whole, range) = (fetch(path, &page).body, format!("bytes={first}-"));
+        let rest = eventually("an answer came", || {
+            nodes.runtime.block_on(get(&auditor, url.clone() + path, &[page[0], ("range", &range)]))
+        });
+        assert_eq!((rest.status, rest.body), (StatusCode::PARTIAL_CONTENT, whole.slice(first..)));
+        assert_eq!(
+            rest.headers["content-range"],
+            format!("bytes {first}-{}/{}", whole.len() - 1, whole.len())
+        );
+        assert_eq!(rest.headers["access-control-expose-headers"], "*");
+        assert_eq!(fetch(path, &[("range", "bytes=1-2")]).body, whole.slice(1..3));
+        assert_eq!(
+            fetch(path, &[("range", "bytes=999999999-")]).status,
+            StatusCode::RANGE_NOT_SATISFIABLE
+        );
+    }
+    let preflight =
+        auditor.request(Method::OPTIONS, url.clone() + &blob).header(page[0].0, page[0].1);
+    let preflight = preflight
+        .header("access-control-request-method", "GET")
+        .header("access-control-request-headers", "range");
+    let allowed = nodes.runtime.block_on(async { preflight.send().await }).unwrap();
+    assert_eq!(allowed.headers()["access-control-allow-headers"], "*");
+    nodes.finish(0);
+    drop(stalled);
 }
 
 /// The real nginx, with the shipped file and only its addresses and paths changed.
