@@ -18,7 +18,7 @@ export const TIMING = {
 
   /** The bounds on the pause before each further request, apart from its random factor. */
   shortestPauseMs: 1_000,
-  longestPauseMs: 8_000,
+  longestPauseMs: 4_000,
   /** The pause instead, while T+1 requests are open. */
   waitingPauseMs: 16_000,
   /** For this long before the cutoff, pauses are divided by `lastCallDivisor`. */

@@ -29,7 +29,7 @@ const PROMPT_MS = 350;
 const cluster = new Cluster();
 
 before(() => {
-  const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: 8 * MODULUS };
+  const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: 10 * MODULUS };
   return cluster.start({ ...round, comments: "together", tls: true });
 });
 after(() => cluster.stop());

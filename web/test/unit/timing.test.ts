@@ -190,10 +190,10 @@ test("a device whose clock is slow learns from T+1 servers that the cutoff is ne
   }
 });
 
-test("a reset counts as busy, and after T+1 the pauses double up to 8 s", async (t) => {
+test("a reset counts as busy, and after T+1 the pauses double up to 4 s", async (t) => {
   for (const fault of [down, busy]) {
-    const seconds = (await new Visit(t).cast(fault, 64_000)).times.map((ms) => ms / 1_000);
-    assert.deepEqual(seconds, [0, 0, 0, 0, 1, 2, 4, 8, 16, 24, 32, 40, 48, 56, 64]);
+    const seconds = (await new Visit(t).cast(fault, 20_000)).times.map((ms) => ms / 1_000);
+    assert.deepEqual(seconds, [0, 0, 0, 0, 1, 2, 4, 8, 12, 16, 20]);
   }
 });
 
@@ -202,8 +202,8 @@ test("a member who is crowded out from the start sends one request at a time", a
   visit.reply = down;
   const [opening, review] = [await visit.lookUp(), await visit.lookUp()];
   assert.deepEqual([opening.found, opening.asked, review.asked], ["unknown", [0, 1], [2, 3]]);
-  const { times } = await visit.cast(down, 40_000);
-  assert.deepEqual(times, [0, 1_000, 2_000, 4_000, 8_000, 16_000, 24_000, 32_000, 40_000]);
+  const { times } = await visit.cast(down, 16_000);
+  assert.deepEqual(times, [0, 1_000, 2_000, 4_000, 8_000, 12_000, 16_000]);
 });
 
 test("a ballot goes to the servers that the look-ups were still calling, and for long to no other", async (t) => {
@@ -249,13 +249,13 @@ test("a server that refuses again and again does not hurry a page that the other
   assert.ok(asked.length <= (await new Visit(t).cast(down, 200_000)).asked.length + 1);
 });
 
-test("a ballot begun 5 s before the cutoff has twenty tries, and one that is old has few", async (t) => {
+test("a ballot begun 5 s before the cutoff has twenty tries, and one that is old has ten", async (t) => {
   const triesInLastCall = async (leftMs: number) => {
     const { times } = await new Visit(t, leftMs).cast(down, leftMs);
     return times.filter((ms) => ms >= leftMs - 5_000).length;
   };
   assert.ok((await triesInLastCall(5_000)) >= 20);
-  assert.equal(await triesInLastCall(60_000), 5);
+  assert.equal(await triesInLastCall(60_000), 10);
 });
 
 test("a ballot is tried past the cutoff, and gets in during an extension that it never heard of", async (t) => {
@@ -283,7 +283,7 @@ test("with no answer there is no outcome, and silence brings in every server in 
   const { outcome, times, asked } = await visit.cast(silent, 120_000);
   assert.equal(outcome, undefined);
   assert.deepEqual(asked.slice(0, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
-  assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 16_500, 30_500, 38_500, 46_500, 54_500]);
+  assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 16_500, 30_500, 34_500, 38_500, 54_500]);
   assert.ok(times.at(-1)! >= 120_000 - 16_000, "the page gave up");
 });
 

@@ -26,7 +26,7 @@ const CLOSING: Duration = Duration::from_millis(1500);
 const HURRY: Duration = Duration::from_secs(5);
 const HURRY_DIVISOR: u32 = 8;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// The pause while T+1 requests are open.
 const WAITING_PAUSE: Duration = Duration::from_secs(16);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
