@@ -283,7 +283,7 @@ test("with no answer there is no outcome, and silence brings in every server in 
   const { outcome, times, asked } = await visit.cast(silent, 120_000);
   assert.equal(outcome, undefined);
   assert.deepEqual(asked.slice(0, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
-  assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 16_500, 30_500, 34_500, 38_500, 54_500]);
+  assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 16_500, 30_500, 34_500, 38_500, 46_500]);
   assert.ok(times.at(-1)! >= 120_000 - 16_000, "the page gave up");
 });
 
