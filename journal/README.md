@@ -51,6 +51,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-scheduler](one-scheduler.md): the simulator drives the node's own downloads; what that found, and liars who are just in time
 - [bundles](bundles.md): many submissions in one request, so that one client can keep promise 7 at 10,000 a second; and hedges that fed each other
 - [the-door](the-door.md): accounts for addresses, shedding before the handshake, and why a reset is not cheap
+- [the-end-of-a-backlog](the-end-of-a-backlog.md): why nine handshakes in ten carried nothing after an overload
 - [overload](overload.md): why intake collapsed past its capacity, which was not the board
 - [inputs-on-disk](inputs-on-disk.md): plain files with checksums in memory against redb, a replay in place of a checkpoint, and what 100 million ballots need
 - [one-memory-budget](one-memory-budget.md): a node in 1 GiB: shares for its caches, downloads that spill, and more batches for large rolls
@@ -115,7 +116,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [review-of-intake-and-keys](review-of-intake-and-keys.md): the drain, key generation and the follower as an attacker sees them, and the fault tests that changed
 - [review-of-the-remix](review-of-the-remix.md): the remix as an attacker reads it: followers that never ended, and a pause that did
 - [review-of-transfers-and-tests](review-of-transfers-and-tests.md): false reports of starving, the cheaper arithmetic, and which changed tests had become looser
-- [attack-on-the-port](attack-on-the-port.md): floods that are not the lab's; shared addresses and auditors' downloads are still open to them
+- [attack-on-the-port](attack-on-the-port.md): floods that are not the lab's
+- [floods-among-members](floods-among-members.md): spare handshakes for flooded addresses, downloads that hold nothing, and what is cause for an extension
 - [review-of-changed-tests](review-of-changed-tests.md): every test that changed for version 3: one that had been made to pass, and those that a quiet board had emptied
 - [checking-the-promises](checking-the-promises.md): a checker written from the promises alone
 - [checking-version-3](checking-version-3.md): browsers, floods, the quiet board, extensions and a real remix, under faults and with new seeds

@@ -45,6 +45,9 @@ it is 730 to 830 ms.
 **We had guessed that blocks were nearly all of the cost.** Once they were rare, nearly half of the CPU was in the kernel, much of it waking threads. So a certificate is now relayed to four peers and not ten, relayed ballots
 are checked every 50 ms while they can wait, and no heartbeat is sent while votes flow. Those were measured only together, on a changing host.
 
+A later profile at 111 a second, of three servers in a development build, found 36% of the CPU on the board's two threads, 29% on the port's, and most of the rest in passing ballots on. A quarter of all was in
+putting threads to sleep and waking them, and no function of ours had more than 2%. So 8 ms would take fewer hand-overs between tasks, and no one fix.
+
 **Left.** An idle node's files do not grow by a byte, but it still takes 2% of a core, in timers and in the servers' four heartbeats a second. Slower heartbeats far from the cutoff would be the next step; the detectors of
 absence and of outages both count on their present rate.
 

@@ -1,6 +1,6 @@
 # An attack on the public port, with floods that are not the lab's
 
-2027-01-05. In force. It checks [the door](the-door.md) and promise 9, and was done independently of the port's code.
+2027-01-05. In force. It checks [the door](the-door.md) and promise 9, and was done independently of the port's code. [floods-among-members](floods-among-members.md) answers what it left open.
 
 `bench/attacks.py ATTACK` plays three servers and two witnesses, with 40 browsers a second for 30 s, and attacks every server. Nodes, browsers and
 attackers shared three cores of a very crowded host, in an optimised development build. So trust the counts, and not the times. A ballot is *lost* if it was cast
@@ -8,7 +8,7 @@ attackers shared three cores of a very crowded host, in an optimised development
 [All runs](../bench/results/attacks.jsonl) are kept, also those of attacks that were still too weak. "Before" is 05d6ccb, and the fixes are cc0de50 and 069198d.
 The builds with fixes also have the quiet board, which adds about 130 ms to a receipt.
 
-## Still open
+## Left open
 
 **A flood from the addresses that members share loses ballots.** One device on each of 20 mobile networks is enough, and it needs no credential.
 It spends a ballot's credit at once, and the address's members then draw lots with it for the debtors' 400 handshakes a second.

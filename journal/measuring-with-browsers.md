@@ -46,7 +46,7 @@ A run in which the generator was late is void, though lateness only lengthens th
 The first figures were single runs of several commits, some on few cores. We repeated seven rows on an idle 32-core host, the peak three times, and no run was void.
 
 - **The slow drain is real.** The first run at three times capacity was void, so its 419 a second showed nothing. The valid one counted 1,508 a second in the burst and 448 after it, against 560.
-  We blame the pages' pauses and the kernels' repeats, since the ports' core was not full, but have not tested that by changing either.
+  We blame the pages' pauses and the kernels' repeats, since the ports' core was not full, but have not tested that by changing either. [The cause was another.](the-end-of-a-backlog.md)
 - **The tenfold burst** counted more while it lasted than at `3f2650a`, 1,891 a second against 1,440, and less afterwards, 570 against 594. We did not measure the capacity again, and the 560 rests on it.
 - **CPU at 111 a second** did not fall: 10.0 ms against 9.6. To save time it ran on four cores beside the tenfold burst, so the difference means little.
 - The host's virtual cores waited for real ones during the two floods, the pause and the threefold burst, by up to 8% of their time. The browsers' lag stayed at 4 ms or less (p99).
