@@ -5,7 +5,7 @@
 // waits for a pause that grows with the ballot's age.
 //
 // A browser goes on making a connection after its request is cancelled, and a page cannot stop that. Each
-// such connection costs an overloaded server a handshake, so the page starts few, and uses those it has.
+// such connection costs an overloaded server a handshake, so the page starts few, and waits for those.
 
 import { attempt } from "../crypto/bytes.ts";
 import type { Answer } from "./request.ts";
@@ -16,8 +16,6 @@ export interface Errand<T> {
   /** T+1. */
   threshold: number;
   hedgeMs: number;
-  /** How many servers to ask at the start. */
-  atOnce: number;
   /** Whether the servers have been turning this page away already. */
   isCrowdedOut: boolean;
   /** How far off each cutoff is that may be the real one. It is negative once that has passed. */
@@ -50,7 +48,7 @@ export class Delivery<T> {
   /** The first outcome, or nothing if the walk is ended before there is one. */
   async run(): Promise<T | undefined> {
     const { walk, errand } = this;
-    for (let left = errand.atOnce; left > 0; left--) this.#ask();
+    this.#ask();
     while (!walk.isOver) {
       while (this.#nextRequestMs() <= this.#ageMs()) this.#ask();
       const reply = await walk.next(this.#nextRequestMs() - this.#ageMs());
@@ -92,7 +90,7 @@ export class Delivery<T> {
     const cutoffsMs = errand.cutoffsInMs().map((inMs) => ageMs + inMs);
     const closingMs = Math.min(...cutoffsMs.map((cutoffMs) => this.#closingMs(cutoffMs)));
     if (walk.asked < errand.threshold && !errand.isCrowdedOut) {
-      return walk.open < errand.atOnce ? 0 : Math.min(errand.hedgeMs, closingMs);
+      return walk.open === 0 ? 0 : Math.min(errand.hedgeMs, closingMs);
     }
     const lastCallMs = Math.min(...cutoffsMs.map((cutoffMs) => this.#lastCallMs(cutoffMs)));
     return Math.min(this.#lastAskedMs + this.#pauseMs, closingMs, lastCallMs);

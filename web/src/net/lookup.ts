@@ -115,7 +115,7 @@ export class Inquiry {
 
   #ageMs = () => performance.now() - this.#startMs;
 
-  #leftMs = () => (this.walk.isOver ? 0 : this.known.timing.lookUpMs - this.#ageMs());
+  #leftMs = () => this.known.timing.lookUpMs - this.#ageMs();
 
   #aheadMs = () => this.#words.map(({ aheadMs }) => aheadMs);
 

@@ -34,10 +34,6 @@ export class Servers {
   /** How long the last look-up's answer took, if it got one. */
   #answerMs: number | undefined;
   #failedLookUps = 0;
-  /** The servers that have left look-ups unanswered since one last had an outcome, the latest first. */
-  #silent: number[] = [];
-  /** The latest review's look-up. */
-  #review: { walk: Walk; startMs: number; ended: Promise<unknown> } | undefined;
 
   constructor(
     readonly round: Round,
@@ -64,7 +60,6 @@ export class Servers {
   /** Keeps trying until there is a receipt, or T+1 servers refuse for one reason. */
   async submit(body: Uint8Array, failed = (_: Reply) => {}): Promise<Outcome> {
     const { round } = this;
-    await this.#giveUpReview();
     const refusers = new Map<Reason, Set<number>>();
     const judge = ({ status, bytes }: Answer): Outcome => {
       if (status !== REFUSED) {
@@ -80,26 +75,15 @@ export class Servers {
     };
     // An extension may yet lose to the seal, so the manifest's cutoff stays one to hurry for.
     const cutoffsMs = () => [round.manifest.times.cutoff_ms, this.cutoff.atMs];
-    // The browser may still be connecting to the silent servers, and the ballot can take over those connections.
-    const silent = this.#silent.slice(0, round.threshold);
-    const order = [...new Set([...silent, ...this.#order])];
-    const usual = this.#errand();
     const errand = {
-      ...usual,
-      atOnce: usual.isCrowdedOut
-        ? Math.max(silent.length, 1)
-        : Math.min(silent.length + 1, round.threshold),
+      ...this.#errand(),
       judge,
       failed,
       cutoffsInMs: () => cutoffsMs().map((ms) => ms - this.clock.nowMs()),
       needsAll: () => [...refusers.values()].some((agreed) => agreed.size > 1),
       refusals: () => new Set([...refusers.values()].flatMap((agreed) => [...agreed])).size,
     };
-    const delivery = new Delivery(
-      this.#walk("/v1/submissions", body, MOST_RECEIPT_BYTES, order),
-      errand,
-      this.timing,
-    );
+    const delivery = new Delivery(this.#walk("/v1/submissions", body), errand, this.timing);
     // Nothing else ends this walk, so there is an outcome.
     return (await delivery.run())!;
   }
@@ -108,23 +92,7 @@ export class Servers {
   async lookUp(member: number, manner: Manner, credential?: Credential): Promise<Lookup> {
     const walk = this.#walk(`/v1/members/${member}${manner === "keep" ? "?keep" : ""}`);
     const isFull = manner === "full" || this.clock.nowMs() >= this.cutoff.atMs;
-    const ended = this.#inquire(new Inquiry(this, walk, member, credential).run(isFull), walk);
-    if (manner === "keep") this.#review = { walk, startMs: performance.now(), ended };
-    return ended;
-  }
-
-  /** Ends a review's look-up that has met only silence, so that the ballot can have its connections. */
-  async #giveUpReview(): Promise<void> {
-    const review = this.#review;
-    if (!review || performance.now() - review.startMs < this.timing.silenceMs) return;
-    review.walk.end();
-    await review.ended;
-  }
-
-  /** Waits for a look-up, and notes what it shows about the servers. */
-  async #inquire(running: Promise<Lookup>, walk: Walk): Promise<Lookup> {
-    const lookup = await running;
-    this.#silent = lookup.last ? [] : [...new Set([...walk.unanswered, ...this.#silent])];
+    const lookup = await new Inquiry(this, walk, member, credential).run(isFull);
     // The ballot goes to a server that has just answered, or else to one that has not just failed.
     const first = this.#order.indexOf(lookup.last?.server ?? walk.nextInTurn);
     this.#order = [...this.#order.slice(first), ...this.#order.slice(0, first)];
@@ -174,15 +142,10 @@ export class Servers {
     return { agreed, said: heard.map(({ answer }) => answer) };
   }
 
-  #walk(
-    path: string,
-    body?: Uint8Array,
-    mostBytes = MOST_RECEIPT_BYTES,
-    order = this.#order,
-  ): Walk {
+  #walk(path: string, body?: Uint8Array, mostBytes = MOST_RECEIPT_BYTES): Walk {
     const urlOf = (server: number) => this.round.manifest.servers[server]!.url + path;
     const question = { ...(body && { body }), mostBytes };
-    return new Walk(order, urlOf, question, this.timing.timeoutMs);
+    return new Walk(this.#order, urlOf, question, this.timing.timeoutMs);
   }
 
   #errand(): Omit<Errand<unknown>, "judge"> {
@@ -191,7 +154,6 @@ export class Servers {
       threshold: this.round.threshold,
       // An answer on a new connection takes three round trips, and a receipt on an open one takes one.
       hedgeMs: Math.min(hedgeMs + (this.#answerMs ?? Infinity) / 2, latestHedgeMs),
-      atOnce: 1,
       isCrowdedOut: this.#failedLookUps >= 2,
       cutoffsInMs: () => [],
       needsAll: () => false,

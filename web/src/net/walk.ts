@@ -32,8 +32,6 @@ export class Walk {
   readonly #over = new AbortController();
   #wake = () => {};
   #requests = 0;
-  /** The servers whose requests were still open when the walk was ended. */
-  unanswered: number[] = [];
 
   constructor(
     order: number[],
@@ -100,7 +98,6 @@ export class Walk {
 
   /** Cancels the requests that are open. */
   end(): void {
-    if (!this.isOver) this.unanswered = [...this.#open];
     this.#over.abort();
     this.#wake();
   }

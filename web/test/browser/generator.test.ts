@@ -10,6 +10,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type TestContext, after, before, test } from "node:test";
+import type { Request } from "playwright-core";
 import { toHex } from "../../src/crypto/bytes.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { checkKey } from "../../src/protocol/receipt.ts";
@@ -137,31 +138,35 @@ for (const [when, silence, mostConnections] of CASES) {
   });
 }
 
-test("in an overload, both send the ballot on a connection that a look-up began", async (t) => {
+test("in an overload, both make a new connection for the ballot, and send it on the first that is ready", async (t) => {
   const ports = cluster.urls.map((url) => Number(new URL(url).port));
   const silentTaps = async () => {
     const taps = await Promise.all(ports.map((port) => tap(port, tls(), "always")));
     t.after(() => taps.forEach((it) => it.close()));
     return taps;
   };
+  // The first look-up has had no answer, so the review and the ballot both begin at this server.
+  const server = 3;
   const lines = (taps: Tap[]) =>
-    taps.map((it) => it.connections.map(({ requests }) => requests.map(({ line }) => line)));
-  // The two look-ups call all four servers. The last of them answers only after Cast.
-  const [last, expected] = [2, [[[]], [[]], [["POST /v1/submissions"]], [[]]]];
+    taps[server]!.connections.map(({ requests }) => requests.map(({ line }) => line));
+  const expected = [["POST /v1/submissions"], []];
 
   const chromium = await silentTaps();
   const page = await openInChromium(t, chromium);
-  const isAtLast = (url: string) => url.startsWith(cluster.urls[last]!);
-  const called = page.waitForRequest((it) => isAtLast(it.url()) && it.url().endsWith("?keep"));
   await page.waitForEvent("requestfailed");
+  const isReview = (it: Request) => it.url().endsWith("?keep");
+  const [called, givenUp] = [
+    page.waitForRequest(isReview),
+    page.waitForEvent("requestfailed", isReview),
+  ];
   await review(page, BALLOT);
   await called;
-  const posted = page.waitForRequest((it) => isAtLast(it.url()) && it.method() === "POST");
-  await Promise.all([cast(page), posted.then(() => sleep(500)).then(chromium[last]!.wake)]);
+  // The page hears of its own cancellation before Chromium's network does.
+  await Promise.all([cast(page), givenUp.then(() => sleep(500)).then(chromium[server]!.wake)]);
   assert.deepEqual(lines(chromium), expected);
 
-  // The lab's browser shows no more than its connections, so it is woken by the clock.
+  // The lab's review is given up just after Cast. Nothing shows that, so this goes by the clock.
   const [lab, thinkMs] = [await silentTaps(), 12_000];
-  await Promise.all([labVotes(t, lab, thinkMs), sleep(thinkMs + 4_000).then(lab[last]!.wake)]);
+  await Promise.all([labVotes(t, lab, thinkMs), sleep(thinkMs + 4_000).then(lab[server]!.wake)]);
   assert.deepEqual(lines(lab), expected);
 });

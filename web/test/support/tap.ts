@@ -25,7 +25,7 @@ export interface Hello {
 export interface Tap {
   port: number;
   connections: Connection[];
-  /** Goes on with the handshakes that have been left waiting. */
+  /** Goes on with the handshake that has been left waiting longest. */
   wake(): void;
   close(): void;
 }
@@ -45,7 +45,8 @@ export async function tap(nodePort: number, tls: TlsOptions, silence?: Silence):
     carry(hold(client), hold(node), connection, silence);
   });
   const waiting: Socket[] = [];
-  const wake = () => waiting.splice(0).forEach((socket) => handshakes.emit("connection", socket));
+  const wake = () =>
+    waiting.splice(0, 1).forEach((socket) => handshakes.emit("connection", socket));
   const door = createServer((socket) => {
     const connection: Connection = { atMs: performance.now(), requests: [] };
     connections.set(socket.remotePort!, connection);

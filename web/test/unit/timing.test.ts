@@ -47,11 +47,6 @@ class Visit {
     return { found: outcome!.found, isCertain: outcome!.isCertain, asked };
   }
 
-  /** Shows the review for `forMs`, and returns the servers that it asked meanwhile. */
-  async review(forMs: number) {
-    return (await this.#runFor(forMs, () => this.servers.lookUp(7, "keep", credential))).asked;
-  }
-
   /** What a ballot has done after `forMs`, or by its outcome. */
   cast(reply: Visit["reply"], forMs = Infinity) {
     this.reply = reply;
@@ -204,35 +199,6 @@ test("a member who is crowded out from the start sends one request at a time", a
   assert.deepEqual([opening.found, opening.asked, review.asked], ["unknown", [0, 1], [2, 3]]);
   const { times } = await visit.cast(down, 16_000);
   assert.deepEqual(times, [0, 1_000, 2_000, 4_000, 8_000, 12_000, 16_000]);
-});
-
-test("a ballot goes to the servers that the look-ups were still calling, and for long to no other", async (t) => {
-  const visit = new Visit(t);
-  visit.reply = silent;
-  assert.deepEqual(
-    [(await visit.lookUp()).asked, await visit.review(3_000)],
-    [
-      [0, 1],
-      [2, 3],
-    ],
-  );
-  const { asked, times } = await visit.cast(silent, 16_000);
-  assert.deepEqual(
-    [asked, times],
-    [
-      [2, 3, 0, 1, 4],
-      [0, 0, 0, 0, 16_000],
-    ],
-  );
-});
-
-test("two servers that are silent at the review do not delay the ballot", async (t) => {
-  const visit = new Visit(t);
-  await visit.lookUp();
-  visit.reply = silent;
-  await visit.review(3_000);
-  const { outcome, times } = await visit.cast((server) => (server < 2 ? "silent" : ok(receipt)));
-  assert.deepEqual([outcome?.kind, times], ["receipt", [0, 0, 0]]);
 });
 
 test("a ballot that an overload kept out gets its T+1 refusals together", async (t) => {

@@ -44,8 +44,7 @@ struct Sending<'a> {
     cast: Instant,
     /// None if the look-ups found the servers busy. The page then asks one server after each pause, and no more.
     hedge_at: Option<Instant>,
-    /// The servers in the order in which they are asked, and the place in it of the next.
-    order: Vec<usize>,
+    /// The place in the member's order of the next server to ask.
     next: usize,
     asked: BTreeSet<usize>,
     open: BTreeSet<usize>,
@@ -94,30 +93,17 @@ impl<'a> Sending<'a> {
     fn new(page: &'a Page<'a>) -> Self {
         let cast = Instant::now();
         let hedge = page.answer_took.get().map_or(LATEST_HEDGE, |took| HEDGE + took / 2);
-        let (round, is_crowded_out) = (&page.site.round, page.failed_look_ups.get() >= 2);
-        let mut order = page.silent.borrow().clone();
-        order.truncate(round.threshold());
-        let silent = order.len();
-        let at_once =
-            if is_crowded_out { silent.max(1) } else { round.threshold().min(silent + 1) };
-        for step in 0..round.server_count() {
-            let server = page.server_at(page.start.get() + step);
-            if !order.contains(&server) {
-                order.push(server);
-            }
-        }
         Self {
             page,
             cast,
-            hedge_at: (!is_crowded_out).then(|| cast + hedge.min(LATEST_HEDGE)),
-            order,
-            next: 0,
+            hedge_at: (page.failed_look_ups.get() < 2).then(|| cast + hedge.min(LATEST_HEDGE)),
+            next: page.start.get(),
             asked: BTreeSet::new(),
             open: BTreeSet::new(),
             latest_request: cast,
             jitter: 1.0,
             has_new_refusal: false,
-            wanted: at_once,
+            wanted: 1,
             refusers: BTreeMap::new(),
         }
     }
@@ -145,9 +131,9 @@ impl<'a> Sending<'a> {
 
     /// The next server that has no request open, if there is one.
     fn take_next(&mut self, now: Instant) -> Option<usize> {
-        let mut in_turn =
-            self.order.iter().enumerate().cycle().skip(self.next).take(self.servers());
-        let (place, &server) = in_turn.find(|(_, server)| !self.open.contains(server))?;
+        let is_free = |&place: &usize| !self.open.contains(&self.page.server_at(place));
+        let place = (self.next..self.next + self.servers()).find(is_free)?;
+        let server = self.page.server_at(place);
         self.next = place + 1;
         self.asked.insert(server);
         self.open.insert(server);

@@ -25,7 +25,7 @@ pub enum Occasion {
     /// The link was opened.
     Arrival,
     /// The review is shown, and the ballot will need a connection.
-    Review { cast: Instant },
+    Review,
     /// It needs the word of T+1 servers.
     Certainty,
 }
@@ -48,7 +48,7 @@ struct Standing {
 /// Runs one look-up, and leaves what it learns in the page.
 pub async fn look_up(page: &Page<'_>, occasion: Occasion) {
     let (servers, threshold) = (page.site.round.server_count(), page.site.round.threshold());
-    let query = if matches!(occasion, Occasion::Review { .. }) { "?keep" } else { "" };
+    let query = if occasion == Occasion::Review { "?keep" } else { "" };
     let path = format!("/v1/members/{}{query}", page.member);
     let ask = async |place| {
         let began = Instant::now();
@@ -61,23 +61,16 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) {
     let (mut asked, mut wanted) = (0, if is_full { threshold } else { 1 });
     let (mut open, mut heard) = (FuturesUnordered::new(), Vec::new());
     let (mut failures, mut is_slow) = (0, false);
-    let mut unanswered = Vec::new();
-    let gives_up = match occasion {
-        // Cast ends a review's look-up that has met only silence.
-        Occasion::Review { cast } if cast >= began + SLOW => cast.min(began + PATIENCE),
-        _ => began + PATIENCE,
-    };
     page.answer_took.set(None);
     let ended_by = loop {
         while asked < wanted.min(servers) {
             open.push(ask(start + asked));
-            unanswered.push(page.server_at(start + asked));
             asked += 1;
         }
         let (place, took, found) =
-            match timeout_at(if is_slow { gives_up } else { began + SLOW }, open.next()).await {
+            match timeout_at(began + if is_slow { PATIENCE } else { SLOW }, open.next()).await {
                 Ok(Some(reply)) => reply,
-                Err(_) if !is_slow && began + SLOW < gives_up => {
+                Err(_) if !is_slow => {
                     is_slow = true;
                     wanted = if is_full { servers } else { wanted + usize::from(failures == 0) };
                     failures += 1;
@@ -91,7 +84,6 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) {
                 }
                 Ok(None) | Err(_) => break None,
             };
-        unanswered.retain(|&server| server != page.server_at(place));
         let Ok(found) = found else {
             // A page that went on after every failure would ask all nine servers of an overloaded round.
             wanted += usize::from(failures < if is_full { threshold - 1 } else { 1 });
@@ -121,12 +113,6 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) {
         }
     };
     page.start.set(ended_by.unwrap_or(start + asked));
-    for earlier in page.silent.take() {
-        if !unanswered.contains(&earlier) {
-            unanswered.push(earlier);
-        }
-    }
-    page.silent.replace(if ended_by.is_some() { Vec::new() } else { unanswered });
     page.failed_look_ups.update(|failed| if ended_by.is_some() { 0 } else { failed + 1 });
 }
 

@@ -1,6 +1,7 @@
 //! One browser's network stack. It opens, keeps and reuses connections by Chromium's rules.
 
 use std::{
+    collections::VecDeque,
     io,
     net::Ipv4Addr,
     sync::{
@@ -21,7 +22,7 @@ use hyper::{
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
-use tokio::{task::JoinHandle, time::timeout};
+use tokio::{sync::oneshot, time::timeout};
 use tokio_rustls::{
     TlsConnector,
     client::TlsStream,
@@ -38,6 +39,8 @@ use crate::dial;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How a handshake ends if the server hangs up on it.
 const HUNG_UP: [io::ErrorKind; 2] = [io::ErrorKind::ConnectionReset, io::ErrorKind::UnexpectedEof];
+/// Chromium makes no more connections to one server.
+const MAX_OPENING: usize = 6;
 const MAX_ANSWER_BYTES: usize = 4 << 20;
 /// What Chromium sends with each of the page's requests.
 const HEADERS: [(&str, &str); 13] = [
@@ -80,7 +83,7 @@ pub struct Reply {
 pub struct Network {
     internet: Arc<Internet>,
     source: Option<Ipv4Addr>,
-    servers: Mutex<Vec<Pool>>,
+    servers: Vec<Arc<Mutex<Pool>>>,
     opened: Arc<AtomicU32>,
 }
 
@@ -88,7 +91,11 @@ pub struct Network {
 #[derive(Default)]
 struct Pool {
     idle: Vec<Connection>,
-    opening: Vec<Opening>,
+    /// How many are being made. Each goes on when the request that began it is dropped.
+    opening: usize,
+    /// The requests that have no connection, oldest first. The next that is made or freed goes to the oldest,
+    /// whichever began it. So does the failure to make one.
+    waiting: VecDeque<oneshot::Sender<Result<Connection>>>,
     /// Holds this server's session tickets, so that a later connection of the same visit can resume.
     tls: Option<Arc<ClientConfig>>,
 }
@@ -98,20 +105,20 @@ enum Connection {
     Http2(http2::SendRequest<Full<Bytes>>),
 }
 
-type Opening = JoinHandle<Result<Connection>>;
-
-/// A connection that a request waits for. If the request is dropped, the connection is still made, and a
-/// later request may use it.
-struct Awaited<'a> {
-    network: &'a Network,
-    server: usize,
-    opening: Option<Opening>,
+impl Pool {
+    fn offer(&mut self, mut connection: Result<Connection>) {
+        while let Some(request) = self.waiting.pop_front() {
+            let Err(unwanted) = request.send(connection) else { return };
+            connection = unwanted;
+        }
+        self.idle.extend(connection);
+    }
 }
 
 impl Network {
     pub fn new(internet: Arc<Internet>, source: Option<Ipv4Addr>) -> Self {
-        let servers = internet.routes.iter().map(|_| Pool::default()).collect();
-        Self { internet, source, servers: Mutex::new(servers), opened: Arc::default() }
+        let servers = internet.routes.iter().map(|_| Arc::default()).collect();
+        Self { internet, source, servers, opened: Arc::default() }
     }
 
     /// How many connections this browser has begun.
@@ -142,7 +149,7 @@ impl Network {
             let body = body.map_err(|error| anyhow!(error))?.to_bytes();
             let is_closing = head.headers.get(CONNECTION).is_some_and(|value| value == "close");
             if matches!(connection, Connection::Http1(_)) && !is_closing {
-                self.with_pool(server, |pool| pool.idle.push(connection));
+                self.with_pool(server, |pool| pool.offer(Ok(connection)));
             }
             return Ok(Reply { status: head.status, body });
         }
@@ -150,39 +157,33 @@ impl Network {
 
     /// A connection, and whether it had been idle.
     async fn take_connection(&self, server: usize) -> Result<(Connection, bool)> {
-        loop {
-            if let Some(connection) = self.with_pool(server, |pool| pool.idle.pop()).flatten() {
-                return Ok((connection, true));
-            }
-            let take =
-                |pool: &mut Pool| pool.opening.pop().unwrap_or_else(|| self.open(server, pool));
-            let mut awaited =
-                Awaited { network: self, server, opening: self.with_pool(server, take) };
-            let opening = awaited.opening.as_mut().ok_or_else(|| anyhow!("no such server"))?;
-            let was_idle = opening.is_finished();
-            let opened = opening.await;
-            awaited.opening = None;
-            match opened? {
-                Ok(connection) => return Ok((connection, was_idle)),
-                // It failed before this request was made, so this request gets a try of its own.
-                Err(_) if was_idle => {}
-                Err(error) => return Err(error),
-            }
+        if let Some(connection) = self.with_pool(server, |pool| pool.idle.pop()).flatten() {
+            return Ok((connection, true));
         }
+        let (request, given) = oneshot::channel();
+        self.with_pool(server, |pool| pool.waiting.push_back(request));
+        // Chromium begins a connection for each request, even if it is still making one for an earlier request.
+        self.open(server)?;
+        Ok((given.await??, false))
     }
 
     fn with_pool<T>(&self, server: usize, action: impl FnOnce(&mut Pool) -> T) -> Option<T> {
-        let mut servers = self.servers.lock();
-        let pool = servers.get_mut(server)?;
+        let mut pool = self.servers.get(server)?.lock();
         pool.idle.retain(|connection| !connection.is_closed());
-        Some(action(pool))
+        Some(action(&mut pool))
     }
 
     fn route(&self, server: usize) -> Result<&Arc<Route>> {
         self.internet.routes.get(server).ok_or_else(|| anyhow!("no such server"))
     }
 
-    fn open(&self, server: usize, pool: &mut Pool) -> Opening {
+    fn open(&self, server: usize) -> Result<()> {
+        let shared = self.servers.get(server).ok_or_else(|| anyhow!("no such server"))?;
+        let mut pool = shared.lock();
+        if pool.opening >= MAX_OPENING {
+            return Ok(());
+        }
+        pool.opening += 1;
         self.opened.fetch_add(1, Relaxed);
         let tls = pool.tls.get_or_insert_with(|| {
             let mut tls = self.internet.tls.clone();
@@ -190,10 +191,9 @@ impl Network {
             Arc::new(tls)
         });
         let (tls, internet, source) = (tls.clone(), self.internet.clone(), self.source);
-        let route = self.route(server).cloned();
+        let route = self.route(server)?.clone();
         let opened = self.opened.clone();
-        tokio::spawn(async move {
-            let route = route?;
+        let connecting = async move {
             let stream = match internet.shake_hands(source, &route, &tls).await {
                 // Chromium suspects an old server, and tries once more at once. So a port that sheds a
                 // request has to reset two connections.
@@ -213,7 +213,17 @@ impl Network {
                 tokio::spawn(driver);
                 Ok(Connection::Http1(sender))
             }
-        })
+        };
+        let pool = Arc::downgrade(shared);
+        tokio::spawn(async move {
+            let connection = connecting.await;
+            if let Some(pool) = pool.upgrade() {
+                let mut pool = pool.lock();
+                pool.opening -= 1;
+                pool.offer(connection);
+            }
+        });
+        Ok(())
     }
 }
 
@@ -266,14 +276,6 @@ impl Connection {
                 request = request.uri(format!("https://{}{path}", route.address));
                 Ok(sender.send_request(request.body(body)?).await?)
             }
-        }
-    }
-}
-
-impl Drop for Awaited<'_> {
-    fn drop(&mut self) {
-        if let Some(opening) = self.opening.take() {
-            self.network.with_pool(self.server, |pool| pool.opening.push(opening));
         }
     }
 }

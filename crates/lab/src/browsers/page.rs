@@ -38,8 +38,6 @@ pub struct Page<'a> {
     pub answer_took: Cell<Option<Duration>>,
     /// How many look-ups in a row have had no outcome.
     pub failed_look_ups: Cell<u32>,
-    /// The servers that have left look-ups unanswered since one last had an outcome, the latest first.
-    pub silent: RefCell<Vec<usize>>,
 }
 
 impl Site {
@@ -80,7 +78,6 @@ impl<'a> Page<'a> {
             cutoff_ms: Cell::new(site.round.manifest().times.cutoff_ms),
             answer_took: Cell::new(None),
             failed_look_ups: Cell::new(0),
-            silent: RefCell::default(),
         }
     }
 

@@ -199,9 +199,9 @@ impl Worker {
         let site = &self.site;
         look_up(page, Occasion::Arrival).await;
         sleep_until(site.after_open(at_ms - REVIEW_MS.min(self.job.think_ms / 2))).await;
-        // The Cast button does not wait for the review's look-up. If it ends that, the review is polled first.
+        // The Cast button does not wait for the review's look-up.
         let review = async {
-            look_up(page, Occasion::Review { cast: site.after_open(at_ms) }).await;
+            look_up(page, Occasion::Review).await;
             std::future::pending().await
         };
         let cast = async {

@@ -48,7 +48,7 @@ const TURNS_PER_THREAD: usize = 2;
 /// While fresh callers wait, so many more are accepted for each handshake. Resetting them then takes about half of
 /// the threads' time. With fewer, more callers are left to their kernels, which go on connecting for a minute, also
 /// when the ballot has long been counted elsewhere. Those handshakes then crowd out the end of a backlog.
-const FRESH_PER_HANDSHAKE: usize = 12;
+const FRESH_PER_HANDSHAKE: usize = 20;
 /// The most other callers that are accepted for each turn. It is far more, since they must not fill the kernel's
 /// backlog ahead of members.
 const OTHERS_PER_TURN: usize = 128;
