@@ -21,7 +21,7 @@ A member costs the generator 2 ms of CPU in a healthy round, and 4 to 6 ms in an
 ## What the comparison with Chromium found
 
 [The test](../web/test/browser/generator.test.ts) has Chromium and the lab each cast a ballot through the same taps: healthy, and with a first server that is silent,
-resets, or swallows the ballot. It compares each connection's ClientHello, whether it resumed, and its requests. Our copy was wrong twice, both times in the servers' favour.
+resets, or swallows the ballot. It compares each connection's ClientHello, whether it resumed, and its requests. Our copy was wrong twice ([and later once more](the-end-of-a-backlog.md#our-copy-of-chromium-was-wrong)), both times in the servers' favour.
 
 - rustls remembers which key share a server chose, and sends only that one next time. Chromium always sends both.
 - After a reset in the handshake, Chromium connects once more by itself. Shedding one request costs the port two resets.

@@ -31,20 +31,27 @@ In the model, as counted a second until the backlog is gone:
 | pauses of 4 s at most, our first suspect | 525 | 569 |
 | the door keeps callers waiting for 15 s, and not 250 ms | 361 | 481 |
 | requests are not cancelled for 60 s | 519 | 486 |
-| the ballot takes over the look-ups' connections | 338 | 470 |
-| those two, and at most T + 1 requests open | 601 | 765 |
 | 8; 20 accepted for each handshake, in place of 3 | 503; 681 | 586; 680 |
-| **chosen:** taking over, a pause of 16 s with T + 1 open and else 4 s, and 12 accepted | 799 | 826 |
-| the same with resets twice as dear; with the slower repeats of older kernels | 637; 803 | 623; 829 |
+| the ballot goes to the servers that the look-ups are still calling, no cancelling for 60 s, and at most T + 1 requests open | 601 | 765 |
 
-(The last two rows never cancel a request. Cancelling after 30 s, as the page does, cost about 2%.)
+No one change is enough. The page must start few connections and wait for them, and the door must reset more, since a reset ends a connection and silence only puts it off.
+A hard limit of T + 1 open requests would leave a page stuck on four dead connections, so it became a pause of 16 s.
 
-No one change is enough. The page must start few connections and use them all, and the door must reset more, since a reset ends a connection and silence only puts it off. With 32 accepted,
-resets took so much of the core that the rate in the burst fell to 540. A hard limit of T + 1 open requests would leave a page stuck on four dead connections, so it is a long pause instead.
+## Our copy of Chromium was wrong
 
-The gain rests on Chromium giving a connection that it is still making to a later request. `generator.test.ts` shows that it does, and that the lab's browsers do the same.
-[The benchmarks](../docs/benchmarks.md#members-with-browsers) have the real runs. With pauses of 8 s, the first of those counted 943 and 981 a second, but 265 in the last 10 s of the tenfold burst's backlog.
-The model blamed that on the pause, and so it is 4 s.
+We built the last row, and it counted 943 and 981 a second on real processes. Then we added a case to the test that holds the lab's browsers to Chromium, and it failed. The lab, and so the model, let a request
+take over a connection that was still being made. **Chromium begins a new one for each request,** and then uses whichever is ready first. So that gain was of the lab alone, and earlier runs under overload were a little too kind.
+The lab now does as Chromium does. With that corrected in the model, and its costs lowered by a tenth to fit the new runs:
+
+| until the backlog is gone; in its worst 10 s | after 3 times | after 10 times |
+|---|---|---|
+| as it was | 508; 190 | 658; 206 |
+| a pause of 16 s with T + 1 requests open and else 4 s, cancelling after 30 s, and 12 accepted | 849; 829 | 791; 452 |
+| the same, going first to the servers that the look-ups are still calling | 792; 746 | 773; 436 |
+| **chosen:** not doing that, and 20 accepted | 928; 773 | 748; 563 |
+
+So the rule about the look-ups' servers came out again. With 32 accepted, resets took so much of the core that the model fell to 540 a second. On a real network card a reset costs the server more than on loopback,
+and 20 may then be too many: we have not measured that. [The benchmarks](../docs/benchmarks.md#members-with-browsers) have the real runs.
 
 ## No answer after the cutoff
 

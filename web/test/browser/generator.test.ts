@@ -165,8 +165,8 @@ test("in an overload, both make a new connection for the ballot, and send it on 
   await Promise.all([cast(page), givenUp.then(() => sleep(500)).then(chromium[server]!.wake)]);
   assert.deepEqual(lines(chromium), expected);
 
-  // The lab's review is given up just after Cast. Nothing shows that, so this goes by the clock.
-  const [lab, thinkMs] = [await silentTaps(), 12_000];
+  // The lab's review is given up 2 s after Cast. Nothing shows that, so this goes by the clock.
+  const [lab, thinkMs] = [await silentTaps(), 8_000];
   await Promise.all([labVotes(t, lab, thinkMs), sleep(thinkMs + 4_000).then(lab[server]!.wake)]);
   assert.deepEqual(lines(lab), expected);
 });
