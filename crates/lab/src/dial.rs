@@ -25,6 +25,9 @@ use tokio_rustls::rustls::{
     pki_types::{CertificateDer, ServerName, UnixTime},
 };
 
+/// Browsers' addresses follow this one.
+pub const FIRST_BROWSER: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 1);
+
 /// The path under which every node serves a round's requests.
 pub fn round_path(round: &Round) -> Result<String> {
     let server = round.manifest().servers.first().context("the round has no server")?;

@@ -31,7 +31,7 @@ use tokio_rustls::{
     rustls::{ClientConfig, ClientConnection},
 };
 
-use crate::{browsers, dial, workload::FloodKind};
+use crate::{dial, workload::FloodKind};
 
 /// The flood's addresses follow this one, unless it is among the members. No browser has one of them.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 200, 0, 1);
@@ -148,7 +148,7 @@ impl Attacker {
 
     async fn connect(&self, server: SocketAddr) -> Result<TcpStream> {
         let number = rand::random_range(0..self.orders.addresses);
-        let first = if self.orders.among_members { browsers::FIRST_ADDRESS } else { FIRST_ADDRESS };
+        let first = if self.orders.among_members { dial::FIRST_BROWSER } else { FIRST_ADDRESS };
         let source = Ipv4Addr::from_bits(first.to_bits() + number);
         let socket = timeout(PATIENCE, dial::connect(Some(source), server)).await??;
         // A reset leaves nothing in TIME_WAIT, which the members' side of this host would have to share.

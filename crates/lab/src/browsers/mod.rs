@@ -36,8 +36,7 @@ use crate::{
     workload,
 };
 
-/// Browsers' addresses follow this one, and end before the flood's.
-pub const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 1);
+/// The browsers' addresses end before the flood's.
 const ADDRESSES: u32 = 1 << 23;
 /// One in so many browsers is on a mobile network.
 const SHARING_ONE_IN: usize = 5;
@@ -203,7 +202,7 @@ fn address(number: usize, shared: u32) -> Ipv4Addr {
         shared @ 1.. if number.is_multiple_of(SHARING_ONE_IN) => number / SHARING_ONE_IN % shared,
         shared => shared + number,
     };
-    Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + (offset % ADDRESSES as usize) as u32)
+    Ipv4Addr::from_bits(crate::dial::FIRST_BROWSER.to_bits() + (offset % ADDRESSES as usize) as u32)
 }
 
 fn too_late(Spread { p99, max, .. }: Spread) -> Option<String> {
