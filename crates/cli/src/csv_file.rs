@@ -31,6 +31,19 @@ pub fn delimiter_of(start: &[u8]) -> u8 {
     if semicolons > commas { b';' } else { b',' }
 }
 
+/// The column with this heading, in any case.
+pub fn position(headings: &ByteRecord, name: &str) -> Option<usize> {
+    headings.iter().position(|heading| normalised(heading) == normalised(name.as_bytes()))
+}
+
+/// Without surrounding spaces, and in lower case.
+pub fn normalised(cell: &[u8]) -> Vec<u8> {
+    match str::from_utf8(cell) {
+        Ok(text) => text.trim().to_lowercase().into_bytes(),
+        Err(_) => cell.trim_ascii().to_ascii_lowercase(),
+    }
+}
+
 impl CsvFile {
     pub fn read(path: &Path) -> Result<Self> {
         Ok(Self { path: path.to_owned(), text: files::read(path)? })

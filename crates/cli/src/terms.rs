@@ -22,7 +22,7 @@ pub struct Terms {
 
 impl Terms {
     pub fn of(manifest: &Manifest) -> Self {
-        if manifest.form.questions.is_empty() {
+        if !manifest.form.has_questions() {
             Self {
                 ballot: "message",
                 cast: "sent",

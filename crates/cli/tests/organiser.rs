@@ -11,7 +11,7 @@ use std::{
 };
 
 use parmix_client::Credential;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const LIST: &str = "id,name\n7,Dara\n3,Ada\n12,Chen\n5,Bo\n";
@@ -115,6 +115,8 @@ fn the_file_that_new_writes_lacks_only_the_turnout_and_is_never_overwritten() {
     assert!(desk.preview(&plan).unwrap_err().contains("as in fewest_ballots"));
 
     // Every setting that it shows is one that exists, but these two need further files.
+    desk.write("members.csv", &regional_list(&[("North", 60), ("South", 9)]));
+    desk.write("candidates.csv", "region,name\nSouth,A\nSouth,B\n");
     let mut all = String::new();
     for line in plan.lines().filter(|it| !it.starts_with("#second") && !it.starts_with("#words")) {
         let is_setting = !line.starts_with("# ") && line != "#";
@@ -133,6 +135,127 @@ fn the_file_that_new_writes_lacks_only_the_turnout_and_is_never_overwritten() {
     }
     desk.run("new .").unwrap();
     assert_eq!(desk.read("round.toml"), all);
+}
+
+/// Members with ids from 0, in turn from each region that has some left.
+fn regional_list(regions: &[(&str, usize)]) -> String {
+    let (mut list, mut id) = ("id,name,region\n".to_owned(), 0);
+    for place in 0..regions.iter().map(|region| region.1).max().unwrap() {
+        for (region, _) in regions.iter().filter(|region| place < region.1) {
+            list += &format!("{id},{region} {place},{region}\n");
+            id += 1;
+        }
+    }
+    list
+}
+
+const REGIONS: &str = r#"
+constituency_column = "region"
+lowest_turnout = "50%"
+
+[[question]]
+title = "Who?"
+options_from = "candidates.csv"
+rank_up_to = 3
+seats = 1
+"#;
+
+#[test]
+fn each_member_gets_a_slot_in_their_own_constituency_and_a_tiny_one_takes_an_explicit_setting() {
+    let desk = Desk::with_server_at("https://north.example");
+    let list = regional_list(&[("South", 200), ("Isles", 6), ("North", 100), ("Abroad", 2)]);
+    desk.write("members.csv", &list);
+    let candidates = "Region;name;description\nSouth;A;\nIsles;C;A nurse.\nSouth;B;\nIsles;D;\n";
+    desk.write("candidates.csv", candidates);
+    let plan = PLAN.replace("fewest_ballots = 1", "") + REGIONS;
+    // Abroad is tiny too, but gets no count of its own.
+    assert!(desk.preview(&plan).unwrap_err().contains("well in \"Isles\" (3 of 6). Look"));
+    let by_region = desk.preview(&format!("results_by_constituency = true{plan}"));
+    assert!(by_region.unwrap_err().contains("\"Abroad\" (1 of 2), \"Isles\""));
+
+    let plan = plan + "[constituency.Isles]\nfewest_ballots = 4\nlate_members = 1\n";
+    let plan = plan + "[constituency.North]\nlowest_turnout = '10%'\n";
+    let shown = desk.propose(&plan).unwrap();
+    assert!(shown.contains("under 100 in Isles (2), South (25)."), "{shown}");
+    assert!(shown.contains("Isles\n  Local question 1 (rank up to 2, to elect 1)"), "{shown}");
+    let manifest: Value = desk.read("manifest.json").parse().unwrap();
+    let of_each = |field: &str| {
+        let constituencies = manifest["form"]["constituencies"].as_array().unwrap();
+        Value::from_iter(constituencies.iter().map(|it| it[field].clone()))
+    };
+    assert_eq!(of_each("name"), json!(["Abroad", "Isles", "North", "South"]));
+    assert_eq!(of_each("min_inputs"), json!([1, 4, 5, 50]));
+    assert_eq!(of_each("late_members"), json!([10, 1, 10, 10]));
+    assert_eq!(
+        (&manifest["min_inputs"], &manifest["form"]["comments"]),
+        (&json!(57), &json!("apart"))
+    );
+
+    let moved = desk.letters(&list.replace("Isles 0,Isles", "Isles 0,North")).unwrap_err();
+    assert!(moved.contains("line 3: this id is not on the roll in this constituency"), "{moved}");
+    for (name, letter) in desk.letters(&list).unwrap() {
+        let slots = [("Abroad", 0..2), ("Isles", 2..8), ("North", 8..108), ("South", 108..308)];
+        let (_, own) = slots.into_iter().find(|(region, _)| name.starts_with(region)).unwrap();
+        assert!(own.contains(&letter[2].parse().unwrap()), "{name} has slot {}", letter[2]);
+    }
+    assert!(desk.read("letters/letters-00001.html").contains("constituency is <b>Isles"));
+}
+
+#[test]
+fn slips_in_the_names_of_constituencies_are_refused() {
+    let desk = Desk::with_server_at("https://north.example");
+    let (list, candidates) =
+        (regional_list(&[("North", 3), ("South", 3)]), "region,name\nSouth,A\nSouth,B\n");
+    let plan = format!("{PLAN}{REGIONS}");
+    for (list, candidates, plan, why) in [
+        (
+            list.replace("1,North", "1,north"),
+            candidates.into(),
+            plan.clone(),
+            "line 4: \"north\" is spelled",
+        ),
+        (
+            list.replace("1,North", "1, "),
+            candidates.into(),
+            plan.clone(),
+            "line 4: its region is empty",
+        ),
+        (
+            list.clone(),
+            format!("{candidates}Nort,C\n"),
+            plan.clone(),
+            "line 4: no member has \"Nort\"",
+        ),
+        (
+            list.clone(),
+            format!("{candidates}North,C\n"),
+            plan.clone(),
+            "no more candidates than seats",
+        ),
+        (
+            list.clone(),
+            candidates.into(),
+            format!("{plan}[constituency.East]"),
+            "no member has \"East\"",
+        ),
+    ] {
+        desk.write("members.csv", &list);
+        desk.write("candidates.csv", &candidates);
+        let complaint = desk.preview(&plan).unwrap_err();
+        assert!(complaint.contains(why), "{complaint}");
+    }
+}
+
+/// The second issuer gets the manifest from the first, who may have moved a member to another constituency in it.
+#[test]
+fn an_issuer_sends_no_letters_if_the_manifest_has_moved_a_border() {
+    let desk = Desk::with_server_at("https://north.example");
+    let list = regional_list(&[("North", 3), ("South", 5)]);
+    desk.write("members.csv", &list);
+    desk.propose(&format!("{PLAN}constituency_column = 'region'")).unwrap();
+    let manifest = desk.read("manifest.json").replace("\"members\": 3", "\"members\": 4");
+    desk.write("manifest.json", &manifest.replace("\"members\": 5", "\"members\": 4"));
+    assert!(desk.letters(&list).unwrap_err().contains("other issuers, members or constituencies"));
 }
 
 #[test]

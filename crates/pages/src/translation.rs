@@ -33,7 +33,7 @@ pub fn english(manifest: &Manifest) -> Words {
     // A test below fails if one of these files cannot be read.
     let read = |json| serde_json::from_str::<Words>(json).unwrap_or_default();
     let mut words = read(ENGLISH);
-    if manifest.form.questions.is_empty() {
+    if !manifest.form.has_questions() {
         words.extend(read(FOR_MESSAGES));
     }
     words

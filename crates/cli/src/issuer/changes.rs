@@ -3,17 +3,19 @@
 //! A credential is shown only once its change is on the board. Each command can be run again after a crash.
 
 use std::{
+    collections::HashMap,
+    ops::Range,
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use parmix_api::Voting;
 use parmix_client::{Credential, Slot, printable};
 use parmix_crypto::MemberId;
 use parmix_pages::Hosts;
-use parmix_protocol::IssuerId;
+use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 use serde_json::{Value, json};
 
 use super::{
@@ -45,6 +47,9 @@ pub struct AddArgs {
     /// For the second issuer: the voter number that the first gave. A list has them in a column late_number
     #[arg(long, conflicts_with = "list")]
     number: Option<u32>,
+    /// The members' constituency, if the round has them. A list has it in the same column as the members' list
+    #[arg(long, value_name = "NAME", conflicts_with = "list")]
+    constituency: Option<String>,
 }
 
 /// What became of one member, for a script and for a person.
@@ -52,7 +57,7 @@ type Report = Result<(Value, String), Setback>;
 
 pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
     let desk = Desk::open(args)?;
-    let Terms { vote, voted, number, .. } = desk.terms();
+    let Terms { vote, voted, .. } = desk.terms();
     let reports = each(desk.people(), async |who| {
         let (slot, found) = desk.find(&who).await?;
         let (state, words) = match found {
@@ -66,7 +71,10 @@ pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
             Slot::Unused { voting: Voting::Closed, .. } => ("not-voted", format!("did not {vote}")),
             Slot::Unused { .. } => ("not-voted", format!("has not {voted}")),
         };
-        Ok((json!({"state": state, "voter_number": slot}), format!("{words} ({number} {slot})")))
+        Ok((
+            json!({"state": state, "voter_number": slot}),
+            format!("{words} ({})", desk.place(slot)),
+        ))
     });
     show(&desk, args.output, reports.await)
 }
@@ -129,9 +137,11 @@ pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
 pub async fn add(args: &AddArgs) -> Result<ExitCode> {
     let (mut desk, hosts) = args.issue.open()?;
     let (people, numbers) = (desk.people(), args.numbers(&desk)?);
-    let (mut slots, mut from) = (Vec::new(), desk.client.round().manifest().members);
-    for (who, number) in people.iter().zip(numbers) {
-        let slot = late_slot(&desk, who, number, &mut from).await;
+    let (mut slots, mut untried) = (Vec::new(), HashMap::new());
+    for ((who, number), home) in people.iter().zip(numbers).zip(args.constituencies(&desk)?) {
+        let late = desk.client.round().constituencies().late_slots(home);
+        let from = untried.entry(home).or_insert(late.start);
+        let slot = late_slot(&desk, who, number, late, from).await;
         if let Ok(slot) = slot {
             desk.map.set_aside(*who, slot)?;
         }
@@ -145,15 +155,15 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
     args.issue.deliver(&desk, &hosts, issued, news)
 }
 
-/// The slot for a late member: the one that they have, or `number`, or else the first free one `from` on.
+/// The slot for a late member, among the `late` ones of their constituency: the one that they have, or `number`,
+/// or else the first free one `from` on.
 async fn late_slot(
     desk: &Desk,
     who: &Pseudonym,
     number: Option<u32>,
+    late: Range<u32>,
     from: &mut u32,
 ) -> Result<MemberId, Setback> {
-    let manifest = desk.client.round().manifest();
-    let late = manifest.members..manifest.members + manifest.issuing.late_members;
     match desk.changeable(who).await {
         Ok((slot, halves)) => {
             let own = desk.own(&halves);
@@ -256,7 +266,7 @@ impl IssueArgs {
             let slot = credential.member();
             let (mut json, mut words) = (
                 json!({"state": "issued", "voter_number": slot}),
-                format!("{news} ({} {slot})", desk.terms().number),
+                format!("{news} ({})", desk.place(slot)),
             );
             if let (None, Some(fields)) = (&self.out, json.as_object_mut()) {
                 let [link, code, ..] = merge::cells(&credential, hosts);
@@ -270,6 +280,29 @@ impl IssueArgs {
 }
 
 impl AddArgs {
+    /// The constituency that was given for each member. Each issuer says it for itself, so that neither can
+    /// move a member alone.
+    fn constituencies(&self, desk: &Desk) -> Result<Vec<ConstituencyId>> {
+        let members = desk.list.members().len();
+        let names = match (&desk.plan.constituency_column, &self.constituency) {
+            (None, None) => vec![String::new(); members],
+            (None, Some(_)) => bail!("this round has no constituencies"),
+            (Some(_), Some(name)) => vec![name.clone(); members],
+            (Some(column), None) => desk.list.column(column)?.with_context(|| {
+                format!(
+                    "say where they belong, with --constituency or in a list's column {column:?}"
+                )
+            })?,
+        };
+        let find = |name: &String| {
+            let found = desk.map.people.constituency(name);
+            found.with_context(|| {
+                format!("there is no constituency {name:?}; spell it as the members' list does")
+            })
+        };
+        names.iter().map(find).collect()
+    }
+
     /// The voter number that was given for each member, if any.
     fn numbers(&self, desk: &Desk) -> Result<Vec<Option<u32>>> {
         let members = desk.list.members().len();

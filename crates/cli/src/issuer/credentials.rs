@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::{
     letters,
-    list::List,
+    list::{List, Member},
     map::Map,
     roll::{self, ROLL_FILE},
 };
@@ -21,7 +21,7 @@ use crate::{files, plan::Plan};
 /// Writes the folder of letters, in place of any earlier one.
 pub fn write_letters(plan: &Plan, round: &Round, hosts: &Hosts, map: &Map) -> Result<()> {
     let list = List::of_plan(plan)?;
-    let slots = slots(map, &list, round.manifest().members)?;
+    let slots = slots(map, &list, plan, round)?;
     let issuer = checked_issuer(round, map)?;
     roll::note_letters_for(round.id())?;
     let credential = |row: usize| Some(issuer.credential(round.id(), *slots.get(row)?));
@@ -38,7 +38,7 @@ fn checked_issuer(round: &Round, map: &Map) -> Result<Issuer> {
              changed your keys: send no letters, and tell the bodies"
         )
     })?;
-    let issuer = roll::letters_issuer(map.id, map.people.digest())?;
+    let issuer = roll::letters_issuer(map.id, map.people.digest()?)?;
     let own_part = issuer.roll(round.manifest().members);
     ensure!(
         whole.chunks(own_part.len().max(1)).nth(map.id.index()).unwrap_or_default() == own_part,
@@ -49,12 +49,25 @@ fn checked_issuer(round: &Round, map: &Map) -> Result<Issuer> {
 }
 
 /// Each row's slot. The list must hold exactly the roll's members.
-fn slots(map: &Map, list: &List, members: u32) -> Result<Vec<MemberId>> {
-    let found: Vec<_> =
-        list.members().par_iter().map(|it| map.on_roll(&map.order.pseudonym(&it.id))).collect();
+fn slots(map: &Map, list: &List, plan: &Plan, round: &Round) -> Result<Vec<MemberId>> {
+    let members = round.manifest().members;
+    let mut homes = vec![None; list.members().len()];
+    for (name, rows) in list.by_constituency(plan.constituency_column.as_deref())? {
+        let id = map.people.constituency(&name);
+        for row in rows {
+            if let Some(home) = homes.get_mut(row) {
+                *home = id;
+            }
+        }
+    }
+    let find = |(member, home): (&Member, Option<_>)| {
+        map.people.slot_in(round, home?, &map.order.pseudonym(&member.id))
+    };
+    let found: Vec<_> = list.members().par_iter().zip(homes).map(find).collect();
+    let place = if plan.constituency_column.is_some() { " in this constituency" } else { "" };
     let strangers = list.members().iter().zip(&found).filter(|(_, slot)| slot.is_none());
     let mut problems = Vec::from_iter(
-        strangers.map(|(it, _)| format!("line {}: this id is not on the roll", it.line)),
+        strangers.map(|(it, _)| format!("line {}: this id is not on the roll{place}", it.line)),
     );
     let slots = Vec::from_iter(found.into_iter().flatten());
     let missing = members as usize - slots.len();

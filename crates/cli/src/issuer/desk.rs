@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use parmix_api::{HalfState, Voting};
-use parmix_client::{Client, Options, Outcome, Slot};
+use parmix_client::{Client, Options, Outcome, Slot, printable};
 use parmix_crypto::MemberId;
 use parmix_protocol::{Reason, SignedChange};
 
@@ -61,9 +61,9 @@ impl Setback {
                               Hand out a paper ballot only if you are sure that no desk has given them one"
                 .into(),
             Self::Closed => "the round has closed".into(),
-            Self::Full => "every place for a late member that the manifest allows is taken".into(),
+            Self::Full => "there is no place left for a late member here".into(),
             Self::Number => format!(
-                "ask the first issuer to add this member, and give the {number} that it tells you"
+                "ask the first issuer to add this member, to the same constituency if there are any, and give the {number} that it tells you"
             ),
             Self::Early => format!(
                 "the servers show nobody under that {number} yet; ask the first issuer to add this member, and run this again"
@@ -104,6 +104,16 @@ impl Desk {
         Terms::of(self.client.round().manifest())
     }
 
+    /// "voter number 7", and the constituency if the round has them.
+    pub fn place(&self, slot: MemberId) -> String {
+        let (round, number) = (self.client.round(), self.terms().number);
+        let listed = &round.manifest().form.constituencies;
+        match round.constituencies().of(slot).and_then(|id| listed.get(id.index())) {
+            Some(constituency) => format!("{number} {slot}, in {}", printable(&constituency.name)),
+            None => format!("{number} {slot}"),
+        }
+    }
+
     /// The pseudonym of each member of the list.
     pub fn people(&self) -> Vec<Pseudonym> {
         self.list.members().iter().map(|member| self.map.order.pseudonym(&member.id)).collect()
@@ -117,7 +127,7 @@ impl Desk {
     pub async fn find(&self, who: &Pseudonym) -> Result<(MemberId, Slot), Setback> {
         // A member who was revoked and then added again has both, and the late slot is the one that counts.
         let Some(slot) = self.map.late(who) else {
-            let slot = self.map.on_roll(who).ok_or(Setback::Stranger)?;
+            let slot = self.map.people.slot(self.client.round(), who).ok_or(Setback::Stranger)?;
             return Ok((slot, self.look_up(slot).await?));
         };
         let found = self.look_up(slot).await?;

@@ -118,9 +118,10 @@ impl Printer<'_> {
             letters,
             title => &*manifest.title,
             help => manifest.help.as_deref(),
-            messages => manifest.form.questions.is_empty(),
+            messages => !manifest.form.has_questions(),
             round => self.round.id().to_string(),
             opens => self.time(manifest.times.open_ms)?,
+            due => Some(manifest.times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
             closes => self.time(manifest.times.cutoff_ms)?,
         };
         let html = self.templates.get_template(TEMPLATE_FILE)?.render(values);
@@ -144,7 +145,10 @@ impl Printer<'_> {
         let [own, other] =
             [own, other].map(|it| Value::from(it.first().map(|(_, it)| it.name.as_str())));
         let is_late = credential.member().0 >= self.round.manifest().members;
+        let home = self.round.constituencies().of(credential.member());
+        let home = home.and_then(|id| self.round.manifest().form.constituencies.get(id.index()));
         let added = [
+            ("votes_in", home.map(|constituency| &*constituency.name).into()),
             ("qr", Value::from_safe_string(qr_image(link)?)),
             ("page", link.split('#').next().into()),
             ("issuer", own),

@@ -1,12 +1,15 @@
 //! An issuer's list of members: a CSV file in which one column holds each member's id.
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::Path,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
 
 use crate::{
-    csv_file::CsvFile,
+    csv_file::{CsvFile, normalised, position},
     plan::{Members, Plan},
 };
 
@@ -56,6 +59,38 @@ impl List {
         let cell =
             |row: ByteRecord| String::from_utf8_lossy(row.get(at).unwrap_or_default()).into_owned();
         Ok(Some(reader.byte_records().map(|row| row.map(cell)).collect::<Result<_, _>>()?))
+    }
+
+    /// The rows of each constituency, by its name, as positions in [`Self::members`]. Without a column, all are in
+    /// one whose name is empty.
+    pub fn by_constituency(&self, column: Option<&str>) -> Result<BTreeMap<String, Vec<usize>>> {
+        let Some(column) = column else {
+            return Ok([(String::new(), Vec::from_iter(0..self.members.len()))].into());
+        };
+        let cells = self.column(column)?.with_context(|| {
+            format!("{} has no column {column:?}, for the constituencies", self.file.path.display())
+        })?;
+        let (mut rows, mut problems) = (BTreeMap::<String, Vec<usize>>::new(), Vec::new());
+        let mut spellings = HashMap::new();
+        for (row, (cell, Member { line, .. })) in cells.iter().zip(&self.members).enumerate() {
+            let name = cell.trim();
+            if let Some(known) = rows.get_mut(name) {
+                known.push(row);
+            } else if name.is_empty() {
+                problems.push(format!("line {line}: its {column} is empty"));
+            } else if name.contains(char::REPLACEMENT_CHARACTER) {
+                problems.push(format!(
+                    "line {line}: its {column} cannot be read; save the list as UTF-8"
+                ));
+            } else {
+                // A slip would make a constituency of one, with nobody to hide among.
+                if let Some(other) = spellings.insert(name.to_lowercase(), name) {
+                    problems.push(format!("line {line}: {name:?} is spelled {other:?} above"));
+                }
+                rows.insert(name.to_owned(), vec![row]);
+            }
+        }
+        self.file.refuse(&problems).map(|()| rows)
     }
 
     pub fn members(&self) -> &[Member] {
@@ -128,15 +163,4 @@ fn find_column(path: &Path, headings: &ByteRecord, name: &str) -> Result<usize> 
                  such as a membership number, as id_column in round.toml"
         )
     })
-}
-
-fn position(headings: &ByteRecord, name: &str) -> Option<usize> {
-    headings.iter().position(|heading| normalised(heading) == normalised(name.as_bytes()))
-}
-
-fn normalised(cell: &[u8]) -> Vec<u8> {
-    match str::from_utf8(cell) {
-        Ok(text) => text.trim().to_lowercase().into_bytes(),
-        Err(_) => cell.trim_ascii().to_ascii_lowercase(),
-    }
 }

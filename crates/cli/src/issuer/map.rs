@@ -1,9 +1,9 @@
 //! `issuer.secret`: the issuer's key, and the map from people to their slots on the roll.
 //!
-//! The board shows which slots were used, and must not show which people those are. So the roll is in the order
-//! of *pseudonyms*, which are members' ids hashed with a secret. The file is
+//! The board shows which slots were used, and must not show which people those are. So within each constituency
+//! the roll is in the order of *pseudonyms*, which are members' ids hashed with a secret. The file is
 //!
-//! `seed ‖ order secret ‖ u32(members) ‖ each pseudonym, ascending ‖ for each late member: pseudonym ‖ u32(slot)`
+//! `seed ‖ order secret ‖ People, in borsh ‖ for each late member: pseudonym ‖ u32(slot)`
 //!
 //! It is changed only in place, so that no old copy is left on the disk for `parmix forget` to miss.
 
@@ -16,14 +16,18 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_client::Issuer;
 use parmix_crypto::{Digest, MemberId};
-use parmix_protocol::{IssuerId, Round, manifest::IssuerInfo};
+use parmix_protocol::{IssuerId, Round, constituency::ConstituencyId, manifest::IssuerInfo};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::list::List;
-use crate::{files, plan::RollSummary};
+use crate::{
+    files,
+    plan::{Part, Plan, RollSummary},
+};
 
 pub const FILE: &str = "issuer.secret";
 const PSEUDONYM_LEN: usize = 16;
@@ -40,23 +44,61 @@ impl Order {
         *digest.first_chunk().expect("a pseudonym is shorter than a digest")
     }
 
-    pub fn sort(&self, list: &List) -> People {
-        let mut all: Vec<_> = list.members().par_iter().map(|it| self.pseudonym(&it.id)).collect();
-        all.par_sort_unstable();
-        People(all)
+    pub fn sort(&self, list: &List, plan: &Plan) -> Result<People> {
+        let members = list.members();
+        u32::try_from(members.len()).context("the list is too long")?;
+        let mut people =
+            People { parts: Vec::new(), pseudonyms: Vec::with_capacity(members.len()) };
+        for (name, rows) in list.by_constituency(plan.constituency_column.as_deref())? {
+            let ids = rows.par_iter().filter_map(|&row| members.get(row));
+            let mut own: Vec<_> = ids.map(|member| self.pseudonym(&member.id)).collect();
+            own.par_sort_unstable();
+            people.parts.push(Part { name, members: own.len() as u32 });
+            people.pseudonyms.extend(own);
+        }
+        Ok(people)
     }
 }
 
-/// The members' pseudonyms, in the order of the roll.
-pub struct People(Vec<Pseudonym>);
+/// Who is on the roll, and in which constituency.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct People {
+    parts: Vec<Part>,
+    /// In the order of the roll: through the parts, and ascending within each.
+    pseudonyms: Vec<Pseudonym>,
+}
 
 impl People {
-    pub fn digest(&self) -> Digest {
-        Digest::of(self.0.as_flattened())
+    pub fn digest(&self) -> Result<Digest> {
+        Ok(Digest::of(&borsh::to_vec(self)?))
     }
 
     pub fn summary(&self, issuers: Vec<IssuerInfo>) -> Result<RollSummary> {
-        Ok(RollSummary { issuers, members: self.0.len().try_into()?, people: self.digest() })
+        Ok(RollSummary { issuers, parts: self.parts.clone(), people: self.digest()? })
+    }
+
+    /// The constituency that the members' list calls `name`.
+    pub fn constituency(&self, name: &str) -> Option<ConstituencyId> {
+        let position = self.parts.iter().position(|part| part.name == name.trim())?;
+        Some(ConstituencyId(position.try_into().ok()?))
+    }
+
+    /// The slot of a member who was in this constituency when the roll was made.
+    pub fn slot_in(&self, round: &Round, id: ConstituencyId, who: &Pseudonym) -> Option<MemberId> {
+        let slots = round.constituencies().slots(id);
+        let own = self.pseudonyms.get(slots.start as usize..slots.end as usize)?;
+        own.binary_search(who).ok().map(|place| MemberId(slots.start + place as u32))
+    }
+
+    /// The slot of a member who was on the list when the roll was made.
+    pub fn slot(&self, round: &Round, who: &Pseudonym) -> Option<MemberId> {
+        round.constituencies().iter().find_map(|(id, _)| self.slot_in(round, id, who))
+    }
+
+    /// An organiser who moved a border in the manifest could leave a member in a constituency of its own voters.
+    fn are_divided_as_in(&self, round: &Round) -> bool {
+        let listed = round.constituencies().iter().map(|(_, constituency)| constituency.members);
+        listed.eq(self.parts.iter().map(|part| part.members))
     }
 }
 
@@ -75,8 +117,8 @@ pub fn secrets() -> Result<(Zeroizing<[u8; 32]>, Order)> {
 /// Makes the file hold these people, unless it does already. If a crash cuts that short, the seed is still
 /// there, and the next call mends the rest.
 pub fn write(seed: &[u8; 32], order: &Order, people: &People) -> Result<()> {
-    let (path, members) = (Path::new(FILE), u32::try_from(people.0.len())?.to_le_bytes());
-    let parts = [seed.as_slice(), order.0.as_slice(), &members, people.0.as_flattened()];
+    let (path, people) = (Path::new(FILE), borsh::to_vec(people)?);
+    let parts = [seed.as_slice(), order.0.as_slice(), &people];
     let bytes = Zeroizing::new(parts.concat());
     // Late members follow, and stay as long as the roll does.
     if Zeroizing::new(files::read(path)?).starts_with(&bytes) {
@@ -119,18 +161,16 @@ impl Map {
         let file = read.with_context(|| format!("cannot read {FILE}"))?;
         Self::parse(file, &bytes, round).with_context(|| {
             format!(
-                "{FILE} does not fit this manifest; if the members have changed, run `parmix propose` again"
+                "{FILE} does not fit this manifest; they have other issuers, members or constituencies"
             )
         })
     }
 
     fn parse(file: File, bytes: &[u8], round: &Round) -> Option<Self> {
         let (seed, rest) = bytes.split_first_chunk()?;
-        let (&order, rest) = rest.split_first_chunk()?;
-        let (&members, rest) = rest.split_first_chunk()?;
-        let members =
-            Some(u32::from_le_bytes(members)).filter(|&it| it == round.manifest().members)?;
-        let (on_roll, late) = rest.split_at_checked(members as usize * PSEUDONYM_LEN)?;
+        let (&order, mut late) = rest.split_first_chunk()?;
+        let people =
+            People::deserialize(&mut late).ok().filter(|it| it.are_divided_as_in(round))?;
         let (late, torn) = late.as_chunks::<LATE_LEN>();
         let late = late.iter().map(|&[pseudonym @ .., a, b, c, d]| {
             (pseudonym, MemberId(u32::from_le_bytes([a, b, c, d])))
@@ -142,17 +182,12 @@ impl Map {
             issuer: Issuer::at(id, seed),
             id,
             order: Order(order.into()),
-            people: People(on_roll.as_chunks().0.to_vec()),
+            people,
             set_aside: late.clone().map(|(_, slot)| slot).collect(),
             late: late.collect(),
             file,
             end: (bytes.len() - torn.len()) as u64,
         })
-    }
-
-    /// The slot of a member who was on the list when the roll was made.
-    pub fn on_roll(&self, who: &Pseudonym) -> Option<MemberId> {
-        self.people.0.binary_search(who).ok().map(|slot| MemberId(slot as u32))
     }
 
     /// The slot that was last set aside for a late member. The board may not have agreed.

@@ -70,7 +70,7 @@ pub fn summary() -> Result<RollSummary> {
 pub fn make_as_first(plan: &Plan) -> Result<bool> {
     let list = List::of_plan(plan)?;
     let (seed, order) = secrets()?;
-    let people = order.sort(&list);
+    let people = order.sort(&list, plan)?;
     map::write(&seed, &order, &people)?;
     let own = IssuerInfo { name: plan.issuer.clone(), key: Issuer::new(&seed).key().public() };
     let mut wanted = people.summary(vec![own.clone()])?;
@@ -87,7 +87,7 @@ pub fn make_as_first(plan: &Plan) -> Result<bool> {
         return Ok(true);
     }
 
-    let keys = letters_issuer(IssuerId(0), wanted.people)?.roll(wanted.members);
+    let keys = letters_issuer(IssuerId(0), wanted.people)?.roll(wanted.members());
     if plan.second_issuer.is_none() {
         return write_roll(&keys, &wanted).map(|()| true);
     }
@@ -113,13 +113,13 @@ pub fn make_as_second(output: Output) -> Result<ExitCode> {
         borsh::from_slice(&Zeroizing::new(files::read(Path::new(HANDOVER_FILE))?))
             .with_context(|| format!("{HANDOVER_FILE} is not from `parmix propose`"))?;
     let order = Order(first.order.into());
-    let people = order.sort(&List::of_plan(&plan)?);
+    let people = order.sort(&List::of_plan(&plan)?, &plan)?;
     let mut summary = people.summary(Vec::new())?;
     ensure!(
-        first.people == summary.people.0 && first.keys.len() == 32 * summary.members as usize,
-        "your list and the first issuer's do not hold the same ids (you have {}, and it has {}); agree on \
+        first.people == summary.people.0 && first.keys.len() == 32 * summary.members() as usize,
+        "your list and the first issuer's do not hold the same ids in the same constituencies (you have {}, and it has {}); agree on \
          the members, and have it run `parmix propose` again",
-        summary.members,
+        summary.members(),
         first.keys.len() / 32
     );
 
@@ -131,15 +131,15 @@ pub fn make_as_second(output: Output) -> Result<ExitCode> {
         IssuerInfo { name: plan.issuer.clone(), key: VerifyingKey(first.key) },
         IssuerInfo { name, key },
     ];
-    let keys = letters_issuer(IssuerId(1), summary.people)?.roll(summary.members);
+    let keys = letters_issuer(IssuerId(1), summary.people)?.roll(summary.members());
     write_roll(&[&first.keys[..], &keys].concat(), &summary)?;
     let words = format!(
         "Both lists hold the same {} members. Keep the files that end in .secret to yourself.\n\
          Next: give {ROLL_FILE} and {SUMMARY_FILE} to the first issuer. When it gives you {MANIFEST}, save \
          that here, and run `parmix invite`.",
-        summary.members
+        summary.members()
     );
-    output.done(json!({"members": summary.members}), words)
+    output.done(json!({"members": summary.members()}), words)
 }
 
 /// The source of the letters' codes. They depend on who is on the roll, so a roll that was made from one list

@@ -14,15 +14,16 @@ use parmix_protocol::{
 use parmix_server::memory::Budget;
 use serde::Serialize;
 
-use super::wording::{self, Wording};
+use super::{
+    crowds::{self, SMALL_CROWD},
+    wording::{self, Wording},
+};
 use crate::{
     files,
     output::{Output, count, node_name, utc},
     terms::Terms,
 };
 
-/// With fewer unknown inputs than this, a tally says much about each of them.
-const SMALL_CROWD: u32 = 100;
 /// A result may be about no fewer than one member in this many, or there is a warning.
 const SMALL_SHARE: u32 = 100;
 /// The memory that the operator's guide asks for.
@@ -82,8 +83,12 @@ impl<'a> Explanation<'a> {
             survives_down: (nodes - quorum).min(of.server_count() - servers_needed),
             warnings: vec![],
         };
-        explanation.warnings =
-            [explanation.weaknesses(), wording::warnings(of.manifest())].concat();
+        explanation.warnings = [
+            explanation.weaknesses(),
+            crowds::warnings(of.manifest()),
+            wording::warnings(of.manifest()),
+        ]
+        .concat();
         explanation
     }
 
@@ -121,7 +126,7 @@ impl<'a> Explanation<'a> {
             (
                 form.comments == Comments::Together
                     && form.comment_bytes > 0
-                    && !form.questions.is_empty(),
+                    && form.has_questions(),
                 "A comment that gives its author away will expose their vote, and a buyer can ask for \
                  a code word. Set comments = \"apart\"."
                     .into(),
@@ -262,6 +267,7 @@ impl fmt::Display for Explanation<'_> {
             writeln!(f, "  Embargo         nothing is decrypted before {}", utc(times.reveal_ms))?;
         }
         write!(f, "\nWhat members read\n{}", Wording(manifest))?;
+        crowds::write_constituencies(f, manifest)?;
         writeln!(f, "\nThe nodes")?;
         for (id, node) in self.of.nodes().zip(manifest.nodes()) {
             let role = if node.box_key.is_some() { "server " } else { "witness" };

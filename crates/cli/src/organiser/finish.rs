@@ -80,13 +80,13 @@ fn write_files(verified: &Verified, totals: &[Added]) -> Result<Vec<String>> {
     write(REPORT, report::html(verified, totals)?.as_bytes())?;
     write("result.json", (serde_json::to_string(result)? + "\n").as_bytes())?;
     if let Outcome::Published { tally, by_track, .. } = &result.outcome {
-        if !form.questions.is_empty() {
+        if form.has_questions() {
             write("counts.csv", export::counts_csv(form, tally, by_track).as_bytes())?;
         }
         if form.comment_bytes > 0 {
             let mut comments = Vec::new();
             result::write_comments(record, &mut comments)?;
-            let name = if form.questions.is_empty() { "messages.csv" } else { "comments.csv" };
+            let name = if form.has_questions() { "comments.csv" } else { "messages.csv" };
             write(name, &comments)?;
         }
     }

@@ -8,6 +8,7 @@
 //! | `pages/`, `letters/` | `invite` | |
 //! | `record/`, `result/` | `finish` | |
 
+mod crowds;
 pub mod explain;
 pub mod federation;
 mod finish;

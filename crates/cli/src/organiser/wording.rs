@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, fmt};
 
 use parmix_protocol::{
     ballot::{Comments, Kind, Question},
+    constituency::Constituency,
     manifest::Manifest,
     text::{Lines, Text},
 };
@@ -21,8 +22,18 @@ impl fmt::Display for Wording<'_> {
         for (number, question) in (1..).zip(&form.questions) {
             write_question(f, &format!("Question {number}"), question)?;
         }
+        // A name that is the same in all languages is whole in the table of constituencies.
+        let has_words =
+            |it: &&Constituency| !it.questions.is_empty() || it.name.wordings().len() > 1;
+        for constituency in form.constituencies.iter().filter(has_words) {
+            writeln!(f, "  In the constituency")?;
+            write_text(f, "    ", "", &constituency.name)?;
+            for (number, question) in (1..).zip(&constituency.questions) {
+                write_question(f, &format!("Local question {number}"), question)?;
+            }
+        }
         let (what, placed) = match form.comments {
-            _ if form.questions.is_empty() => ("message", ""),
+            _ if !form.has_questions() => ("message", ""),
             Comments::Together => ("comment", ", beside its author's answers"),
             Comments::Apart => ("comment", ", apart from the answers and after them"),
         };
@@ -104,10 +115,18 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
         warnings
             .push("Members are not told whom to ask when something goes wrong. Set help.".into());
     }
-    for (number, question) in (1..).zip(&manifest.form.questions) {
+    let common = (1..).zip(&manifest.form.questions);
+    let mut named =
+        Vec::from_iter(common.map(|(number, question)| (format!("question {number}"), question)));
+    for Constituency { name, questions, .. } in &manifest.form.constituencies {
+        for (number, question) in (1..).zip(questions) {
+            named.push((format!("local question {number} in {}", visible(name)), question));
+        }
+    }
+    for (name, question) in named {
         warnings.extend(confusable(question).map(|(first, second, title)| {
             format!(
-                "Options {first} and {second} of question {number} are both called \"{title}\". \
+                "Options {first} and {second} of {name} are both called \"{title}\". \
                  Check that no translation has swapped them."
             )
         }));

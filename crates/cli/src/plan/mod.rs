@@ -1,12 +1,17 @@
 //! `round.toml`: the one file that an organiser writes, and the manifest that follows from it.
 
+mod constituencies;
 mod questions;
 mod times;
 mod turnout;
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::tz::TimeZone;
 use parmix_crypto::Digest;
 use parmix_pages::Hosts;
@@ -19,6 +24,7 @@ use parmix_protocol::{
 use serde::{Deserialize, Serialize};
 
 use self::{
+    constituencies::{Division, Overrides},
     questions::Asked,
     turnout::{Limits, Turnout},
 };
@@ -49,6 +55,11 @@ pub struct Plan {
     pub members: Members,
     #[serde(default = "usual_id_column")]
     pub id_column: String,
+    pub constituency_column: Option<String>,
+    #[serde(default)]
+    results_by_constituency: bool,
+    #[serde(default)]
+    constituency: BTreeMap<String, Overrides>,
     #[serde(default = "usual_issuer")]
     pub issuer: String,
     pub second_issuer: Option<String>,
@@ -96,9 +107,24 @@ pub enum Members {
 #[serde(deny_unknown_fields)]
 pub struct RollSummary {
     pub issuers: Vec<IssuerInfo>,
-    pub members: u32,
+    pub parts: Vec<Part>,
     /// A digest of who is on the roll. Only an issuer can compute it.
     pub people: Digest,
+}
+
+/// A constituency's stretch of the roll. A roll without constituencies is one part, with an empty name.
+#[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Part {
+    /// As in the members' list.
+    pub name: String,
+    pub members: u32,
+}
+
+impl RollSummary {
+    pub fn members(&self) -> u32 {
+        self.parts.iter().map(|part| part.members).sum()
+    }
 }
 
 /// All that goes into a manifest besides the plan. The same ingredients always give the same manifest.
@@ -128,17 +154,26 @@ impl Plan {
 
     pub fn manifest(&self, ingredients: &Ingredients<'_>) -> Result<Manifest> {
         let &Ingredients { federation, keys, roll, roll_digest, now_ms } = ingredients;
-        let members = roll.members;
+        let (members, (questions, local)) = (roll.members(), self.questions(roll)?);
+        let Division { constituencies, limits, late_members } = self.divide(roll, local)?;
+        let Limits { min_inputs, assumed_known } = limits;
         let issuing = Issuing {
             issuers: roll.issuers.clone(),
-            late_members: self.late_members.unwrap_or((members / 100).max(LEAST_CHANGES)),
+            late_members,
             reissues: self.reissues.unwrap_or((members / 10).max(LEAST_CHANGES)),
             paper: self.paper_ballots,
         };
-        let Limits { min_inputs, assumed_known } =
-            Limits::new(members, self.lowest_turnout.as_ref(), self.fewest_ballots)?;
+        let mut form = Form {
+            questions,
+            comment_bytes: self.comment_bytes,
+            comments: Comments::Together,
+            constituencies,
+            by_constituency: self.results_by_constituency,
+        };
+        let has_both = form.has_questions() && self.comment_bytes > 0;
+        form.comments =
+            self.comments.unwrap_or(if has_both { Comments::Apart } else { Comments::Together });
         let (servers, witnesses) = keys.nodes(federation);
-        let form = self.form()?;
         let slots = members.saturating_add(issuing.late_members);
         let batches = default_batches(&form, slots, servers.len().try_into()?);
         Ok(Manifest {
@@ -173,17 +208,6 @@ impl Plan {
     pub fn zone(&self) -> TimeZone {
         let cutoff = self.cutoff.as_str().and_then(|text| text.parse::<jiff::Zoned>().ok());
         cutoff.map_or_else(TimeZone::system, |cutoff| cutoff.time_zone().clone())
-    }
-
-    fn form(&self) -> Result<Form> {
-        let has_both = !self.question.is_empty() && self.comment_bytes > 0;
-        let usual = if has_both { Comments::Apart } else { Comments::Together };
-        let mut questions = Vec::new();
-        for asked in &self.question {
-            questions.push(asked.question(&self.languages)?);
-        }
-        let comments = self.comments.unwrap_or(usual);
-        Ok(Form { questions, comment_bytes: self.comment_bytes, comments, ..Form::default() })
     }
 
     fn text(&self, text: &Text) -> Text {

@@ -1,4 +1,6 @@
-//! A question as an organiser writes it.
+//! The questions as an organiser writes them: common ones, and those that only some constituencies are asked.
+
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_protocol::{
@@ -8,12 +10,19 @@ use parmix_protocol::{
 };
 use serde::Deserialize;
 
+use super::{Plan, RollSummary};
+use crate::csv_file::{CsvFile, position};
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Asked {
     title: Text,
     description: Option<Text>,
+    #[serde(default)]
     options: Vec<Choice>,
+    /// A CSV file with each constituency's own options.
+    options_from: Option<PathBuf>,
+    only_in: Option<Vec<String>>,
     choose_up_to: Option<u16>,
     rank_up_to: Option<u16>,
     #[serde(default)]
@@ -23,23 +32,122 @@ pub struct Asked {
     quorum: Option<String>,
 }
 
+impl Plan {
+    /// The common questions, and the local ones of each part of the roll.
+    pub(super) fn questions(
+        &self,
+        roll: &RollSummary,
+    ) -> Result<(Vec<Question>, Vec<Vec<Question>>)> {
+        let (mut common, mut local) = (Vec::new(), vec![Vec::new(); roll.parts.len()]);
+        for asked in &self.question {
+            let context = || format!("in the question {:?}", &*asked.title);
+            let Some(options) = self.local_options(asked, roll).with_context(context)? else {
+                common.push(asked.question(&asked.options, &self.languages).with_context(context)?);
+                continue;
+            };
+            for (questions, options) in local.iter_mut().zip(options) {
+                if !options.is_empty() {
+                    questions
+                        .push(asked.question(&options, &self.languages).with_context(context)?);
+                }
+            }
+        }
+        Ok((common, local))
+    }
+
+    /// A local question's options in each part of the roll. They are empty where it is not asked.
+    fn local_options(&self, asked: &Asked, roll: &RollSummary) -> Result<Option<Vec<Vec<Choice>>>> {
+        if let Some(path) = &asked.options_from {
+            ensure!(
+                asked.options.is_empty() && asked.only_in.is_none(),
+                "options_from says where it is asked and with what options; leave out options and only_in"
+            );
+            return self.read_options(path, asked, roll).map(Some);
+        }
+        ensure!(!asked.options.is_empty(), "give its options");
+        let Some(names) = &asked.only_in else { return Ok(None) };
+        ensure!(!names.is_empty(), "only_in names no constituency");
+        let mut options = vec![Vec::new(); roll.parts.len()];
+        for name in names {
+            if let Some(own) = options.get_mut(self.find_constituency(roll, name)?) {
+                own.clone_from(&asked.options);
+            }
+        }
+        Ok(Some(options))
+    }
+
+    fn read_options(
+        &self,
+        path: &Path,
+        asked: &Asked,
+        roll: &RollSummary,
+    ) -> Result<Vec<Vec<Choice>>> {
+        let file = CsvFile::read(path)?;
+        let mut reader = file.reader();
+        let headings = reader.byte_headers()?.clone();
+        let column = self.constituency_column.as_deref().context("set constituency_column too")?;
+        let find = |name| {
+            position(&headings, name)
+                .with_context(|| format!("{} has no column {name:?}", path.display()))
+        };
+        let (place, title, description) =
+            (find(column)?, find("name")?, position(&headings, "description"));
+
+        let (mut options, mut problems) = (vec![Vec::new(); roll.parts.len()], Vec::new());
+        for row in reader.records() {
+            let row = row.with_context(|| format!("save {} as UTF-8", path.display()))?;
+            let line = file.line_of(row.as_byte_record());
+            let cell = |at: usize| row.get(at).map(str::trim).filter(|cell| !cell.is_empty());
+            let (Some(place), Some(title), true) =
+                (cell(place), cell(title), row.len() == headings.len())
+            else {
+                problems.push(format!(
+                    "line {line}: it needs a {column}, a name, and a cell for each heading"
+                ));
+                continue;
+            };
+            let description =
+                description.and_then(cell).map(|text| text.replace("\r\n", "\n").into());
+            match self.find_constituency(roll, place).map(|part| options.get_mut(part)) {
+                Ok(Some(own)) => own.push(Choice { title: title.into(), description }),
+                _ => {
+                    problems.push(format!("line {line}: no member has {place:?} as their {column}"))
+                }
+            }
+        }
+        for (part, own) in roll.parts.iter().zip(&options) {
+            if !own.is_empty() && asked.seats.is_some_and(|seats| own.len() <= seats.into()) {
+                problems.push(format!(
+                    "{:?} has no more candidates than seats, so there is nothing to vote on; take its rows out",
+                    part.name
+                ));
+            }
+        }
+        file.refuse(&problems)?;
+        ensure!(options.iter().any(|own| !own.is_empty()), "{} lists nobody", path.display());
+        Ok(options)
+    }
+}
+
 impl Asked {
-    pub fn question(&self, languages: &[String]) -> Result<Question> {
-        let name = &*self.title;
+    fn question(&self, choices: &[Choice], languages: &[String]) -> Result<Question> {
+        // One setting serves for constituencies with few candidates and with many.
+        let most =
+            if self.options_from.is_some() { u16::try_from(choices.len())? } else { u16::MAX };
         let kind = match (self.choose_up_to, self.rank_up_to) {
             (None | Some(1), None) => Kind::One,
-            (Some(max), None) => Kind::UpTo { max },
-            (None, Some(max)) => Kind::Ranked { max },
-            (Some(_), Some(_)) => bail!("{name:?} has both choose_up_to and rank_up_to"),
+            (Some(max), None) => Kind::UpTo { max: max.min(most) },
+            (None, Some(max)) => Kind::Ranked { max: max.min(most) },
+            (Some(_), Some(_)) => bail!("give choose_up_to or rank_up_to, not both"),
         };
         let sort = |text: &Text| sorted(text, languages);
         let mut options = Vec::new();
-        for Choice { title, description } in &self.options {
+        for Choice { title, description } in choices {
             options
                 .push(Choice { title: sort(title), description: description.as_ref().map(sort) });
         }
         let description = self.description.as_ref().map(sort);
-        let rule = self.rule().with_context(|| format!("in the question {name:?}"))?;
+        let rule = self.rule()?;
         let (title, random_order) = (sort(&self.title), self.random_order);
         Ok(Question { title, description, options, kind, rule, random_order })
     }

@@ -6,7 +6,6 @@
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-/// A smaller crowd than this takes an explicit `fewest_ballots`.
 const TINY_CROWD: u32 = 10;
 
 #[derive(Deserialize)]
@@ -23,35 +22,21 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub fn new(members: u32, lowest: Option<&Turnout>, fewest: Option<u32>) -> Result<Self> {
-        if let Some(fewest) = fewest {
-            ensure!(fewest > 0, "fewest_ballots must be at least 1");
-            return Ok(Self::counting_from(fewest));
-        }
-        let lowest = lowest.context(
-            "say how few members might take part, as in lowest_turnout = \"20%\"; take the lowest that you \
-             have seen in a vote like this one",
-        )?;
-        let expected = lowest.of(members)?;
-        // Half leaves room for an organiser who hoped for too much.
-        let limits = Self::counting_from(expected.div_ceil(2));
-        ensure!(
-            limits.min_inputs - limits.assumed_known >= TINY_CROWD,
-            "at the lowest turnout only {expected} of {members} members take part, which is too few to hide \
-             anyone well; to go ahead, say how many ballots may be opened at the least, as in fewest_ballots = {}",
-            limits.min_inputs.max(2)
-        );
-        Ok(limits)
+    /// The limits for a crowd of which at least `expected` take part. Half leaves room for an organiser who hoped
+    /// for too much. An attacker is assumed to have cast or recognized half of that half.
+    pub fn new(expected: u32, fewest_ballots: Option<u32>) -> Self {
+        let min_inputs = expected.div_ceil(2).max(fewest_ballots.unwrap_or(0)).max(1);
+        Self { min_inputs, assumed_known: min_inputs / 2 }
     }
 
-    /// An attacker is assumed to have cast or recognized half of the fewest ballots that are opened.
-    fn counting_from(min_inputs: u32) -> Self {
-        Self { min_inputs, assumed_known: min_inputs / 2 }
+    /// Whether they hide so little that only an explicit `fewest_ballots` may allow them.
+    pub fn are_tiny(&self) -> bool {
+        self.min_inputs - self.assumed_known < TINY_CROWD
     }
 }
 
 impl Turnout {
-    fn of(&self, members: u32) -> Result<u32> {
+    pub fn of(&self, members: u32) -> Result<u32> {
         match self {
             &Self::Members(count) => {
                 ensure!(count <= members, "lowest_turnout is {count}, of only {members} members");
@@ -73,7 +58,7 @@ mod tests {
     use super::*;
 
     fn limits(members: u32, share: &str) -> Option<(u32, u32)> {
-        let limits = Limits::new(members, Some(&Turnout::Share(share.into())), None).ok()?;
+        let limits = Limits::new(Turnout::Share(share.into()).of(members).ok()?, None);
         Some((limits.min_inputs, limits.assumed_known))
     }
 
@@ -85,10 +70,9 @@ mod tests {
     }
 
     #[test]
-    fn the_turnout_is_never_guessed_and_a_tiny_crowd_takes_an_explicit_setting() {
-        assert!(Limits::new(2_400_000, None, None).is_err());
-        assert_eq!([limits(100, "36%"), limits(100, "37%")], [None, Some((19, 9))]);
-        let explicit = Limits::new(4, None, Some(1)).unwrap();
-        assert_eq!(explicit, Limits { min_inputs: 1, assumed_known: 0 });
+    fn fewest_ballots_never_lowers_what_the_turnout_gives() {
+        assert_eq!(Limits::new(1000, Some(3)).min_inputs, 500);
+        assert_eq!(Limits::new(0, Some(3)), Limits { min_inputs: 3, assumed_known: 1 });
+        assert_eq!([36, 37].map(|expected| Limits::new(expected, None).are_tiny()), [true, false]);
     }
 }

@@ -6,6 +6,7 @@
 mod federation;
 mod guide;
 mod issuers;
+mod meeting;
 mod wording;
 
 use std::fs;
@@ -254,9 +255,13 @@ fn a_node_that_missed_a_round_does_not_offer_it_as_a_proposal_once_it_is_over() 
 
 #[test]
 fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
-    let this_file =
-        [include_str!("main.rs"), include_str!("federation.rs"), include_str!("issuers.rs")]
-            .concat();
+    let this_file = [
+        include_str!("main.rs"),
+        include_str!("federation.rs"),
+        include_str!("issuers.rs"),
+        include_str!("meeting.rs"),
+    ]
+    .concat();
     for (info, text) in blocks().filter(|(info, _)| info.starts_with("sh")) {
         match info.strip_prefix("sh step=") {
             Some(step) => assert!(this_file.contains(&format!("\"{step}\"")), "{step} is not run"),

@@ -168,7 +168,7 @@ pub enum BallotError {
 impl Form {
     /// Checks that the form can be used in a round.
     pub fn check(&self) -> Result<(), FormError> {
-        let has_questions = !self.questions.is_empty() || self.has_local_questions();
+        let has_questions = self.has_questions();
         if !has_questions && self.comment_bytes == 0 {
             return Err(FormError::Empty);
         }

@@ -88,6 +88,11 @@ impl Form {
         self.tracks().iter().copied().filter(move |&track| track != Track::Local || has_local)
     }
 
+    /// Whether anybody is asked anything. If not, the round carries messages.
+    pub fn has_questions(&self) -> bool {
+        !self.questions.is_empty() || self.has_local_questions()
+    }
+
     /// Whether any constituency has questions of its own.
     pub fn has_local_questions(&self) -> bool {
         self.constituencies.iter().any(|constituency| !constituency.questions.is_empty())

@@ -1,0 +1,103 @@
+//! Among whom members are hidden: a round's constituencies in words, and warnings about small crowds.
+
+use std::fmt;
+
+use parmix_client::printable;
+use parmix_protocol::{ballot::Question, constituency::Constituency, manifest::Manifest};
+
+use crate::output::some_of;
+
+/// With fewer unknown inputs than this, a tally says much about each of them.
+pub const SMALL_CROWD: u32 = 100;
+
+/// A table of the constituencies, and what becomes of one that falls short.
+pub fn write_constituencies(f: &mut fmt::Formatter<'_>, manifest: &Manifest) -> fmt::Result {
+    let form = &manifest.form;
+    if form.constituencies.is_empty() {
+        return Ok(());
+    }
+    writeln!(f, "\nThe {} constituencies", form.constituencies.len())?;
+    writeln!(f, "   members   late  short under  least crowd  own questions")?;
+    for constituency in &form.constituencies {
+        let Constituency { name, members, late_members, min_inputs, questions, .. } = constituency;
+        let (crowd, questions, name) = (crowd(constituency), questions.len(), printable(name));
+        writeln!(
+            f,
+            "  {members:>8} {late_members:>6} {min_inputs:>12} {crowd:>12} {questions:>14}  {name}"
+        )?;
+    }
+    if form.by_constituency {
+        writeln!(
+            f,
+            "  The common questions are counted in each, so a member is hidden only within it. One that is short\n  \
+             of ballots is counted together with others."
+        )?;
+    } else {
+        writeln!(f, "  The common questions are counted for all members together.")?;
+    }
+    if form.has_local_questions() {
+        writeln!(
+            f,
+            "  If one is short of ballots, its own questions are never opened, and decide nothing."
+        )?;
+    }
+    writeln!(f, "  Ballots of late members count, but do not keep it from being short.")
+}
+
+pub fn warnings(manifest: &Manifest) -> Vec<String> {
+    let form = &manifest.form;
+    let (mut small, mut hopeless, mut quorums) = (Vec::new(), Vec::new(), Vec::new());
+    for question in &form.questions {
+        if has_quorum_below(question, manifest.members, manifest.min_inputs) {
+            quorums.push(format!("\"{}\"", printable(&question.title)));
+        }
+    }
+    for constituency in &form.constituencies {
+        let Constituency { name, members, min_inputs, questions, .. } = constituency;
+        let name = printable(name);
+        if !form.by_constituency && questions.is_empty() {
+            continue;
+        }
+        if min_inputs > members {
+            hopeless.push(name.clone());
+        } else if crowd(constituency) < SMALL_CROWD {
+            small.push(format!("{name} ({})", crowd(constituency)));
+        }
+        if questions.iter().any(|question| has_quorum_below(question, *members, *min_inputs)) {
+            quorums.push(format!("a question of {name}"));
+        }
+    }
+
+    let mut warnings = Vec::new();
+    if !small.is_empty() {
+        warnings.push(format!(
+            "A member may be hidden in a crowd of under {SMALL_CROWD} in {}. If a small crowd agrees, everyone \
+             knows how each of them voted. Merge small constituencies if you can.",
+            some_of(&small)
+        ));
+    }
+    if !hopeless.is_empty() {
+        warnings.push(format!(
+            "These have fewer members than the ballots that they need, so they are sure to be short: {}.",
+            some_of(&hopeless)
+        ));
+    }
+    if !quorums.is_empty() {
+        warnings.push(format!(
+            "The quorum can be met while too few have voted for the ballots to be opened, in {}. If so few may \
+             vote, lower lowest_turnout.",
+            some_of(&quorums)
+        ));
+    }
+    warnings
+}
+
+/// How many strangers a member is among at the least.
+fn crowd(constituency: &Constituency) -> u32 {
+    constituency.min_inputs - constituency.assumed_known
+}
+
+fn has_quorum_below(question: &Question, members: u32, min_inputs: u32) -> bool {
+    let quorum = question.rule.and_then(|rule| rule.least_turnout);
+    quorum.is_some_and(|quorum| quorum.needed(members.into()) < u64::from(min_inputs))
+}

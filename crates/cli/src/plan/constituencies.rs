@@ -1,0 +1,106 @@
+//! A round's constituencies, from the roll and the organiser's settings, and the turnout that each must reach.
+
+use anyhow::{Context, Result, ensure};
+use parmix_protocol::{ballot::Question, constituency::Constituency, text::Text};
+use serde::Deserialize;
+
+use super::{
+    LEAST_CHANGES, Part, Plan, RollSummary,
+    turnout::{Limits, Turnout},
+};
+use crate::output::some_of;
+
+/// A table `[constituency.NAME]`. What it leaves out is as for the round.
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Overrides {
+    title: Option<Text>,
+    lowest_turnout: Option<Turnout>,
+    fewest_ballots: Option<u32>,
+    late_members: Option<u32>,
+}
+
+/// How the members are divided, and what follows for the round as a whole.
+pub struct Division {
+    /// Empty if the round has none.
+    pub constituencies: Vec<Constituency>,
+    pub limits: Limits,
+    pub late_members: u32,
+}
+
+impl Plan {
+    /// `local` has the questions of each part of the roll.
+    pub(super) fn divide(&self, roll: &RollSummary, local: Vec<Vec<Question>>) -> Result<Division> {
+        ensure!(
+            self.lowest_turnout.is_some() || self.fewest_ballots.is_some(),
+            "say how few members might take part, as in lowest_turnout = \"20%\"; take the lowest that you \
+             have seen in a vote like this one"
+        );
+        for name in self.constituency.keys() {
+            self.find_constituency(roll, name)?;
+        }
+        let is_divided = self.constituency_column.is_some();
+        ensure!(is_divided || !self.results_by_constituency, "set constituency_column too");
+        ensure!(
+            !is_divided || !matches!(self.lowest_turnout, Some(Turnout::Members(_))),
+            "with constituencies, give lowest_turnout as a share, such as \"20%\""
+        );
+
+        let (mut constituencies, mut tiny) = (Vec::new(), Vec::new());
+        let (mut expected_in_all, mut late_in_all, none) = (0, 0u32, Overrides::default());
+        for (Part { name, members }, questions) in roll.parts.iter().zip(local) {
+            let own = self.constituency.get(name).unwrap_or(&none);
+            let turnout = own.lowest_turnout.as_ref().or(self.lowest_turnout.as_ref());
+            let expected = turnout.map_or(Ok(0), |turnout| turnout.of(*members))?;
+            let fewest = own.fewest_ballots.or(self.fewest_ballots);
+            let limits = Limits::new(expected, fewest);
+            // A constituency that gets no count of its own hides among all members, however small it is.
+            let is_counted_apart = self.results_by_constituency || !questions.is_empty();
+            if is_counted_apart && limits.are_tiny() && fewest.is_none() {
+                tiny.push(format!("{name:?} ({expected} of {members})"));
+            }
+            let usual_late = (members / 100).max(LEAST_CHANGES);
+            let late_members = own.late_members.or(self.late_members).unwrap_or(usual_late);
+            expected_in_all += expected;
+            late_in_all = late_in_all.checked_add(late_members).context("too many late_members")?;
+            constituencies.push(Constituency {
+                name: own.title.as_ref().map_or_else(|| name.clone().into(), |it| self.text(it)),
+                members: *members,
+                late_members,
+                assumed_known: limits.assumed_known,
+                min_inputs: limits.min_inputs,
+                questions,
+            });
+        }
+
+        let limits = Limits::new(expected_in_all, self.fewest_ballots);
+        ensure!(
+            !limits.are_tiny() || self.fewest_ballots.is_some(),
+            "at the lowest turnout only {expected_in_all} of {} members take part, which is too few to hide \
+             anyone well; to go ahead, say how few ballots may be opened, as in fewest_ballots = 5",
+            roll.members()
+        );
+        ensure!(
+            tiny.is_empty(),
+            "at the lowest turnout too few take part to hide anyone well in {}. Look for slips in the list, \
+             or merge them with others. To go ahead, say how few ballots may be opened in a constituency, as in \
+             fewest_ballots = 10, at the top for all or under [constituency.NAME] for one",
+            some_of(&tiny)
+        );
+        if !is_divided {
+            constituencies.clear();
+        }
+        Ok(Division { constituencies, limits, late_members: late_in_all })
+    }
+
+    /// The position of the constituency that the members' list calls `name`.
+    pub(super) fn find_constituency(&self, roll: &RollSummary, name: &str) -> Result<usize> {
+        let column = self.constituency_column.as_ref().context(
+            "name the column of the members' list that has their constituencies, as constituency_column",
+        )?;
+        roll.parts.iter().position(|part| part.name == name.trim()).with_context(|| {
+            let names = Vec::from_iter(roll.parts.iter().map(|part| format!("{:?}", part.name)));
+            format!("no member has {name:?} as their {column}; the list has {}", some_of(&names))
+        })
+    }
+}
