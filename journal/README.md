@@ -77,6 +77,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 
 - [credentials](credentials.md): a link of 72 characters, for 2.4 million members
 - [changing-the-roll](changing-the-roll.md): lost letters, late members, two issuers and codes to type
+- [five-commands](five-commands.md): a vote in five commands that can be run again, and a turnout in place of two thresholds
 - [declaring-the-outcome](declaring-the-outcome.md): majorities, seats and ties by rules in the manifest; the report; a new kind of question does not compile
 - [the-embargo](the-embargo.md): one more deadline on the board, and when a secret may then be destroyed
 - [paper-beside-online](paper-beside-online.md): a mark that voids a code, why it has a limit, and totals that the record cannot prove

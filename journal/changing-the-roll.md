@@ -1,6 +1,6 @@
 # Changing the roll, two issuers, and codes to type
 
-2027-01-05. In force.
+2027-01-05. In force. [five-commands](five-commands.md) replaces its commands.
 
 **The problem.** A lost letter was a lost vote, a late member had none, whoever made the roll could vote for every abstainer, and a member with only paper had
 to type 72 characters of mixed case. Belenios has a credential authority that can send a lost credential again. Ours cannot, by design: the seed of the letters is

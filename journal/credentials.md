@@ -1,6 +1,6 @@
 # Credentials: short enough for a letter, quick enough for 2.4 million
 
-2027-01-04. In force, but [changing-the-roll](changing-the-roll.md) adds codes to type, a shorter secret and changes to the roll.
+2027-01-04. In force, but [changing-the-roll](changing-the-roll.md) adds codes to type, a shorter secret and changes to the roll. [five-commands](five-commands.md) replaces its commands.
 
 **The problem.** A member gets one link. It must let a browser trust no server, so it holds the round's whole id, and it may have
 to be typed from paper. The id is the hash of the manifest, and the manifest holds the hash of the roll, so members' keys cannot

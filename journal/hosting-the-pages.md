@@ -1,6 +1,6 @@
 # Taking the ballot page away from the servers
 
-2027-01-05. In force.
+2027-01-05. In force. [five-commands](five-commands.md) replaces its commands.
 
 **The problem.** Version 1 spread members' links over the servers' own pages, so three tolerated servers held the credentials and
 answers of a third of the members. Five attacks were written as tests in Chromium, and all five worked against `1c2db67`:

@@ -14,7 +14,7 @@ const FOR_MEMBERS = {
   style: "src/member/style.css",
   connect: "%SERVERS%",
   head: `<meta name="parmix-round" content="%ROUND%">
-<meta name="parmix-manifest" content="%MANIFEST%">
+<meta name="parmix-manifest" content='%MANIFEST%'>
 <meta name="parmix-key" content="%KEY%">
 <meta name="parmix-translations" content="%TRANSLATIONS%">
 <!-- It includes @noble/curves, @noble/hashes and qr (MIT, Paul Miller). -->

@@ -202,6 +202,28 @@ fn each_member_gets_a_slot_in_their_own_constituency_and_a_tiny_one_takes_an_exp
 }
 
 #[test]
+fn two_hundred_constituencies_add_little_to_the_ballot_page() {
+    let weight = |count: usize| {
+        let desk = Desk::with_server_at("https://north.example");
+        let names = Vec::from_iter((0..count).map(|number| format!("Branch {number}")));
+        let regions = Vec::from_iter(names.iter().map(|name| (name.as_str(), 2)));
+        desk.write("members.csv", &regional_list(&regions));
+        let mut candidates = "region,name\n".to_owned();
+        for (number, name) in (0u64..).zip(names.iter().cycle().take(4 * count)) {
+            // As little alike as real names are.
+            candidates +=
+                &format!("{name},{:x}\n", number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16);
+        }
+        desk.write("candidates.csv", &candidates);
+        desk.propose(&format!("{PLAN}printed_letters = false{REGIONS}")).unwrap();
+        desk.run(INVITE).unwrap();
+        fs::metadata(desk.0.path().join("pages/ballot.html.gz")).unwrap().len()
+    };
+    let added = weight(200) - weight(1);
+    assert!(added < 10_000, "{added} bytes");
+}
+
+#[test]
 fn slips_in_the_names_of_constituencies_are_refused() {
     let desk = Desk::with_server_at("https://north.example");
     let (list, candidates) =

@@ -43,8 +43,23 @@ impl Page {
             .replacen("%SERVERS%", &policy_sources(servers), 1)
             .replacen("%KEY%", &URL_SAFE_NO_PAD.encode(&extras.key_receipt), 1)
             .replacen("%TRANSLATIONS%", &URL_SAFE_NO_PAD.encode(translations), 1)
-            .replacen("%MANIFEST%", &URL_SAFE_NO_PAD.encode(round.manifest().to_bytes()), 1)
+            .replacen("%MANIFEST%", &attribute_json(round.manifest()), 1)
     }
+}
+
+/// Compact JSON for an attribute in single quotes. With 200 constituencies, base64 would double the page as it
+/// travels, since it hides from gzip how alike they are.
+fn attribute_json(value: &impl Serialize) -> String {
+    let mut text = String::new();
+    for character in serde_json::to_string(value).unwrap_or_default().chars() {
+        // These occur only in strings. They could end the attribute or the page's head, or pass for a placeholder.
+        if "'&<%".contains(character) {
+            text += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            text.push(character);
+        }
+    }
+    text
 }
 
 /// A page's hash, as `sha256sum` prints it.
@@ -65,6 +80,14 @@ fn policy_sources<'a>(urls: impl IntoIterator<Item = &'a str>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_title_cannot_leave_its_attribute() {
+        let title = "l'été\\'><script>&quot;%KEY%";
+        let text = attribute_json(&title);
+        assert!(!text.contains(['\'', '<', '&', '%']), "{text}");
+        assert_eq!(serde_json::from_str::<String>(&text).unwrap(), title);
+    }
 
     #[test]
     fn a_server_cannot_write_the_policy_with_its_url() {

@@ -2,13 +2,13 @@
 
 import { utf8 } from "../crypto/bytes.ts";
 import { t } from "../member/text.ts";
-import type { Form } from "../protocol/api.ts";
+import { type Form, allQuestions } from "../protocol/api.ts";
 import type { Ballot } from "../protocol/form.ts";
-import { fill, h, note } from "../ui/dom.ts";
+import { type Child, fill, h, note } from "../ui/dom.ts";
 
 export const fits = (form: Form, comment: string) => utf8(comment).length <= form.comment_bytes;
 
-export function commentField(form: Form, draft: Ballot): HTMLElement {
+export function commentField(form: Form, draft: Ballot, crowd: Child): HTMLElement {
   const counter = h("p", { id: "comment-count", class: "count" });
   // The count changes with every key, so only crossing the limit is read out.
   const alert = h("p", { class: "count over", role: "alert" });
@@ -22,7 +22,7 @@ export function commentField(form: Form, draft: Ballot): HTMLElement {
   // Some browsers send text to their maker in order to check its spelling.
   const unsent = { spellcheck: "false", autocomplete: "off" };
   const about = { "aria-describedby": "comment-warning comment-count" };
-  const rows = form.questions.length > 0 ? 3 : 7;
+  const rows = allQuestions(form).length > 0 ? 3 : 7;
   const text = h("textarea", { id: "comment", rows, dir: "auto", input, ...unsent, ...about });
   text.value = draft.comment;
   input();
@@ -30,7 +30,7 @@ export function commentField(form: Form, draft: Ballot): HTMLElement {
     "section",
     { class: "card" },
     h("h2", {}, h("label", { for: "comment" }, t("comment.label"))),
-    h("div", { id: "comment-warning" }, note("warn", t(`comment.${form.comments}`))),
+    h("div", { id: "comment-warning" }, note("warn", t(`comment.${form.comments}`)), crowd),
     text,
     counter,
     alert,

@@ -10,16 +10,20 @@ import {
   partsOf,
   seatsOf,
 } from "../protocol/api.ts";
-import type { Ballot } from "../protocol/form.ts";
+import { localQuestions } from "../protocol/form.ts";
 import { type Child, fill, h } from "../ui/dom.ts";
 import { optionTitle, prose, spoken, words } from "../ui/wording.ts";
 import { actions } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { commentField, fits } from "./comment.ts";
+import { commentCrowd, commonIntro, localIntro } from "./crowd.ts";
+import { inShownOrder } from "./order.ts";
+import type { Draft } from "./storage.ts";
 
 export function ballotForm(
   form: Form,
-  draft: Ballot,
+  constituency: number,
+  draft: Draft,
   changed: () => void,
   done: () => void,
 ): HTMLElement {
@@ -28,28 +32,39 @@ export function ballotForm(
     if (fits(form, draft.comment)) done();
     else document.getElementById("comment")?.focus();
   };
+  const own = form.constituencies?.[constituency];
+  const ask = (questions: Question[], prefix: string, answers: number[][] = []) =>
+    questions.map((question, n) =>
+      fieldset(question, `${prefix}${n}`, answers[n]!, draft.orderSeed),
+    );
   return h(
     "form",
     { submit, input: changed, change: changed, autocomplete: "off" },
-    form.questions.map((question, n) => fieldset(question, `q${n}`, draft.choices[n]!)),
-    form.comment_bytes > 0 && commentField(form, draft),
+    own && commonIntro(form, own),
+    ask(form.questions, "q", draft.choices),
+    own && localIntro(own),
+    ask(localQuestions(form, constituency), "local", draft.local),
+    form.comment_bytes > 0 && commentField(form, draft, own && commentCrowd(form, own)),
     actions(h("button", { class: "primary" }, t("choose.review"))),
   );
 }
 
-function fieldset(question: Question, name: string, answer: number[]): HTMLElement {
+function fieldset(question: Question, name: string, answer: number[], seed: string): HTMLElement {
   const kind = byKind(question, { one: "one", up_to: "upTo", ranked: "ranked" } as const);
   const seats = seatsOf(question);
   const hint = [
     t(`choose.${kind}`, { max: mostChoices(question) }),
     seats !== undefined && ` ${t("choose.seats", { seats })}`,
+    question.random_order && ` ${t("choose.random")}`,
   ];
+  const [rows, last] = (kind === "one" ? radios : checkboxes)(question, name, answer);
   return h(
     "fieldset",
     { class: `card ${kind}`, "aria-describedby": `${name}-hint` },
     h("legend", {}, h("h2", spoken(), words(question.title))),
     h("div", { id: `${name}-hint` }, prose(question.description), h("p", { class: "hint" }, hint)),
-    kind === "one" ? radios(question, name, answer) : checkboxes(question, name, answer),
+    inShownOrder(question, rows, `${seed}/${name}`),
+    last,
   );
 }
 
@@ -61,18 +76,21 @@ function optionRow(id: string, option: Choice, input: HTMLElement, more?: Child)
   return h("div", { class: "option" }, label, description);
 }
 
-function radios(question: Question, name: string, answer: number[]): HTMLElement[] {
+/** A row for each option, and what follows them in any order. */
+type Rows = [HTMLElement[], HTMLElement];
+
+function radios(question: Question, name: string, answer: number[]): Rows {
   const radio = (chosen: number[]) => {
     const change = () => answer.splice(0, 1, ...chosen);
     return h("input", { type: "radio", name, checked: answer[0] === chosen[0], change });
   };
   const blank = h("label", {}, radio([]), h("span", { class: "blank" }, t("blank")));
   const rows = question.options.map((option, n) => optionRow(`${name}-${n}`, option, radio([n])));
-  return [...rows, h("div", { class: "option" }, blank)];
+  return [rows, h("div", { class: "option" }, blank)];
 }
 
 /** In a ranked question, the order of ticking is the order of preference. */
-function checkboxes(question: Question, name: string, answer: number[]): HTMLElement[] {
+function checkboxes(question: Question, name: string, answer: number[]): Rows {
   const [ranked, max] = [isRanked(question), mostChoices(question)];
   const status = h("p", { class: "count", "aria-live": "polite" });
   const rows = question.options.map((option, n) => {
@@ -102,5 +120,5 @@ function checkboxes(question: Question, name: string, answer: number[]): HTMLEle
   }
 
   draw(false);
-  return [...rows.map(({ row }) => row), status];
+  return [rows.map(({ row }) => row), status];
 }

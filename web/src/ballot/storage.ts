@@ -90,12 +90,15 @@ export function forgetMember(): void {
 
 const ownerOf = ({ round, signingSeed }: Half) => toHex(hash(concat(round, signingSeed)));
 
-export function keepDraft(credential: Half, draft: Ballot): void {
+/** A ballot that is being filled in, and the seed of the order in which its options are shown. */
+export type Draft = Ballot & { orderSeed: string };
+
+export function keepDraft(credential: Half, draft: Draft): void {
   attempt(() => sessionStorage.setItem(DRAFT, JSON.stringify([ownerOf(credential), draft])));
 }
 
 /** The answers that this tab has kept for this very code. Anyone else's are erased. */
-export function keptDraft(credential: Half): Ballot | undefined {
+export function keptDraft(credential: Half): Draft | undefined {
   const [owner, draft] = attempt(() => JSON.parse(sessionStorage.getItem(DRAFT)!)) ?? [];
   if (owner === ownerOf(credential)) return draft;
   forgetDraft();

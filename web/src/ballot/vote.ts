@@ -6,9 +6,9 @@ import { actions, obtainKey, show, showWaiting } from "../member/screen.ts";
 import { answers, codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import { type Manner, Servers } from "../net/servers.ts";
-import type { Voting } from "../protocol/api.ts";
+import { type Voting, allQuestions } from "../protocol/api.ts";
 import { type Credential, isChanged } from "../protocol/credential.ts";
-import { type Ballot, blankBallot } from "../protocol/form.ts";
+import { blankBallot, constituencyOf } from "../protocol/form.ts";
 import type { Round } from "../protocol/round.ts";
 import { SealedBallot } from "../protocol/sealed.ts";
 import { type Child, button, h, note } from "../ui/dom.ts";
@@ -18,8 +18,9 @@ import { Casting } from "./casting.ts";
 import { showChanged } from "./changed.ts";
 import { Deadline } from "./deadline.ts";
 import { offerTest } from "./opening.ts";
+import { newOrderSeed } from "./order.ts";
 import { ballotForm } from "./questions.ts";
-import { forgetDraft, keepDraft, keptDraft } from "./storage.ts";
+import { type Draft, forgetDraft, keepDraft, keptDraft } from "./storage.ts";
 
 export const vote = (round: Round, credential: Credential) => new Visit(round, credential).begin();
 
@@ -27,7 +28,8 @@ class Visit {
   readonly #servers: Servers;
   readonly #casting: Casting;
   readonly #deadline: Deadline;
-  #draft: Ballot;
+  readonly #constituency: number;
+  #draft: Draft;
   /** What T+1 servers last agreed on, or one server and the page's clock. */
   #voting: Voting | "unknown" = "unknown";
   /** Whether T+1 servers have said that the member has no ballot. */
@@ -41,7 +43,12 @@ class Visit {
     this.#servers = new Servers(round, credential.member);
     this.#deadline = new Deadline(this.#servers, credential.member);
     this.#casting = new Casting(this.#servers, credential, this.#deadline);
-    this.#draft = keptDraft(credential) ?? blankBallot(round.manifest.form);
+    this.#constituency = constituencyOf(round.manifest, credential.member);
+    this.#draft = keptDraft(credential) ?? this.#blankDraft(newOrderSeed());
+  }
+
+  #blankDraft(orderSeed: string): Draft {
+    return { ...blankBallot(this.round.manifest.form, this.#constituency), orderSeed };
   }
 
   async begin(): Promise<void> {
@@ -69,7 +76,7 @@ class Visit {
     show(() => ({
       standing: "unused",
       title: t("refused.closed.title"),
-      body: [h("p", {}, t("closed.text")), newsCard(this.#servers, true)],
+      body: [h("p", {}, t("closed.text")), newsCard(this.#servers, true, this.credential.member)],
     }));
     return false;
   }
@@ -95,6 +102,8 @@ class Visit {
   #choose(key: PublicKey): void {
     const { title, description, form } = this.round.manifest;
     const keep = () => keepDraft(this.credential, this.#draft);
+    // The order must survive a reload even before there is an answer.
+    if (allQuestions(form).some((question) => question.random_order)) keep();
     show(() => ({
       standing: "uncast",
       aside: this.#timeLeft(),
@@ -105,8 +114,8 @@ class Visit {
         this.#deadline.warning(),
         this.#isEarly() && this.#earlyNote(),
         this.#voting === "unknown" && note("warn", t("choose.unchecked")),
-        form.questions.length === 0 && senderNote(this.round),
-        ballotForm(form, this.#draft, keep, () => this.#review(key)),
+        allQuestions(form).length === 0 && senderNote(this.round),
+        ballotForm(form, this.#constituency, this.#draft, keep, () => this.#review(key)),
         this.#unusedNote(key),
         limits(this.round),
       ],
@@ -119,7 +128,7 @@ class Visit {
     const sealed = new SealedBallot(this.round, key, this.credential, this.#draft);
     const change = () => this.#choose(key);
     const restart = () => {
-      this.#draft = blankBallot(form);
+      this.#draft = this.#blankDraft(this.#draft.orderSeed);
       forgetDraft();
       change();
     };
@@ -133,7 +142,7 @@ class Visit {
       body: [
         h("p", { class: "lead" }, t("review.lead")),
         this.#deadline.warning(),
-        answers(form, this.#draft),
+        answers(form, this.#constituency, this.#draft),
         actions(
           button("primary", t("review.cast"), () => void this.#cast(sealed, change)),
           button("plain", t("review.change"), change),

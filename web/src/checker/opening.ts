@@ -6,6 +6,7 @@ import { answers, codeCard, numberCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import type { Servers } from "../net/servers.ts";
 import { linkOfCode, readCredential } from "../protocol/credential.ts";
+import { constituencyOf } from "../protocol/form.ts";
 import { openedBallot, readOpening } from "../protocol/sealed.ts";
 import { ballotCode } from "../protocol/submission.ts";
 import { h, note } from "../ui/dom.ts";
@@ -28,7 +29,7 @@ export async function checkOpening(servers: Servers, text: string): Promise<Verd
       h("p", { class: "lead" }, t("check.lead")),
       codeCard(ballotCode(round, opening), t("check.codeHint")),
       numberCard(opening.member),
-      answers(round.manifest.form, ballot),
+      answers(round.manifest.form, constituencyOf(round.manifest, opening.member), ballot),
       note("warn", t("check.notCast")),
     ],
   });

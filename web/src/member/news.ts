@@ -79,7 +79,9 @@ async function agreedCounts(servers: Servers, member?: number): Promise<Child> {
   const { tally, declarations, onPaper, tallies } = shown(summary);
   const decided = { declarations, elected };
   const own = member === undefined ? undefined : constituencyOf(manifest, member);
+  const isOwnAborted = tallies.some(([region, tally]) => region === own && !tally);
   return [
+    isOwnAborted && note("warn", t("result.ownAborted")),
     onPaper > 0 && note("warn", t("result.paper", { members: onPaper })),
     charts(t, manifest.form.questions, tally, decided),
     tallies.length > 0 && localQuestions(manifest.form, new Map(tallies), decided, own),

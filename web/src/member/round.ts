@@ -1,6 +1,6 @@
 // The one round that this page is for. `parmix invite` writes it into the page's head.
 
-import { ensure, fromBase64Url, fromHex } from "../crypto/bytes.ts";
+import { ensure, fromBase64Url, fromHex, utf8 } from "../crypto/bytes.ts";
 import { type Round, readRound } from "../protocol/round.ts";
 import { addTranslations, speakOf } from "../ui/language.ts";
 import { offerHelp } from "./screen.ts";
@@ -9,7 +9,9 @@ import { offerHelp } from "./screen.ts";
 export function builtInRound(): Round {
   const meta = (name: string) =>
     document.querySelector<HTMLMetaElement>(`meta[name="parmix-${name}"]`)?.content ?? "";
-  const round = readRound(fromBase64Url(meta("manifest")), fromHex(meta("round")));
+  // The page holds the manifest without its white space. The hash shows that it is whole again.
+  const manifest = `${JSON.stringify(JSON.parse(meta("manifest")), null, 2)}\n`;
+  const round = readRound(utf8(manifest), fromHex(meta("round")));
   if (meta("key")) round.keyReceipt = fromBase64Url(meta("key"));
   addTranslations(JSON.parse(new TextDecoder().decode(fromBase64Url(meta("translations")))));
   speakOf(round.manifest);

@@ -1,7 +1,7 @@
 // A ballot, its code and its receipt, as several screens show them.
 
 import { type Form, type Question, byKind } from "../protocol/api.ts";
-import type { Ballot } from "../protocol/form.ts";
+import { type Ballot, localQuestions } from "../protocol/form.ts";
 import type { Receipt } from "../protocol/receipt.ts";
 import type { Round } from "../protocol/round.ts";
 import { type Child, h } from "../ui/dom.ts";
@@ -9,7 +9,10 @@ import { moment } from "../ui/language.ts";
 import { optionTitle, spoken, words } from "../ui/wording.ts";
 import { t } from "./text.ts";
 
-export function answers(form: Form, { choices, comment }: Ballot): HTMLElement {
+export function answers(form: Form, constituency: number, ballot: Ballot): HTMLElement {
+  const { choices, local = [], comment } = ballot;
+  const own = form.constituencies?.[constituency];
+  const given = [...choices, ...local];
   const blank = () => h("span", { class: "blank" }, t("blank"));
   const row = (title: Child, value: Child) => h("div", {}, h("dt", {}, title), h("dd", {}, value));
   const answer = (question: Question, chosen: number[]) => {
@@ -21,8 +24,9 @@ export function answers(form: Form, { choices, comment }: Ballot): HTMLElement {
   return h(
     "dl",
     { class: "card answers" },
-    form.questions.map((question, n) =>
-      row(h("div", spoken(), words(question.title)), answer(question, choices[n]!)),
+    own && row(t("constituency"), h("bdi", spoken(), words(own.name))),
+    [...form.questions, ...localQuestions(form, constituency)].map((question, n) =>
+      row(h("div", spoken(), words(question.title)), answer(question, given[n]!)),
     ),
     form.comment_bytes > 0 &&
       row(

@@ -17,6 +17,7 @@ export interface Question extends Titled {
   options: Choice[];
   kind: Kind;
   rule?: Rule;
+  random_order?: boolean;
 }
 
 export interface Fraction {

@@ -1,7 +1,7 @@
 // The reader's language.
 
 import { attempt } from "../crypto/bytes.ts";
-import type { Manifest } from "../protocol/api.ts";
+import { type Manifest, allQuestions } from "../protocol/api.ts";
 import BUILT_IN from "../strings/languages.json";
 import { h } from "./dom.ts";
 
@@ -26,7 +26,7 @@ export function addTranslations(translations: Strings): void {
 
 /** From now on, offers the round's languages too, and speaks of messages if it has no questions. */
 export function speakOf({ languages = [], form }: Manifest): void {
-  [theirs, isForMessages] = [languages, form.questions.length === 0];
+  [theirs, isForMessages] = [languages, allQuestions(form).length === 0];
   language = settle();
 }
 

@@ -20,10 +20,13 @@ after(() => browser?.close());
 
 /** The checker page of a round whose servers answer each path by `says`. */
 async function visit(t: TestContext, manifest: Manifest, says: (path: string) => unknown) {
-  const [bytes, servers] = [utf8(JSON.stringify(manifest)), manifest.servers.map(({ url }) => url)];
+  const [bytes, servers] = [
+    utf8(`${JSON.stringify(manifest, null, 2)}\n`),
+    manifest.servers.map(({ url }) => url),
+  ];
   const filled: Record<string, string> = {
     ROUND: toHex(readRound(bytes).id),
-    MANIFEST: toBase64Url(bytes),
+    MANIFEST: JSON.stringify(manifest).replaceAll("'", "\\u0027"),
     SERVERS: servers.join(" "),
     TRANSLATIONS: toBase64Url(utf8("{}")),
   };

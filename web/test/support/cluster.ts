@@ -38,7 +38,8 @@ export interface Plan {
   servers: string[];
   witnesses: string[];
   tolerate: number;
-  members: number;
+  /** How many there are, or the text of members.csv. */
+  members: number | string;
   comments: Form["comments"];
   /** The second issuer works in the folder `second`. */
   twoIssuers?: boolean;
@@ -94,6 +95,7 @@ export class Cluster {
     }
     this.ballotUrl = await this.#host("pages/ballot.html");
     this.checkerUrl = await this.#host("pages/checker.html");
+    if (typeof plan.members === "string") writeFileSync(this.path("members.csv"), plan.members);
     writeFileSync(this.path("round.toml"), planFile(plan, this.ballotUrl, this.checkerUrl));
     for (const url of origins) {
       await until("a node listens", () => fetch(`${url}/healthz`).catch(() => undefined));
@@ -259,15 +261,18 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
     title = ${JSON.stringify(asked.title)}
     options = ${JSON.stringify(asked.options)}
     ${isRanked(asked) ? "rank" : "choose"}_up_to = ${mostChoices(asked)}`;
+  const size =
+    typeof members === "number"
+      ? `members = ${members}\nfewest_ballots = ${Math.floor(members / 10) + 1}`
+      : "";
   const usual = ['title = "Annual ballot of the Federation"', ...FORM.questions.map(question)];
   return `federation = "federation"
-    members = ${members}
+    ${size}
     ${plan.twoIssuers ? 'issuer = "Secretariat"\nsecond_issuer = "Scrutineers"' : ""}
     ballot_page = "${ballotUrl}"
     checker_page = "${checkerUrl}"
     open = "in ${opensLater ? `${LATE_OPENING_HOURS}h` : "1s"}"
     cutoff = "in ${WINDOW_HOURS}h"
-    fewest_ballots = ${Math.floor(members / 10) + 1}
     min_cell = 1
     comment_bytes = ${FORM.comment_bytes}
     comments = "${comments}"
