@@ -596,6 +596,12 @@ fn a_language_without_the_pages_words_draws_a_warning_and_only_a_whole_translati
 const GUIDE: &str = include_str!("../../../docs/organiser.md");
 
 #[test]
+fn the_guide_stays_short() {
+    let words = GUIDE.split_whitespace().count();
+    assert!(words <= 4400, "it has {words} words; take out as much as you add");
+}
+
+#[test]
 fn the_guide_s_translated_round_is_valid() {
     let desk = Desk::with_manifest();
     let example = GUIDE.split("```").find_map(|it| it.strip_prefix("toml file=translated.toml"));

@@ -9,8 +9,11 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 
-const GUIDES: [&str; 2] =
-    [include_str!("../../../../docs/operator.md"), include_str!("../../../../docs/organiser.md")];
+const GUIDES: [&str; 3] = [
+    include_str!("../../../../docs/operator.md"),
+    include_str!("../../../../docs/organiser.md"),
+    include_str!("../../../../docs/member.md"),
+];
 /// The timeout of a command. Only a hang takes this long.
 const LIMIT_S: &str = "600";
 
