@@ -111,7 +111,7 @@ fn the_file_that_new_writes_lacks_only_the_turnout_and_is_never_overwritten() {
         plan = plan.replace(&format!("2030-{day}:00[Europe/Oslo]"), &format!("in {hours}h"));
     }
     assert!(desk.preview(&plan).unwrap_err().contains("say how few members"));
-    let plan = plan.replace("#lowest_turnout", "lowest_turnout");
+    let plan = plan.replacen("#lowest_turnout", "lowest_turnout", 1);
     assert!(desk.preview(&plan).unwrap_err().contains("as in fewest_ballots"));
 
     // Every setting that it shows is one that exists, but these two need further files.
