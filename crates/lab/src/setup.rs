@@ -115,12 +115,18 @@ pub fn form(round: &workload::Round) -> Form {
         min_inputs: it.min_inputs.max(1),
         questions: numbered(&it.questions),
     };
+    let mut constituencies: Vec<_> = (1..).zip(&round.constituencies).map(constituency).collect();
+    let local_wordings = round.wording.iter().flat_map(|wording| &wording.constituencies);
+    for (constituency, worded) in constituencies.iter_mut().zip(local_wordings) {
+        constituency.name = worded.name.clone().into();
+        constituency.questions.clone_from(&worded.questions);
+    }
     let worded = round.wording.as_ref().map(|it| it.questions.clone());
     Form {
         questions: worded.unwrap_or_else(|| numbered(&round.questions)),
         comment_bytes: round.comment_bytes,
         comments: round.comments,
-        constituencies: (1..).zip(&round.constituencies).map(constituency).collect(),
+        constituencies,
         by_constituency: round.by_constituency && !round.constituencies.is_empty(),
     }
 }

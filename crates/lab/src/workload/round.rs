@@ -96,6 +96,23 @@ pub struct Wording {
     pub nodes: Vec<String>,
     /// The round's questions as a manifest has them.
     pub questions: Vec<ballot::Question>,
+    /// The same for each constituency.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constituencies: Vec<LocalWording>,
+}
+
+/// The texts of one constituency.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LocalWording {
+    /// What it is called.
+    pub name: String,
+    /// Its own questions, as a manifest has them.
+    pub questions: Vec<ballot::Question>,
+}
+
+fn fits(worded: &[ballot::Question], asked: &[Question]) -> bool {
+    let worded = worded.iter().map(|it| (it.options.len(), it.kind.max()));
+    worded.eq(asked.iter().map(|it| (it.options.into(), it.max.into())))
 }
 
 /// A part of the roll.
@@ -237,11 +254,16 @@ impl Round {
             "the constituencies have {divided} members, and the roll has {}",
             self.members
         );
-        if let Some(Wording { nodes, questions, .. }) = &self.wording {
-            let worded = questions.iter().map(|it| (it.options.len(), it.kind.max()));
-            let asked = self.questions.iter().map(|it| (it.options.into(), it.max.into()));
+        if let Some(Wording { nodes, questions, constituencies, .. }) = &self.wording {
             ensure!(nodes.len() == self.nodes(), "the wording must name every node");
-            ensure!(worded.eq(asked), "the wording must fit the questions");
+            ensure!(fits(questions, &self.questions), "the wording must fit the questions");
+            for (worded, asked) in constituencies.iter().zip(&self.constituencies) {
+                let name = &worded.name;
+                ensure!(
+                    fits(&worded.questions, &asked.questions),
+                    "the wording must fit {name}'s questions"
+                );
+            }
         }
         Ok(())
     }

@@ -135,15 +135,20 @@ fn a_person_can_vote_in_the_demo_with_the_link_that_it_prints() {
         .current_dir(&dir)
         .args(["submit", &link, "--url", &node])
         .args(answers)
+        .args(["--local", "Uma"])
         .output()
         .unwrap();
     assert!(cast.status.success(), "{}", String::from_utf8_lossy(&cast.stderr));
 
     let rest = lines.collect::<Vec<_>>().join("\n");
     assert!(demo.0.wait().unwrap().success(), "{rest}");
-    for said in
-        ["Elected by", "Anonymity", "Coastal Region fell silent", "Lakes Region offered a false"]
-    {
+    for said in [
+        "The Islands",
+        "Elected by",
+        "Anonymity",
+        "Coastal Region fell silent",
+        "Lakes Region offered a false",
+    ] {
         assert!(rest.contains(said), "{rest}");
     }
     let outputs = fs::read_to_string(dir.path().join("out/demo/output.jsonl")).unwrap();

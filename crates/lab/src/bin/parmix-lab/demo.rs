@@ -48,16 +48,19 @@ pub fn run(Args { submissions, open, messages, out }: Args) -> Result<ExitCode> 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let least_window_s = (f64::from(submissions) / (70 * cores.min(32)) as f64).max(6.0).ceil();
     let window_s = least_window_s.max(60.0 * open.unwrap_or(0.0));
+    let wording = wording(messages)?;
     let shape = Shape {
         submissions,
         window_s,
         messages,
         ranked: !messages,
         apart: !messages,
+        constituencies: wording.constituencies.len().try_into()?,
+        by_constituency: !messages,
         // With a batch for each server, both of those that go wrong have work to do.
         batches: Some(9),
         known: 0.0,
-        wording: Some(wording(messages)?),
+        wording: Some(wording),
         ..Shape::default()
     };
     let ballot = if messages { "message" } else { "ballot" };
@@ -105,7 +108,11 @@ pub fn run(Args { submissions, open, messages, out }: Args) -> Result<ExitCode> 
 fn wording(messages: bool) -> Result<Wording> {
     let vote = serde_json::from_str(include_str!("demo.json"))?;
     let title = "Harrowmere Cooperative Federation: the suggestion box".into();
-    Ok(if messages { Wording { title, questions: Vec::new(), ..vote } } else { vote })
+    Ok(if messages {
+        Wording { title, questions: Vec::new(), constituencies: Vec::new(), ..vote }
+    } else {
+        vote
+    })
 }
 
 fn faults() -> Result<Vec<FaultLine>> {
