@@ -143,8 +143,7 @@ fn a_person_can_vote_in_the_demo_with_the_link_that_it_prints() {
     let rest = lines.collect::<Vec<_>>().join("\n");
     assert!(demo.0.wait().unwrap().success(), "{rest}");
     for said in [
-        "The Islands",
-        "Elected by",
+        "The Islands: Who should be your delegate?  Elected: ",
         "Anonymity",
         "Coastal Region fell silent",
         "Lakes Region offered a false",

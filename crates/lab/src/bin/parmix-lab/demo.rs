@@ -60,6 +60,8 @@ pub fn run(Args { submissions, open, messages, out }: Args) -> Result<ExitCode> 
         // With a batch for each server, both of those that go wrong have work to do.
         batches: Some(9),
         known: 0.0,
+        // With this one, the motion is contested and few abstain.
+        seed: 1,
         wording: Some(wording),
         ..Shape::default()
     };
