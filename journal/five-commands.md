@@ -55,3 +55,18 @@ silently left out: who is elected unopposed is for the organisation to declare.
 
 The random order of candidates is drawn on the device, and kept with the draft. Our first plan derived it from the member's code, which needs no storage. But rankings are
 published, and an issuer knows the codes: it could recognise the ballot of anyone who ticks from top to bottom.
+
+## The page's weight
+
+The pages hold the manifest, so they grow with it. With 99,830 members in 200 constituencies of four candidates each, `manifest.json` has 114 KB:
+
+| the ballot page | bytes | after gzip |
+|---|---|---|
+| with no round in it | 169,240 | 59,304 |
+| the manifest in base64, as before (without the key) | 321,734 | 73,083 |
+| **the manifest as compact JSON** | 224,075 | 68,563 |
+
+The page puts the white space back, and checks the hash as before. We had guessed that base64 would double the compressed page, and it adds a quarter. A page that fetched only its
+member's constituency would be lighter still, but would cost a connection at the peak, and a hash for each part in the manifest. It was not built.
+
+For that round, on three cores of a busy host and one run each, `propose` took 0.3 s once the roll was made, and `invite` 9 s.

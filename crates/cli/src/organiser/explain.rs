@@ -133,13 +133,13 @@ impl<'a> Explanation<'a> {
             ),
             (
                 manifest.assumed_known == 0,
-                "The round assumes that no member could side with an attacker. Raise fewest_ballots.".into(),
+                "The round assumes that no member could side with an attacker. That suits only a trial.".into(),
             ),
             (
                 crowd < SMALL_CROWD,
                 format!(
                     "An attacker who keeps others out can leave a member in a crowd of {crowd}. \
-                     Its answers may then be guessed."
+                     That hides very little."
                 ),
             ),
             (

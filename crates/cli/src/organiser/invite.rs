@@ -56,6 +56,7 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
     // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.
     let mut key_receipt = pages::key_receipt_in_use(&round);
     if key_receipt.is_empty() && !unapproved {
+        eprintln!("Asking the nodes whether the round has started...");
         let Some(receipt) = block_on(fetch_key_receipt(&round))? else {
             eprintln!("{}", waiting(&round));
             return Ok(Exit::Unavailable.into());
