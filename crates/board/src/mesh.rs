@@ -26,7 +26,7 @@ use crate::{
     votes::Keys,
 };
 
-/// A connection that delivers no whole message for this long is dropped and dialled again.
+/// A connection that delivers nothing for this long is dropped and dialled again.
 const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 /// The clock difference that a handshake allows. A wrong clock must not cut a node off, and ephemeral keys
 /// already prevent replays.

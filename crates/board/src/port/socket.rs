@@ -3,7 +3,7 @@
 
 use std::{io, time::Duration};
 
-use bytes::{BufMut, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use commonware_runtime::{Error, IoBufs};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -15,6 +15,10 @@ use tokio::{
 };
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// The most that waits in the kernel and is not yet on the wire. The rest waits in this node's own queues, where a
+/// vote can overtake gossip.
+#[cfg(target_os = "linux")]
+const MOST_UNSENT_BYTES: u32 = 32 << 10;
 
 /// A send takes the socket out, and puts it back only if it completes. So nothing follows half a message.
 pub(crate) struct Sink {
@@ -28,9 +32,12 @@ pub(crate) struct Stream {
     patience: Duration,
 }
 
-/// Each send and each read must finish within `patience`.
+/// A send or a read fails when no byte has moved for `patience`. A whole message may take longer, or a full link
+/// would drop every large one half way and begin it again.
 pub(super) fn split(socket: TcpStream, patience: Duration) -> io::Result<(Sink, Stream)> {
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
     // What is unsent when a link is dropped is stale.
     socket.set_zero_linger()?;
     let (reader, writer) = socket.into_split();
@@ -41,8 +48,10 @@ pub(super) fn split(socket: TcpStream, patience: Duration) -> io::Result<(Sink, 
 impl commonware_runtime::Sink for Sink {
     async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let (mut socket, mut bytes) = (self.socket.take().ok_or(Error::Closed)?, bytes.into());
-        let sent = timeout(self.patience, socket.write_all_buf(&mut bytes)).await;
-        sent.map_err(|_| Error::Timeout)?.map_err(|_| Error::SendFailed)?;
+        while bytes.has_remaining() {
+            let sent = timeout(self.patience, socket.write_buf(&mut bytes)).await;
+            let Ok(1..) = sent.map_err(|_| Error::Timeout)? else { return Err(Error::SendFailed) };
+        }
         self.socket = Some(socket);
         Ok(())
     }
@@ -52,15 +61,10 @@ impl commonware_runtime::Stream for Stream {
     async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
         let mut socket = self.socket.take().ok_or(Error::Closed)?;
         let mut bytes = BytesMut::with_capacity(len).limit(len);
-        let fill = async {
-            while bytes.has_remaining_mut() {
-                let Ok(1..) = socket.read_buf(&mut bytes).await else {
-                    return Err(Error::RecvFailed);
-                };
-            }
-            Ok(())
-        };
-        timeout(self.patience, fill).await.map_err(|_| Error::Timeout)??;
+        while bytes.has_remaining_mut() {
+            let read = timeout(self.patience, socket.read_buf(&mut bytes)).await;
+            let Ok(1..) = read.map_err(|_| Error::Timeout)? else { return Err(Error::RecvFailed) };
+        }
         self.socket = Some(socket);
         Ok(bytes.into_inner().freeze().into())
     }
@@ -68,5 +72,30 @@ impl commonware_runtime::Stream for Stream {
     fn peek(&self, most: usize) -> &[u8] {
         let buffered = self.socket.as_ref().map_or(&[][..], BufReader::buffer);
         buffered.get(..most).unwrap_or(buffered)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::Stream as _;
+    use tokio::{net::TcpListener, time::sleep};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_message_may_outlast_the_patience_while_its_bytes_keep_coming_and_silence_may_not() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let patience = Duration::from_secs(2);
+        let (_sink, mut stream) = split(listener.accept().await.unwrap().0, patience).unwrap();
+        let trickle = async {
+            for _ in 0..30 {
+                peer.write_all(&[0]).await.unwrap();
+                sleep(patience / 20).await;
+            }
+        };
+        let (message, ()) = tokio::join!(stream.recv(30), trickle);
+        assert!(message.is_ok());
+        assert!(matches!(stream.recv(1).await, Err(Error::Timeout)));
     }
 }

@@ -7,7 +7,7 @@ use super::pool::Pool;
 use crate::{
     drain::{
         Cutoff,
-        holdings::Holdings,
+        holdings::{HeldList, Holdings},
         reports::{Drained, Report},
     },
     gossip::{Gossip, Outgoing},
@@ -17,6 +17,9 @@ use crate::{
 const RELAY_AGAIN_MS: u64 = 2000;
 /// In the drain, a node sends its whole list again this often, for nodes that were away.
 const LIST_AGAIN_MS: u64 = 1000;
+/// While no block becomes final, that pause may grow to this much for each digest that was last repeated. That is
+/// 8 kB a second for each peer.
+const MOST_PAUSE_MS_PER_DIGEST: u64 = 4;
 const REPORT_AGAIN_MS: u64 = 100;
 const CONSENTS_AGAIN_MS: u64 = 250;
 /// With a tiny tolerance, δ/2 would be too short a pause between echoes.
@@ -44,6 +47,10 @@ pub(super) struct Relay {
     /// The pool's submissions below this number have been listed.
     listed: u64,
     list_again: Timer,
+    /// The board's height at the last listing, and when it was first seen there.
+    height_since_ms: Option<(u64, u64)>,
+    /// How many digests the last repeat of the lists held.
+    repeated: u64,
     proofs_sent: usize,
     /// The pool's submissions below this number have been echoed.
     echoed: u64,
@@ -81,13 +88,29 @@ impl Relay {
         &mut self,
         pool: &Pool,
         cutoff: Cutoff,
+        height: u64,
         now_ms: u64,
     ) -> (Vec<Digest>, bool) {
-        let again = self.list_again.is_due(now_ms, LIST_AGAIN_MS);
+        let pause_ms = self.list_pause_ms(height, now_ms);
+        let again = self.list_again.is_due(now_ms, pause_ms);
         let from = std::mem::replace(&mut self.listed, pool.next_number());
         let new = pool.since(if again { 0 } else { from }).map(|(_, pooled)| pooled);
         let in_time = new.filter(|pooled| pooled.held_ms <= cutoff.approve_by_ms());
         (in_time.map(|pooled| pooled.submission.digest()).collect(), again)
+    }
+
+    /// The pause between two repeats of the lists. Long lists can fill the links and so stop the board, and then no
+    /// list ever gets shorter. So while the board stands still, each pause is as long as all those before it.
+    fn list_pause_ms(&mut self, height: u64, now_ms: u64) -> u64 {
+        let unchanged = self.height_since_ms.filter(|&(seen, _)| seen == height);
+        let (_, since_ms) = *self.height_since_ms.insert(unchanged.unwrap_or((height, now_ms)));
+        let stalled_ms = now_ms.saturating_sub(since_ms);
+        (stalled_ms / 2).min(self.repeated * MOST_PAUSE_MS_PER_DIGEST).max(LIST_AGAIN_MS)
+    }
+
+    /// Notes how much a repeat of the lists came to, with those of other nodes that it passes on.
+    pub(super) fn note_repeated(&mut self, lists: &[HeldList]) {
+        self.repeated = lists.iter().map(|list| list.submissions.len() as u64).sum();
     }
 
     /// Counts the times that this node passes on others' lists, so that each list has its turn.

@@ -146,7 +146,8 @@ impl Ledger {
         let report = intake.reports.update_own(drained, has_listed, wants, state.height(), now_ms);
         let mut outgoing = Vec::from_iter(intake.relay.report(&self.round, report, now_ms));
 
-        let (unlisted, is_repeat) = intake.relay.unlisted(&intake.pool, cutoff, now_ms);
+        let (unlisted, is_repeat) =
+            intake.relay.unlisted(&intake.pool, cutoff, state.height(), now_ms);
         let mut lists = Vec::new();
         for part in unlisted.chunks(HeldList::MAX_DIGESTS) {
             let list = HeldList::new(&self.round, self.me, tick.key, cutoff.at_ms, part.to_vec());
@@ -158,6 +159,7 @@ impl Ledger {
             if intake.reports.is_in_overtime() {
                 lists.extend(self.next_proofs(intake));
             }
+            intake.relay.note_repeated(&lists);
         }
         outgoing.extend(lists.into_iter().map(Gossip::Held).map(Outgoing::to_all));
 

@@ -29,6 +29,8 @@ pub struct Net {
     pub now_ms: u64,
     nodes: Vec<Node>,
     pub disks: Vec<Arc<MemoryDisk>>,
+    /// How many digests node 0 has sent in lists.
+    pub listed_by_first: Mutex<usize>,
 }
 
 impl Net {
@@ -41,7 +43,13 @@ impl Net {
         let mut play = Play::new(plan);
         play.open().post([]);
         let disks = ALL.map(|_| Arc::default()).into();
-        let mut net = Self { play, now_ms: C - 1000, nodes: Vec::new(), disks };
+        let mut net = Self {
+            play,
+            now_ms: C - 1000,
+            nodes: Vec::new(),
+            disks,
+            listed_by_first: Mutex::new(0),
+        };
         net.nodes = ALL.map(|node| net.start(node)).into();
         net
     }
@@ -111,6 +119,9 @@ impl Net {
         self.beat(node, peers.len() >= self.play.round().committee().quorum(), None, self.now_ms);
         let effects = self.node(node).handle(Event::Tick { caught_up: true }, self.now_ms);
         for Outgoing { to, gossip } in effects.send {
+            if let (0, Gossip::Held(list)) = (node, &gossip) {
+                *self.listed_by_first.lock() += list.submissions.len();
+            }
             let is_addressed = |&&peer: &&u16| to.map_or(peer != node, |to| to.0 == peer);
             for &peer in peers.iter().filter(is_addressed) {
                 self.deliver(node, peer, gossip.clone());

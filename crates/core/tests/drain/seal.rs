@@ -177,3 +177,17 @@ fn a_server_whose_clock_is_fast_sends_members_on_and_proposes_no_seal() {
     net.run_until(C + 3050, &ALL);
     assert_eq!(net.node(3).admit(&net.ballot(0, 0), net.now_ms), Admission::Wait);
 }
+
+#[test]
+fn long_lists_are_repeated_rarely_while_the_board_stands_still_and_soon_once_it_moves() {
+    const BACKLOG: u32 = 2000;
+    let mut net = Net::new(BACKLOG);
+    net.hand(1, 0, &Vec::from_iter((0..BACKLOG).map(|member| net.ballot(member, 0))));
+    let repeats = |net: &Net| std::mem::take(&mut *net.listed_by_first.lock()) / BACKLOG as usize;
+    net.run_until(C + 33_000, &[0]);
+    // After 0, 1, 2, 4, 8 and 16 s, and then every 8 s.
+    assert_eq!(repeats(&net), 8);
+    net.finalize(net.block(C - 1, vec![]));
+    net.run_until(C + 33_500, &[0]);
+    assert_eq!(repeats(&net), 1);
+}
