@@ -21,8 +21,6 @@ pub mod presence {
     /// After this long without a block, or a quorum's word that none is needed, the board is down or this node
     /// is cut off. Its timeouts then stop.
     pub const BOARD_STALLED_MS: u64 = 5000;
-    /// After this long without either, finished work may be waiting for a block, so timeouts slow down.
-    pub const BOARD_SLOW_MS: u64 = 1500;
 }
 
 /// How a node judges its own link. Its best rate is the best that any download has had.
@@ -85,8 +83,6 @@ pub mod download {
     /// The pause before a peer that failed is asked for the same blob again. It doubles with each failure, so
     /// that a lost blob does not cause a flood of requests.
     pub const RETRY_MS: (u64, u64) = (300, 2400);
-    /// The same for a peer that was not known to have the blob. One that gets it will announce that.
-    pub const GUESS_RETRY_MS: (u64, u64) = (2000, 8000);
     /// Requests that are open to one peer for one blob.
     pub const REQUESTS_PER_BLOB: usize = 6;
     /// Requests that are open to one peer in all. A peer that stalls holds up no more than these.

@@ -10,7 +10,6 @@ mod losses;
 mod repair;
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -278,17 +277,7 @@ impl Mixer {
         let mine = self.scheduler.pending().filter(|&(_, server, _)| server == self.me);
         let mut mine: Vec<_> = mine.collect();
         let is_beaten = |duty| matches!(duty, Duty::Check(id) if !mix.is_due(id.task));
-        // All shares are called for at once, so they are ordered by this server's place among each batch's
-        // candidates. That sends one share to each combiner in turn, and leaves for last those that this server
-        // combines itself, which need not travel.
-        let place = |duty| {
-            let Duty::Do(Task::Share { .. }) = duty else { return None };
-            let servers = self.scheduler.candidates(progress, duty);
-            servers.iter().position(|&server| server == self.me).map(Reverse)
-        };
-        mine.sort_by_cached_key(|&(duty, _, called_ms)| {
-            (is_beaten(duty), duty.step(), called_ms, place(duty))
-        });
+        mine.sort_by_key(|&(duty, _, called_ms)| (is_beaten(duty), duty.step(), called_ms));
         // The vouches for outputs end the round, so they wait a little for a share's verdict.
         let judges_a_share = mine.iter().any(|&(duty, _, called_ms)| {
             matches!(duty, Duty::Check(id @ OfferId { task: Task::Share { .. }, .. }) if !self.done.contains_key(&Job::Check(id)))

@@ -6,7 +6,7 @@ use parmix_crypto::ServerId;
 use parmix_protocol::{Blob, Task, chain::NodeId};
 
 use super::pieces::{PieceSet, Pieces};
-use crate::tuning::download::{GUESS_RETRY_MS, RETRY_MS, STALL_MS};
+use crate::tuning::download::{RETRY_MS, STALL_MS};
 
 /// A request to one peer for consecutive pieces of one blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,11 +100,6 @@ impl Download {
         }
     }
 
-    /// The pieces that peers have announced, and can pass on.
-    pub(super) fn announced(&self) -> PieceSet {
-        self.sources.values().fold(PieceSet::default(), |all, it| all | it.announced)
-    }
-
     /// A peer that has failed gets a pause, and then one request at a time until it gives a piece.
     pub(super) fn may_ask(&self, peer: NodeId, now_ms: u64) -> bool {
         let has_request = || self.requests.keys().any(|request| request.peer == peer);
@@ -142,8 +137,7 @@ impl Download {
     }
 
     pub(super) fn fail(&mut self, request: Request, now_ms: u64) {
-        let is_guess = self.held_by(request.peer).is_empty();
-        let (least_ms, most_ms) = if is_guess { GUESS_RETRY_MS } else { RETRY_MS };
+        let (least_ms, most_ms) = RETRY_MS;
         let source = self.sources.entry(request.peer).or_default();
         // Requests that were open together count as one failure.
         if self.requests.remove(&request).is_some() && now_ms >= source.retry_ms {

@@ -90,7 +90,6 @@ impl Downloads {
                 download.is_for_mix = place < for_mix.len();
                 for request in download.useless(now_ms) {
                     download.fail(request, now_ms);
-                    self.pace.note_unanswered(request.peer);
                 }
                 download
                     .requests
@@ -125,11 +124,9 @@ impl Downloads {
             let has_room = poll.asked_bytes + bytes < ALL_WINDOWS * poll.request_bytes;
             let choice = || self.choose(download, coming, has_room, poll);
             let Some((peer, pieces)) = (!is_full).then(choice).flatten() else { return bytes };
-            // Nodes that want the same blob begin at different places, and with the pieces that none of them has.
-            // They then have something to give each other.
-            let rare = Some(pieces - download.announced()).filter(|rare| !rare.is_empty());
+            // Nodes that want the same blob begin at different places, so that they have something to give each other.
             let start = scatter(self.me, self.requests_made) % download.pieces.count();
-            let Some(run) = rare.unwrap_or(pieces).run(start - start % run_len, run_len) else {
+            let Some(run) = pieces.run(start - start % run_len, run_len) else {
                 return bytes;
             };
             self.requests_made += 1;
@@ -140,7 +137,7 @@ impl Downloads {
         }
     }
 
-    /// The peer that should answer soonest, and the pieces that it could be asked for.
+    /// The peer whose open requests are fewest and youngest, and the pieces that it could be asked for.
     ///
     /// Without `has_room`, only a peer with no open request is asked, so that slow liars cannot take up all the
     /// room. If nothing is `coming`, a peer that is not known to have the blob is worth asking too.
@@ -171,8 +168,7 @@ impl Downloads {
             }
             let pieces = if is_guess { wanted } else { known };
             let pieces = pieces - download.asked(|request, _| request.peer == peer);
-            let expected_ms = self.pace.expected_ms(peer).max(oldest_ms);
-            let cost = (requests as u64 + 1) * (expected_ms + 1);
+            let cost = (requests as u64 + 1) * (oldest_ms + 1);
             let place = (peer.index() + turn) % (self.peers.len() + 1);
             let order = (poll.absent.contains(&peer), is_guess, cost, place);
             (!pieces.is_empty()).then_some((order, peer, pieces))
@@ -199,15 +195,13 @@ impl Downloads {
         let Some(age_ms) = download.receive(request, piece, now_ms) else { return false };
         self.pace.note_piece(request.peer, bytes, age_ms, now_ms);
         if !download.requests.contains_key(&request) {
-            self.pace.note_answered(request.peer, age_ms);
+            self.pace.note_answered(age_ms);
         }
         link.add(if is_new { bytes } else { 0 });
         if !download.missing().is_empty() {
             return false;
         }
         link.note_download(request.blob.len, now_ms - download.began_ms.unwrap_or(0));
-        let outrun = download.requests.keys().filter(|other| other.number < request.number);
-        outrun.for_each(|other| self.pace.note_unanswered(other.peer));
         if download.is_for_mix && self.completed.len() < MOST_ANNOUNCED {
             self.completed.push((request.blob, download.have));
         }
@@ -216,11 +210,9 @@ impl Downloads {
     }
 
     pub(super) fn failed(&mut self, request: Request, now_ms: u64) {
-        let Some(download) = self.active.get_mut(&request.blob) else { return };
-        if !download.held_by(request.peer).is_empty() {
-            self.pace.note_unanswered(request.peer);
+        if let Some(download) = self.active.get_mut(&request.blob) {
+            download.fail(request, now_ms);
         }
-        download.fail(request, now_ms);
     }
 
     pub(super) fn arrived(&self, blob: Blob) -> PieceSet {

@@ -172,7 +172,6 @@ impl Peers {
 
     /// Notes that a request has brought a true piece, and returns whether its blob is now whole.
     pub fn received(&mut self, request: Request, piece: usize, now_ms: u64) -> bool {
-        self.presence.sending(request.peer, now_ms);
         self.downloads.received(request, piece, &mut self.link, now_ms)
     }
 

@@ -20,14 +20,8 @@ pub(super) struct Pace {
     samples: VecDeque<u64>,
     /// How long recent requests took, newest first.
     durations_ms: VecDeque<u64>,
-    peers: BTreeMap<NodeId, Peer>,
-}
-
-struct Peer {
-    /// The shortest time from a request to a piece, which is about a round trip.
-    quickest_ms: u64,
-    /// A moving average of the time that its requests take.
-    usual_ms: u64,
+    /// For each peer, the shortest time from a request to a piece, which is about a round trip.
+    quickest_ms: BTreeMap<NodeId, u64>,
 }
 
 impl Pace {
@@ -40,26 +34,17 @@ impl Pace {
                 remember(&mut self.samples, bytes);
             }
         }
-        let peer = self.peer(from, waited_ms);
-        peer.quickest_ms = peer.quickest_ms.min(waited_ms);
+        let quickest_ms = self.quickest_ms.entry(from).or_insert(waited_ms);
+        *quickest_ms = waited_ms.min(*quickest_ms);
     }
 
-    pub(super) fn note_answered(&mut self, by: NodeId, took_ms: u64) {
+    pub(super) fn note_answered(&mut self, took_ms: u64) {
         remember(&mut self.durations_ms, took_ms);
-        let peer = self.peer(by, took_ms);
-        peer.usual_ms = (3 * peer.usual_ms + took_ms) / 4;
-    }
-
-    /// Notes that a peer did not give what it should have had. It counts as slow until it does better.
-    pub(super) fn note_unanswered(&mut self, by: NodeId) {
-        let overdue_ms = self.overdue_ms();
-        let peer = self.peer(by, overdue_ms);
-        peer.usual_ms = peer.usual_ms.max(overdue_ms);
     }
 
     /// The size of one request: what the link has lately carried in a third of a round trip.
     pub(super) fn request_bytes(&self) -> u64 {
-        let round_trip_ms = median(self.peers.values().map(|peer| peer.quickest_ms)).unwrap_or(0);
+        let round_trip_ms = median(self.quickest_ms.values().copied()).unwrap_or(0);
         let request_ms = (round_trip_ms / 3).clamp(REQUEST_MS.0, REQUEST_MS.1);
         // The best samples are bursts. The newest count all the same, so that a fast link is found quickly.
         let mut sorted = Vec::from_iter(&self.samples);
@@ -74,15 +59,6 @@ impl Pace {
     pub(super) fn overdue_ms(&self) -> u64 {
         median(self.durations_ms.iter().copied())
             .map_or(FIRST_OVERDUE_MS, |usual_ms| OVERDUE_FLOOR_MS + OVERDUE_SLACK * usual_ms)
-    }
-
-    /// How long a request to `peer` should take. One that has never been asked is worth a try.
-    pub(super) fn expected_ms(&self, peer: NodeId) -> u64 {
-        self.peers.get(&peer).map_or(0, |peer| peer.usual_ms)
-    }
-
-    fn peer(&mut self, peer: NodeId, first_ms: u64) -> &mut Peer {
-        self.peers.entry(peer).or_insert(Peer { quickest_ms: first_ms, usual_ms: first_ms })
     }
 }
 

@@ -13,8 +13,8 @@ use parmix_protocol::{Blob, Loss, RemixConsent, Round, Signed, chain::NodeId};
 
 use super::{EarlyOutput, link::Link};
 use crate::tuning::presence::{
-    ABSENT_MS, BOARD_SLOW_MS, BOARD_STALLED_MS, DELAY_FACTOR, DELAY_MEMORY_MS, HEARTBEAT_MS,
-    MOST_EXTRA_MS, ROWS_PER_EXTRA_MS,
+    ABSENT_MS, BOARD_STALLED_MS, DELAY_FACTOR, DELAY_MEMORY_MS, HEARTBEAT_MS, MOST_EXTRA_MS,
+    ROWS_PER_EXTRA_MS,
 };
 
 /// What a node knows of the others, as far as the scheduler cares.
@@ -25,7 +25,7 @@ pub struct Contact {
     pub in_step: bool,
     /// The servers that say they can work, itself included.
     pub present: BTreeSet<ServerId>,
-    /// Whether its [`Link`] is full, or blocks are slow to come.
+    /// Whether its [`Link`] is full.
     pub congested: bool,
     /// Who says that it cannot get which blob, itself included.
     pub starved: BTreeSet<(NodeId, Blob)>,
@@ -55,8 +55,6 @@ pub struct Presence {
     peers: BTreeMap<NodeId, Peer>,
     /// When a block last came, or the board was last seen to need none.
     board_well_ms: Option<u64>,
-    /// When the board was last well again after a stall.
-    resumed_ms: Option<u64>,
     /// When this node itself was last seen to run, and when it last woke from standing still.
     ran_ms: Option<u64>,
     woke_ms: Option<u64>,
@@ -76,8 +74,6 @@ struct Peer {
     /// The worst recent delay of its heartbeats, and when that heartbeat came.
     delay_ms: u64,
     delayed_at_ms: u64,
-    /// When it last sent part of a blob.
-    sent_ms: u64,
 }
 
 impl Peer {
@@ -91,8 +87,8 @@ impl Presence {
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let peers = round.nodes().map(|node| (node, Peer { can_work: true, ..Peer::default() }));
         let peers = peers.collect();
-        let (board_well_ms, resumed_ms, ran_ms, woke_ms) = Default::default();
-        Self { peers, round, me, board_well_ms, resumed_ms, ran_ms, woke_ms, silence_ms: ABSENT_MS }
+        let (board_well_ms, ran_ms, woke_ms) = Default::default();
+        Self { peers, round, me, board_well_ms, ran_ms, woke_ms, silence_ms: ABSENT_MS }
     }
 
     /// Notes that this node is running. Call it with each heartbeat that it sends. Unlike the other
@@ -137,25 +133,16 @@ impl Presence {
         self.peers.iter().filter(|(_, peer)| peer.catching_up).map(|(&node, _)| node).collect()
     }
 
-    /// Notes that a node is sending a blob. That shows it alive, and may be what delays its heartbeats.
-    pub fn sending(&mut self, from: NodeId, now_ms: u64) {
-        self.peers.entry(from).and_modify(|peer| peer.sent_ms = now_ms);
-    }
-
     /// Notes a final block, after which there are `inputs`.
     pub fn block(&mut self, inputs: u32, now_ms: u64) {
-        self.board_is_well(now_ms, now_ms);
+        self.board_is_well(now_ms);
         let rows = u64::from(inputs) / self.round.server_count() as u64;
         self.silence_ms = ABSENT_MS + rows / ROWS_PER_EXTRA_MS;
     }
 
     /// Notes that the board was well at `seen_ms`: it made a block, or a quorum had no need of one.
-    pub fn board_is_well(&mut self, seen_ms: u64, now_ms: u64) {
-        let had_stalled = self.board_well_ms.is_some() && !self.board_moves(now_ms);
+    pub fn board_is_well(&mut self, seen_ms: u64) {
         self.board_well_ms = self.board_well_ms.max(Some(seen_ms));
-        if had_stalled && self.board_moves(now_ms) {
-            self.resumed_ms = Some(now_ms);
-        }
     }
 
     /// For how long the board has not been well, if that is too long. This clock starts at 0 when the node
@@ -181,18 +168,14 @@ impl Presence {
     /// What the scheduler needs to know, given whether this node has caught up.
     pub fn contact(&self, link: &Link, caught_up: bool, now_ms: u64) -> Contact {
         let since_ms = self.heard_since_ms(link, now_ms);
-        // While the board stalls, every server says that it cannot work. Once the board moves again, each gets
-        // time to send a heartbeat that says it can.
-        let just_resumed = self.resumed_ms.is_some_and(|resumed_ms| resumed_ms >= since_ms);
         let can_work = |&server: &_| {
             let is_able = |peer: &Peer| peer.can_work || peer.could_work_ms >= Some(since_ms);
-            self.heard(NodeId::from(server), since_ms).is_some_and(|it| is_able(it) || just_resumed)
+            self.heard(NodeId::from(server), since_ms).is_some_and(is_able)
         };
-        let board_is_slow = self.board_well_ms.is_some_and(|ms| now_ms > ms + BOARD_SLOW_MS);
         Contact {
             in_step: caught_up && self.board_moves(now_ms),
             present: self.round.servers().filter(can_work).collect(),
-            congested: link.is_full() || board_is_slow,
+            congested: link.is_full(),
             ..Contact::default()
         }
     }
@@ -214,6 +197,6 @@ impl Presence {
 
     fn heard(&self, node: NodeId, since_ms: u64) -> Option<&Peer> {
         let peer = self.peers.get(&node)?;
-        (node == self.me || peer.heartbeat_ms.max(peer.sent_ms) >= since_ms).then_some(peer)
+        (node == self.me || peer.heartbeat_ms >= since_ms).then_some(peer)
     }
 }

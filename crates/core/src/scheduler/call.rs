@@ -12,8 +12,6 @@ pub(super) struct Call {
     pub(super) at_ms: u64,
     /// Whether the server's offer or verdict is on the board.
     pub(super) delivered: bool,
-    /// When the present wait began.
-    pub(super) since_ms: u64,
     /// How long the present wait has lasted. Time counts less while the node is congested.
     pub(super) waited_ms: u64,
     /// The same, for all its waits together.
@@ -35,7 +33,6 @@ pub(super) enum CallState {
 impl Call {
     pub(super) fn new(at_ms: u64, delivered: bool) -> Self {
         Self {
-            since_ms: at_ms,
             at_ms,
             delivered,
             waited_ms: 0,
@@ -63,8 +60,7 @@ impl Call {
         self.total_ms += counted_ms;
     }
 
-    pub(super) fn deliver(&mut self, now_ms: u64) {
-        self.since_ms = now_ms;
+    pub(super) fn deliver(&mut self) {
         (self.delivered, self.waited_ms, self.is_late) = (true, 0, false);
     }
 }

@@ -78,11 +78,6 @@ impl Demotions {
         let took_ms = call.total_ms.min(queued * call.waited_ms);
         let total_ms = self.total_ms.entry(server).or_default();
         *total_ms = (*total_ms + took_ms).saturating_sub(free_ms);
-        // A slow check may mean that the offer's author was slow to send its blobs. So the author is charged
-        // too, or it could get its checkers demoted in its place.
-        if let Duty::Check(id) = duty {
-            *self.total_ms.entry(id.author).or_default() += took_ms.saturating_sub(free_ms) / 2;
-        }
     }
 
     /// Demotes those who have starved `threshold` servers, and then those whose total delay is over the limit:

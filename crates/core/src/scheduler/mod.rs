@@ -154,14 +154,11 @@ impl Scheduler {
         Some(server) != self.me && self.demotions.contains(server, duty.queue())
     }
 
-    /// Adds `elapsed_ms` to every call's wait. Time counts less under congestion, except for an offer that
-    /// later offers have overtaken.
+    /// Adds `elapsed_ms` to every call's wait. Time counts less under congestion.
     fn pass_time(&mut self, progress: &Progress, elapsed_ms: u64) {
         let slowed_ms = elapsed_ms.div_ceil(self.slowdown(progress));
-        let overtaken_ms = self.timeouts.overtaken_before_ms(progress.round().threshold());
         for call in self.duties.values_mut().flat_map(Calls::values_mut) {
-            let is_overtaken = call.delivered && call.since_ms < overtaken_ms;
-            call.wait(if is_overtaken { elapsed_ms } else { slowed_ms });
+            call.wait(slowed_ms);
         }
     }
 
@@ -202,7 +199,7 @@ impl Scheduler {
                     }
                     self.demotions.note(mix, duty, server, call);
                 }
-                call.deliver(self.now_ms);
+                call.deliver();
             }
         }
         for (server, done, called_ms) in delivered {
@@ -231,11 +228,6 @@ impl Scheduler {
                 .map(|vouchers| vouchers - &[id.author].into()),
         };
         let Some(winners): Option<BTreeSet<_>> = winners else { return };
-        if let (Duty::Do(_), Some((&author, call))) =
-            (duty, calls.iter().find(|(it, _)| winners.contains(it)))
-        {
-            self.timeouts.note_accepted(author, call.since_ms);
-        }
         let late = calls.iter().filter(|(_, call)| call.is_late && !call.is_starved);
         self.demotions.timed_out.extend(late.map(|(&server, _)| (server, duty.queue())));
         self.demotions

@@ -23,8 +23,6 @@ pub(super) struct Timeouts {
     checks: Times,
     /// When each batch's latest shuffle was offered.
     offered_ms: BTreeMap<BatchId, u64>,
-    /// When each server made the latest of its offers that have been accepted.
-    accepted_ms: BTreeMap<ServerId, u64>,
 }
 
 impl Timeouts {
@@ -69,18 +67,6 @@ impl Timeouts {
             }
             Duty::Do(_) => {}
         }
-    }
-
-    pub(super) fn note_accepted(&mut self, author: ServerId, offered_ms: u64) {
-        self.accepted_ms.insert(author, offered_ms);
-    }
-
-    /// The time before which an offer counts as overtaken: this many `servers` have had offers accepted that
-    /// they made clearly later.
-    pub(super) fn overtaken_before_ms(&self, servers: usize) -> u64 {
-        let mut times = Vec::from_iter(self.accepted_ms.values());
-        times.sort_unstable();
-        times.into_iter().nth_back(servers - 1).map_or(0, |ms| ms.saturating_sub(FLOOR_MS))
     }
 
     /// A shorter timeout: the usual time of a shuffle plus [`FLOOR_MS`], once that time is known.

@@ -1,7 +1,5 @@
 //! The failure detector on links that are full.
 
-use std::collections::BTreeMap;
-
 use parmix_core::{
     peers::{Link, Presence},
     tuning::presence::HEARTBEAT_MS,
@@ -13,7 +11,7 @@ use crate::{model::Setup, random::Dice, scenario::Scenario};
 const SILENT: NodeId = NodeId(8);
 
 /// Whether a node that has been silent for 4 s is absent, after `late` others were each held up once.
-fn is_absent(late: u16, sends_a_blob: bool) -> bool {
+fn is_absent(late: u16) -> bool {
     let round = Setup::new(&Scenario::nine_batches(0), &mut Dice::new(0, 0)).round;
     let mut presence = Presence::new(round.clone(), NodeId(0));
     for now_ms in (HEARTBEAT_MS..=5000).step_by(HEARTBEAT_MS as usize) {
@@ -23,38 +21,12 @@ fn is_absent(late: u16, sends_a_blob: bool) -> bool {
             presence.heartbeat(node, true, now_ms);
         }
     }
-    if sends_a_blob {
-        presence.sending(SILENT, 4900);
-    }
     presence.absent(&Link::default(), 5000).contains(&SILENT)
 }
 
 #[test]
 fn silence_is_borne_longer_when_more_than_t_nodes_were_held_up_and_not_when_liars_feign_it() {
-    assert_eq!([0, 3, 4].map(|late| is_absent(late, false)), [true, true, false]);
-}
-
-#[test]
-fn a_node_whose_blob_is_arriving_is_not_absent() {
-    assert!(!is_absent(0, true));
-}
-
-#[test]
-fn a_server_that_could_not_work_while_the_board_stood_still_has_time_to_say_that_it_can() {
-    let round = Setup::new(&Scenario::nine_batches(0), &mut Dice::new(0, 0)).round;
-    let mut presence = Presence::new(round.clone(), NodeId(0));
-    let mut present_at = |now_ms, block: bool| {
-        round.nodes().for_each(|node| presence.heartbeat(node, node != SILENT, now_ms));
-        if block {
-            presence.block(0, now_ms);
-        }
-        presence.contact(&Link::default(), true, now_ms).present.len()
-    };
-    let stall = 2000..9000;
-    let times = (HEARTBEAT_MS..=12_000).step_by(HEARTBEAT_MS as usize);
-    let present: BTreeMap<_, _> =
-        times.map(|ms| (ms, present_at(ms, !stall.contains(&ms)))).collect();
-    assert_eq!([1000, 9000, 10_000, 12_000].map(|ms| present[&ms]), [8, 9, 9, 8]);
+    assert_eq!([0, 3, 4].map(is_absent), [true, true, false]);
 }
 
 #[test]
