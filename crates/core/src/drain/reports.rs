@@ -147,6 +147,11 @@ impl Reports {
         self.of(node, now_ms).is_some()
     }
 
+    /// Whether a quorum has reported lately, this node included.
+    pub(crate) fn hears_a_quorum(&self, now_ms: u64) -> bool {
+        self.count(Drained::No, now_ms) >= self.round.committee().quorum()
+    }
+
     /// Whether more than T other nodes say that the cutoff has passed, so that an honest one does.
     pub(crate) fn others_have_passed_cutoff(&self, now_ms: u64) -> bool {
         let others = self.round.nodes().filter(|&node| node != self.me && self.hears(node, now_ms));

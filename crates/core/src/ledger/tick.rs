@@ -192,6 +192,11 @@ impl Ledger {
 
     /// The lists of servers that no longer report, which a node that was away at the cutoff may need.
     fn lists_of_silent_servers(&self, intake: &Intake, now_ms: u64) -> Vec<HeldList> {
+        // Without a quorum no list is of any use. And if full links are why so many seem silent, passing on all
+        // their lists would keep them full.
+        if !intake.reports.hears_a_quorum(now_ms) {
+            return Vec::new();
+        }
         let mut passed_on = Vec::new();
         for server in self.round.servers() {
             if intake.reports.hears(server.into(), now_ms) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use parmix_conformance::{Parties, Plan, Play, TIMES};
 use parmix_core::{
     Event, Vitals,

@@ -191,3 +191,18 @@ fn long_lists_are_repeated_rarely_while_the_board_stands_still_and_soon_once_it_
     net.run_until(C + 33_500, &[0]);
     assert_eq!(repeats(&net), 1);
 }
+
+#[test]
+fn the_lists_of_silent_servers_are_passed_on_only_by_a_node_that_hears_a_quorum() {
+    let mut net = Net::new(1);
+    assert_eq!(net.node(0).admit(&net.ballot(0, 0), C - 1000), Admission::Accepted);
+    net.run_until(C + 500, &ALL);
+    let mut lists_a_second = |nodes: &[u16]| {
+        net.run_until(net.now_ms + 3000, nodes);
+        *net.listed_by_first.lock() = 0;
+        net.run_until(net.now_ms + 1000, nodes);
+        *net.listed_by_first.lock()
+    };
+    assert_eq!(lists_a_second(&HONEST), 1 + LIARS.len());
+    assert_eq!(lists_a_second(&HONEST[..7]), 1);
+}
