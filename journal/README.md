@@ -46,6 +46,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [following-the-bottleneck](following-the-bottleneck.md): wider tables, shuffling in advance and thin links, at full size
 - [intake-for-less](intake-for-less.md): SIMD checks, compact blocks and fewer views; two targets missed without IFMA
 - [the-drain](the-drain.md): counting every ballot accepted before the cutoff, when to seal, and extensions
+- [a-drain-that-filled-its-links](a-drain-that-filled-its-links.md): repeated lists kept a board from ever sealing on thin links
 - [a-million-readers](a-million-readers.md): files made once, a bounded rate for the public, and nginx in front
 - [an-outage-at-the-cutoff](an-outage-at-the-cutoff.md): servers extend the cutoff by themselves, and signers hold back the seal
 - [one-scheduler](one-scheduler.md): the simulator drives the node's own downloads; what that found, and liars who are just in time
@@ -69,6 +70,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [parallel-or-cascade](parallel-or-cascade.md): nine batches against a true cascade: 2.4 times faster, for 1.5 times the CPU
 - [closed-committees](closed-committees.md): a batch's shufflers check each other; the order of downloads; what the timelines showed
 - [pieces-and-windows](pieces-and-windows.md): why thin links stood idle; relaying blobs in pieces, pacing auditors, and replacing starved checkers
+- [taking-heuristics-out](taking-heuristics-out.md): 34 rules of the scheduler and the downloads, each switched off in turn; ten went
 - [who-verifies](who-verifies.md): T+1 checks of a shuffle against everyone checking everything
 - [batch-count](batch-count.md): more batches than servers gain nothing, and why not even after deaths
 - [scaling-with-servers](scaling-with-servers.md): what stopped a server's work falling as 1/M, and what still does

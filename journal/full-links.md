@@ -1,6 +1,6 @@
 # Full links, and spare shares
 
-2027-01-04. In force.
+2027-01-04. In force, but for the rules that [taking-heuristics-out](taking-heuristics-out.md) deleted.
 
 ## The problem
 

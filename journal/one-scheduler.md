@@ -1,6 +1,6 @@
 # One scheduler, for the server and the simulator
 
-2027-01-05. In force.
+2027-01-05. In force, but for the rules that [taking-heuristics-out](taking-heuristics-out.md) deleted.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Pieces, windows and starved checkers
 
-2027-01-05. In force.
+2027-01-05. In force, but for the rules that [taking-heuristics-out](taking-heuristics-out.md) deleted.
 
 ## The problem
 
