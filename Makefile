@@ -1,7 +1,7 @@
 # Each target installs what it needs; see scripts/install.sh.
 .PHONY: demo release dist check test soak lint structure licences test-quick test-release test-clusters test-logic \
-	test-backends test-taint test-verifier test-promises test-models test-web \
-	check-promises check-dist check-arm mutations web bins built-tests
+	test-backends test-taint test-verifier test-promises test-models test-web test-audit \
+	check-promises check-dist check-arm mutations web wasm test-wasm bins built-tests
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(HOME)/.cargo/bin:$(abspath $(TARGET))/tools/node/bin:$(PATH):$(abspath $(TARGET))/tools/bin
 
@@ -27,9 +27,10 @@ check: lint structure licences test-quick
 SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 YIELDING := nice -n 19
 test: $(addprefix need-,rust lints curl nginx pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
+	-@scripts/install.sh wasm
 	$(MAKE) $(SIDE_BY_SIDE) built-tests lint release structure licences web/node_modules/.package-lock.json
-	$(MAKE) $(SIDE_BY_SIDE) test-clusters test-web test-promises test-verifier \
-		test-logic test-models test-taint test-backends test-release
+	$(MAKE) $(SIDE_BY_SIDE) test-clusters test-web test-audit test-promises test-verifier \
+		test-logic test-models test-taint test-backends test-release test-wasm
 
 # Many seeds of random faults. PARMIX_SEEDS and BOARD_SEEDS ask for more.
 soak: need-rust need-nextest
@@ -78,6 +79,7 @@ test-backends: need-rust need-nextest
 	for backend in avx2 plain off; do \
 		PARMIX_SIMD=$$backend $(YIELDING) $(NEXTEST) logic --filterset 'package(parmix-crypto)' || exit; \
 	done
+	$(YIELDING) cargo test --locked --package parmix-simd --features wasm-field --test against_dalek
 
 # Optimised as a release is, since it is the compiler that might add a branch.
 test-taint: need-rust need-valgrind
@@ -95,6 +97,12 @@ test-models: need-python need-tlc
 
 test-web: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && npm test
+
+# The audit page on every record of the conformance corpus, in two browsers. That takes half an hour of CPU, so with fewer than 16 cores
+# it takes only every so many records, unless you say EVERY=1.
+EVERY ?= $(shell echo $$(( ($$(nproc) + 15) / $$(nproc) )))
+test-audit: bins web/node_modules/.package-lock.json need-chromium need-firefox
+	cd web && EVERY=$(EVERY) $(YIELDING) npm run test:corpus
 
 # Rehearsals judged by the checker: small ones that attack the deadlines or mix faults, a federation, and four with 200,000 submissions.
 # `make check-promises RUN=liars N=50000 SEED=7` runs one.
@@ -132,6 +140,15 @@ mutations: need-rust
 # Rebuilds the pages in web/dist, which are committed so that cargo needs no Node.js.
 web: web/node_modules/.package-lock.json
 	cd web && npm run build
+
+# Rebuilds the audit page's verifier, after any change to its crates. It is committed, so that cargo needs no WebAssembly toolchain.
+wasm: need-rust need-wasm
+	scripts/wasm.sh
+
+# Fails if that is stale. The sources' hash says so anywhere. Only Debian 12 has the toolchain that can confirm the bytes.
+test-wasm: need-rust
+	scripts/wasm.sh --check-sources
+	$(YIELDING) scripts/wasm.sh --check-bytes
 
 # With an example among the targets, cargo picks the same features as for the tests, and so reuses their build.
 bins: need-rust

@@ -9,13 +9,14 @@ import LANGUAGES from "../src/strings/languages.json";
 
 export const WEB = fileURLToPath(new URL("..", import.meta.url));
 
-/** `parmix invite` fills in each `%NAME%` of the two pages for members. */
+/** `parmix invite` fills in each `%NAME%` of the pages for members. */
 const FOR_MEMBERS = {
   style: "src/member/style.css",
   connect: "%SERVERS%",
   head: `<meta name="parmix-round" content="%ROUND%">
 <meta name="parmix-manifest" content='%MANIFEST%'>
 <meta name="parmix-key" content="%KEY%">
+<meta name="parmix-audit-url" content="%AUDIT%">
 <meta name="parmix-translations" content="%TRANSLATIONS%">
 <!-- It includes @noble/curves, @noble/hashes and qr (MIT, Paul Miller). -->
 `,
@@ -24,6 +25,11 @@ const FOR_MEMBERS = {
 const PAGES = {
   ballot: FOR_MEMBERS,
   checker: FOR_MEMBERS,
+  audit: {
+    style: "src/audit/style.css",
+    connect: "%NODES%",
+    head: `${FOR_MEMBERS.head}<meta name="parmix-verifier" content="%VERIFIER%">\n`,
+  },
   public: { style: "src/public/style.css", connect: "'self'", head: "" },
 };
 
@@ -41,16 +47,18 @@ export function build(root = WEB): Record<string, string> {
 function page(root: string, name: Name): string {
   const script = scriptOf(root, name);
   const style = bundle(root, PAGES[name].style);
+  const hasWorkers = name === "audit";
   const policy = [
     "default-src 'none'",
-    `script-src 'sha256-${sha256(script).digest("base64")}'`,
+    `script-src 'sha256-${sha256(script).digest("base64")}'${hasWorkers ? " 'wasm-unsafe-eval'" : ""}`,
+    ...(hasWorkers ? ["worker-src blob:"] : []),
     `style-src 'sha256-${sha256(style).digest("base64")}'`,
     `connect-src ${PAGES[name].connect}`,
     "img-src data:",
     "base-uri 'none'",
     "form-action 'none'",
     "require-trusted-types-for 'script'",
-    "trusted-types 'none'",
+    `trusted-types ${hasWorkers ? "worker" : "'none'"}`,
   ];
   return `<!doctype html>
 <html lang="en">
@@ -88,7 +96,11 @@ function scriptOf(root: string, name: Name): string {
   const inEach = (file: string) =>
     Object.fromEntries(LANGUAGES.map((tag) => [tag, read(`${file}.${tag}`)]));
   const words = { usual: inEach("member"), forMessages: inEach("member.messages") };
-  return bundle(root, entry, { MEMBER_WORDS: JSON.stringify(words) });
+  const worker = name === "audit" ? bundle(root, "src/audit/worker.ts") : "";
+  return bundle(root, entry, {
+    MEMBER_WORDS: JSON.stringify(words),
+    WORKER_SCRIPT: JSON.stringify(worker),
+  });
 }
 
 function bundle(root: string, entry: string, define = {}): string {

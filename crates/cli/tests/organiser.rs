@@ -93,7 +93,7 @@ impl Desk {
         self.run(INVITE)?;
         let letter = |row: &str| {
             let cells = Vec::from_iter(row.split(',').map(String::from));
-            (cells[1].clone(), cells[cells.len() - 4..].to_vec())
+            (cells[1].clone(), cells[cells.len() - 5..].to_vec())
         };
         Ok(self.read("letters/credentials.csv").lines().skip(1).map(letter).collect())
     }
@@ -334,7 +334,7 @@ fn a_member_gets_the_same_link_however_the_list_is_sorted() {
     for letter in letters.values() {
         assert!(letter[0].starts_with("https://vote.example/#"));
         assert_eq!(letter[0].parse::<Credential>().unwrap().member().to_string(), letter[2]);
-        assert_eq!(letter[3], "https://check.example/");
+        assert_eq!(letter[3..], ["https://check.example/", "https://check.example/audit.html"]);
         numbers.push(letter[2].as_str());
     }
     numbers.sort_unstable();
@@ -496,8 +496,11 @@ fn anyone_with_the_manifest_builds_the_same_pages_and_hashes() {
     desk.run(INVITE).unwrap();
     let listing: Value = desk.read("pages/pages.json").parse().unwrap();
     desk.write("elsewhere.json", &listing.to_string().replace(".example", ".elsewhere"));
-    desk.run("pages --like elsewhere.json --out again").unwrap();
-    for page in ["ballot", "checker"] {
+    // The pages link to the audit page, so their hashes fix its address.
+    assert!(desk.run("pages --like elsewhere.json --out again").is_err());
+    desk.run("pages --like pages/pages.json --out again").unwrap();
+    assert!(desk.read("again/ballot.html").contains(listing["audit"]["url"].as_str().unwrap()));
+    for page in ["ballot", "checker", "audit"] {
         let file = format!("again/{page}.html");
         assert!(desk.read(&file).contains(listing["round"].as_str().unwrap()));
         let hash =

@@ -3,13 +3,15 @@
 use parmix_protocol::manifest::Manifest;
 use url::{Host, Url};
 
-/// The addresses of a round's two pages, on hosts apart from its servers and from each other.
+/// The addresses of a round's pages. The ballot page and the checker are on hosts apart from its nodes and from
+/// each other, and the audit page is beside the checker.
 ///
 /// Only names are compared. The organiser must know who controls each of them.
 #[derive(Clone, Debug)]
 pub struct Hosts {
     ballot: Url,
     checker: Url,
+    audit: Url,
 }
 
 /// Why a page cannot be hosted at an address.
@@ -39,7 +41,8 @@ impl Hosts {
         if same_host(&ballot, &checker) {
             return Err(BadHost::Shared);
         }
-        Ok(Self { ballot, checker })
+        let audit = checker.join("audit.html").map_err(|_| BadHost::Syntax(checker.to_string()))?;
+        Ok(Self { ballot, checker, audit })
     }
 
     /// The ballot page's address.
@@ -50,6 +53,11 @@ impl Hosts {
     /// The checker's address.
     pub fn checker(&self) -> &str {
         self.checker.as_str()
+    }
+
+    /// The audit page's address.
+    pub fn audit(&self) -> &Url {
+        &self.audit
     }
 }
 

@@ -1,7 +1,8 @@
-//! Builds the two static pages that members use, and checks where they are to be hosted.
+//! Builds the static pages that members use, and checks where they are to be hosted.
 //!
 //! Whoever hosts a page can change it, and so read all that is typed into it. The ballot page sees
-//! credentials and answers, and the checker sees tested ballots, so no node may serve either.
+//! credentials and answers, the checker sees tested ballots, and the audit page judges the nodes, so no node may
+//! serve any of them.
 //! `parmix-server` must not depend on this crate.
 
 mod hosts;

@@ -1,6 +1,9 @@
 //! Filling a round into the templates that `web/` builds.
 
-use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use base64::{
+    Engine,
+    engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD},
+};
 use parmix_protocol::Round;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -8,13 +11,18 @@ use url::Url;
 
 use crate::Translations;
 
-/// One of a round's two pages for members.
+/// What `make wasm` built from `crates/audit`.
+const VERIFIER: &[u8] = include_bytes!("../../../web/dist/verifier.wasm");
+
+/// One of a round's pages for members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Page {
     /// Encrypts and casts a ballot.
     Ballot,
     /// Reads a tested ballot, and looks up a receipt, on a second device.
     Checker,
+    /// Verifies the count, with the verifier built in as WebAssembly. It is hosted beside the checker.
+    Audit,
 }
 
 /// What a page holds besides its round's manifest.
@@ -26,23 +34,34 @@ pub struct Extras {
     pub key_receipt: Vec<u8>,
     /// The pages' own words in further languages.
     pub translations: Translations,
+    /// Where the audit page is, for the others to link to. See [`Hosts::audit`](crate::Hosts::audit).
+    #[serde(skip)]
+    pub audit_url: Option<Url>,
 }
 
 impl Page {
     /// The page for `round`: one HTML file, which depends only on the arguments and this program's
-    /// version. It works for no other round, and connects only to the round's servers.
+    /// version. It works for no other round, and connects only to the round's nodes.
     pub fn build(self, round: &Round, extras: &Extras) -> String {
         let translations = serde_json::to_vec(&extras.translations).unwrap_or_default();
         let template = match self {
             Self::Ballot => include_str!("../../../web/dist/ballot.html"),
             Self::Checker => include_str!("../../../web/dist/checker.html"),
+            Self::Audit => include_str!("../../../web/dist/audit.html"),
         };
         let servers = round.manifest().servers.iter().map(|server| server.url.as_str());
+        let nodes = round.manifest().nodes().map(|node| node.url.as_str());
+        // A URL holds no quote, and each "%" is written so that no part of it is taken for a placeholder.
+        let audit_url = extras.audit_url.as_ref().map_or("", Url::as_str);
+        let audit_url = audit_url.replace('&', "&amp;").replace('%', "&#37;");
         template
+            .replacen("%AUDIT%", &audit_url, 1)
+            .replacen("%NODES%", &policy_sources(nodes), 1)
             .replacen("%ROUND%", &round.id().to_string(), 1)
             .replacen("%SERVERS%", &policy_sources(servers), 1)
             .replacen("%KEY%", &URL_SAFE_NO_PAD.encode(&extras.key_receipt), 1)
             .replacen("%TRANSLATIONS%", &URL_SAFE_NO_PAD.encode(translations), 1)
+            .replacen("%VERIFIER%", &STANDARD.encode(VERIFIER), 1)
             .replacen("%MANIFEST%", &attribute_json(round.manifest()), 1)
     }
 }

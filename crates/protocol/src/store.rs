@@ -61,9 +61,10 @@ impl<T: AsRef<[u8]> + Send + Sync> RollStore for T {
     }
 }
 
-/// An [`InputStore`] in memory, for small rounds and for tests.
+/// An [`InputStore`] in memory, for small rounds, for tests, and for a browser.
 pub struct MemoryInputs {
     form: Form,
+    expected: usize,
     kept: RwLock<Kept>,
 }
 
@@ -78,7 +79,18 @@ struct Kept {
 impl MemoryInputs {
     /// An empty store.
     pub fn new(round: &Round) -> Self {
-        Self { form: round.manifest().form.clone(), kept: RwLock::default() }
+        Self::with_capacity(round, 0)
+    }
+
+    /// One that need not grow before it has so many inputs. WebAssembly never gives back what growing leaves behind.
+    pub fn with_capacity(round: &Round, expected: usize) -> Self {
+        let kept = Kept {
+            number_of: HashMap::with_capacity(expected),
+            randomness: HashSet::with_capacity(expected),
+            in_order: Vec::with_capacity(expected),
+            rows: HashMap::new(),
+        };
+        Self { form: round.manifest().form.clone(), expected, kept: RwLock::new(kept) }
     }
 }
 
@@ -93,7 +105,12 @@ impl InputStore for MemoryInputs {
         for &track in self.form.tracks() {
             let (columns, rows) = (self.form.columns(track), kept.rows.entry(track).or_default());
             for (submission, _) in inputs {
+                let was_empty = rows.is_empty();
                 submission.push_row(&columns, rows);
+                // Only the first row shows how much to set aside, since a short submission has no comment.
+                if was_empty {
+                    rows.reserve(rows.len().saturating_mul(self.expected));
+                }
             }
         }
         Ok(())

@@ -7,6 +7,7 @@ mod digits;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod known_answers;
+#[cfg_attr(any(target_family = "wasm", feature = "wasm-field"), path = "wasm/mod.rs")]
 mod plain;
 mod portable;
 mod selection;

@@ -8,6 +8,7 @@ import {
   type Constituency,
   type Count,
   type Form,
+  type Manifest,
   type Published,
   type Status,
   type Tally,
@@ -54,7 +55,23 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
   };
   const offer = actions(button("plain", t("news.ask"), ask));
   if (askNow) void ask();
-  return h("section", { class: "news" }, h("h2", {}, t("news.title")), hint, answer, counts, offer);
+  return h(
+    "section",
+    { class: "news" },
+    h("h2", {}, t("news.title")),
+    hint,
+    answer,
+    counts,
+    offer,
+    auditLink(),
+  );
+}
+
+/** The link's text is its address, so that a member can compare it with their letter. */
+function auditLink(): Child {
+  const href = document.querySelector<HTMLMetaElement>('meta[name="parmix-audit-url"]')?.content;
+  const link = h("a", { href, dir: "ltr", target: "_blank", rel: "noopener noreferrer" }, href);
+  return href && h("p", { class: "hint" }, t("recount.text"), " ", link);
 }
 
 type Summary = Published & { changes?: Changes };
@@ -76,6 +93,15 @@ async function agreedCounts(servers: Servers, member?: number): Promise<Child> {
   ]);
   const elected = winners ? winners.agreed : [];
   if (!summary || !elected) return note("warn", t("news.unclear"));
+  return resultCards(manifest, summary, elected, member);
+}
+
+export function resultCards(
+  manifest: Manifest,
+  summary: Summary,
+  elected: Count[],
+  member?: number,
+): Child {
   const { tally, declarations, onPaper, tallies } = shown(summary);
   const decided = { declarations, elected };
   const own = member === undefined ? undefined : constituencyOf(manifest, member);

@@ -116,6 +116,12 @@ export function period(fromMs: number, untilMs: number): string {
   return format.formatRange(fromMs, Math.max(fromMs, untilMs));
 }
 
+/** To two figures. */
+export function quantity(count: number, unit: string, unitDisplay: "short" | "long"): string {
+  const digits = { maximumSignificantDigits: 2 };
+  return count.toLocaleString(locale(), { style: "unit", unit, unitDisplay, ...digits });
+}
+
 /** Whole days, hours or minutes, rounded down. */
 export function duration(ms: number): string {
   const [minutes, hours, days] = [ms / 60_000, ms / 3_600_000, ms / 86_400_000];

@@ -1,4 +1,4 @@
-// The three pages in Firefox. Puppeteer drives it, since Playwright needs a build of its own.
+// The pages in Firefox. Puppeteer drives it, since Playwright needs a build of its own.
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
@@ -104,4 +104,9 @@ test("in Firefox, a ballot survives Back, is cast, is found by the checker, and 
   await shows(onlooker, /has checked every proof[^]*Accept\s+0\s[^]*Reject\s+1\s/);
   await shows(onlooker, /transferable vote.*\s+Candidate C\s+Candidate A\s+The bars/);
   await fitsThePhone(onlooker, "public");
+
+  const auditor = await visit(t, `${cluster.checkerUrl}audit.html`);
+  await click(auditor, "Verify everything");
+  await shows(auditor, /The count is right[^]*Candidate C; Candidate A/);
+  await fitsThePhone(auditor, "audit");
 });

@@ -216,10 +216,12 @@ export class Cluster {
     for (const node of this.#running.keys()) await this.reach(node, wanted);
   }
 
-  /** Any web server, with one file. Returns its address. */
+  /** Any web server, with one file and the audit page. Returns its address. */
   async #host(file: string): Promise<string> {
     const port = await reservePorts(1);
-    const host = createServer((_, response) => response.end(readFileSync(this.path(file))));
+    const host = createServer(({ url }, response) =>
+      response.end(readFileSync(this.path(url === "/audit.html" ? "pages/audit.html" : file))),
+    );
     await once(host.unref().listen(port, "127.0.0.1"), "listening");
     return `http://127.0.0.1:${port}/`;
   }

@@ -26,7 +26,7 @@ test("a build in another folder gives exactly the committed pages", (t) => {
 });
 
 test("each page is under 175 KB, or 62 KB compressed, with all that it needs", () => {
-  for (const name of ["ballot.html", "checker.html", "public.html"]) {
+  for (const name of ["ballot.html", "checker.html", "audit.html", "public.html"]) {
     assert.ok(Buffer.byteLength(read("dist", name)) < MOST_BYTES, name);
     assert.ok(gzipSync(read("dist", name)).length < MOST_COMPRESSED_BYTES, name);
   }

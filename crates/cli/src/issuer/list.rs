@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The columns that the mail-merge file adds.
-pub const ADDED_COLUMNS: [&str; 4] = ["link", "code", "voter_number", "checker"];
+pub const ADDED_COLUMNS: [&str; 5] = ["link", "code", "voter_number", "checker", "audit"];
 
 /// A list in which every row is whole, has an id of its own, and holds no formula.
 pub struct List {

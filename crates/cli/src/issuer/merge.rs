@@ -16,9 +16,16 @@ use crate::files;
 const ROWS_AT_ONCE: usize = 1 << 14;
 
 /// The cells of [`ADDED_COLUMNS`].
-pub fn cells(credential: &Credential, hosts: &Hosts) -> [Zeroizing<String>; 4] {
+pub fn cells(credential: &Credential, hosts: &Hosts) -> [Zeroizing<String>; 5] {
     let (number, checker) = (credential.member().to_string(), hosts.checker().to_owned());
-    [credential.link(hosts.ballot()), credential.code(), number.into(), checker.into()]
+    let audit = hosts.audit().to_string();
+    [
+        credential.link(hosts.ballot()),
+        credential.code(),
+        number.into(),
+        checker.into(),
+        audit.into(),
+    ]
 }
 
 /// Writes the rows for which `credential` gives one. It is told each row's position in the list.

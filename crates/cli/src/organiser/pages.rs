@@ -1,4 +1,4 @@
-//! A round's two pages, the file that lists them, and `parmix pages`, with which anyone checks that file.
+//! A round's pages, the file that lists them, and `parmix pages`, with which anyone checks that file.
 
 use std::{
     fmt, fs,
@@ -46,6 +46,7 @@ pub struct Listing {
     round: RoundId,
     ballot: Hosted,
     checker: Hosted,
+    audit: Hosted,
     #[serde(flatten)]
     extras: Extras,
 }
@@ -66,7 +67,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     files::must_be_new(&args.out)?;
     let listing = read_listing(path, &round)?;
     let mut words = format!("Wrote the same pages as the organiser's to {}.\n", args.out.display());
-    for (page, hosted) in [(Page::Ballot, &listing.ballot), (Page::Checker, &listing.checker)] {
+    for (page, _, hosted) in listing.pages() {
         let url = printable(&hosted.url);
         ensure!(
             sha256(&page.build(&round, &listing.extras)) == hosted.sha256,
@@ -84,7 +85,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
 /// Writes the pages into the round's folder, in place of any earlier ones.
 pub fn write(plan: &Plan, round: &Round, hosts: &Hosts, key_receipt: Vec<u8>) -> Result<Listing> {
-    let extras = Extras { key_receipt, translations: read_translations(plan, round)? };
+    let translations = read_translations(plan, round)?;
+    let extras = Extras { key_receipt, translations, audit_url: Some(hosts.audit().clone()) };
     eprint!("{}", warnings(&extras.translations, round));
     let hosted = |page: Page, url: &str| Hosted {
         url: url.to_owned(),
@@ -92,7 +94,8 @@ pub fn write(plan: &Plan, round: &Round, hosts: &Hosts, key_receipt: Vec<u8>) ->
     };
     let (ballot, checker) =
         (hosted(Page::Ballot, hosts.ballot()), hosted(Page::Checker, hosts.checker()));
-    let listing = Listing { round: round.id(), ballot, checker, extras };
+    let audit = hosted(Page::Audit, hosts.audit().as_str());
+    let listing = Listing { round: round.id(), ballot, checker, audit, extras };
     listing.write(Path::new(FOLDER), round)?;
     Ok(listing)
 }
@@ -128,16 +131,31 @@ pub fn warnings(translations: &Translations, round: &Round) -> String {
 }
 
 fn read_listing(path: &Path, round: &Round) -> Result<Listing> {
-    let listing: Listing = serde_json::from_slice(&files::read(path)?)
+    let mut listing: Listing = serde_json::from_slice(&files::read(path)?)
         .with_context(|| format!("{} is not from `parmix invite`", path.display()))?;
     ensure!(listing.round == round.id(), "the pages in {} are for another round", path.display());
+    // The other pages link to it, so it must be where it belongs, and not on a node.
+    let hosts = Hosts::new(round.manifest(), &listing.ballot.url, &listing.checker.url)?;
+    ensure!(
+        listing.audit.url == hosts.audit().as_str(),
+        "its audit page is not beside its checker"
+    );
+    listing.extras.audit_url = Some(hosts.audit().clone());
     Ok(listing)
 }
 
 impl Listing {
+    fn pages(&self) -> [(Page, &'static str, &Hosted); 3] {
+        [
+            (Page::Ballot, "ballot.html", &self.ballot),
+            (Page::Checker, "checker.html", &self.checker),
+            (Page::Audit, "audit.html", &self.audit),
+        ]
+    }
+
     fn write(&self, dir: &Path, round: &Round) -> Result<()> {
         fs::create_dir_all(dir).with_context(|| files::cannot_write(dir))?;
-        for (page, name) in [(Page::Ballot, "ballot.html"), (Page::Checker, "checker.html")] {
+        for (page, name, _) in self.pages() {
             let html = page.build(round, &self.extras);
             files::replace(&dir.join(name), html.as_bytes())?;
             files::replace(&dir.join(format!("{name}.gz")), &gzip(&html))?;
@@ -148,13 +166,9 @@ impl Listing {
 
 impl fmt::Display for Listing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (name, hosted) in [("ballot", &self.ballot), ("checker", &self.checker)] {
-            writeln!(
-                f,
-                "Serve {FOLDER}/{name}.html at {}\n  SHA-256 {}",
-                hosted.url, hosted.sha256
-            )?;
+        for (_, name, hosted) in self.pages() {
+            writeln!(f, "Serve {FOLDER}/{name} at {}\n  SHA-256 {}", hosted.url, hosted.sha256)?;
         }
-        writeln!(f, "Publish {FOLDER}/{LISTING}, which lists both, beside the round's id.")
+        writeln!(f, "Publish {FOLDER}/{LISTING}, which lists them, beside the round's id.")
     }
 }

@@ -36,11 +36,15 @@ impl Helper {
         Self { state, share, roll: Some(roll) }
     }
 
-    /// Applies the next blocks. True if its share of their entries, and of all before them, is authentic.
+    /// Applies the next blocks, as far as the end of the record. True if its share of their entries, and of all
+    /// before them, is authentic.
     pub fn follow(&mut self, blocks: &[Block]) -> bool {
         let Some(roll) = self.roll.take() else { return false };
         let mut entries = Vec::new();
         for block in blocks {
+            if self.state.record_end().is_some() {
+                break;
+            }
             let Ok(applied) = self.state.apply(block) else { return false };
             entries.extend(applied);
         }

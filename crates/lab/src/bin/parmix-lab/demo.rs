@@ -163,5 +163,6 @@ fn invite_guests(rehearsal: &Rehearsal) -> Result<PageHosts> {
         println!("Voter number {}: vote at {}", credential.member(), *credential.link(&ballot));
     }
     println!("Check a ballot at {}", hosts.serve(Page::Checker, rehearsal.round())?);
+    println!("Verify the count at {}", hosts.serve(Page::Audit, rehearsal.round())?);
     Ok(hosts)
 }

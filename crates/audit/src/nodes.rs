@@ -1,0 +1,93 @@
+//! Getting the parts of a record from nodes that may lie. The host deals with those that are slow or silent.
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parmix_protocol::{
+    Blob, Held, Roll, Round, State,
+    chain::{Extent, read_page},
+    result::RoundResult,
+};
+use parmix_record::{Flaw, Page, Tip, check_served_result};
+
+use crate::{Download, Failure, Host, News};
+
+const MAX_PAGE_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Nodes<'a> {
+    pub host: &'a dyn Host,
+    pub round: &'a Round,
+}
+
+impl Nodes<'_> {
+    pub async fn roll(self) -> Result<Bytes, Failure> {
+        let accept = |bytes: Bytes| Roll::new(self.round, bytes.clone()).ok().map(|_| bytes);
+        self.get("/v1/roll".into(), Roll::file_len(self.round), Vec::new(), accept).await
+    }
+
+    /// One or more final blocks that follow those of `state`.
+    pub async fn page(self, state: &State) -> Result<Page, Failure> {
+        let accept = |bytes: Bytes| {
+            let page = read_page(&bytes, state.extent()).ok()?;
+            let (blocks, mut finalities): (Vec<_>, Vec<_>) = page.into_iter().unzip();
+            Page::certify(self.round.committee(), Tip::of(state), blocks, finalities.pop()?).ok()
+        };
+        let short = if state.extent() == Extent::Whole { "" } else { "&short=true" };
+        let path = format!("/v1/blocks?from={}{short}", state.height() + 1);
+        self.get(path, MAX_PAGE_BYTES, Vec::new(), accept).await
+    }
+
+    pub async fn blob(self, Held { blob, holders, .. }: Held) -> Result<Bytes, Failure> {
+        let holders = holders.iter().map(|server| server.index()).collect();
+        let accept = |bytes: Bytes| (Blob::of(&bytes) == blob).then_some(bytes);
+        self.get(format!("/v1/blobs/{}", blob.digest), blob.len, holders, accept).await
+    }
+
+    /// Fails if more than T nodes serve a result other than the `right` one, as `parmix verify --follow` does.
+    pub async fn check_served(self, path: &str, right: &RoundResult) -> Result<(), Flaw> {
+        let limit = 16 * right.to_bytes().len() as u64;
+        let ask = |node| {
+            let (path, nodes, holders) = (path.to_owned(), vec![node], Vec::new());
+            self.host.download(&Download { path, limit, nodes, holders, is_needed: false })
+        };
+        let mut answers: FuturesUnordered<_> = self.all().into_iter().map(ask).collect();
+        let mut false_ones = 0;
+        // Stop once too few nodes are left to bring the false results above T.
+        while false_ones + answers.len() >= self.round.threshold()
+            && let Some(answer) = answers.next().await
+        {
+            if let Some(Err(flaw)) = answer.map(|(_, bytes)| check_served_result(&bytes, right)) {
+                false_ones += 1;
+                if false_ones >= self.round.threshold() {
+                    return Err(flaw);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks until `accept` takes an answer. A node whose answer it refuses is not asked for this file again.
+    async fn get<T>(
+        self,
+        path: String,
+        limit: u64,
+        holders: Vec<usize>,
+        accept: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, Failure> {
+        let mut wanted = Download { path, limit, nodes: self.all(), holders, is_needed: true };
+        while !wanted.nodes.is_empty()
+            && let Some((node, bytes)) = self.host.download(&wanted).await
+        {
+            if let Some(accepted) = accept(bytes) {
+                return Ok(accepted);
+            }
+            self.host.tell(News::PassedOver { node });
+            wanted.nodes.retain(|&other| other != node);
+        }
+        Err(Failure::Unavailable(wanted.path))
+    }
+
+    fn all(self) -> Vec<usize> {
+        self.round.nodes().map(|node| node.index()).collect()
+    }
+}

@@ -1,0 +1,269 @@
+//! An audit over nodes that lie and helpers that fail. `web/test/corpus.test.ts` tries saved records.
+
+#![allow(clippy::indexing_slicing, clippy::panic, clippy::unwrap_used, reason = "this is a test")]
+
+use std::{cell::RefCell, sync::Arc};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    executor::block_on,
+    future::{LocalBoxFuture, pending, ready},
+};
+use parmix_audit::{Audit, Download, Failure, Found, FromNodes, HelperWorker, Host, News, Passed};
+use parmix_conformance::{Plan, Play};
+use parmix_crypto::{Digest, MemberId, ServerId};
+use parmix_protocol::{Round, Submission, ballot::Comments, chain::Extent};
+use parmix_record::{
+    Flaw, Signer, Verifier,
+    folder::{RESULT, ROLL},
+};
+
+const HELPERS: usize = 3;
+/// Small pages, so that several are with the helpers at once.
+const PAGE_BLOCKS: usize = 5;
+
+/// What a node does with the true bytes of a path. With `None` it never answers.
+type Conduct<'a> = &'a dyn Fn(usize, &str, Vec<u8>) -> Option<Vec<u8>>;
+
+const HONEST: Conduct = &|_, _, bytes| Some(bytes);
+
+struct World<'a> {
+    play: &'a Play,
+    files: parmix_conformance::Files,
+    conduct: Conduct<'a>,
+    helpers: RefCell<[HelperWorker; HELPERS]>,
+    /// The helpers crash at this message, counted over all of them.
+    messages_left: RefCell<usize>,
+    news: RefCell<Vec<News>>,
+}
+
+impl<'a> World<'a> {
+    fn new(play: &'a Play, conduct: Conduct<'a>) -> Self {
+        let (helpers, news) = Default::default();
+        Self { play, files: play.files(), conduct, helpers, messages_left: usize::MAX.into(), news }
+    }
+
+    fn round(&self) -> Arc<Round> {
+        self.play.round().clone()
+    }
+
+    /// `None` if it is waiting for a node that will never answer.
+    fn audit(&self, from: FromNodes) -> Option<Result<Passed, Failure>> {
+        let mut audit = Audit::served(self, self.round(), from).boxed_local();
+        // Only a node can keep it waiting for longer than this many turns.
+        (0..1000).find_map(|_| (&mut audit).now_or_never())
+    }
+
+    fn flaw(&self) -> Flaw {
+        match self.audit(FromNodes::default()).map(|outcome| outcome.map(drop)) {
+            Some(Err(Failure::Flaw(flaw))) => flaw,
+            other => panic!("there is no flaw, but {other:?}"),
+        }
+    }
+
+    fn truth(&self, path: &str) -> Vec<u8> {
+        if let Some(query) = path.strip_prefix("/v1/blocks?from=") {
+            let first = query.split('&').next().unwrap().parse::<usize>().unwrap() - 1;
+            let blocks = &self.play.blocks;
+            let is_short = query.ends_with("&short=true");
+            let extent = if is_short { self.round().answers_extent() } else { Extent::Whole };
+            let page =
+                blocks.iter().enumerate().skip(first).take(PAGE_BLOCKS).map(|(at, block)| {
+                    let mut finality = self.play.finality();
+                    finality.descendants = blocks[at + 1..].iter().map(|it| *it.header()).collect();
+                    (block.shortened(extent), finality)
+                });
+            return borsh::to_vec(&Vec::from_iter(page)).unwrap();
+        }
+        let name = match path {
+            "/v1/roll" => ROLL,
+            "/v1/result" | "/v1/answers" => RESULT,
+            blob => blob.strip_prefix("/v1/").unwrap(),
+        };
+        self.files.0[name].clone()
+    }
+}
+
+impl Host for World<'_> {
+    fn helpers(&self) -> usize {
+        HELPERS
+    }
+
+    fn call(&self, helper: usize, message: &[&[u8]]) -> LocalBoxFuture<'_, Option<Bytes>> {
+        let message = Vec::from_iter(message.iter().copied().map(Bytes::copy_from_slice));
+        let is_alive = self.messages_left.replace_with(|left| left.saturating_sub(1)) > 0;
+        let answer = self.helpers.borrow_mut()[helper].answer(&message).filter(|_| is_alive);
+        ready(answer.map(Bytes::from)).boxed_local()
+    }
+
+    /// The lowest node that answers is the quickest.
+    fn download(&self, wanted: &Download) -> LocalBoxFuture<'_, Option<(usize, Bytes)>> {
+        let answer = wanted.nodes.iter().find_map(|&node| {
+            Some((node, (self.conduct)(node, &wanted.path, self.truth(&wanted.path))?.into()))
+        });
+        if answer.is_none() && wanted.is_needed {
+            pending().boxed_local()
+        } else {
+            ready(answer).boxed_local()
+        }
+    }
+
+    fn tell(&self, news: News) {
+        self.news.borrow_mut().push(news);
+    }
+}
+
+fn honest() -> Play {
+    let mut play = Play::new(Plan { comments: Comments::Apart, ..Plan::SMALL });
+    play.finish();
+    play
+}
+
+fn spoiled(mut bytes: Vec<u8>) -> Vec<u8> {
+    // In a page this is a block's parent, and in a result the round's id.
+    let at = 24.min(bytes.len() - 1);
+    bytes[at] ^= 1;
+    bytes
+}
+
+#[test]
+fn one_honest_node_is_enough_and_each_liar_is_passed_over() {
+    let play = honest();
+    let all_but_one: Conduct = &|node, path, bytes| match (node, path) {
+        (7, _) => Some(bytes),
+        (0 | 1, _) => Some(spoiled(bytes)),
+        (_, "/v1/result") | (2 | 3, _) => None,
+        // As a page, this is one with no blocks.
+        _ => Some(vec![0; 4]),
+    };
+    let world = World::new(&play, all_but_one);
+    let passed = world.audit(FromNodes::default()).unwrap().unwrap();
+    assert_eq!(*passed.result(), play.result());
+    for node in [0, 1, 4, 5, 6] {
+        assert!(world.news.borrow().contains(&News::PassedOver { node }), "{node}");
+    }
+
+    let receipt = play.receipt(play.inputs[3].bytes()).to_bytes();
+    assert_eq!(passed.find(&receipt), Found::Counted);
+    assert_eq!(passed.find(&spoiled(receipt)), Found::BadReceipt);
+    assert!(passed.has_input_of(play.inputs[3].member()) && !passed.has_input_of(MemberId(12)));
+    let mut fork = Play::new(Plan { comments: Comments::Apart, ..Plan::SMALL });
+    let dropped = fork.open().submission(12, 0);
+    let receipt = fork.submit(std::slice::from_ref(&dropped)).receipt(&dropped);
+    assert_eq!(passed.find(&receipt.to_bytes()), Found::Dropped);
+}
+
+#[test]
+fn nothing_passes_while_any_part_is_withheld_or_false_everywhere() {
+    let play = honest();
+    let last_page =
+        format!("/v1/blocks?from={}", (play.blocks.len() - 1) / PAGE_BLOCKS * PAGE_BLOCKS + 1);
+    let blob = format!("/v1/blobs/{}", play.blobs.keys().next().unwrap());
+    for part in ["/v1/roll", &last_page, &blob] {
+        let withheld: Conduct = &|_, path, bytes| (path != part).then_some(bytes);
+        assert!(World::new(&play, withheld).audit(FromNodes::default()).is_none(), "{part}");
+        let false_one: Conduct = &|_, path, it| Some(if path == part { spoiled(it) } else { it });
+        let outcome = World::new(&play, false_one).audit(FromNodes::default()).unwrap();
+        assert!(matches!(outcome, Err(Failure::Unavailable(path)) if path == part), "{part}");
+    }
+}
+
+#[test]
+fn a_false_proof_is_named_even_while_an_earlier_blob_is_withheld() {
+    let mut play = Play::new(Plan::SMALL);
+    let first = play.mix_until(0).shuffle(0, 0, 0);
+    play.accept(&first).mix_until(3);
+    let marked = play.shuffle(2, 3, 6).marked();
+    play.accept(&marked).finish();
+    let earlier = format!("/v1/blobs/{}", Digest::of(first.blobs.last().unwrap()));
+    let withheld: Conduct = &|_, path, bytes| (path != earlier).then_some(bytes);
+    for conduct in [HONEST, withheld] {
+        let flaw = World::new(&play, conduct).flaw();
+        assert_eq!((flaw.check(), flaw.signers()[0]), ("proof", Signer::Server(ServerId(6))));
+    }
+}
+
+#[test]
+fn a_forged_entry_is_found_in_the_share_of_every_helper() {
+    let mut start = Play::new(Plan::SMALL);
+    start.open();
+    for place in 0..HELPERS {
+        let mut play = start.clone();
+        let mut entries = Vec::from_iter((0..HELPERS as u32).map(|it| play.submission(it, 0)));
+        let mut forged = entries[place].to_vec();
+        let in_the_signature = Submission::len(play.round()) - 40;
+        forged[in_the_signature] ^= 1;
+        entries[place] = forged.into();
+        play.submit(&entries).seal().abort(0..4);
+        let flaw = World::new(&play, HONEST).flaw();
+        assert!(
+            matches!(flaw, Flaw::Entry { place: at, .. } if at.index == place as u32),
+            "{flaw}"
+        );
+    }
+}
+
+#[test]
+fn a_verifier_does_not_conclude_without_its_helpers_word() {
+    let mut play = Play::new(Plan::SMALL);
+    play.open().abort(0..4);
+    let roll = parmix_protocol::Roll::new(play.round(), play.files().0[ROLL].clone()).unwrap();
+    let mut verifier = Verifier::new(play.round().clone(), roll);
+    verifier.extend_with_helpers(&play.blocks).unwrap();
+    let height = play.blocks.len() as u64;
+    verifier.take_helpers_word(height - 1);
+    assert!(verifier.conclude(&[]).is_err());
+    verifier.take_helpers_word(height);
+    assert_eq!(verifier.conclude(&[]), Ok(()));
+}
+
+#[test]
+fn a_helper_that_crashes_neither_passes_a_record_nor_blames_anyone() {
+    let mut play = Play::new(Plan::SMALL);
+    play.finish();
+    let board_messages = HELPERS * (1 + play.blocks.len().div_ceil(PAGE_BLOCKS));
+    for messages in [0, HELPERS + 1, board_messages + 1] {
+        let world = World { messages_left: messages.into(), ..World::new(&play, HONEST) };
+        let outcome = world.audit(FromNodes::default()).unwrap();
+        assert!(matches!(outcome, Err(Failure::Device(_))), "after {messages} messages");
+    }
+}
+
+#[test]
+fn a_false_result_is_a_flaw_once_more_than_t_nodes_serve_it() {
+    let play = honest();
+    let three: Conduct = &|node, path, bytes| {
+        Some(if node < 3 && path == "/v1/result" { spoiled(bytes) } else { bytes })
+    };
+    assert_eq!(World::new(&play, three).flaw().check(), "result");
+}
+
+#[test]
+fn the_answers_are_verified_without_any_blob_of_the_comments() {
+    let play = honest();
+    let mut answers = Play::new(Plan { comments: Comments::Apart, ..Plan::SMALL });
+    answers.finish_track().without_comments();
+    let files = answers.files();
+    let only_answers: Conduct = &|_, path, bytes| match path.strip_prefix("/v1/") {
+        Some("answers") => Some(files.0[RESULT].clone()),
+        Some(name) if name.starts_with("blobs/") => files.0.get(name).cloned(),
+        _ => Some(bytes),
+    };
+    let world = World::new(&play, only_answers);
+    let passed = world.audit(FromNodes { answers_only: true, ..FromNodes::default() });
+    let passed = passed.unwrap().unwrap();
+    assert_eq!(*passed.result(), answers.result());
+    assert_eq!(passed.find(&play.receipt(play.inputs[3].bytes()).to_bytes()), Found::Counted);
+}
+
+#[test]
+fn after_a_remix_the_latest_record_is_verified() {
+    let mut play = Play::new(Plan::SMALL);
+    play.finish().remix(0).finish();
+    let world = World::new(&play, HONEST);
+    let from = FromNodes { least_height: play.blocks.len() as u64, ..FromNodes::default() };
+    let passed = world.audit(from).unwrap().unwrap();
+    assert_eq!(*passed.result(), play.result());
+    assert!(block_on(passed.winners(&world)).is_some());
+}

@@ -1,0 +1,137 @@
+// The audit page: verifies the count on the reader's own device, with the verifier of `parmix verify`.
+//
+// Its host could make it say anything, so it is the scrutineer's, and no server's.
+
+import { builtInRound } from "../member/round.ts";
+import { actions, show, showWaiting, working } from "../member/screen.ts";
+import { t } from "../member/text.ts";
+import { type Child, button, fill, h, note } from "../ui/dom.ts";
+import { words } from "../ui/wording.ts";
+import { size, time } from "./amounts.ts";
+import type { Order, SavedFiles } from "./messages.ts";
+import { run } from "./running.ts";
+import { claimsOf, fromArchive, fromFolder } from "./saved.ts";
+import { survey } from "./survey.ts";
+import { type Needs, Workers, builtInVerifier } from "./workers.ts";
+
+/** The connection for which a download's time is given, since the reader's own is not known yet. */
+const MEGABITS = 50;
+const MEMORY_WORTH_SAYING = 500e6;
+
+const round = builtInRound();
+const newWorkers = (module: WebAssembly.Module) => new Workers(module, round);
+
+function showStart(module: WebAssembly.Module): void {
+  const offer = servedOffer(module);
+  show(() => {
+    const choices = h("div", { role: "status" }, working(t("audit.asking")));
+    void offer.then((draw) => fill(choices, draw()));
+    return {
+      title: t("audit.title"),
+      body: [
+        h("p", { class: "lead" }, t("audit.lead", { title: words(round.manifest.title) })),
+        choices,
+        savedCard(module),
+      ],
+    };
+  });
+}
+
+/** What the nodes have to verify. It is drawn again when the language changes. */
+async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
+  const offered = await survey(round);
+  const again = () => actions(button("plain", t("retry"), () => showStart(module)));
+  if (!offered) return () => [note("warn", t("audit.noServer")), again()];
+  const { inputs, whole, answers } = offered;
+  if ((whole ?? answers) === undefined) return () => [note("calm", t("audit.notYet")), again()];
+
+  const needs = await newWorkers(module).estimate(inputs);
+  const choice = (kind: "whole" | "answers", least_height: number) => {
+    const from = { answers_only: kind === "answers", least_height, inputs };
+    const isFirst = kind === "answers" || answers === undefined;
+    const start = starter(module, { order: "served", from }, needs[kind]);
+    return h(
+      "section",
+      { class: "card" },
+      h("h2", {}, t(`audit.${kind}`)),
+      h("p", {}, t(`audit.${kind}Hint`, { inputs })),
+      needsList(needs[kind], true),
+      actions(button(isFirst ? "primary" : "plain", t(`audit.${kind}Start`), start)),
+    );
+  };
+  return () => [
+    answers !== undefined && choice("answers", answers),
+    whole !== undefined && choice("whole", whole),
+  ];
+}
+
+const starter = (module: WebAssembly.Module, order: Order, needs: Needs) => () =>
+  void run(newWorkers(module), order, needs, () => showStart(module));
+
+function needsList({ bytes, memoryBytes, workMs }: Needs, isDownload: boolean): HTMLElement {
+  // The download goes on during the arithmetic, so the slower of the two sets the time.
+  const ms = isDownload ? Math.max(workMs, (8 * bytes) / (MEGABITS * 1000)) : workMs;
+  const amounts = { size: size(bytes), time: time(ms), megabits: MEGABITS };
+  return h(
+    "ul",
+    { class: "points" },
+    h("li", {}, t(isDownload ? "audit.download" : "audit.size", amounts)),
+    h("li", {}, t(isDownload ? "audit.timeOnline" : "audit.time", amounts)),
+    memoryBytes > MEMORY_WORTH_SAYING &&
+      h("li", {}, t("audit.memory", { size: size(memoryBytes) })),
+  );
+}
+
+function savedCard(module: WebAssembly.Module): HTMLElement {
+  const take = async (files: SavedFiles | Promise<SavedFiles | undefined>) => {
+    showWaiting(() => t("audit.reading"));
+    await showSaved(module, await files);
+  };
+  const archive = h("input", {
+    id: "archive",
+    type: "file",
+    change: () => archive.files?.[0] && void take(fromArchive(archive.files[0])),
+  });
+  const folder = h("input", {
+    id: "folder",
+    type: "file",
+    webkitdirectory: true,
+    change: () => folder.files?.length && void take(fromFolder(folder.files)),
+  });
+  return h(
+    "details",
+    { class: "card" },
+    h("summary", {}, t("audit.saved")),
+    h("p", { class: "hint" }, h("label", { for: "archive" }, t("audit.archive"))),
+    archive,
+    h("p", { class: "hint" }, h("label", { for: "folder" }, t("audit.folder"))),
+    folder,
+  );
+}
+
+async function showSaved(module: WebAssembly.Module, files: SavedFiles | undefined): Promise<void> {
+  const back = () => showStart(module);
+  const backButton = () => button("plain", t("back"), back);
+  if (!files) {
+    const body = () => [note("warn", t("audit.notARecord")), actions(backButton())];
+    return show(() => ({ title: t("audit.saved"), back, body: body() }));
+  }
+  const { inputs, answersOnly, bytes } = await claimsOf(files);
+  const { whole, answers } = await newWorkers(module).estimate(inputs);
+  const needs = { ...(answersOnly ? answers : whole), bytes };
+  const start = starter(module, { order: "saved", files }, needs);
+  show(() => ({
+    title: t("audit.saved"),
+    back,
+    body: [
+      h("p", { class: "lead" }, t("audit.savedHint")),
+      needsList(needs, false),
+      actions(button("primary", t("audit.savedStart"), start), backButton()),
+    ],
+  }));
+}
+
+showWaiting(() => t("audit.loading"));
+builtInVerifier().then(showStart, () =>
+  show(() => ({ title: t("audit.title"), body: note("warn", t("audit.oldBrowser")) })),
+);

@@ -1,0 +1,73 @@
+// Finding one member's ballot in a record that has passed.
+
+import { attempt } from "../crypto/bytes.ts";
+import { entryForm } from "../member/entry.ts";
+import { working } from "../member/screen.ts";
+import { codeCard, numberCard } from "../member/summary.ts";
+import { t } from "../member/text.ts";
+import { MOST_RECEIPT_BYTES, Servers } from "../net/servers.ts";
+import { checkReceipt } from "../protocol/receipt.ts";
+import { ballotCode } from "../protocol/submission.ts";
+import { type Child, type Tone, fill, h, note } from "../ui/dom.ts";
+import type { Found } from "./messages.ts";
+import type { Workers } from "./workers.ts";
+
+const TONES: Record<Found, Tone> = {
+  counted: "good",
+  countedInPart: "warn",
+  aborted: "warn",
+  dropped: "bad",
+  badReceipt: "bad",
+};
+
+export function receiptCard(workers: Workers): HTMLElement {
+  const answer = h("div", { role: "status", id: "found" });
+  let latest: Promise<Child>;
+  const tell = async (finding: Promise<Child>) => {
+    latest = finding;
+    fill(answer, working(t("audit.looking")));
+    const found = await finding;
+    if (latest === finding) fill(answer, found);
+  };
+  const change = () => file.files?.[0] && void tell(ofFile(workers, file.files[0]));
+  const file = h("input", { id: "receipt", type: "file", change });
+  const labels = { label: t("number.label"), hint: t("number.hint"), action: t("number.action") };
+  const lookUp = (text: string) => void tell(ofNumber(workers, Number(text)));
+  return h(
+    "section",
+    { class: "card" },
+    h("h2", {}, t("audit.mine")),
+    entryForm({ id: "number", numeric: true, ...labels }, lookUp),
+    h("p", { class: "hint" }, h("label", { for: "receipt" }, t("saved.hint"))),
+    file,
+    answer,
+  );
+}
+
+async function ofFile(workers: Workers, file: File): Promise<Child> {
+  return ofReceipt(workers, new Uint8Array(await file.slice(0, MOST_RECEIPT_BYTES).arrayBuffer()));
+}
+
+/** The record has the ballot, but perhaps without its comment, so its code takes a receipt from a server. */
+async function ofNumber(workers: Workers, member: number): Promise<Child> {
+  const { members, issuing } = workers.round.manifest;
+  if (!(member < members + issuing.late_members)) return note("warn", t("audit.notOnRoll"));
+  if (!(await workers.hasBallotOf(member))) return note("warn", t("audit.absent"));
+  const { found } = await new Servers(workers.round, member).lookUp(member, "full");
+  if (typeof found === "string") return note("calm", t("audit.present"));
+  return ofReceipt(workers, found.bytes);
+}
+
+/** The number matters: a cheating ballot page could have saved the receipt of someone else. */
+async function ofReceipt(workers: Workers, bytes: Uint8Array): Promise<Child> {
+  const { round } = workers;
+  const receipt = attempt(() => checkReceipt(round, bytes));
+  const found = receipt ? await workers.find(bytes) : "badReceipt";
+  return [
+    note(TONES[found], t(`audit.receipt.${found}`)),
+    receipt && [
+      codeCard(ballotCode(round, receipt), t("found.codeHint")),
+      numberCard(receipt.member),
+    ],
+  ];
+}

@@ -1,0 +1,178 @@
+// Which node to download from, and when to try another. The verifier judges the bytes, so a node can cost only time.
+
+import type { Download, Progress } from "./messages.ts";
+
+export const TIMING = {
+  /** How often a download is looked at. It doubles each time that every node has been tried. */
+  tickMs: 2000,
+  longestTickMs: 32_000,
+  /** A download that will have taken this many ticks must race another node. */
+  slowTicks: 5,
+  /** The one try at a file that is not needed. */
+  glanceMs: 10_000,
+  /** What a failure adds to a node's record. */
+  penaltyMs: 10_000,
+};
+
+/** A node that did not sign for a blob may have to fetch it first. */
+const NON_HOLDER_HANDICAP = 4;
+
+export interface Got {
+  node: number;
+  chunks: Uint8Array[];
+}
+
+class Transfer {
+  readonly startMs = performance.now();
+  readonly #stop = new AbortController();
+  readonly chunks: Uint8Array[] = [];
+  readonly ended: Promise<this>;
+  isWhole = false;
+  length = 0;
+  #lengthAtTick = 0;
+  ticks = 0;
+  /** How many more it needs, at the pace of the last. */
+  ticksLeft = Infinity;
+  /** It need not race again before this tick, unless it stalls. */
+  restsUntil = 0;
+
+  constructor(
+    readonly node: number,
+    url: string,
+    readonly limit: number,
+  ) {
+    const end = () => this;
+    this.ended = this.#receive(url).then(end, end);
+  }
+
+  stop = () => this.#stop.abort();
+
+  tick(): void {
+    const gained = this.length - this.#lengthAtTick;
+    this.ticksLeft = gained > 0 ? (this.limit - this.length) / gained : Infinity;
+    this.#lengthAtTick = this.length;
+    this.ticks++;
+  }
+
+  async #receive(url: string): Promise<void> {
+    const { signal } = this.#stop;
+    const manner = { credentials: "omit", cache: "no-store", redirect: "error" } as const;
+    const response = await fetch(url, { signal, ...manner });
+    if (response.status !== 200) return this.stop();
+    const reader = response.body!.getReader();
+    for (let chunk; (chunk = (await reader.read()).value); this.chunks.push(chunk)) {
+      this.length += chunk.length;
+      if (this.length > this.limit) return this.stop();
+    }
+    this.isWhole = true;
+  }
+}
+
+export class Sources {
+  /** For each node, its downloads under way, and the time and bytes of its recent ones. */
+  readonly #records: { open: number; ms: number; bytes: number }[];
+  readonly #stuck = new Set<Download>();
+
+  constructor(
+    readonly urls: string[],
+    readonly tell: (news: Progress) => void,
+    readonly timing = TIMING,
+  ) {
+    // Untried nodes come first, in an order that differs from one reader to the next.
+    this.#records = urls.map(() => ({ open: 0, ms: Math.random() * 1e-9, bytes: 1 }));
+  }
+
+  /** Has a node asked after all those that have not failed. */
+  passOver(node: number): void {
+    Object.assign(this.#records[node]!, { ms: this.timing.penaltyMs, bytes: 1 });
+  }
+
+  async download(wanted: Download): Promise<Got | undefined> {
+    const open = new Set<Transfer>();
+    try {
+      return await (wanted.is_needed ? this.#insist(wanted, open) : this.#glance(wanted, open));
+    } finally {
+      for (const transfer of open) this.#close(transfer, open);
+      if (this.#stuck.delete(wanted))
+        this.tell({ news: "waiting", isWaiting: this.#stuck.size > 0 });
+    }
+  }
+
+  async #glance(wanted: Download, open: Set<Transfer>): Promise<Got | undefined> {
+    this.#begin(wanted, [...wanted.nodes], open);
+    const ended = await firstToEnd(open, this.timing.glanceMs);
+    return ended?.isWhole ? ended : undefined;
+  }
+
+  /** Never gives up: a connection may come back, and the reader can stop at any time. */
+  async #insist(wanted: Download, open: Set<Transfer>): Promise<Got> {
+    let [untried, tickMs] = [[...wanted.nodes], this.timing.tickMs];
+    for (let needsAnother = true; ;) {
+      if (needsAnother && untried.length > 0) {
+        this.#begin(wanted, untried, open);
+      } else if (needsAnother) {
+        untried = wanted.nodes.filter((node) => ![...open].some((other) => other.node === node));
+        tickMs = Math.min(2 * tickMs, this.timing.longestTickMs);
+        if ([...open].every(({ ticksLeft }) => ticksLeft === Infinity)) {
+          this.#stuck.add(wanted);
+          this.tell({ news: "waiting", isWaiting: true });
+        }
+      }
+      const ended = await firstToEnd(open, tickMs);
+      if (ended?.isWhole) return ended;
+      if (ended) this.#close(ended, open);
+      needsAnother = ended !== undefined || this.#judge(open);
+    }
+  }
+
+  /** Keeps the transfer that will end first, and says whether it should race another. */
+  #judge(open: Set<Transfer>): boolean {
+    for (const transfer of open) transfer.tick();
+    // Of two that are silent, the newer stays.
+    const newestFirst = [...open].reverse();
+    const least = Math.min(...newestFirst.map(({ ticksLeft }) => ticksLeft));
+    const best = newestFirst.find(({ ticksLeft }) => ticksLeft === least);
+    if (!best) return true;
+    // On a slow connection every node is slow, and racing only takes from it. So each win earns a longer rest.
+    if (open.size > 1) best.restsUntil = 2 * best.ticks;
+    for (const loser of newestFirst.filter((other) => other !== best)) this.#close(loser, open);
+    const isSlow = best.ticks + best.ticksLeft > this.timing.slowTicks;
+    return best.ticksLeft === Infinity || (isSlow && best.ticks >= best.restsUntil);
+  }
+
+  /** Asks the node of `untried` that has been quickest, and takes it off that list. */
+  #begin({ path, limit, holders }: Download, untried: number[], open: Set<Transfer>): void {
+    const slowness = (node: number) => {
+      const { open, ms, bytes } = this.#records[node]!;
+      return (((open + 1) * ms) / bytes) * (holders.includes(node) ? 1 : NON_HOLDER_HANDICAP);
+    };
+    // A node's first download says nothing until it ends, so it is not given a second meanwhile.
+    const isOnTrial = (node: number) =>
+      this.#records[node]!.bytes === 1 && this.#records[node]!.open > 0;
+    untried.sort(
+      (a, b) => Number(isOnTrial(a)) - Number(isOnTrial(b)) || slowness(a) - slowness(b),
+    );
+    const node = untried.shift()!;
+    this.#records[node]!.open++;
+    open.add(new Transfer(node, this.urls[node] + path, limit));
+  }
+
+  #close(transfer: Transfer, open: Set<Transfer>): void {
+    transfer.stop();
+    open.delete(transfer);
+    const record = this.#records[transfer.node]!;
+    const tookMs = performance.now() - transfer.startMs;
+    record.open--;
+    record.ms = record.ms / 2 + tookMs + (transfer.isWhole ? 0 : this.timing.penaltyMs);
+    record.bytes = record.bytes / 2 + 1 + (transfer.isWhole ? transfer.length : 0);
+  }
+}
+
+/** `undefined` if none ends within so long. */
+async function firstToEnd(open: Set<Transfer>, ms: number): Promise<Transfer | undefined> {
+  let timer;
+  const late = new Promise<undefined>((end) => (timer = setTimeout(end, ms)));
+  const first = await Promise.race([late, ...[...open].map(({ ended }) => ended)]);
+  clearTimeout(timer);
+  return first;
+}

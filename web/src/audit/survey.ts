@@ -1,0 +1,65 @@
+// Asking the nodes which records they have. This is only their word, and a false one can cost only time.
+
+import { json, request } from "../net/request.ts";
+import { type Status, nodesOf } from "../protocol/api.ts";
+import type { Round } from "../protocol/round.ts";
+
+const TIMEOUT_MS = 10_000;
+/** Once all but T nodes have answered, the rest get this much longer. */
+const GRACE_MS = 500;
+const MOST_BYTES = 4 << 20;
+
+interface Records {
+  end_height: number | null;
+  answers_height: number | null;
+}
+
+/** For each record that exists, the height of its last block, or 0 if that is not known. */
+export interface Offered {
+  inputs: number;
+  whole: number | undefined;
+  answers: number | undefined;
+}
+
+/** `undefined` if no node answers. */
+export async function survey(round: Round): Promise<Offered | undefined> {
+  const [records, statuses] = await Promise.all([
+    askAll<Records>(round, "/v1/records"),
+    askAll<Status>(round, "/v1/status"),
+  ]);
+  if (records.length === 0) return;
+  const heightOf = (field: keyof Records) => {
+    const claims = highestFirst(records.map((record) => record[field]));
+    // An honest node has at least the (T+1)th highest. If few answer, the one that has a record may be the
+    // only honest one among them.
+    const isWorthTrying = claims.length > 0 && records.length < enoughOf(round);
+    return claims[round.threshold - 1] ?? (isWorthTrying ? 0 : undefined);
+  };
+  const counts = highestFirst(statuses.map(({ inputs }) => inputs));
+  const inputs = counts[Math.floor(counts.length / 2)] ?? Infinity;
+  const { members, issuing } = round.manifest;
+  return {
+    inputs: Math.min(inputs, members + issuing.late_members),
+    whole: heightOf("end_height"),
+    answers: heightOf("answers_height"),
+  };
+}
+
+const enoughOf = (round: Round) => round.keys.length - round.manifest.tolerate;
+
+function highestFirst(claims: unknown[]): number[] {
+  const numbers = claims.filter((claim): claim is number => Number.isSafeInteger(claim));
+  return numbers.filter((claim) => claim >= 0).sort((a, b) => b - a);
+}
+
+async function askAll<T>(round: Round, path: string): Promise<T[]> {
+  const [answers, enough] = [[] as T[], new AbortController()];
+  const ask = async ({ url }: { url: string }) => {
+    const answer = await request(url + path, { mostBytes: MOST_BYTES }, TIMEOUT_MS, enough.signal);
+    if (answer.status !== 200) return;
+    answers.push({ ...json<T>(answer) });
+    if (answers.length === enoughOf(round)) setTimeout(() => enough.abort(), GRACE_MS);
+  };
+  await Promise.allSettled(nodesOf(round.manifest).map(ask));
+  return answers;
+}

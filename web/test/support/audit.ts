@@ -1,0 +1,25 @@
+// The audit page for a record that no cluster is serving, and a reader who gives it that record.
+
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { WEB } from "../../scripts/pages.ts";
+import { toBase64Url, toHex, utf8 } from "../../src/crypto/bytes.ts";
+import { nodesOf } from "../../src/protocol/api.ts";
+import { readRound } from "../../src/protocol/round.ts";
+
+const built = (name: string) => readFileSync(join(WEB, "dist", name));
+
+/** What `parmix invite` would write, but the page may connect to the nodes only if `isOnline`. */
+export function auditPage(manifest: Uint8Array, isOnline = false): string {
+  const round = readRound(manifest);
+  const origins = nodesOf(round.manifest).map(({ url }) => new URL(url).origin);
+  const values: Record<string, string> = {
+    ROUND: toHex(round.id),
+    NODES: isOnline ? origins.join(" ") : "'none'",
+    MANIFEST: JSON.stringify(round.manifest).replaceAll("'", "\\u0027").replaceAll("&", "\\u0026"),
+    TRANSLATIONS: toBase64Url(utf8("{}")),
+    VERIFIER: built("verifier.wasm").toString("base64"),
+  };
+  const placeholder = /%(ROUND|NODES|MANIFEST|KEY|AUDIT|TRANSLATIONS|VERIFIER)%/g;
+  return String(built("audit.html")).replace(placeholder, (_, name) => values[name] ?? "");
+}

@@ -1,0 +1,98 @@
+// The audit page's downloads, from nodes that stall, drip or refuse.
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import type { Progress } from "../../src/audit/messages.ts";
+import { Sources, TIMING } from "../../src/audit/sources.ts";
+
+const [NODES, LENGTH, STEP_MS] = [5, 100_000, 100];
+
+/** The bytes that a node sends in each step of the clock, given how many it has sent. Below 0, it refuses. */
+type Pace = (sent: number) => number;
+
+const [quick, silent, refusing]: Pace[] = [() => LENGTH, () => 0, () => -1] as [Pace, Pace, Pace];
+
+/** Nodes on a clock that the test moves. Those first in `paces` are asked first. */
+function network(t: TestContext, paces: (Pace | undefined)[]) {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let [nowMs, drawn] = [0, 0];
+  t.mock.method(performance, "now", () => nowMs);
+  t.mock.method(Math, "random", () => ++drawn / 100);
+  const [asked, news, steps] = [[] as number[], [] as Progress[], new Set<() => void>()];
+  const traffic = { bytes: 0 };
+  t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
+    const node = parseInt(url);
+    asked.push(node);
+    if (paces[node]!(0) < 0) return { status: 503 };
+    let sent = 0;
+    const start = (stream: ReadableStreamDefaultController) => {
+      const step = () => {
+        const more = Math.min(paces[node]!(sent), LENGTH - sent);
+        if (more > 0) stream.enqueue(new Uint8Array(more));
+        [sent, traffic.bytes] = [sent + more, traffic.bytes + more];
+        if (sent === LENGTH && steps.delete(step)) stream.close();
+      };
+      steps.add(step);
+      signal!.addEventListener("abort", () => steps.delete(step) && stream.error());
+    };
+    return { status: 200, body: new ReadableStream({ start }) };
+  });
+  const nodes = [...Array(NODES).keys()];
+  const sources = new Sources(nodes.map(String), (one) => news.push(one));
+
+  /** The node that gave the file, unless none did within so many ticks. */
+  async function download(ticks: number, limit = LENGTH): Promise<number | undefined> {
+    let from: number | undefined;
+    const wanted = { path: "/file", limit, nodes, holders: [], is_needed: true };
+    void sources.download(wanted).then((got) => (from = got!.node));
+    for (const endMs = nowMs + ticks * TIMING.tickMs; from === undefined && nowMs < endMs;) {
+      await new Promise(setImmediate);
+      nowMs += STEP_MS;
+      for (const step of [...steps]) step();
+      await new Promise(setImmediate);
+      t.mock.timers.tick(STEP_MS);
+    }
+    return from;
+  }
+  return { download, asked, news, traffic };
+}
+
+test("nodes that are silent, refuse or stall near the end cost a tick or two, and only once", async (t) => {
+  const stalling: Pace = (sent) => (sent === 0 ? LENGTH - 1 : 0);
+  const { download, asked } = network(t, [silent, refusing, stalling, quick, quick]);
+  assert.equal(await download(4), 3);
+  asked.length = 0;
+  for (let n = 0; n < 5; n++) assert.ok((await download(1))! >= 3);
+  assert.equal(asked.length, 5);
+});
+
+test("a node that drips, or keeps promising to end soon, loses the race", async (t) => {
+  const teasing: Pace = (sent) => Math.ceil((LENGTH - sent) / 50);
+  const { download } = network(t, [teasing, () => 1, quick, quick, quick]);
+  assert.equal(await download(2 * TIMING.slowTicks), 2);
+});
+
+test("on a slow connection a download ends, and little is fetched twice", async (t) => {
+  const { download, traffic, news } = network(
+    t,
+    Array(NODES).fill(() => 100),
+  );
+  assert.equal(await download(60), 0);
+  assert.ok(traffic.bytes < 1.15 * LENGTH, `${traffic.bytes} bytes`);
+  assert.deepEqual(news, []);
+});
+
+test("a file that is longer than it can be is never taken", async (t) => {
+  assert.equal(await network(t, Array(NODES).fill(quick)).download(5, LENGTH - 1), undefined);
+});
+
+test("while every node withholds a file the page says so, asks gently, and takes it when it comes", async (t) => {
+  let isBack = false;
+  const returning: Pace = () => (isBack ? LENGTH : -1);
+  const { download, asked, news } = network(t, [refusing, refusing, returning, refusing, refusing]);
+  setTimeout(() => (isBack = true), 30 * TIMING.tickMs);
+  assert.equal(await download(60), 2);
+  assert.ok(asked.length <= 6 * NODES, `${asked.length} requests`);
+  assert.deepEqual(news.at(0), { news: "waiting", isWaiting: true });
+  assert.deepEqual(news.at(-1), { news: "waiting", isWaiting: false });
+});
