@@ -34,6 +34,9 @@ Keeping the secrets when the list changes opened a hole, which we saw only while
 another the manifest stayed the same, while two issuers could hold different maps, and would have sent halves that do not fit. The letters' seed is now hashed with
 the digest of who is on the roll. Any change of members changes every key, and the existing check of an issuer's own keys catches a mismatch.
 
+The first version kept that note only in the round's folder. A copy of the folder, as a start for the next vote, or a backup from before the letters, would then have given a
+second round the same codes. So the federation's folder notes it too, under the issuer's key. That also lets `propose` find the round to replace if `manifest.json` was deleted.
+
 The second issuer still makes its own secrets from its own list, and checks its keys before any letter. It now also checks the constituencies' borders against that list,
 and names a late member's constituency itself.
 

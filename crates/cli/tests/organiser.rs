@@ -417,6 +417,26 @@ fn a_roll_gives_letters_for_one_round_only() {
     assert!(!desk.has("letters.secret") && !desk.has("issuer.secret"));
 }
 
+#[test]
+fn a_copy_of_a_folder_neither_repeats_its_codes_nor_adds_a_second_round() {
+    let desk = Desk::with_manifest();
+    let copy = Desk(TempDir::new().unwrap());
+    for file in ["members.csv", "issuer.secret", "letters.secret"] {
+        fs::copy(desk.0.path().join(file), copy.0.path().join(file)).unwrap();
+    }
+    let federation = format!("{:?}", desk.0.path().join("federation"));
+    let plan = PLAN.replace("\"federation\"", &federation);
+    assert!(copy.propose(&plan).unwrap().contains("This replaces round"));
+
+    desk.letters(LIST).unwrap();
+    for complaint in
+        [copy.letters(LIST).unwrap_err(), copy.propose(&plan.replace("Vote", "Poll")).unwrap_err()]
+    {
+        assert!(complaint.contains("gave the letters of round"), "{complaint}");
+    }
+    assert!(!copy.has("letters"));
+}
+
 /// T liars and a server that lags can show a slot as it was before the last reissue. If the issuer then signed
 /// the same change, they could answer with its old receipt, and a stolen letter would pass for a new one.
 #[test]

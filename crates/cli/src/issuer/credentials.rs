@@ -18,14 +18,27 @@ use super::{
 };
 use crate::{files, plan::Plan};
 
-/// Writes the folder of letters, in place of any earlier one.
-pub fn write_letters(plan: &Plan, round: &Round, hosts: &Hosts, map: &Map) -> Result<()> {
-    let list = List::of_plan(plan)?;
-    let slots = slots(map, &list, plan, round)?;
-    let issuer = checked_issuer(round, map)?;
-    roll::note_letters_for(round.id())?;
-    let credential = |row: usize| Some(issuer.credential(round.id(), *slots.get(row)?));
-    letters::write(Path::new(letters::FOLDER), plan, round, hosts, &list, credential)
+/// A list that holds the roll's members, and a secret that gives the roll's keys.
+pub struct Credentials {
+    list: List,
+    slots: Vec<MemberId>,
+    issuer: Issuer,
+}
+
+impl Credentials {
+    pub fn checked(plan: &Plan, round: &Round, map: &Map) -> Result<Self> {
+        let list = List::of_plan(plan)?;
+        let slots = slots(map, &list, plan, round)?;
+        Ok(Self { list, slots, issuer: checked_issuer(round, map)? })
+    }
+
+    /// Writes the folder of letters, in place of any earlier one.
+    pub fn write_letters(&self, plan: &Plan, round: &Round, hosts: &Hosts) -> Result<()> {
+        roll::note_letters_for(round.id())?;
+        let credential =
+            |row: usize| Some(self.issuer.credential(round.id(), *self.slots.get(row)?));
+        letters::write(Path::new(letters::FOLDER), plan, round, hosts, &self.list, credential)
+    }
 }
 
 /// Makes this issuer's part of the roll again, and compares every key. That catches letters from the wrong

@@ -5,7 +5,7 @@
 //! | `federation.json` | what every body joins |
 //! | `organiser.key` | signs proposals |
 //! | `box-keys.json` | the one-time keys that each node was last known to offer |
-//! | `proposed/ID` | what each proposal was made from, and so which one-time keys are taken |
+//! | `proposed/ID` | what each proposal was made from, and so which one-time keys are taken; and whether it has letters |
 
 use std::{
     cmp::Reverse,
@@ -17,7 +17,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parmix_client::{FederationClient, printable};
-use parmix_crypto::{Digest, RoundId, sign::SigningKey};
+use parmix_crypto::{
+    Digest, RoundId,
+    sign::{SigningKey, VerifyingKey},
+};
 use parmix_protocol::{
     federation::{Federation, OneTimeKey, RoundKeys},
     manifest::{VERSION, witnesses_fit},
@@ -125,6 +128,9 @@ pub struct Proposed {
     pub keys: RoundKeys,
     pub at_ms: u64,
     pub replaces: Option<RoundId>,
+    /// The first issuer's key, which names the secrets of the round's folder and of every copy of it.
+    pub issuer: VerifyingKey,
+    pub has_letters: bool,
 }
 
 /// The organiser's folder.
@@ -192,18 +198,51 @@ impl Office {
         write_json(&self.dir.join(PROPOSED).join(round.to_string()), proposed)
     }
 
+    /// The round that was proposed last with this issuer's secrets.
+    pub fn last_with(&self, issuer: VerifyingKey) -> Result<Option<RoundId>> {
+        let own = self.all_proposed()?.into_iter().filter(|(_, it)| it.issuer == issuer);
+        Ok(own.max_by_key(|(_, proposed)| proposed.at_ms).map(|(round, _)| round))
+    }
+
+    /// A copy or a backup of a round's folder has its secrets, and may not know that they have given letters.
+    /// Those codes would work in any round that is made from it.
+    pub fn refuse_other_letters(&self, issuer: VerifyingKey, own: Option<RoundId>) -> Result<()> {
+        for (round, proposed) in self.all_proposed()? {
+            ensure!(
+                proposed.issuer != issuer || !proposed.has_letters || Some(round) == own,
+                "this folder's secrets gave the letters of round {round:.12}, whose codes would work in this one \
+                 too; copy only round.toml and your CSV files to a new folder, and propose from there"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn note_letters(&self, round: RoundId) -> Result<()> {
+        let proposed = self.proposed(round)?;
+        self.refuse_other_letters(proposed.issuer, Some(round))?;
+        let path = self.dir.join(PROPOSED).join(round.to_string());
+        write_json(&path, &Proposed { has_letters: true, ..proposed })
+    }
+
     fn taken(&self) -> Result<BTreeSet<OneTimeKey>> {
-        let dir = self.dir.join(PROPOSED);
-        create_dir_durably(&dir).with_context(|| files::cannot_write(&dir))?;
         let mut taken = BTreeSet::new();
-        for entry in fs::read_dir(dir)? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().parse::<RoundId>().is_ok() {
-                let proposed: Proposed = read_json(&entry.path())?;
-                taken.extend(proposed.keys.of_nodes.into_iter().flatten());
-            }
+        for (_, proposed) in self.all_proposed()? {
+            taken.extend(proposed.keys.of_nodes.into_iter().flatten());
         }
         Ok(taken)
+    }
+
+    fn all_proposed(&self) -> Result<Vec<(RoundId, Proposed)>> {
+        let dir = self.dir.join(PROPOSED);
+        create_dir_durably(&dir).with_context(|| files::cannot_write(&dir))?;
+        let mut all = Vec::new();
+        for entry in fs::read_dir(dir)? {
+            let entry = entry?;
+            if let Ok(round) = entry.file_name().to_string_lossy().parse() {
+                all.push((round, read_json(&entry.path())?));
+            }
+        }
+        Ok(all)
     }
 }
 

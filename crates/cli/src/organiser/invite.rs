@@ -18,7 +18,7 @@ use super::{federation::Office, pages, propose};
 use crate::{
     exit::Exit,
     files,
-    issuer::{credentials, letters, map::Map, roll},
+    issuer::{credentials::Credentials, letters, map::Map, roll},
     output::{Output, count, utc},
     plan::{self, Plan},
     source::block_on,
@@ -45,7 +45,8 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
     let round = Arc::new(files::own_round()?);
     let (map, hosts) = (Map::open(&round)?, plan.hosts(round.manifest())?);
     let is_organiser = map.id == IssuerId(0);
-    if is_organiser && !roll::has_given_letters()? {
+    let is_first_time = is_organiser && !roll::has_given_letters()?;
+    if is_first_time {
         ensure!(
             propose::is_unchanged(&plan, &Office::open(&plan.federation)?, &round)?,
             "{} or the members have changed since you proposed the round; run `parmix propose`",
@@ -73,7 +74,11 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
     if roll::letters_are_forgotten() {
         words += "The letters were made, and their secret is destroyed. To replace one, run `parmix issuer reissue`.";
     } else {
-        credentials::write_letters(&plan, &round, &hosts, &map)?;
+        let credentials = Credentials::checked(&plan, &round, &map)?;
+        if is_first_time {
+            Office::open(&plan.federation)?.note_letters(round.id())?;
+        }
+        credentials.write_letters(&plan, &round, &hosts)?;
         words += &about_letters(&plan, &round, is_organiser);
     }
     output.done(json!({"round": round.id(), "pages": listing}), words)

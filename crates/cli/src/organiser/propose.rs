@@ -118,9 +118,19 @@ fn ask_about_new_round(
     replaces: Option<RoundId>,
     output: Output,
 ) -> Result<Option<Round>> {
+    let issuer = roll::summary()?.issuers.first().context("the roll has no issuer")?.key;
+    office.refuse_other_letters(issuer, None)?;
+    // Deleting manifest.json must not leave its round running beside this one.
+    let replaces = replaces.or(office.last_with(issuer)?);
     let at_ms = unix_ms();
     let until_ms = plan.times(at_ms).with_context(plan::cannot_use)?.latest_cutoff_ms;
-    let proposed = Proposed { keys: office.choose_keys(until_ms)?, at_ms, replaces };
+    let proposed = Proposed {
+        keys: office.choose_keys(until_ms)?,
+        at_ms,
+        replaces,
+        issuer,
+        has_letters: false,
+    };
     let round = build(plan, office, &proposed)?;
     // Mistakes in these would otherwise show only after every body has approved.
     Roll::new(&round, files::open_roll(Path::new(ROLL_FILE))?)?;

@@ -17,8 +17,10 @@ impl Plan {
     pub fn times(&self, now_ms: u64) -> Result<Times> {
         let (open_ms, cutoff_ms) = (time(&self.open, now_ms)?, time(&self.cutoff, now_ms)?);
         ensure!(cutoff_ms > now_ms, "the cutoff has passed already");
+        ensure!(open_ms < cutoff_ms, "the cutoff must come after the opening");
         let given = |it: &Option<toml::Value>| it.as_ref().map(|it| time(it, now_ms)).transpose();
         let deal_by_ms = given(&self.approve_by)?.unwrap_or(deal_by(now_ms, open_ms));
+        ensure!(deal_by_ms <= open_ms, "approve_by may not be later than the opening");
         let latest_cutoff_ms =
             given(&self.latest_cutoff)?.unwrap_or(cutoff_ms + LONGEST_EXTENSION_MS);
         let tolerance_ms = self.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
