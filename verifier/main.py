@@ -37,16 +37,11 @@ def arguments():
     return parser.parse_args()
 
 
-def summary(result, round_was_given):
+def summary(state, result, round_was_given):
     lines = [f"The record is right. Round {result['round']}"]
     if result["outcome"] == "published":
-        tally = result["tally"]
-        lines.append(f"Published: {result['inputs']} inputs, {tally['ballots']} ballots, {tally['spoiled']} spoiled.")
-        lines += [f"Question {i}: {q['counts']}, {q['blank']} blank" for i, q in enumerate(tally["questions"], 1)]
-        if "comments" in result:
-            comments = result["comments"]["tally"]
-            lines.append(f"Mixed apart: {comments['comments']} comments, {comments['spoiled']} spoiled.")
-        elif result["tracks"] == ["answers"]:
+        lines += published_lines(result)
+        if state.log.p:
             lines.append("This is the record of the answers alone. It says nothing about the comments.")
     else:
         lines.append(f"Aborted ({result['reason']}) with {result['inputs']} inputs. Nothing was decrypted.")
@@ -57,12 +52,54 @@ def summary(result, round_was_given):
     if changes := result.get("changes"):
         lines.append(
             f"Changes to the roll: {changes['reissued']} reissued by each issuer, {changes['added']} added, "
-            f"{changes['revoked']} revoked. {changes['inputs']} inputs were signed with new keys."
+            f"{changes['revoked']} revoked, {changes.get('on_paper', 0)} marked for paper. "
+            f"{changes['inputs']} inputs were signed with new keys."
         )
     lines += [f"Server {blamed['server']} is blamed: {blamed['evidence']['lie']}" for blamed in result["blamed"]]
     if not round_was_given:
         lines.append("Anyone can make up a round that verifies. Compare this id with one that you trust.")
     return lines
+
+
+def published_lines(result):
+    """People count questions, options and constituencies from 1."""
+    tally = result["tally"]
+    lines = [f"Published: {result['inputs']} inputs, {tally['ballots']} ballots, {tally['spoiled']} spoiled."]
+    lines += count_lines(tally)
+    for track in result.get("by_track", []):
+        questions = "Local" if track["track"] == "local" else "Common"
+        heading = f"{questions} questions in constituency {from_one(track['constituencies'])}, {track['inputs']} inputs"
+        if track["outcome"] == "aborted":
+            lines.append(f"{heading}: ABORTED, since too few voted. They were not decrypted.")
+        else:
+            lines += [f"{heading}:", *(f"  {line}" for line in count_lines(track["tally"]))]
+    lines += map(declaration_line, result.get("declarations", []))
+    if "comments" in result:
+        comments = result["comments"]["tally"]
+        lines.append(f"Mixed apart: {comments['comments']} comments, {comments['spoiled']} spoiled.")
+    return lines
+
+
+def count_lines(tally):
+    return [f"Question {i}: {q['counts']}, {q['blank']} blank" for i, q in enumerate(tally["questions"], 1)]
+
+
+def declaration_line(declared):
+    finding = declared["finding"]
+    if finding == "inquorate":
+        detail = f"{declared['turnout']} took part, and {declared['needed']} were needed"
+    elif finding == "transferable":
+        detail = "the winners follow from the rankings, and are not counted here"
+    elif finding == "elected":
+        detail = f"options {from_one(declared['elected'])}; tied: {from_one(declared['tied'])}"
+    else:
+        detail = f"{declared['votes']} of {declared['base']} are for it, and {declared['needed']} were needed"
+    place = f" of constituency {declared['constituency'] + 1}" if "constituency" in declared else ""
+    return f"Outcome of question {declared['question'] + 1}{place}: {finding} ({detail})."
+
+
+def from_one(numbers):
+    return ", ".join(str(number + 1) for number in numbers) or "none"
 
 
 def judge(options):
@@ -76,22 +113,32 @@ def judge(options):
         lines = [f"The record is WRONG, at the check `{flaw.check}`: {flaw.message}."]
         return WRONG, answer, lines + ([f"Signed by {signers}."] if signers else [])
 
-    answer, lines = {"valid": True, "result": result, "receipt": None}, summary(result, options.round is not None)
+    answer = {"valid": True, "result": result, "receipt": None}
+    lines = summary(state, result, options.round is not None)
     if receipt is None:
         return RIGHT, answer, lines
-    code, fate = judge_receipt(state, result, receipt)
-    answer["receipt"] = {"mixed": True} if code == RIGHT else {"mixed": False, "error": fate}
+    code, answer["receipt"], fate = judge_receipt(state, result, receipt)
     return code, answer, [*lines, fate]
 
 
 def judge_receipt(state, result, receipt):
+    """Gives the same three, for the receipt."""
+
+    def not_mixed(code, error):
+        return code, {"mixed": False, "error": error}, error
+
     try:
         member = confirm(state, receipt)
     except Refused as refused:
-        return WRONG, f"The receipt is NOT confirmed: {refused}."
+        return not_mixed(WRONG, f"The receipt is NOT confirmed: {refused}.")
     if result["outcome"] != "published":
-        return NOT_COUNTED, f"The submission of member {member} is on the board, but was NOT counted."
-    return RIGHT, f"The submission of member {member} was mixed and counted."
+        return not_mixed(NOT_COUNTED, f"The submission of member {member} is on the board, but was NOT counted.")
+    constituency = state.manifest.constituencies.number_of(member)
+    local_aborted = constituency in state.manifest.form.local and state.turnout.is_short(constituency)
+    fate = f"The submission of member {member} was mixed and counted."
+    if local_aborted:
+        fate += " Its local answers were NOT counted, since too few voted in its constituency."
+    return RIGHT, {"mixed": True, "local_aborted": local_aborted}, fate
 
 
 def show_progress(text):

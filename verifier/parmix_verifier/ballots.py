@@ -1,8 +1,11 @@
-"""Forms, ballots and tracks (3.4)."""
+"""Forms, ballots and columns (3.4)."""
 
 from typing import NamedTuple
 
 from .errors import Refused, require
+from .rules import Rule
+
+KINDS = ["ballots", "answers", "comments", "local"]  # by their numbers
 
 
 class Question:
@@ -12,8 +15,7 @@ class Question:
         self.most = 1 if kind == "one" else kind[self.kind]["max"]
         self.options = len(question["options"])
         require(1 <= self.most <= self.options <= 1000, "a question's options or its `max` are out of range")
-        seats = None if kind == "one" else kind[self.kind].get("seats")
-        require(seats is None or 1 <= seats < self.options, "a question's `seats` is out of range")
+        self.rule = Rule(question["rule"], self.kind, self.options) if "rule" in question else None
         self.slot = self.options.bit_length()
         self.is_bitmap = self.kind == "up_to" and self.options <= self.most * self.slot
         self.bits = self.options if self.is_bitmap else self.most * self.slot
@@ -35,14 +37,13 @@ class Question:
 
 
 class Form:
-    """The valid form of one track."""
+    """The valid form of one plaintext: some questions and a C."""
 
     def __init__(self, questions, comment_bytes):
         self.questions = [Question(question) for question in questions]
         self.comment_bytes = comment_bytes
         self.head_bytes = (1 + sum(question.bits for question in self.questions) + 7) // 8
         self.width = (self.head_bytes + self.comment_bytes + 29) // 30
-        require(self.questions or self.comment_bytes > 0, "the form, or one of its tracks, asks nothing")
 
     def encode(self, answers, comment):
         text = comment.encode()
@@ -65,23 +66,33 @@ class Form:
             return None
 
 
-class Track(NamedTuple):
-    name: str
-    number: int
+class Columns(NamedTuple):
+    kind: str
     form: Form
-    columns: range  # among the points of the round's plaintext, from 0
+    start: int  # among the points of a submission's plaintext, from 0
+
+    @property
+    def stop(self):
+        return self.start + self.form.width
 
 
-def tracks_of(form):
-    """The tracks of a valid form, in the order in which they are mixed."""
-    if form["comments"] == "together":
-        whole = Form(form["questions"], form["comment_bytes"])
-        tracks = [Track("ballots", 0, whole, range(whole.width))]
-    else:
-        answers, comments = Form(form["questions"], 0), Form([], form["comment_bytes"])
-        tracks = [
-            Track("answers", 1, answers, range(answers.width)),
-            Track("comments", 2, comments, range(answers.width, answers.width + comments.width)),
-        ]
-    require(tracks[-1].columns.stop <= 64, "the form is wider than 64 points")
-    return tracks
+class RoundForm:
+    """The manifest's valid `form`. `local` has the columns of each constituency that has local questions."""
+
+    def __init__(self, form):
+        questions, comment_bytes, apart = form["questions"], form["comment_bytes"], form["comments"] == "apart"
+        self.common = Columns("answers" if apart else "ballots", Form(questions, 0 if apart else comment_bytes), 0)
+        self.local = {
+            number: Columns("local", Form(constituency["questions"], 0), self.common.stop)
+            for number, constituency in enumerate(form.get("constituencies", []))
+            if "questions" in constituency
+        }
+        widest = max(columns.stop for columns in [self.common, *self.local.values()])
+        self.comments = Columns("comments", Form([], comment_bytes), widest) if apart else None
+        self.width = self.comments.stop if apart else widest
+        # `p` of 2.3. Only a round with comments apart has short blocks.
+        self.short_points = 1 + widest if apart else None
+
+        asks = [bool(questions or self.local), comment_bytes > 0]
+        require(all(asks) if apart else any(asks), "the form lacks a question or a comment")
+        require(self.width <= 64, "the form is wider than 64 points")

@@ -1,13 +1,14 @@
 """Blocks, certificates and inclusion (Part 2), and the log that holds them (4.1)."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from . import signatures
 from .encoding import Reader, pieces
 from .errors import Refused, require
-from .hashing import tagged
+from .hashing import chain, chain_to_link, tagged
 
-LOG_MAGIC = b"parmix v3 board\n"
+WHOLE_MAGIC, SHORT_MAGIC = b"parmix v3 board\n", b"parmix v3 short\n"
 MAX_ENTRIES, MAX_ENTRY_BYTES, MAX_BODY_BYTES = 16_384, 262_144, 1_048_576
 
 
@@ -32,16 +33,39 @@ def _varint(x):
     return bytes([x]) if x < 128 else bytes([x % 128 + 128]) + _varint(x // 128)
 
 
-def _leaf(entry):
-    return tagged("parmix v3 leaf", entry)
+def cut(entry):
+    """The head, words and tail of an entry that is shaped like a submission (2.2), or None."""
+    for tail in 128, 193:
+        words = len(entry) - 5 - tail
+        if words >= 64 and words % 32 == 0 and entry[0] % 2 == 0:
+            return entry[:5], entry[5:-tail], entry[-tail:]
+    return None
+
+
+def shortened(entry, p):
+    """An entry as a short block has it (2.3)."""
+    if not cut(entry):
+        return entry
+    head, words, tail = cut(entry)
+    return head + words[: 32 * p] + chain(words[32 * p :]) + tail
+
+
+def _leaf(entry, p=None):
+    """Here and below, `p` is given for a short block alone."""
+    if not cut(entry):
+        return tagged("parmix v3 leaf", entry)
+    head, words, tail = cut(entry)
+    # Any other cut would give the same root.
+    require(not p or len(words) == 32 * (p + 1), "a short entry has the wrong number of words")
+    return tagged("parmix v3 submission leaf", head + (chain_to_link(words) if p else chain(words)) + tail)
 
 
 def _branch(left, right):
     return tagged("parmix v3 branch", left + right)
 
 
-def root_of(entries):
-    level = [_leaf(entry) for entry in entries]
+def root_of(entries, p=None):
+    level = [_leaf(entry, p) for entry in entries]
     while len(level) > 1:
         level = [_branch(*pair) if len(pair) == 2 else pair[0] for pair in pieces(level, 2)]
     return level[0] if level else bytes(32)
@@ -75,13 +99,14 @@ class Header:
 class Block:
     """A block whose entries match its header. They stay in `data`, which may be the whole log."""
 
-    def __init__(self, data, start, end):
+    def __init__(self, data, start, end, p=None):
         reader = Reader(data, start, end)
         self.header = Header(reader)
         self._body = (data, reader.at, end)
         require(self.header.count <= MAX_ENTRIES, "it has too many entries")
         require(end - reader.at <= MAX_BODY_BYTES, "it is too long")
-        require(root_of(entry for _, entry in self.entries()) == self.header.root, "its entries do not match its root")
+        root = root_of((entry for _, entry in self.entries()), p)
+        require(root == self.header.root, "its entries do not match its root")
 
     def entries(self):
         """Each entry, after its offset in `data`."""
@@ -117,14 +142,22 @@ def check_inclusion(committee, entry, inclusion):
     reader.finish()
 
 
-def read_log(committee, log):
-    """The blocks of a valid `board.log`."""
-    reader = Reader(log)
-    require(reader.take(len(LOG_MAGIC)) == LOG_MAGIC, "it does not begin as a board does")
+class Log(NamedTuple):
+    data: bytes
+    blocks: list
+    p: int | None  # only in the answers' record
+
+
+def read_log(manifest, log):
+    """A valid `board.log`."""
+    reader, committee = Reader(log), manifest.committee
+    magic = reader.take(len(WHOLE_MAGIC))
+    p = manifest.form.short_points if magic == SHORT_MAGIC else None
+    require(p or magic == WHOLE_MAGIC, "it does not begin as a board of this round does")
     blocks, parent = [], committee.genesis
     while length := reader.u32():
         try:
-            block = Block(log, reader.skip(length), reader.at)
+            block = Block(log, reader.skip(length), reader.at, p)
             require(block.header.follows(len(blocks), parent), "its height or its parent is wrong")
         except Refused as refused:
             raise Refused(f"block {len(blocks) + 1}: {refused}") from None
@@ -133,4 +166,4 @@ def read_log(committee, log):
     require(blocks, "it has no block")
     check_finality(committee, blocks[-1].header, reader)
     reader.finish()
-    return blocks
+    return Log(log, blocks, p)

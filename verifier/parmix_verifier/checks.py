@@ -1,12 +1,11 @@
 """The checks of a record, in their order (4.3)."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
-from .board import read_log
+from .board import read_log, shortened
 from .cores import on_every_core
 from .encoding import pieces
 from .entries import (
-    Task,
     is_change,
     is_submission,
     member_of,
@@ -42,11 +41,10 @@ def verify(path, round_id, progress):
         roll = Roll(manifest, folder.read("roll.bin"))
     with checking("board", "board.log"):
         progress("Reading the board")
-        log = folder.read("board.log")
-        blocks = read_log(manifest.committee, log)
+        log = read_log(manifest, folder.read("board.log"))
 
     state = State(manifest, roll, log)
-    outcome = _check_entries(state, blocks, stage("Checking entries"))
+    outcome = _check_entries(state, stage("Checking entries"))
 
     accepted = [standing for mix in outcome.mixes for standing in sorted(mix.accepted.values(), key=_place)]
     accepted.sort(key=lambda standing: standing.offer.task.kind == "output")
@@ -62,11 +60,7 @@ def verify(path, round_id, progress):
     stage("Checking proofs")(lambda standing: _check_proof(offers, standing), accepted)
     stage("Checking blame")(lambda standing: _check_blame(offers, standing), accused)
 
-    def count_track(mix):
-        outputs = [mix.accepted[Task("output", batch)].offer.blobs[0] for batch in mix.batches]
-        return sum(stage("Counting")(lambda blob: count(mix.track.form, folder.blob(blob)), outputs), Counter())
-
-    result = result_of(state, outcome, count_track)
+    result = result_of(state, outcome, _count_tracks(offers, outcome, stage("Counting")))
     with checking("result", "result.json"):
         check_agrees(parse_json(folder.read("result.json")), result)
     return state, result
@@ -76,11 +70,13 @@ def confirm(state, receipt):
     """The member whose input a receipt proves."""
     entry = receipted(state.manifest, receipt)
     require(is_submission(entry), "it is not for a submission")
+    if state.log.p:
+        entry = shortened(entry, state.log.p)
     require(entry in state.inputs, "it is valid but is not in this record, so a quorum signed two boards")
     return member_of(entry)
 
 
-def _check_entries(state, blocks, in_parallel):
+def _check_entries(state, in_parallel):
     """The checks `entry` and `ending`. Gives the outcome that the record is of."""
 
     def check_authentic(numbers):
@@ -88,7 +84,7 @@ def _check_entries(state, blocks, in_parallel):
             _check_submission(state, state.inputs[number], f"input {number}")
 
     try:
-        outcome, later = _replay(state, blocks), None
+        outcome, later = _replay(state), None
     except Flaw as flaw:
         later = flaw
     # The inputs taken on trust all stand before whatever stopped the replay, so their flaws come first.
@@ -98,8 +94,8 @@ def _check_entries(state, blocks, in_parallel):
     return outcome
 
 
-def _replay(state, blocks):
-    for block in blocks:
+def _replay(state):
+    for block in state.log.blocks:
         height = block.header.height
         if state.ending and state.ending.ending != "published":
             raise Flaw("ending", f"block {height} comes after the round was aborted")
@@ -114,14 +110,14 @@ def _replay(state, blocks):
                     state.change(read_change(state.manifest, entry))
             else:
                 _replay_statement(state, entry, place)
-    for outcome in state.ending, state.answers:
-        if outcome and outcome.height == state.height:
-            return outcome
-    raise Flaw("ending", "the round does not end in the board's last block")
+    outcome, subject = (state.answers, "the answers' record") if state.log.p else (state.ending, "the round")
+    if not outcome or outcome.height != state.height:
+        raise Flaw("ending", f"{subject} does not end in the board's last block")
+    return outcome
 
 
 def _check_submission(state, submission, place):
-    if reason := submission_failure(state.manifest, state.roll, state.keys.encryption, submission):
+    if reason := submission_failure(state.manifest, state.roll, state.keys.encryption, submission, state.log.p):
         signers = [{"member": member_of(submission)}] if reason in ("bad-point", "bad-proof") else []
         raise Flaw("entry", f"{place} is not authentic: {reason}", signers)
 
@@ -147,6 +143,20 @@ def _check_proof(offers, standing):
 def _check_blame(offers, standing):
     if refusal(offers.check_right, standing) is None:
         raise Flaw("blame", f"{standing} was accused, but is right", _servers(sorted(standing.accusers)))
+
+
+def _count_tracks(offers, outcome, in_parallel):
+    """The rows of each published track, counted."""
+
+    def count_batch(job):
+        mix, batch = job
+        return count(mix.track.form, offers.plaintexts(mix, batch))
+
+    published = outcome.mixes if outcome.ending == "published" else []
+    jobs, counts = [(mix, batch) for mix in published for batch in mix.batches], defaultdict(Counter)
+    for (mix, _), counted in zip(jobs, in_parallel(count_batch, jobs), strict=True):
+        counts[mix.track].update(counted)
+    return counts
 
 
 def _servers(numbers):

@@ -4,10 +4,10 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from . import signatures
-from .board import check_inclusion
+from .board import check_inclusion, cut
 from .encoding import Reader, integer, pieces, u16, u32, u64
 from .errors import require
-from .hashing import tagged
+from .hashing import chain, chain_to_link, tagged
 from .logarithms import encryption_failure
 from .roll import LAST_VERSION
 
@@ -20,8 +20,9 @@ def is_change(entry):
     return entry[:1] == b"\x03"
 
 
-def submission_length(manifest):
-    return 32 * manifest.width + 100 + 65 * len(manifest.issuers)
+def submission_length(manifest, p=None):
+    """Here and below, `p` is given for a short submission alone."""
+    return 32 * (p or manifest.form.width) + 100 + 65 * len(manifest.issuers)
 
 
 def member_of(submission):
@@ -32,18 +33,18 @@ def randomness_of(submission):
     return submission[5:37]
 
 
-def ciphertext_of(submission, track):
-    return randomness_of(submission) + submission[37 + 32 * track.columns.start : 37 + 32 * track.columns.stop]
+def ciphertext_of(submission, columns):
+    return randomness_of(submission) + submission[37 + 32 * columns.start : 37 + 32 * columns.stop]
 
 
 def versions_of(manifest, submission):
     """The version that a submission of the right length names for each half."""
-    return [submission[0] // 2, *submission[32 * manifest.width + 101 : -64 * len(manifest.issuers)]]
+    return [submission[0] // 2] + ([submission[-129]] if len(manifest.issuers) == 2 else [])
 
 
-def submission_failure(manifest, roll, key, submission):
+def submission_failure(manifest, roll, key, submission, p=None):
     """The first reason why a submission is not authentic, or None."""
-    if len(submission) != submission_length(manifest) or not is_submission(submission):
+    if len(submission) != submission_length(manifest, p) or not is_submission(submission):
         return "malformed"
     member, versions = member_of(submission), versions_of(manifest, submission)
     if max(versions) > LAST_VERSION:
@@ -52,12 +53,14 @@ def submission_failure(manifest, roll, key, submission):
         return "not-on-roll"
     if any(version > roll.version(member, issuer) for issuer, version in enumerate(versions)):
         return "early"
-    unsigned = submission[: -64 * len(versions)]
-    message = tagged("parmix v3 submission signature", manifest.round + unsigned)
-    for issuer, signature in enumerate(pieces(submission[len(unsigned) :], 64)):
+    head, words, tail = cut(submission)
+    shown, chained = (words[:-32], chain_to_link(words)) if p else (words, chain(words))
+    signatures_at = -64 * len(versions)
+    message = tagged("parmix v3 submission signature", manifest.round + head + chained + tail[:signatures_at])
+    for issuer, signature in enumerate(pieces(tail[signatures_at:], 64)):
         if not signatures.is_valid(roll.key(member, issuer, versions[issuer]), message, signature):
             return "bad-signature"
-    failure = encryption_failure(manifest.round, key, member, unsigned[5 : 32 * manifest.width + 101])
+    failure = encryption_failure(manifest.round, key, member, shown, chained, tail[:64])
     return failure and f"bad-{failure}"
 
 
@@ -65,7 +68,8 @@ class Change(NamedTuple):
     member: int
     issuer: int
     version: int
-    key: bytes | None  # None revokes
+    action: str
+    key: bytes | None
 
 
 def read_change(manifest, entry):
@@ -73,13 +77,14 @@ def read_change(manifest, entry):
     reader = Reader(entry)
     require(reader.u8() == 3, "it is not a change")
     member, issuer, version = reader.u32(), reader.u8(), reader.u8()
-    key = reader.take(32) if reader.choice(["issue", "revoke"]) == "issue" else None
+    action = reader.choice(["issue", "revoke", "mark"])
+    key = reader.take(32) if action == "issue" else None
     signature = reader.take(64)
     reader.finish()
     require(issuer < len(manifest.issuers), f"there is no issuer {issuer}")
     message = tagged("parmix v3 change", manifest.round + entry[1:-64])
     require(signatures.is_valid(manifest.issuers[issuer], message, signature), "the issuer's signature is false")
-    return Change(member, issuer, version, key)
+    return Change(member, issuer, version, action, key)
 
 
 def receipted(manifest, receipt):

@@ -1,4 +1,4 @@
-"""BLAKE3 and transcripts (Conventions, 1.2)."""
+"""BLAKE3, transcripts and chains (Conventions, 1.2, 1.5)."""
 
 from blake3 import blake3
 
@@ -12,6 +12,18 @@ def digest(data):
 
 def tagged(tag, data):
     return blake3(data, derive_key_context=tag).digest()
+
+
+def chain(words, link=bytes(32)):
+    """Of concatenated 32-byte words (1.5)."""
+    for word in reversed(pieces(words, 32)):
+        link = digest(word + link)
+    return link
+
+
+def chain_to_link(words):
+    """The same, where the last word is the link (2.3)."""
+    return chain(words[:-32], words[-32:])
 
 
 class Stream:

@@ -30,9 +30,9 @@ class Keys:
     def coin_key(self, server):
         return self.verification[server][-1]
 
-    def of_track(self, track):
+    def of_columns(self, columns):
         """The keys of a track's columns (3.8)."""
-        start, end = track.columns.start, track.columns.stop
+        start, end = columns.start, columns.stop
         verification = [V[start:end] + V[-1:] for V in self.verification]
         return Keys(self.round, self.encryption[32 * start : 32 * end], verification)
 

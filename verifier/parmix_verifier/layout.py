@@ -3,7 +3,6 @@
 from array import array
 from math import isqrt
 
-from .encoding import u32
 from .hashing import Stream, tagged
 
 
@@ -17,10 +16,6 @@ def permutation(seed, n):
         j = x % (i + 1)
         a[i], a[j] = a[j], a[i]
     return a
-
-
-def attempt_tag(track_number, attempt):
-    return bytes([track_number]) + u32(attempt)
 
 
 class Layout:
@@ -39,6 +34,6 @@ class Layout:
         return len(range(first, self.start(i + 1), self.batches))
 
     def assignment(self, coin, tag):
-        """For each batch, the numbers of its inputs."""
+        """For each batch, the numbers of its inputs among the track's."""
         order = permutation(tagged("parmix v3 assignment", coin + tag), self.inputs)
         return [order[self.start(i) : self.start(i + 1)] for i in range(self.batches)]

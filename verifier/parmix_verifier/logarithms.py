@@ -34,12 +34,10 @@ def exponentiation(transcript, base, keys, data):
     return values
 
 
-def encryption_failure(round_id, key, member, data):
-    """The name of the first check of 1.7 that fails, or None. `key` is the encryption key's bytes."""
-    if len(data) != len(key) + 96:
-        return "length"
-    ciphertext, proof, c_0 = data[:-64], data[-64:], data[:32]
-    if c_0 == IDENTITY or not is_point(proof[:32]) or refusal(points, ciphertext):
+def encryption_failure(round_id, key, member, shown, chained, proof):
+    """The check of 1.7 that fails, or None. `chained` is the ciphertext's chain, and `shown` its points at hand."""
+    c_0 = shown[:32]
+    if c_0 == IDENTITY or not is_point(proof[:32]) or refusal(points, shown):
         return "point"
-    transcript = Transcript("parmix v3 submission", round_id + digest(key) + u32(member) + digest(ciphertext))
+    transcript = Transcript("parmix v3 submission", round_id + digest(key) + u32(member) + chained)
     return "proof" if refusal(check_knowledge, transcript, [c_0], proof) else None

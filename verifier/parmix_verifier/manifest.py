@@ -5,8 +5,9 @@ import re
 from functools import partial
 from typing import NamedTuple
 
-from .ballots import tracks_of
+from .ballots import RoundForm
 from .board import Committee
+from .constituencies import Constituencies, Constituency
 from .deal import Setup
 from .encoding import utf8
 from .errors import Refused, require
@@ -43,6 +44,15 @@ def _among(*words):
     return lambda value: value in words
 
 
+def _is_true(value):
+    return value is True
+
+
+def _optional_unless_empty(shape):
+    """A field that is left out rather than be `[]` or 0."""
+    return _Optional(lambda value: bool(value) and _fits(value, shape))
+
+
 def _unsigned(bits):
     return lambda value: type(value) is int and 0 <= value < 2**bits
 
@@ -58,11 +68,24 @@ def _node(box_key):
 def _shape(languages):
     u16, u32, u64 = _unsigned(16), _unsigned(32), _unsigned(64)
     line, prose = partial(is_line, languages), partial(is_prose, languages)
+    share = {"numerator": u32, "denominator": u32}
+    motion = {"needs": _among("more_than", "at_least"), "share": share, "of": _among("votes", "ballots", "roll")}
+    rule = {
+        "decides": _either({"motion": motion}, {"seats": u16}),
+        "least_turnout": _Optional(_either({"members": u32}, {"share": share})),
+    }
     question = {
         "title": line,
         "description": _Optional(prose),
         "options": [_either(line, {"title": line, "description": prose})],
-        "kind": _either(_among("one"), {"up_to": {"max": u16}}, {"ranked": {"max": u16, "seats": _Optional(u16)}}),
+        "kind": _either(_among("one"), {"up_to": {"max": u16}}, {"ranked": {"max": u16}}),
+        "rule": _Optional(rule),
+        "random_order": _Optional(_is_true),
+    }
+    constituency = {
+        "name": line,
+        **dict.fromkeys(Constituency._fields, u32),
+        "questions": _optional_unless_empty([question]),
     }
     return {
         "version": u32,
@@ -74,12 +97,25 @@ def _shape(languages):
         "tolerate": u16,
         "servers": [_node(_hex)],
         "witnesses": [_node(_among(None))],
-        "form": {"questions": [question], "comment_bytes": u16, "comments": _among("together", "apart")},
+        "form": {
+            "questions": [question],
+            "comment_bytes": u16,
+            "comments": _among("together", "apart"),
+            "constituencies": _optional_unless_empty([constituency]),
+            "by_constituency": _Optional(_is_true),
+        },
         "members": u32,
         "roll": _hex,
-        "issuing": {"issuers": [{"name": is_text, "key": _hex}], "late_members": u32, "reissues": u32},
-        "times": dict.fromkeys(["deal_by_ms", "open_ms", "cutoff_ms", "tolerance_ms", "latest_cutoff_ms"], u64)
-        | {"auto_extend_ms": _Optional(u64)},
+        "issuing": {
+            "issuers": [{"name": is_text, "key": _hex}],
+            "late_members": u32,
+            "reissues": u32,
+            "paper": _optional_unless_empty(u32),
+        },
+        "times": {
+            **dict.fromkeys(["deal_by_ms", "open_ms", "cutoff_ms", "tolerance_ms", "latest_cutoff_ms"], u64),
+            **dict.fromkeys(["auto_extend_ms", "reveal_ms"], _Optional(u64)),
+        },
         "assumed_known": u32,
         "min_inputs": u32,
         "batches": u16,
@@ -128,13 +164,16 @@ class Manifest:
         self.round = tagged("parmix v3 manifest", data)
         self.servers, self.tolerate = len(m["servers"]), m["tolerate"]
         self.members, self.roll = m["members"], bytes.fromhex(m["roll"])
-        issuers, self.late_members, self.reissues = m["issuing"].values()
-        self.deal_by, self.open, self.cutoff, tolerance, self.latest_cutoff, *auto_extend = m["times"].values()
+        issuing, times = m["issuing"], m["times"]
+        self.late_members, self.reissues = issuing["late_members"], issuing["reissues"]
+        self.paper = issuing.get("paper", 0)
+        self.deal_by, self.open, self.cutoff = times["deal_by_ms"], times["open_ms"], times["cutoff_ms"]
+        self.latest_cutoff, self.reveal = times["latest_cutoff_ms"], times.get("reveal_ms")
         self.assumed_known, self.min_inputs = m["assumed_known"], m["min_inputs"]
         self.batches, self.min_cell, self.strict_secrecy = m["batches"], m["min_cell"], m["strict_secrecy"]
         keys = [bytes.fromhex(node["key"]) for node in m["servers"] + m["witnesses"]]
         box_keys = [bytes.fromhex(node["box_key"]) for node in m["servers"]]
-        self.issuers = [bytes.fromhex(issuer["key"]) for issuer in issuers]
+        self.issuers = [bytes.fromhex(issuer["key"]) for issuer in issuing["issuers"]]
         self.committee = Committee(self.round, keys)
 
         require(self.servers >= 2 * self.tolerate + 1, "it has fewer than 2T + 1 servers")
@@ -146,14 +185,18 @@ class Manifest:
         every_key = keys + box_keys + self.issuers
         require(len(set(every_key)) == len(every_key), "a key occurs twice")
         require(self.members + self.late_members < 2**32, "it has too many slots")
-        self.tracks = tracks_of(m["form"])
+        self.form = RoundForm(m["form"])
         in_order = self.deal_by <= self.open < self.cutoff <= self.latest_cutoff < 2**52
         require(in_order, "its deadlines are out of order")
-        require(tolerance <= 60_000, "its tolerance is above a minute")
+        require(times["tolerance_ms"] <= 60_000, "its tolerance is above a minute")
         longest = min(3_600_000, self.latest_cutoff - self.cutoff)
-        require(all(0 < ms <= longest for ms in auto_extend), "its `auto_extend_ms` is out of range")
+        if "auto_extend_ms" in times:
+            require(1 <= times["auto_extend_ms"] <= longest, "its `auto_extend_ms` is out of range")
+        if self.reveal is not None:
+            require(0 < self.reveal - self.cutoff <= 7_776_000_000, "its `reveal_ms` is out of range")
         require(self.min_inputs > self.assumed_known, "`min_inputs` is not above `assumed_known`")
         require(1 <= self.batches <= 512 and self.min_cell >= 1, "`batches` or `min_cell` is out of range")
+        whole = Constituency(self.members, self.late_members, self.assumed_known, self.min_inputs)
+        self.constituencies = Constituencies(m["form"], whole)
 
-        self.width = self.tracks[-1].columns.stop
-        self.setup = Setup(self.round, self.tolerate, self.width, box_keys)
+        self.setup = Setup(self.round, self.tolerate, self.form.width, box_keys)

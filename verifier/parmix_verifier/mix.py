@@ -7,7 +7,6 @@ from .entries import Offer, Task
 from .errors import Refused, require
 from .group import points
 from .hashing import tagged
-from .layout import attempt_tag
 from .tally import tally_limit
 
 
@@ -27,13 +26,11 @@ class Standing:
 class Mix:
     """`earlier` are the attempts at this track that came before. `blamed` is the whole round's."""
 
-    def __init__(self, manifest, track, keys, layout, coin, blamed, earlier=()):
+    def __init__(self, manifest, track, first_batch, keys, coin, blamed, earlier=()):
         self.manifest, self.tolerate, self.last_step = manifest, manifest.tolerate, 2 * manifest.tolerate + 1
-        self.track, self.keys, self.layout, self.coin = track, keys.of_track(track), layout, coin
+        self.track, self.keys, self.layout, self.coin = track, keys.of_columns(track.columns), track.layout, coin
         self.blamed, self.earlier, self.attempt = blamed, earlier, len(earlier)
-        self.tag = attempt_tag(track.number, self.attempt)
-        first = layout.batches * (self.attempt * len(manifest.tracks) + manifest.tracks.index(track))
-        self.batches = range(first, first + layout.batches)
+        self.tag, self.batches = track.tag(self.attempt), range(first_batch, first_batch + track.layout.batches)
         self.offers, self.accepted, self.is_released = {}, {}, False
 
     def _blame(self, server, lie, task, **details):
@@ -82,7 +79,7 @@ class Mix:
         i = self.batches.index(task.batch)
         w, n = self.keys.width, self.layout.size(i)
         if task.kind == "output":
-            return [{32 * w * n}, range(tally_limit(self.track.form, n) + 1)]
+            return [range(33 * w * n + 1), range(tally_limit(self.track.form, n) + 1)]
         if task.kind == "share":
             return [{32 * w * n + 96 * w}]
         parts = [n]

@@ -1,99 +1,19 @@
-"""The result, its anonymity report, and agreement with the stored one (4.2)."""
+"""The result, and agreement with the stored one (4.2)."""
 
-from math import fsum, log2
+from collections import Counter
 
-from .encoding import u32
+from .anonymity import anonymity
 from .errors import require
-from .hashing import Stream
 from .tally import tally
 
 
-def anonymity(layout, coin, tag, first_batch, released_tags=()):
-    """`released_tags` are those of the track's earlier attempts that were released."""
-    report = _scenarios(layout, coin, tag, first_batch)
-    for earlier in released_tags:
-        for scenario, leaking in zip(report, _scenarios(layout, coin, earlier, first_batch), strict=True):
-            _take_off_leaks(scenario, leaking)
-    return report
-
-
-def _scenarios(layout, coin, tag, first_batch):
-    known = [(percent, layout.inputs * percent // 100) for percent in (0, 10, 40, 90)]
-    known.append((None, min(layout.inputs, layout.assumed_known)))
-    stream = Stream("parmix v3 known inputs", coin + tag)
-    return [_scenario(layout, first_batch, percent, K, _unknown_rows(layout, stream, K)) for percent, K in known]
-
-
-def _take_off_leaks(scenario, leaking):
-    def with_unknowns(figures):
-        return [batch for batch in figures["batches"] if batch["unknown_outputs"] > 0]
-
-    def take_off(figures, field, leaking_figures):
-        ideal = leaking["ideal_entropy_bits"]
-        leak = ideal - min([ideal, *(one[field] for one in leaking_figures)])
-        figures[field] = max(0.0, figures[field] - leak)
-
-    take_off(scenario, "worst_sender_entropy_bits", [leaking])
-    for batch in with_unknowns(scenario):
-        take_off(batch, "entropy_bits", with_unknowns(leaking))
-        take_off(batch, "min_entropy_bits", with_unknowns(leaking))
-        batch["effective_set"] = 2 ** batch["entropy_bits"]
-
-
-def _unknown_rows(layout, stream, wanted):
-    words, left = stream.words(), layout.inputs
-    U = [[layout.dealt(i, j) for j in range(layout.batches)] for i in range(layout.batches)]
-    for row in U:
-        for j in range(layout.batches):
-            for _ in range(row[j]):
-                if next(words) * left >> 32 < wanted:
-                    row[j] -= 1
-                    wanted -= 1
-                left -= 1
-    return U
-
-
-def _scenario(layout, first_batch, percent, K, U):
-    every = range(layout.batches)
-    R, C = [sum(row) for row in U], [sum(row[j] for row in U) for j in every]
-    S = {(i, j): log2(R[i] * C[j] / U[i][j]) for i in every for j in every if U[i][j] > 0}
-
-    def batch(j):
-        entropy = fsum(U[i][j] / C[j] * S[i, j] for i in every if (i, j) in S)
-        return {
-            "batch": first_batch + j,
-            "outputs": layout.size(j),
-            "unknown_outputs": C[j],
-            "entropy_bits": entropy,
-            "min_entropy_bits": min((S[i, j] for i in every if (i, j) in S), default=0.0),
-            "effective_set": 2**entropy if C[j] else 0.0,
-        }
-
-    senders = [fsum(U[i][j] / R[i] * S[i, j] for j in every if (i, j) in S) for i in every if R[i] > 0]
-    return {
-        "known_percent": percent,
-        "known_inputs": K,
-        "ideal_entropy_bits": log2(max(1, layout.inputs - K)),
-        "worst_sender_entropy_bits": min(senders, default=0.0),
-        "batches": [batch(j) for j in every],
-    }
-
-
-def result_of(state, outcome, count):
-    """`count(mix)` counts the rows of a track that is published."""
-
-    def report(mix):
-        released = [earlier.tag for earlier in mix.earlier if earlier.is_released]
-        return {
-            "tally": tally(mix.track.form, count(mix)),
-            "anonymity": anonymity(mix.layout, mix.coin, mix.tag, mix.batches.start, released),
-        }
-
+def result_of(state, outcome, counts):
+    """`counts` has the counted rows of each track that is published."""
     result = {"round": state.manifest.round.hex(), "inputs": len(state.inputs)}
+    if state.manifest.constituencies.are_listed:
+        result["constituencies"] = _constituencies(state.turnout, state.roll.electorates())
     if outcome.ending == "published":
-        first, *others = outcome.mixes
-        result |= {"outcome": "published", "tracks": [mix.track.name for mix in outcome.mixes], **report(first)}
-        result |= {mix.track.name: report(mix) for mix in others}
+        result |= _published(state, outcome.mixes, counts)
     else:
         result["outcome"], result["reason"] = "aborted", outcome.ending
         result["requests"] = [{"server": s, "reason": reason} for s, reason in sorted(state.requests.items())]
@@ -101,10 +21,81 @@ def result_of(state, outcome, count):
     if state.extensions:
         result["extensions"] = state.extensions
     if state.roll.is_changed():
-        result["changes"] = state.roll.counts() | {"inputs": state.inputs_with_new_keys}
+        result["changes"] = _changes(state.roll, state.inputs_with_new_keys)
     if outcome.remixes:
         result["remixes"] = outcome.remixes
     return result
+
+
+def _constituencies(turnout, electorates):
+    return [
+        {
+            "electorate": electorate,
+            "inputs": turnout.inputs[c],
+            "late_inputs": turnout.inputs[c] - turnout.counts[c],
+            "short": turnout.is_short(c),
+        }
+        for c, electorate in enumerate(electorates)
+    ]
+
+
+def _changes(roll, inputs):
+    changes = {"reissued": roll.reissues, "added": len(roll.added_slots()), "revoked": len(roll.revoked_slots())}
+    return changes | {"inputs": inputs} | ({"on_paper": len(roll.on_paper)} if roll.on_paper else {})
+
+
+def _published(state, mixes, counts):
+    form, electorates = state.manifest.form, state.roll.electorates()
+    reports = {mix.track: _report(mix, counts[mix.track]) for mix in mixes}
+    common = [track for track in reports if track.kind == form.common.kind]
+    local = {track.constituencies[0]: track for track in reports if track.kind == "local"}
+    together = Counter()
+    for track in common:
+        together.update(counts[track])
+
+    result = {
+        "outcome": "published",
+        "tracks": list(dict.fromkeys(track.kind for track in reports)),
+        "tally": tally(form.common.form, together),
+        "anonymity": reports[min(common, key=lambda track: track.layout.inputs)]["anonymity"],
+    }
+    if state.manifest.constituencies.are_listed:
+        result["by_track"] = [_published_track(track, reports[track]) for track in common] + [
+            _published_track(local[c], reports[local[c]]) if c in local else _aborted_track(c, state.turnout)
+            for c in form.local
+        ]
+    if mixes[-1].track.kind == "comments":
+        result["comments"] = reports[mixes[-1].track]
+
+    declarations = _declarations(form.common.form, result["tally"], sum(electorates))
+    for c, track in local.items():
+        of_track = _declarations(track.form, reports[track]["tally"], electorates[c])
+        declarations += [{"constituency": c, **declaration} for declaration in of_track]
+    if declarations:
+        result["declarations"] = declarations
+    return result
+
+
+def _report(mix, counts):
+    released = [earlier.tag for earlier in mix.earlier if earlier.is_released]
+    return {
+        "tally": tally(mix.track.form, counts),
+        "anonymity": anonymity(mix.layout, mix.coin, mix.tag, mix.batches.start, released),
+    }
+
+
+def _published_track(track, report):
+    named = {"track": track.kind, "constituencies": track.constituencies, "inputs": track.layout.inputs}
+    return named | {"outcome": "published", **report}
+
+
+def _aborted_track(constituency, turnout):
+    named = {"track": "local", "constituencies": [constituency], "inputs": turnout.inputs[constituency]}
+    return named | {"outcome": "aborted", "reason": "too-few-inputs"}
+
+
+def _declarations(form, counted, electorate):
+    return [one.rule.declare(number, counted, electorate) for number, one in enumerate(form.questions) if one.rule]
 
 
 def check_agrees(stored, computed, place="result"):

@@ -16,17 +16,17 @@ class Roll:
         require(len(data) == 32 * len(self.issuers) * manifest.members, "it does not have each member's keys")
         require(digest(data) == manifest.roll, "it is not the roll that the manifest names")
         self.issued = defaultdict(list)  # the keys of versions 1, 2, …
-        self.revoked = set()
-        self.reissues = [0 for _ in self.issuers]
+        self.revoked, self.on_paper = set(), set()  # halves, and slots
+        self.reissues, self.marks = [0 for _ in self.issuers], [0 for _ in self.issuers]
 
     def _is_slot(self, member):
         return member < self.manifest.members + self.manifest.late_members
 
-    def _is_late(self, member):
+    def is_late(self, member):
         return member >= self.manifest.members
 
     def is_possible(self, member, version):
-        first = 1 if self._is_late(member) else 0
+        first = 1 if self.is_late(member) else 0
         return self._is_slot(member) and first <= version <= first + self.manifest.reissues
 
     def version(self, member, issuer):
@@ -46,30 +46,49 @@ class Roll:
         current = [self.version(member, issuer) for issuer in self.issuers]
         require(versions == current, f"it names the versions {versions}, but the slot has {current}")
         require(not self.is_revoked(member), f"member {member} is revoked")
+        require(member not in self.on_paper, f"member {member} votes on paper")
 
     def apply(self, change):
-        member, issuer, version, key = change
+        member, issuer, version, action, key = change
         require(self._is_slot(member), f"there is no slot {member}")
-        require(key is not None or self.is_possible(member, version), "it revokes a version that is not possible")
+        require(action == "issue" or self.is_possible(member, version), "it names a version that is not possible")
+        require(member not in self.on_paper, f"member {member} votes on paper")
         require(version == self.version(member, issuer), "it does not name the version that the half has")
         require((member, issuer) not in self.revoked, "the half is revoked")
-        if key is None:
+        if action == "issue":
+            self._issue(member, issuer, version, key)
+        elif action == "revoke":
             self.revoked.add((member, issuer))
-            return
-        if version > 0 or not self._is_late(member):
+        else:
+            self._mark(member, issuer)
+
+    def _issue(self, member, issuer, version, key):
+        if version > 0 or not self.is_late(member):
             require(version < LAST_VERSION, "the half has its last version")
             require(self.reissues[issuer] < self.manifest.reissues, "the issuer has used all its reissues")
             self.reissues[issuer] += 1
         self.issued[member, issuer].append(key)
 
+    def _mark(self, member, issuer):
+        require(self.marks[issuer] < self.manifest.paper, "the issuer has used all its marks")
+        require(not self.is_late(member) or self._is_added(member), "not every issuer has added the slot")
+        self.marks[issuer] += 1
+        self.on_paper.add(member)
+
+    def _is_added(self, member):
+        return self.is_late(member) and all(self.version(member, issuer) > 0 for issuer in self.issuers)
+
     def is_changed(self):
-        return bool(self.issued or self.revoked)
+        return bool(self.issued or self.revoked or self.on_paper)
 
-    def counts(self):
-        """The fields of `changes` in the result (4.2), except `inputs`."""
+    def added_slots(self):
+        return {member for member, _ in self.issued if self._is_added(member)}
 
-        def whole_slots(halves):
-            return sum(count == len(self.issuers) for count in Counter(member for member, _ in halves).values())
+    def revoked_slots(self):
+        return {member for member, _ in self.revoked if self.is_revoked(member)}
 
-        added = [half for half in self.issued if self._is_late(half[0])]
-        return {"reissued": self.reissues, "added": whole_slots(added), "revoked": whole_slots(self.revoked)}
+    def electorates(self):
+        """That of each constituency (4.2)."""
+        every = self.manifest.constituencies
+        added, revoked = (Counter(map(every.number_of, slots)) for slots in (self.added_slots(), self.revoked_slots()))
+        return [one.members + added[number] - revoked[number] for number, one in enumerate(every)]

@@ -1,7 +1,8 @@
-"""The state machine (3.9, 3.17). The rules for offers are in `mix.py`, and those for the halves of slots in `roll.py`."""
+"""The state machine (3.9, 3.17). The rules for offers are in `mix.py`, and those for slots in `roll.py`."""
 
 from array import array
 from collections import defaultdict
+from heapq import merge
 from typing import NamedTuple
 
 from . import keygen
@@ -9,8 +10,8 @@ from .encoding import u16, u32, u64
 from .entries import check_signed, member_of, randomness_of, submission_length, versions_of
 from .errors import Refused, require
 from .hashing import tagged
-from .layout import Layout
 from .mix import Mix
+from .tracks import Turnout, tracks_of
 
 FULL_PART = 250_000
 CONSENTS_WITHIN_MS = 300_000
@@ -21,6 +22,14 @@ class Inputs:
 
     def __init__(self, log, length):
         self.log, self.length, self.offsets = log, length, array("Q")
+        self.by_constituency = defaultdict(lambda: array("L"))
+
+    def append(self, offset, constituency):
+        self.by_constituency[constituency].append(len(self))
+        self.offsets.append(offset)
+
+    def numbers_in(self, constituencies):
+        return array("L", merge(*(self.by_constituency[number] for number in constituencies)))
 
     def __len__(self):
         return len(self.offsets)
@@ -42,14 +51,14 @@ class Outcome(NamedTuple):
 
 class State:
     def __init__(self, manifest, roll, log):
-        self.manifest, self.roll = manifest, roll
+        self.manifest, self.roll, self.log = manifest, roll, log
         self.height, self.time = 0, 0
         self.parts, self.dealt, self.qualified = defaultdict(list), set(), []
         self.keys, self.announced = None, False
         self.cutoff, self.extensions = manifest.cutoff, []
-        self.inputs, self.members, self.randomness = Inputs(log, submission_length(manifest)), set(), set()
-        self.inputs_with_new_keys = 0
-        self.seal, self.coin_shares = None, {}
+        self.inputs, self.members, self.randomness = Inputs(log.data, submission_length(manifest, log.p)), set(), set()
+        self.turnout, self.inputs_with_new_keys = Turnout(manifest.constituencies), 0
+        self.seal, self.tracks, self.coin_shares = None, None, {}
         self.mixes, self.remixes = [], []  # `mixes` has the latest attempt at each track, once there is a coin
         self.confirmed, self.mixed, self.answered = defaultdict(set), False, False
         self.blamed, self.requests = {}, {}
@@ -57,10 +66,14 @@ class State:
         self.answers = None  # the outcome of the latest answers' record (4.1)
 
     def start_block(self, header):
-        self.height, self.time = header.height, max(self.time, header.time_ms)
+        self.height = header.height
+        if self.ending:
+            return
+        self.time = max(self.time, header.time_ms)
         self._advance()
         if self.cutoff <= self.time and self.seal is None:
-            self.seal = header.parent
+            self.seal, self.tracks = header.parent, tracks_of(self.manifest, self.turnout)
+        self._release()
 
     def _advance(self):
         m = self.manifest
@@ -79,7 +92,9 @@ class State:
         require(randomness_of(submission) not in self.randomness, "an earlier input has its randomness")
         self.members.add(member)
         self.randomness.add(randomness_of(submission))
-        self.inputs.offsets.append(offset)
+        constituency = self.manifest.constituencies.number_of(member)
+        self.inputs.append(offset, constituency)
+        self.turnout.add(constituency, self.roll.is_late(member))
         self.inputs_with_new_keys += any(versions)
 
     def change(self, change):
@@ -93,7 +108,7 @@ class State:
 
     def apply(self, statement):
         require(self.ending is None or statement.kind == "Remix", "the round has ended")
-        answers_were_alone = self._answers_are_published_alone()
+        were_published = self._questions_are_published()
         rules = {
             "Deal": self._deal,
             "Key": self._key,
@@ -110,9 +125,8 @@ class State:
         rules[statement.kind](statement.server, *statement.fields)
         self._advance()
         self._release()
-        # A remix of the comments leaves the answers published alone too, but it does not publish them.
-        if self._answers_are_published_alone() and not answers_were_alone and statement.kind != "Remix":
-            self.answers = self._outcome("published", self.mixes[:1])
+        if self._questions_are_published() and not were_published:
+            self.answers = self._outcome("published", self._questions())
         self._look_for_an_ending()
 
     def mix_of(self, task):
@@ -152,8 +166,7 @@ class State:
         self.coin_shares[s] = keygen.coin_share(self.keys, self.seal, s, share)
         if len(self.coin_shares) == m.tolerate + 1:
             coin = keygen.coin(self.keys, self.seal, self.coin_shares)
-            layout = Layout(len(self.inputs), m.assumed_known, m.min_cell, m.batches)
-            self.mixes = [Mix(m, track, self.keys, layout, coin, self.blamed) for track in m.tracks]
+            self.mixes = [Mix(m, track, track.first_batch, self.keys, coin, self.blamed) for track in self.tracks]
 
     def _abort(self, s, reason):
         require(len(reason.encode()) <= 500, "the reason is longer than 500 bytes")
@@ -161,16 +174,22 @@ class State:
         require(s not in self.requests or self._has_too_few_inputs(), "the server has asked already")
         self.requests[s] = reason
 
-    def _groups(self):
-        """The latest attempts at the questions, and at the comments if they are apart."""
-        comments = [mix for mix in self.mixes if mix.track.name == "comments"]
-        return [mix for mix in self.mixes if mix not in comments], comments
+    def _questions(self):
+        """The latest attempts at the common and the local tracks."""
+        return [mix for mix in self.mixes if mix.track.kind != "comments"]
+
+    def _questions_are_published(self):
+        return bool(self.mixes) and all(mix.is_published() for mix in self._questions())
 
     def _waiting_groups(self):
         """Each by its digest."""
-        questions, comments = self._groups()
-        waiting = {}
-        for group in [questions, comments] if self.answered else [questions]:
+        in_embargo = self.manifest.reveal is not None and self.time < self.manifest.reveal
+        if in_embargo or not self.mixes:
+            return {}
+        groups, waiting = [self._questions()], {}
+        if self.answered and self.manifest.form.comments:
+            groups.append(self.mixes[-1:])
+        for group in groups:
             if all(mix.is_complete() for mix in group) and not all(mix.is_released for mix in group):
                 listed = [u16(one.author) + one.offer.digest for mix in group for one in mix.shuffles()]
                 waiting[tagged("parmix v3 mix", group[0].coin + u32(len(listed)) + b"".join(listed))] = group
@@ -182,11 +201,11 @@ class State:
         self.confirmed[digest].add(s)
 
     def _release(self):
-        m, (questions, _) = self.manifest, self._groups()
-        if not questions:
+        if not self.mixes:
             return
-        self.mixed |= all(mix.is_complete() for mix in questions)
-        self.answered |= all(mix.is_published() for mix in questions)
+        m = self.manifest
+        self.mixed |= all(mix.is_complete() for mix in self._questions())
+        self.answered |= self._questions_are_published()
         for digest, group in self._waiting_groups().items():
             if not m.strict_secrecy or 2 * len(self.confirmed[digest]) > m.servers + m.tolerate:
                 for mix in group:
@@ -206,13 +225,15 @@ class State:
         loss = consents[0]
         old = self.mix_of(loss)
         task = old.lost_task(loss.batch, loss.blob)
-        new = Mix(m, old.track, self.keys, old.layout, old.coin, self.blamed, (*old.earlier, old))
+        first_batch = old.batches.start + sum(track.layout.batches for track in self.tracks)
+        new = Mix(m, old.track, first_batch, self.keys, old.coin, self.blamed, (*old.earlier, old))
         require(new.batches[-1] < 2**32 - 1, "there are no more batch numbers")
         self.mixes[self.mixes.index(old)], self.ending = new, None
         self.remixes.append(
             {
-                "track": new.track.name,
+                "track": new.track.kind,
                 "attempt": new.attempt,
+                **({"constituencies": new.track.constituencies} if m.constituencies.are_listed else {}),
                 "task": task.as_json(),
                 "blob": loss.blob.digest.hex(),
                 "servers": servers,
@@ -232,10 +253,7 @@ class State:
         self.extensions.append({"cutoff_ms": cutoff, "servers": servers})
 
     def _has_too_few_inputs(self):
-        return self.seal is not None and len(self.inputs) < self.manifest.min_inputs
-
-    def _answers_are_published_alone(self):
-        return [mix.is_published() for mix in self.mixes] == [True, False]
+        return self.seal is not None and self.tracks is None
 
     def _look_for_an_ending(self):
         if self.mixes and all(mix.is_published() for mix in self.mixes):
@@ -247,6 +265,8 @@ class State:
 
     def _end(self, ending):
         self.ending = self._outcome(ending, self.mixes)
+        if ending != "published":
+            self.answers = self._outcome(ending, self._questions())
 
     def _outcome(self, ending, mixes):
         return Outcome(ending, self.height, list(mixes), dict(self.blamed), list(self.remixes))

@@ -33,14 +33,22 @@ def server_signature(round_id, tag, server, body):
     return sign(_seed(server), tagged(tag, round_id + u16(server) + body))[1]
 
 
-def form(options=2, kind="one", comment_bytes=0, comments="together"):
-    questions = [{"title": "", "options": [""] * options, "kind": kind}]
-    return {"questions": questions, "comment_bytes": comment_bytes, "comments": comments}
+def question(options=2, kind="one", **more):
+    return {"title": "", "options": [""] * options, "kind": kind, **more}
 
 
-def issuing(issuers=1, late_members=0, reissues=0):
+def form(options=2, kind="one", comment_bytes=0, comments="together", **more):
+    return {"questions": [question(options, kind)], "comment_bytes": comment_bytes, "comments": comments, **more}
+
+
+def constituency(members=1, late_members=0, assumed_known=0, min_inputs=1, **more):
+    counts = {"members": members, "late_members": late_members, "assumed_known": assumed_known}
+    return {"name": "", **counts, "min_inputs": min_inputs, **more}
+
+
+def issuing(issuers=1, late_members=0, reissues=0, **more):
     listed = [{"name": "", "key": sign(seed, b"")[0].hex()} for seed in ISSUER_SEEDS[:issuers]]
-    return {"issuers": listed, "late_members": late_members, "reissues": reissues}
+    return {"issuers": listed, "late_members": late_members, "reissues": reissues, **more}
 
 
 def times(**changes):
@@ -87,18 +95,17 @@ def manifest_text(members=1, **changes):
 
 def last_name(record):
     """The name of a record's last block."""
-    return _blocks(record)[1][-1].header.name
+    return _log(record).blocks[-1].header.name
 
 
-def _blocks(record):
-    log = (record / "board.log").read_bytes()
-    return log, board.read_log(Manifest((record / "manifest.json").read_bytes()).committee, log)
+def _log(record):
+    return board.read_log(Manifest((record / "manifest.json").read_bytes()), (record / "board.log").read_bytes())
 
 
-def write_record(path, blocks, manifest=None, **result):
+def write_record(path, blocks, manifest=None, p=None, **result):
     """A block is its time and its entries. An entry is its bytes, or a server and the statement that it signs.
 
-    By default the result is that of a round that server 0 aborts after the cutoff.
+    With `p`, the blocks are short. By default the result is that of a round that server 0 aborts after the cutoff.
     """
     manifest = (manifest or manifest_text()).encode()
     committee = board.Committee(tagged("parmix v3 manifest", manifest), [])
@@ -107,10 +114,11 @@ def write_record(path, blocks, manifest=None, **result):
         signature = server_signature(committee.round, "parmix v3 statement", server, statement)
         return b"\x01" + u16(server) + statement + signature
 
-    log, name = board.LOG_MAGIC, committee.genesis
+    log, name = board.SHORT_MAGIC if p else board.WHOLE_MAGIC, committee.genesis
     for height, (time, entries) in enumerate(blocks, 1):
         entries = [entry if type(entry) is bytes else signed(*entry) for entry in entries]
         header = u64(height) + u64(0) + name + u64(time) + u32(len(entries)) + board.root_of(entries)
+        entries = [board.shortened(entry, p) for entry in entries] if p else entries
         log += sized(header + b"".join(map(sized, entries)))
         name = tagged("parmix v3 header", header)
     votes = b"".join(u16(node) + sign(_seed(node), committee.message(0, 0, name))[1] for node in range(SERVERS))
@@ -127,8 +135,8 @@ def write_record(path, blocks, manifest=None, **result):
 
 def first_receipt(record):
     """A receipt for the first block that begins with a submission, proved by the record's own finality."""
-    log, blocks = _blocks(record)
-    reader = Reader(log, len(board.LOG_MAGIC))
+    log, blocks, _ = _log(record)
+    reader = Reader(log, len(board.WHOLE_MAGIC))
     headers = [reader.bytes()[:92] for _ in blocks]
     _end, beyond = reader.u32(), reader.list(lambda: reader.take(92))
     for at, block in enumerate(blocks):

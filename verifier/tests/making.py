@@ -7,8 +7,9 @@ from math import prod
 from parmix_verifier.deal import REPETITIONS, UNOPENED, challenge_of, repetition_hash
 from parmix_verifier.encoding import pieces, u32
 from parmix_verifier.group import IDENTITY, G, add, combine, is_point, mul, mul_base, scalar_bytes, total
-from parmix_verifier.hashing import Stream, digest, tagged
+from parmix_verifier.hashing import Stream, chain, digest, tagged
 from parmix_verifier.layout import permutation
+from parmix_verifier.packing import PAD
 from parmix_verifier.shuffle import com, shape
 from parmix_verifier.sodium import sodium
 
@@ -30,10 +31,22 @@ def encrypt(round_id, key, member, seed, plaintext):
     r = Stream("parmix v3 private", tagged("parmix v3 submission", start) + seed + plaintext + b"r").scalar()
     rows = zip(pieces(plaintext, 30), pieces(key, 32), strict=True)
     ciphertext = mul(r, G) + b"".join(add(as_point(piece), mul(r, Y)) for piece, Y in rows)
-    t = start + digest(ciphertext) + G + mul(r, G)
+    t = start + chain(ciphertext) + G + mul(r, G)
     k = Stream("parmix v3 private", tagged("parmix v3 submission", t) + scalar_bytes(r) + b"k").scalar()
     c = Stream("parmix v3 submission", t + mul(k, G) + b"c").scalar()
     return ciphertext + mul(k, G) + scalar_bytes(k + c * r)
+
+
+def signed_message(round_id, unsigned, width):
+    """What the signatures of a submission are on (3.5)."""
+    end = 5 + 32 * (width + 1)
+    return tagged("parmix v3 submission signature", round_id + unsigned[:5] + chain(unsigned[5:end]) + unsigned[end:])
+
+
+def pack(plaintexts):
+    """As 3.8 says it."""
+    kept = [next(m[:k] for k in range(33) if m[k:] == PAD[k:]) for m in pieces(plaintexts, 32)]
+    return b"".join(bytes([len(m)]) + m for m in kept)
 
 
 def prove(transcript, bases, secrets):

@@ -8,7 +8,7 @@ from parmix_verifier.manifest import Manifest
 
 from . import making
 from .forge import ISSUER_SEEDS, MEMBER_KEY, MEMBER_SEED, manifest_text, server_signature, sized
-from .making import encrypt, exponentiate, sign
+from .making import encrypt, exponentiate, sign, signed_message
 
 # Each of these deals the polynomial 1 + x for every key, so every key's logarithm is their number.
 DEALERS = range(3)
@@ -61,7 +61,7 @@ class Parties:
     def __init__(self, *arguments, **changes):
         self.text = manifest_text(*arguments, **changes)
         self.manifest = Manifest(self.text.encode())
-        self.round, self.encryption = self.manifest.round, mul(SECRET, G) * self.manifest.width
+        self.round, self.encryption = self.manifest.round, mul(SECRET, G) * self.manifest.form.width
         self.context = self.round + digest(self.encryption)
 
     def deal(self, server, coefficient=1):
@@ -80,7 +80,7 @@ class Parties:
         if false_proof:
             encryption = encryption[:-32] + bytes(32)
         unsigned = bytes([2 * versions[0]]) + u32(member) + encryption + bytes(versions[1:])
-        signature = sign(MEMBER_SEED, tagged("parmix v3 submission signature", self.round + unsigned))[1]
+        signature = sign(MEMBER_SEED, signed_message(self.round, unsigned, self.manifest.form.width))[1]
         return unsigned + signature * len(versions)
 
     def change(self, member, version, issuer=0, action=b"\x00" + MEMBER_KEY):
@@ -89,6 +89,9 @@ class Parties:
 
     def revocation(self, member, version, issuer=0):
         return self.change(member, version, issuer, b"\x01")
+
+    def mark(self, member, version, issuer=0):
+        return self.change(member, version, issuer, b"\x02")
 
     def extend(self, server, cutoff, signers):
         consents = [u16(s) + server_signature(self.round, "parmix v3 extension", s, u64(cutoff)) for s in signers]

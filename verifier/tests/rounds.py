@@ -2,40 +2,55 @@
 
 import json
 
+from parmix_verifier.anonymity import anonymity
 from parmix_verifier.decryption import claim_of
 from parmix_verifier.encoding import pieces, u16, u32
-from parmix_verifier.entries import ciphertext_of
+from parmix_verifier.entries import ciphertext_of, member_of
 from parmix_verifier.group import G, mul, sub
 from parmix_verifier.hashing import Transcript, digest, tagged
 from parmix_verifier.keygen import Keys
-from parmix_verifier.layout import Layout, attempt_tag
-from parmix_verifier.result import anonymity
 from parmix_verifier.shuffle import start_transcript
+from parmix_verifier.tracks import Turnout, tracks_of
 
 from .forge import CUTOFF, last_name, write_record
-from .making import exponentiate, proof_of_no_change
+from .making import exponentiate, pack, proof_of_no_change
 from .parties import SECRET, Offer, key_share, output_task, shuffle_task
 
 
 class Round:
     """A round that is sealed and has its coin, with the honest mix of each track ready to be posted."""
 
-    def __init__(self, new_path, parties, plaintexts):
-        self.new_path, self.parties = new_path, parties
-        self.layout = Layout(len(plaintexts), 0, 1, parties.manifest.batches)
-        self.inputs = [parties.submission(member, plaintext) for member, plaintext in enumerate(plaintexts)]
-        self.blocks = [parties.opening(), (0, self.inputs)]
+    def __init__(self, new_path, parties, plaintexts, changes=()):
+        """`plaintexts` are by member, in board order. A late member's slot must be added by one of `changes`."""
+        self.new_path, self.parties, manifest = new_path, parties, parties.manifest
+        self.inputs, turnout = [], Turnout(manifest.constituencies)
+        for member, plaintext in plaintexts.items():
+            is_late = member >= manifest.members
+            self.inputs.append(parties.submission(member, plaintext, [int(is_late)]))
+            turnout.add(manifest.constituencies.number_of(member), is_late)
+        self.blocks = [parties.opening(), (0, [*changes, *self.inputs])]
         seal = last_name(write_record(new_path(), self.blocks, parties.text))
         self.blocks.append((CUTOFF, [parties.coin_share(server, seal) for server in range(2)]))
         self.coin = parties.coin(seal)
-        self.mixes = [Mixed(self, track, i * self.layout.batches) for i, track in enumerate(parties.manifest.tracks)]
+        self.mixes = [Mixed(self, track, track.first_batch) for track in tracks_of(manifest, turnout)]
+
+    def inputs_of(self, track):
+        number_of = self.parties.manifest.constituencies.number_of
+        return [one for one in self.inputs if number_of(member_of(one)) in track.constituencies]
+
+    def confirm(self, server, mixes):
+        shuffles = [one for mix in mixes for one in sorted(mix.shuffles, key=lambda one: one.task)]
+        listed = b"".join(u16(one.author) + one.digest for one in shuffles)
+        return server, b"\x07" + tagged("parmix v3 mix", self.coin + u32(len(shuffles)) + listed)
 
     def input_name(self, blobs=()):
         return tagged("parmix v3 input", self.coin + b"".join(map(digest, blobs)))
 
-    def record(self, blocks, recorded=(), **result):
-        """Each of `blocks` is a list of entries."""
-        path = write_record(self.new_path(), self.blocks + [(0, entries) for entries in blocks], self.parties.text)
+    def record(self, blocks, recorded=(), short=False, **result):
+        """Each of `blocks` is a list of entries, or a time and such a list."""
+        blocks = self.blocks + [block if type(block) is tuple else (0, block) for block in blocks]
+        p = self.parties.manifest.form.short_points if short else None
+        path = write_record(self.new_path(), blocks, self.parties.text, p)
         usual = {"round": self.parties.round.hex(), "inputs": len(self.inputs), "outcome": "published", "blamed": []}
         (path / "result.json").write_text(json.dumps(usual | result))
         (path / "blobs").mkdir()
@@ -50,12 +65,12 @@ class Mixed:
 
     def __init__(self, whole, track, first, attempt=0, released=()):
         """`released` are the numbers of the earlier attempts that were released."""
-        self.whole, self.first, self.layout = whole, first, whole.layout
+        self.whole, self.track, self.first, self.layout = whole, track, first, track.layout
         self.keys = Keys(whole.parties.round, mul(SECRET, G), [])
-        tag, *released = (attempt_tag(track.number, number) for number in (attempt, *released))
+        tag, *released = map(track.tag, (attempt, *released))
         self.anonymity = anonymity(self.layout, whole.coin, tag, first, released)
-        assigned = self.layout.assignment(whole.coin, tag)
-        self.rows = [b"".join(ciphertext_of(whole.inputs[n], track) for n in batch) for batch in assigned]
+        assigned, own = self.layout.assignment(whole.coin, tag), whole.inputs_of(track)
+        self.rows = [b"".join(ciphertext_of(own[n], track.columns) for n in batch) for batch in assigned]
         self.shuffles, self.entries, inputs = [], [], [[] for _ in assigned]
         for step in range(4):
             inputs = self._shuffle(step, inputs)
@@ -79,8 +94,7 @@ class Mixed:
         return following
 
     def confirm(self, server):
-        listed = [u16(one.author) + one.digest for one in sorted(self.shuffles, key=lambda one: one.task)]
-        return server, b"\x07" + tagged("parmix v3 mix", self.whole.coin + u32(len(listed)) + b"".join(listed))
+        return self.whole.confirm(server, [self])
 
     def plaintexts(self, batch=0):
         return b"".join(sub(row[32:], mul(SECRET, row[:32])) for row in pieces(self.rows[batch], 64))
@@ -89,9 +103,10 @@ class Mixed:
         statement = self.keys.context + digest(claim) + u32(self.first + batch) + u16(server)
         return exponentiate(Transcript("parmix v3 endorsement", statement), claim[:32], [key_share(server)])
 
-    def output(self, server, *tallies, batch=0, lengths=None):
-        blobs, rows, number = [self.plaintexts(batch), *tallies], self.rows[batch], self.first + batch
-        claim, name = claim_of(self.keys, number, rows, blobs[0]), self.whole.input_name([rows])
+    def output(self, server, *tallies, batch=0, lengths=None, packing=pack):
+        plaintexts, rows, number = self.plaintexts(batch), self.rows[batch], self.first + batch
+        blobs = [packing(plaintexts), *tallies]
+        claim, name = claim_of(self.keys, number, rows, plaintexts), self.whole.input_name([rows])
         return Offer(server, output_task(number), name, blobs, claim, self._endorsement(server, batch, claim), lengths)
 
     def accept(self, offer, voucher=3, batch=0):

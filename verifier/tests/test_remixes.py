@@ -17,14 +17,14 @@ class Remixing(TwoTracks):
     def lose(self, track, decrypted, offer=None, **task):
         """Gives the `Remix` for the last blob of an offer, by default the track's first, and begins a new attempt."""
         old, lost = self.mixes[track], offer or self.mixes[track].shuffles[0]
-        attempt, named = old.first // 2 + 1, self.parties.manifest.tracks[track]
+        attempt = old.first // 2 + 1
         self.released[track] += [attempt - 1] * decrypted
-        new = self.mixes[track] = Mixed(self.round, named, old.first + 2, attempt, self.released[track])
+        new = self.mixes[track] = Mixed(self.round, old.track, old.first + 2, attempt, self.released[track])
         self.answers, self.comments = self.mixes
         self.outputs[track] = new.output(0, self.outputs[track].blobs[1])
         self.remixes.append(
             {
-                "track": named.name,
+                "track": old.track.kind,
                 "attempt": attempt,
                 "task": {"batch": old.first} | (task or {"kind": "shuffle", "step": 0}),
                 "blob": digest(lost.blobs[-1]).hex(),
@@ -109,7 +109,7 @@ class Remixes(Remixing):
         self.assert_refused([*ended, []], stale)
         remix = self.lose(1, True, self.outputs[1], kind="output")
         self.assert_refused(ended, remix)
-        # The answers are published and the comments are not, but no entry of this block published them.
+        # The answers are published, but no entry of this block published them.
         self.assert_flaw(self.record([*ended, [], [remix]], 1, remixes=self.remixes), "ending")
         blocks = [*ended, [], [remix, *self.publishing(1)]]
         self.assert_right(blocks, 2)

@@ -74,7 +74,7 @@ class Rules(BothVerifiers):
         half_voted = [p.opening(), (0, [p.revocation(0, 0, issuer=1), p.submission(0, versions=[0, 0])])]
         cases = [
             ("version 128", at_the_last_version, p.change(0, 127)),
-            ("an unknown action", [], p.change(0, 0, action=b"\x02")),
+            ("an unknown action", [], p.change(0, 0, action=b"\x03")),
             ("a second revocation", [(0, [p.revocation(0, 0)])], p.revocation(0, 0)),
             ("the other revocation after the ballot", half_voted, p.revocation(0, 0)),
             ("a second version of 128", half_voted[:1], p.submission(0, versions=[0, 128])),

@@ -73,9 +73,9 @@ class Tallies(BothVerifiers):
 
     def start(self, ballots, batches=1):
         parties = Parties(len(ballots), form=FORM, batches=batches)
-        form = parties.manifest.tracks[0].form
+        form = parties.manifest.form.common.form
         plaintexts = [bytes(30) if ballot is SPOILED else form.encode(*ballot) for ballot in ballots]
-        self.round = Round(self.new_path, parties, plaintexts)
+        self.round = Round(self.new_path, parties, dict(enumerate(plaintexts)))
         [self.mix] = self.round.mixes
 
     def record(self, entries, recorded, tally=None, blamed=()):
@@ -114,7 +114,7 @@ class Tallies(BothVerifiers):
         self.assert_flaw(self.accused(self.mix.output(1, b""), recorded=False), "files", [])
 
     def test_a_tally_must_have_the_length_that_its_offer_gives(self):
-        lengths = [len(self.mix.plaintexts()), len(tally()) + 1]
+        lengths = [len(self.honest.blobs[0]), len(tally()) + 1]
         self.assert_flaw(self.accused(self.mix.output(1, tally(), lengths=lengths)), "files", [])
 
     def test_an_output_without_one_tally_within_the_limit_is_misshapen(self):
@@ -122,7 +122,7 @@ class Tallies(BothVerifiers):
             ("no tally", self.mix.output(1)),
             ("two tallies", self.mix.output(1, tally(), tally())),
             ("a byte over the limit", self.mix.output(1, tally().ljust(LIMIT + 1, b"\0"))),
-            ("the greatest length", self.mix.output(1, tally(), lengths=[len(self.mix.plaintexts()), 2**64 - 1])),
+            ("the greatest length", self.mix.output(1, tally(), lengths=[len(self.honest.blobs[0]), 2**64 - 1])),
         ]:
             with self.subTest(name):
                 entries = [offer.stated(), *self.mix.accept(self.honest)]

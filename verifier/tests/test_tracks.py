@@ -21,9 +21,9 @@ class TwoTracks(BothVerifiers):
 
     def setUp(self):
         self.parties = Parties(2, form=form(comment_bytes=2, comments="apart"), strict_secrecy=self.strict)
-        first, second = (track.form for track in self.parties.manifest.tracks)
+        first, second = self.parties.manifest.form.common.form, self.parties.manifest.form.comments.form
         plaintexts = [first.encode([[1]], "") + second.encode([], comment) for comment in ("hi", "")]
-        self.round = Round(self.new_path, self.parties, plaintexts)
+        self.round = Round(self.new_path, self.parties, dict(enumerate(plaintexts)))
         self.mixes = self.answers, self.comments = self.round.mixes
         tallies = [2, 0, 0, 0, 0, 2], [2, 0, 1]
         self.outputs = [mix.output(0, b"".join(map(u32, t))) for mix, t in zip(self.mixes, tallies, strict=True)]
@@ -33,7 +33,8 @@ class TwoTracks(BothVerifiers):
         return [*mix.entries, *map(mix.confirm, confirmers), *mix.accept(self.outputs[track])]
 
     def record(self, blocks, tracks, evidence=(), **result):
-        """With the blobs and the result of the first so many tracks."""
+        """With the blobs and the result of the first so many tracks. With one, its log is short by default."""
+        result.setdefault("short", tracks == 1)
         result |= {"tracks": ["answers", "comments"][:tracks], "tally": ANSWERS, "anonymity": self.answers.anonymity}
         if tracks == 2:
             result["comments"] = {"tally": COMMENTS, "anonymity": self.comments.anonymity}
@@ -51,9 +52,16 @@ class TwoTracks(BothVerifiers):
 class Tracks(TwoTracks):
     def test_each_kind_of_record_has_its_own_blobs_and_result(self):
         blocks = [self.publishing(0), self.publishing(1)]
-        for length, tracks, check in (1, 1, None), (2, 2, None), (1, 2, "files"), (2, 1, "files"):
-            with self.subTest(blocks=length, tracks=tracks):
-                self.assert_both(3 if check else 0, check, self.record(blocks[:length], tracks))
+        for length, short, tracks, check in [
+            (1, True, 1, None),
+            (2, False, 2, None),
+            (1, True, 2, "files"),
+            (2, False, 1, "files"),
+            (1, False, 1, "ending"),
+            (2, True, 2, "ending"),
+        ]:
+            with self.subTest(blocks=length, short=short, tracks=tracks):
+                self.assert_both(3 if check else 0, check, self.record(blocks[:length], tracks, short=short))
 
     def test_the_answers_record_stops_with_their_block(self):
         self.assert_flaw(self.record([self.publishing(0), []], 1), "ending")
@@ -70,10 +78,11 @@ class Tracks(TwoTracks):
     def test_what_follows_in_their_block_must_still_be_valid(self):
         self.assert_flaw(self.record([[*self.publishing(0), self.outputs[0].stated()]], 1), "entry", [0])
 
-    def test_a_block_that_publishes_both_tracks_ends_a_whole_record(self):
+    def test_a_block_that_publishes_both_tracks_ends_both_records(self):
         blocks = [self.publishing(0) + self.publishing(1)]
         self.assert_both(0, None, self.record(blocks, 2))
-        self.assert_flaw(self.record(blocks, 1), "files")
+        self.assert_both(0, None, self.record(blocks, 1))
+        self.assert_flaw(self.record(blocks, 2, short=True), "files")
 
     def test_two_offers_for_a_published_track_are_still_evidence(self):
         output = self.outputs[1] = self.comments.output(1, self.outputs[1].blobs[1])

@@ -5,18 +5,22 @@ from functools import cache
 from itertools import combinations
 
 from parmix_verifier import board, decryption, entries, group, keygen, logarithms, result, shuffle, signatures
-from parmix_verifier.ballots import tracks_of
+from parmix_verifier.anonymity import anonymity
+from parmix_verifier.ballots import RoundForm
 from parmix_verifier.deal import REPETITIONS, Setup
 from parmix_verifier.encoding import Reader, integer, pieces, u32
 from parmix_verifier.errors import Refused, refusal
 from parmix_verifier.group import G, mul
-from parmix_verifier.hashing import Stream, Transcript, digest, tagged
-from parmix_verifier.layout import Layout, attempt_tag, permutation
+from parmix_verifier.hashing import Stream, Transcript, chain, digest
+from parmix_verifier.layout import Layout, permutation
 from parmix_verifier.manifest import Manifest
+from parmix_verifier.packing import unpack
 from parmix_verifier.roll import Roll
 from parmix_verifier.tally import tally_blob
+from parmix_verifier.tracks import Turnout, pool_of, tracks_of
 
-from .making import as_point, deal, encrypt, sign
+from .forge import form, issuing, manifest_text
+from .making import as_point, deal, encrypt, pack, sign, signed_message
 from .support import ROOT, vectors
 
 x = bytes.fromhex
@@ -37,8 +41,43 @@ def generated_keys():
     return setup, keygen.keys_of(setup, [setup.commitments(case["dealer"], x(case["bytes"])) for case in v["deals"]])
 
 
-def decoded(tracks, plaintext):
-    return [track.form.decode(plaintext[30 * track.columns.start : 30 * track.columns.stop]) for track in tracks]
+def decoded(every_columns, plaintext):
+    return [columns.form.decode(plaintext[30 * columns.start : 30 * columns.stop]) for columns in every_columns]
+
+
+def columns_of(whole, constituency=0):
+    return [columns for columns in (whole.common, whole.local.get(constituency), whole.comments) if columns]
+
+
+def encryption_failure(round_id, key, member, data):
+    if len(data) != len(key) + 96:
+        return "length"
+    return logarithms.encryption_failure(round_id, key, member, data[:-64], chain(data[:-64]), data[-64:])
+
+
+FIELDS = """name members late_members assumed_known min_inputs questions comment_bytes comments constituencies
+    by_constituency title options kind rule max decides least_turnout motion seats needs share of numerator denominator
+    up_to ranked""".split()
+
+
+def in_order(value):
+    """The vectors sort the fields of a form, and a manifest does not."""
+    if type(value) is dict:
+        return {field: in_order(value[field]) for field in sorted(value, key=FIELDS.index)}
+    return list(map(in_order, value)) if type(value) is list else value
+
+
+def described(track, coin):
+    return {
+        "track": track.kind,
+        "constituencies": track.constituencies,
+        "inputs": track.layout.inputs,
+        "assumed_known": track.layout.assumed_known,
+        "batches": track.layout.batches,
+        "first_batch": track.first_batch,
+        "tag": track.tag(0).hex(),
+        "first_assigned": list(track.layout.assignment(coin, track.tag(0))[0][:3]),
+    }
 
 
 def any_three(values):
@@ -59,7 +98,7 @@ class Vectors(unittest.TestCase):
     def test_every_file_has_a_test(self):
         for path in (ROOT / "vectors").glob("*.json"):
             # Winners are not in the record (4.2).
-            self.assertTrue(path.stem == "stv" or hasattr(self, f"test_{path.stem}"), path)
+            self.assertTrue(path.stem == "stv" or hasattr(self, f"test_{path.stem}".replace("-", "_")), path)
 
     def test_encoding(self):
         v = vectors("encoding")
@@ -93,10 +132,10 @@ class Vectors(unittest.TestCase):
             context = x(v["round"]), x(v["key"]), v["member"]
             for case in v["valid"]:
                 self.assertEqual(encrypt(*context, x(case["seed"]), x(case["plaintext"])), x(case["bytes"]))
-                self.assertIsNone(logarithms.encryption_failure(*context, x(case["bytes"])))
+                self.assertIsNone(encryption_failure(*context, x(case["bytes"])))
                 self.assertEqual(mul(scalar(case["r"]), G), x(case["bytes"])[:32])
             for case in v["invalid"]:
-                self.assertEqual(logarithms.encryption_failure(*context, x(case["bytes"])), case["error"], case["name"])
+                self.assertEqual(encryption_failure(*context, x(case["bytes"])), case["error"], case["name"])
 
     def test_keygen(self):
         v, (_, keys) = vectors("keygen"), generated_keys()
@@ -181,18 +220,37 @@ class Vectors(unittest.TestCase):
         last = [header, *reader.list(lambda: board.Header(reader))][-1]
         self.assertEqual(committee.message(reader.u64(), reader.u64(), last.name), x(v["message"]))
 
+    def assert_encodes(self, whole, case):
+        ballot, plaintext = case["ballot"], x(case["plaintext"])
+        common, local = ([tuple(answer) for answer in ballot.get(field, [])] for field in ("choices", "local"))
+        by_kind = {
+            "ballots": (common, ballot["comment"]),
+            "answers": (common, ""),
+            "local": (local, ""),
+            "comments": ([], ballot["comment"]),
+        }
+        every_columns, encoded = columns_of(whole, case.get("constituency", 0)), bytearray(b"\xff" * 30 * whole.width)
+        for columns in every_columns:
+            encoded[30 * columns.start : 30 * columns.stop] = columns.form.encode(*by_kind[columns.kind])
+        self.assertEqual(encoded, plaintext)
+        self.assertEqual(decoded(every_columns, plaintext), [by_kind[columns.kind] for columns in every_columns])
+
     def test_ballots(self):
         for v in vectors("ballots"):
-            tracks = tracks_of(v["form"])
-            self.assertEqual(tracks[-1].columns.stop, v["width"])
+            whole = RoundForm(v["form"])
+            self.assertEqual(whole.width, v["width"])
             for case in v["valid"]:
-                answers, comment = [tuple(answer) for answer in case["ballot"]["choices"]], case["ballot"]["comment"]
-                ballots = [(answers, comment)] if len(tracks) == 1 else [(answers, ""), ([], comment)]
-                encoded = [track.form.encode(*ballot) for track, ballot in zip(tracks, ballots, strict=True)]
-                self.assertEqual(b"".join(encoded), x(case["plaintext"]))
-                self.assertEqual(decoded(tracks, x(case["plaintext"])), ballots)
+                self.assert_encodes(whole, case)
             for case in v["spoiled"]:
-                self.assertIn(None, decoded(tracks, x(case["plaintext"])), case["name"])
+                self.assertIn(None, decoded(columns_of(whole), x(case["plaintext"])), case["name"])
+
+    def test_local_ballots(self):
+        for v in vectors("local-ballots"):
+            manifest = Manifest(v["manifest"].encode())
+            self.assertEqual(manifest.form.width, v["width"])
+            for case in v["valid"]:
+                self.assertEqual(manifest.constituencies.number_of(case["member"]), case["constituency"])
+                self.assert_encodes(manifest.form, case)
 
     def test_round(self):
         v = vectors("round")
@@ -202,10 +260,10 @@ class Vectors(unittest.TestCase):
         announcement = entries.read_statement(manifest, entries.receipted(manifest, x(v["key_receipt"])))
         self.assertEqual((announcement.kind, announcement.fields), ("Key", [key]))
 
-        plaintext = manifest.tracks[0].form.encode(v["ballot"]["choices"], v["ballot"]["comment"])
+        plaintext = manifest.form.common.form.encode(v["ballot"]["choices"], v["ballot"]["comment"])
         encryption = encrypt(manifest.round, key, v["member"], x(v["encryption_seed"]), plaintext)
         unsigned = b"\x00" + u32(v["member"]) + encryption
-        _, signature = sign(x(v["signing_seed"]), tagged("parmix v3 submission signature", manifest.round + unsigned))
+        _, signature = sign(x(v["signing_seed"]), signed_message(manifest.round, unsigned, manifest.form.width))
         self.assertEqual(unsigned + signature, submission)
         self.assertIsNone(entries.submission_failure(manifest, roll, key, submission))
         self.assertEqual(entries.receipted(manifest, x(v["receipt"])), submission)
@@ -223,21 +281,23 @@ class Vectors(unittest.TestCase):
 
     def test_tally(self):
         v = vectors("round")
-        [track] = Manifest(v["manifest"].encode()).tracks
-        self.assertEqual(tally_blob(track.form, x(v["plaintexts"])), x(v["tally"]))
+        plaintexts = x(v["plaintexts"])
+        self.assertEqual(tally_blob(Manifest(v["manifest"].encode()).form.common.form, plaintexts), x(v["tally"]))
+        self.assertEqual(pack(plaintexts), x(v["packed"]))
+        self.assertEqual(unpack(x(v["packed"]), len(plaintexts) // 32), plaintexts)
 
     def test_changes(self):
         v = vectors("changes")
         manifest, submission = Manifest(v["manifest"].encode()), x(v["submission"])
         self.assertEqual(manifest.round, x(v["round"]))
         roll = Roll(manifest, x(v["roll"]))
-        self.assertIsNone(entries.read_change(manifest, x(v["revocation"])).key)
+        self.assertEqual(entries.read_change(manifest, x(v["revocation"])).action, "revoke")
         self.assertEqual(entries.submission_failure(manifest, roll, x(v["key"]), submission), "early")
         roll.apply(entries.read_change(manifest, x(v["reissue"])))
         self.assertIsNone(entries.submission_failure(manifest, roll, x(v["key"]), submission))
         self.assertEqual(entries.member_of(submission), v["member"])
         self.assertEqual(entries.versions_of(manifest, submission), v["versions"])
-        message = tagged("parmix v3 submission signature", manifest.round + submission[:-128])
+        message = signed_message(manifest.round, submission[:-128], manifest.form.width)
         self.assertEqual(b"".join(sign(x(seed), message)[1] for seed in v["signing_seeds"]), submission[-128:])
 
     def test_batches(self):
@@ -245,6 +305,46 @@ class Vectors(unittest.TestCase):
             layout = Layout(v["inputs"], v["assumed_known"], v["min_cell"], v["batches"])
             every = range(layout.batches)
             self.assertEqual([[layout.dealt(i, j) for j in every] for i in every], v["dealt"])
-            assigned = layout.assignment(x(v["coin"]), attempt_tag(0, 0))
+            assigned = layout.assignment(x(v["coin"]), bytes(7))
             self.assertEqual([list(rows[:5]) for rows in assigned], v["first_assigned"])
-            result.check_agrees(v["anonymity"], result.anonymity(layout, x(v["coin"]), attempt_tag(0, 0), 0))
+            result.check_agrees(v["anonymity"], anonymity(layout, x(v["coin"]), bytes(7), 0))
+
+    def test_short(self):
+        for v in vectors("short"):
+            manifest, blocks = Manifest(v["manifest"].encode()), []
+            roll, short_points = Roll(manifest, x(v["roll"])), manifest.form.short_points
+            for data, p in (x(v["block"]), None), (x(v["short_block"]), short_points):
+                block = board.Block(data, 0, len(data), p)
+                self.assertEqual(block.header.name, x(v["name"]))
+                blocks.append([entry for _, entry in block.entries()])
+                submissions = filter(entries.is_submission, blocks[-1])
+                failures = {entries.submission_failure(manifest, roll, x(v["key"]), one, p) for one in submissions}
+                self.assertEqual(failures, {None})
+            self.assertEqual([board.shortened(entry, short_points) for entry in blocks[0]], blocks[1])
+
+    def test_outcomes(self):
+        def rule_of(question):
+            text = manifest_text(form=form() | {"questions": [in_order(question)]})
+            return Manifest(text.encode()).form.common.form.questions[0].rule
+
+        v = vectors("outcomes")
+        for case in v["cases"]:
+            declared = rule_of(case["question"]).declare(0, case["tally"], case["electorate"])
+            self.assertEqual(declared, case["declaration"], case["name"])
+        for case in v["invalid"]:
+            self.assertIsNotNone(refusal(rule_of, case["question"]), case["name"])
+
+    def test_tracks(self):
+        for v in vectors("tracks"):
+            with self.subTest(v["name"]):
+                listed = v["form"]["constituencies"]
+                members, late = (sum(one[field] for one in listed) for field in ("members", "late_members"))
+                settings = {field: v[field] for field in ("assumed_known", "min_inputs", "batches", "min_cell")}
+                text = manifest_text(members, form=in_order(v["form"]), issuing=issuing(1, late), **settings)
+                manifest = Manifest(text.encode())
+                turnout = Turnout(manifest.constituencies)
+                turnout.inputs = [one["inputs"] for one in v["turnout"]]
+                turnout.counts = [one["inputs"] - one["late_inputs"] for one in v["turnout"]]
+                self.assertEqual(pool_of(turnout), v["pool"])
+                tracks = tracks_of(manifest, turnout)
+                self.assertEqual(tracks and [described(track, x(v["coin"])) for track in tracks], v["tracks"])

@@ -1,0 +1,84 @@
+"""The tracks that the manifest and the seal give (3.8)."""
+
+from dataclasses import dataclass
+
+from .ballots import KINDS, Columns
+from .encoding import u16, u32
+from .layout import Layout
+
+
+class Turnout:
+    """For each constituency, its inputs, and its count, which leaves out those of late slots."""
+
+    def __init__(self, constituencies):
+        self.constituencies = constituencies
+        self.inputs, self.counts = [0] * len(constituencies), [0] * len(constituencies)
+
+    def add(self, constituency, is_late):
+        self.inputs[constituency] += 1
+        self.counts[constituency] += not is_late
+
+    def is_short(self, constituency):
+        return self.counts[constituency] < self.constituencies[constituency].min_inputs
+
+
+@dataclass(frozen=True, eq=False)
+class Track:
+    columns: Columns
+    constituencies: list
+    layout: Layout
+    first_batch: int  # in attempt 0
+
+    @property
+    def kind(self):
+        return self.columns.kind
+
+    @property
+    def form(self):
+        return self.columns.form
+
+    def tag(self, attempt):
+        return bytes([KINDS.index(self.kind)]) + u16(self.constituencies[0]) + u32(attempt)
+
+
+def pool_of(turnout):
+    """The pool in ascending order, or None if it must grow and no constituency is left."""
+    every = turnout.constituencies
+    crowds = [max(0, count - one.assumed_known) for count, one in zip(turnout.counts, every, strict=True)]
+    needs = [one.min_inputs - one.assumed_known for one in every]
+    pool = [c for c in range(len(every)) if turnout.is_short(c)]
+    outside = sorted((turnout.counts[c], c) for c in range(len(every)) if not turnout.is_short(c))
+    while pool and sum(crowds[c] for c in pool) < max(needs[c] for c in pool):
+        if not outside:
+            return None
+        pool.append(outside.pop(0)[1])
+    return sorted(pool)
+
+
+def tracks_of(manifest, turnout):
+    """The tracks in order, or None if there are too few inputs."""
+    pool, form, every = pool_of(turnout), manifest.form, list(range(len(manifest.constituencies)))
+    if pool is None or sum(turnout.counts) < manifest.min_inputs:
+        return None
+    groups = [every]
+    if manifest.constituencies.are_counted_apart:
+        groups = sorted([[c] for c in every if c not in pool] + ([pool] if pool else []))
+    planned = [(form.common, group) for group in groups]
+    planned += [(columns, [c]) for c, columns in form.local.items() if not turnout.is_short(c)]
+    if form.comments:
+        planned.append((form.comments, every))
+
+    tracks, first_batch = [], 0
+    for columns, constituencies in planned:
+        tracks.append(Track(columns, constituencies, _layout(manifest, turnout, constituencies), first_batch))
+        first_batch += tracks[-1].layout.batches
+    return tracks
+
+
+def _layout(manifest, turnout, constituencies):
+    inputs = sum(turnout.inputs[c] for c in constituencies)
+    known = sum(min(manifest.constituencies[c].assumed_known, turnout.inputs[c]) for c in constituencies)
+    if len(constituencies) == len(manifest.constituencies):
+        known = max(known, manifest.assumed_known)
+    share_of_batches = -(-manifest.batches * inputs // sum(turnout.inputs))
+    return Layout(inputs, known, manifest.min_cell, share_of_batches)
