@@ -4,7 +4,7 @@ import json
 
 from parmix_verifier import board
 from parmix_verifier.encoding import Reader, u16, u32, u64
-from parmix_verifier.entries import is_submission
+from parmix_verifier.entries import is_submission, member_of
 from parmix_verifier.group import G, mul
 from parmix_verifier.hashing import digest, tagged
 from parmix_verifier.manifest import Manifest
@@ -133,17 +133,23 @@ def write_record(path, blocks, manifest=None, p=None, **result):
     return path
 
 
-def first_receipt(record):
-    """A receipt for the first block that begins with a submission, proved by the record's own finality."""
+def _path(entries, index):
+    spans = [2**level for level in range((len(entries) - 1).bit_length())]
+    siblings = [entries[(index // span ^ 1) * span :][:span] for span in spans]
+    return [board.root_of(sibling) for sibling in siblings if sibling]
+
+
+def first_receipt(record, member=None):
+    """A receipt for a whole record's first submission, or this member's, proved by the record's own finality."""
     log, blocks, _ = _log(record)
     reader = Reader(log, len(board.WHOLE_MAGIC))
     headers = [reader.bytes()[:92] for _ in blocks]
     _end, beyond = reader.u32(), reader.list(lambda: reader.take(92))
     for at, block in enumerate(blocks):
         entries = [entry for _, entry in block.entries()]
-        if entries and is_submission(entries[0]):
-            path = [board.root_of(entries[2**i : 2 ** (i + 1)]) for i in range((len(entries) - 1).bit_length())]
-            later = headers[at + 1 :] + beyond
-            inclusion = headers[at] + u32(0) + u32(len(path)) + b"".join(path)
-            return sized(entries[0]) + inclusion + u32(len(later)) + b"".join(later) + log[reader.at :]
-    raise AssertionError(f"{record} has no submission")
+        for index, entry in enumerate(entries):
+            if is_submission(entry) and member in (None, member_of(entry)):
+                path, later = _path(entries, index), headers[at + 1 :] + beyond
+                inclusion = headers[at] + u32(index) + u32(len(path)) + b"".join(path)
+                return sized(entry) + inclusion + u32(len(later)) + b"".join(later) + log[reader.at :]
+    raise AssertionError(f"{record} has no such submission")

@@ -25,21 +25,21 @@ def as_point(piece):
     return next(filter(is_point, (bytes([2 * (k % 128)]) + piece + bytes([k // 128]) for k in range(16384))))
 
 
-def encrypt(round_id, key, member, seed, plaintext):
-    """*Making it*, in 1.7."""
+def encrypt(round_id, key, member, seed, plaintext, edit=lambda ciphertext: ciphertext):
+    """*Making it*, in 1.7. The proof is for the ciphertext as `edit` leaves it."""
     start = round_id + digest(key) + u32(member)
     r = Stream("parmix v3 private", tagged("parmix v3 submission", start) + seed + plaintext + b"r").scalar()
     rows = zip(pieces(plaintext, 30), pieces(key, 32), strict=True)
-    ciphertext = mul(r, G) + b"".join(add(as_point(piece), mul(r, Y)) for piece, Y in rows)
+    ciphertext = edit(mul(r, G) + b"".join(add(as_point(piece), mul(r, Y)) for piece, Y in rows))
     t = start + chain(ciphertext) + G + mul(r, G)
     k = Stream("parmix v3 private", tagged("parmix v3 submission", t) + scalar_bytes(r) + b"k").scalar()
     c = Stream("parmix v3 submission", t + mul(k, G) + b"c").scalar()
     return ciphertext + mul(k, G) + scalar_bytes(k + c * r)
 
 
-def signed_message(round_id, unsigned, width):
+def signed_message(round_id, unsigned, issuers):
     """What the signatures of a submission are on (3.5)."""
-    end = 5 + 32 * (width + 1)
+    end = -63 - issuers
     return tagged("parmix v3 submission signature", round_id + unsigned[:5] + chain(unsigned[5:end]) + unsigned[end:])
 
 

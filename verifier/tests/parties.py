@@ -79,8 +79,11 @@ class Parties:
         encryption = encrypt(self.round, self.encryption, member, bytes(32), plaintext or bytes(30))
         if false_proof:
             encryption = encryption[:-32] + bytes(32)
+        return self.signed(member, encryption, versions)
+
+    def signed(self, member, encryption, versions):
         unsigned = bytes([2 * versions[0]]) + u32(member) + encryption + bytes(versions[1:])
-        signature = sign(MEMBER_SEED, signed_message(self.round, unsigned, self.manifest.form.width))[1]
+        signature = sign(MEMBER_SEED, signed_message(self.round, unsigned, len(versions)))[1]
         return unsigned + signature * len(versions)
 
     def change(self, member, version, issuer=0, action=b"\x00" + MEMBER_KEY):

@@ -4,7 +4,7 @@ import os
 
 from parmix_verifier.group import G
 
-from .forge import CUTOFF, abort, form, issuing, manifest_text, times, write_record
+from .forge import CUTOFF, abort, constituency, form, issuing, manifest_text, question, times, write_record
 from .parties import Parties, deal_part
 from .support import BothVerifiers
 
@@ -77,6 +77,63 @@ class Edges(BothVerifiers):
             with self.subTest(name):
                 self.assert_both(*((0, None) if valid else (3, "manifest")), self.record(manifest=manifest))
 
+    def test_each_optional_field_has_one_form_and_its_limits(self):
+        def asked(**more):
+            return {"form": form() | {"questions": [question(**more)]}}
+
+        def listed(*constituencies, **more):
+            return {"form": form(constituencies=constituencies) | more}
+
+        seat, one = {"decides": {"seats": 1}}, {"numerator": 1, "denominator": 1}
+        motion = {"needs": "at_least", "share": one, "of": "roll"}
+        local, apart = constituency(questions=[question()]), {"comments": "apart", "comment_bytes": 1}
+        for name, changes, valid in [
+            ("paper", {"issuing": issuing(paper=2**32 - 1)}, True),
+            ("no paper, written out", {"issuing": issuing(paper=0)}, False),
+            ("shortest embargo", {"times": times(auto_extend_ms=1, reveal_ms=CUTOFF + 1)}, True),
+            ("longest embargo", {"times": times(reveal_ms=CUTOFF + 7_776_000_000)}, True),
+            ("too long an embargo", {"times": times(reveal_ms=CUTOFF + 7_776_000_001)}, False),
+            ("an embargo until the cutoff", {"times": times(reveal_ms=CUTOFF)}, False),
+            ("an embargo of 0", {"times": times(reveal_ms=0)}, False),
+            ("times reordered", {"times": times(reveal_ms=CUTOFF + 1, auto_extend_ms=1)}, False),
+            ("a rule and a random order", asked(rule=seat, random_order=True), True),
+            ("the two reordered", asked(random_order=True, rule=seat), False),
+            ("no random order, written out", asked(random_order=False), False),
+            ("a random order of 1", asked(random_order=1), False),
+            ("a null rule", asked(rule=None), False),
+            ("a null turnout", asked(rule=seat | {"least_turnout": None}), False),
+            ("two turnouts", asked(rule=seat | {"least_turnout": {"members": 1, "share": one}}), False),
+            ("a turnout above the roll", asked(rule=seat | {"least_turnout": {"members": 2**32 - 1}}), True),
+            ("unanimity", asked(rule={"decides": {"motion": motion}}), True),
+            ("a motion reordered", asked(rule={"decides": {"motion": dict(reversed(motion.items()))}}), False),
+            ("a motion with seats", asked(rule={"decides": {"motion": motion, "seats": 1}}), False),
+            ("no constituencies, written out", listed(), False),
+            ("one constituency", listed(constituency(), by_constituency=True), True),
+            ("counted together, written out", listed(constituency(), by_constituency=False), False),
+            ("by no constituency", {"form": form(by_constituency=True)}, False),
+            ("no local questions, written out", listed(constituency(questions=[])), False),
+            ("a member too many", listed(constituency(), constituency()), False),
+            ("members that overflow", listed(constituency(2), constituency(2**32 - 1)), False),
+            ("a late member too many", listed(constituency(late_members=1)), False),
+            ("too few unknown in one", listed(constituency(assumed_known=1)), False),
+            ("a name of two lines", listed(constituency() | {"name": "\n"}), False),
+            ("most constituencies", listed(constituency(), *[constituency(0)] * 999), True),
+            ("too many constituencies", listed(constituency(), *[constituency(0)] * 1000), False),
+            ("local questions alone", listed(local, questions=[]), True),
+            ("local questions alone, apart", listed(local, questions=[], **apart), True),
+            ("no question anywhere", listed(constituency(), questions=[]), False),
+            ("an invalid local question", listed(constituency(questions=[question(1, rule=seat)])), False),
+            ("widest with local questions", listed(local, comment_bytes=1889), True),
+            ("too wide with local questions", listed(local, comment_bytes=1890), False),
+        ]:
+            with self.subTest(name):
+                regions, result = changes.get("form", {}).get("constituencies"), {}
+                if regions:
+                    empty = {"inputs": 0, "late_inputs": 0, "short": True}
+                    result["constituencies"] = [{"electorate": region["members"], **empty} for region in regions]
+                record = self.record(manifest=manifest_text(**changes), **result)
+                self.assert_both(*((0, None) if valid else (3, "manifest")), record)
+
     def test_wordings_are_plain_text_in_every_language(self):
         def worded(**fields):
             question = {"title": "", "description": "", "options": [""], "kind": "one"} | fields
@@ -123,6 +180,15 @@ class Edges(BothVerifiers):
                 changes = dict(zip(["added", "revoked", "inputs"], counts, strict=True), reissued=reissued)
                 record = self.record([p.opening(), (0, entries), END], p.text, inputs=inputs, changes=changes)
                 self.assert_both(0, None, record)
+
+    def test_each_issuer_has_marks_of_its_own_and_a_marked_member_stays_in_the_electorate(self):
+        p = Parties(2, form=form(constituencies=[constituency(2)]), issuing=issuing(2, paper=1))
+        entries = [p.revocation(0, 0), p.mark(0, 0, issuer=1), p.mark(1, 0)]
+        result = {
+            "constituencies": [{"electorate": 2, "inputs": 0, "late_inputs": 0, "short": True}],
+            "changes": {"reissued": [0, 0], "added": 0, "revoked": 0, "inputs": 0, "on_paper": 2},
+        }
+        self.assert_both(0, None, self.record([(0, entries), END], p.text, **result))
 
     def test_an_extension_keeps_the_round_open_until_its_time(self):
         p, late = Parties(min_inputs=2), 2 * CUTOFF

@@ -75,10 +75,30 @@ class Rules(BothVerifiers):
         cases = [
             ("version 128", at_the_last_version, p.change(0, 127)),
             ("an unknown action", [], p.change(0, 0, action=b"\x03")),
+            ("a mark with no paper", [], p.mark(0, 0)),
             ("a second revocation", [(0, [p.revocation(0, 0)])], p.revocation(0, 0)),
             ("the other revocation after the ballot", half_voted, p.revocation(0, 0)),
             ("a second version of 128", half_voted[:1], p.submission(0, versions=[0, 128])),
             ("one signature of two", half_voted[:1], p.submission(0)),
+        ]
+        self.assert_only_the_last_is_refused(p, cases)
+
+    def test_each_rule_about_marks_refuses_its_entry(self):
+        p = Parties(3, issuing=issuing(2, late_members=1, reissues=1, paper=2))
+        marked = [p.opening(), (0, [p.mark(0, 0)])]
+        half_added = [(0, [p.change(3, 0)])]
+        late = p.submission(3, versions=[1, 1])
+        cases = [
+            ("a ballot after a mark", marked, p.submission(0, versions=[0, 0])),
+            ("a second mark", marked, p.mark(0, 0, issuer=1)),
+            ("a revocation after a mark", marked, p.revocation(0, 0, issuer=1)),
+            ("a reissue after a mark", marked, p.change(0, 0, issuer=1)),
+            ("a mark after a ballot", [p.opening(), (0, [p.submission(0, versions=[0, 0])])], p.mark(0, 0)),
+            ("a mark of a revoked half", [(0, [p.revocation(0, 0)])], p.mark(0, 0)),
+            ("a mark of a replaced version", [(0, [p.change(0, 0)])], p.mark(0, 0)),
+            ("a mark too many", [(0, [p.mark(0, 0), p.mark(1, 0)])], p.mark(2, 0)),
+            ("a mark of half a late slot", half_added, p.mark(3, 1)),
+            ("a ballot of a marked late slot", [*marked, *half_added, (0, [p.change(3, 0, 1), p.mark(3, 1, 1)])], late),
         ]
         self.assert_only_the_last_is_refused(p, cases)
 

@@ -1,7 +1,8 @@
-"""Both verifiers on hand-made rounds that are honest up to the tallies of their outputs (3.8)."""
+"""Both verifiers on hand-made rounds that are honest up to the blobs of their outputs (3.8)."""
 
-from parmix_verifier.encoding import u16, u32
+from parmix_verifier.encoding import pieces, u16, u32
 
+from .making import pack
 from .parties import Parties
 from .rounds import Round
 from .support import BothVerifiers
@@ -117,16 +118,31 @@ class Tallies(BothVerifiers):
         lengths = [len(self.honest.blobs[0]), len(tally()) + 1]
         self.assert_flaw(self.accused(self.mix.output(1, tally(), lengths=lengths)), "files", [])
 
-    def test_an_output_without_one_tally_within_the_limit_is_misshapen(self):
+    def test_an_output_without_two_blobs_within_their_limits_is_misshapen(self):
         for name, offer in [
             ("no tally", self.mix.output(1)),
             ("two tallies", self.mix.output(1, tally(), tally())),
             ("a byte over the limit", self.mix.output(1, tally().ljust(LIMIT + 1, b"\0"))),
+            ("plaintexts a byte too long", self.mix.output(1, tally(), lengths=[33 * len(BALLOTS) + 1, 0])),
             ("the greatest length", self.mix.output(1, tally(), lengths=[len(self.honest.blobs[0]), 2**64 - 1])),
         ]:
             with self.subTest(name):
                 entries = [offer.stated(), *self.mix.accept(self.honest)]
                 self.assert_both(0, None, self.record(entries, [self.honest], blamed=blamed(1, "misshapen")))
+
+    def test_plaintexts_have_one_packing(self):
+        for name, packing in {
+            "none": lambda points: points,
+            "padding kept": lambda points: b"".join(b"\x20" + point for point in pieces(points, 32)),
+            "a length of 33": lambda points: b"\x21" + points[:32] + b"\0" + pack(points[32:]),
+            "a point more": lambda points: pack(points) + b"\0",
+            "a point less": lambda points: pack(points[:-32]),
+            "empty": lambda points: b"",
+        }.items():
+            with self.subTest(name):
+                offer = self.mix.output(2, tally(), packing=packing)
+                self.assert_flaw(self.record(self.mix.accept(offer, 1), [offer]), "proof", [2, 1])
+                self.assert_both(0, None, self.accused(self.mix.output(1, tally(), packing=packing)))
 
     def assert_unanimous_round_is_right(self, batches, rows):
         def of(n):

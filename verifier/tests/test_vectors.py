@@ -263,7 +263,7 @@ class Vectors(unittest.TestCase):
         plaintext = manifest.form.common.form.encode(v["ballot"]["choices"], v["ballot"]["comment"])
         encryption = encrypt(manifest.round, key, v["member"], x(v["encryption_seed"]), plaintext)
         unsigned = b"\x00" + u32(v["member"]) + encryption
-        _, signature = sign(x(v["signing_seed"]), signed_message(manifest.round, unsigned, manifest.form.width))
+        _, signature = sign(x(v["signing_seed"]), signed_message(manifest.round, unsigned, 1))
         self.assertEqual(unsigned + signature, submission)
         self.assertIsNone(entries.submission_failure(manifest, roll, key, submission))
         self.assertEqual(entries.receipted(manifest, x(v["receipt"])), submission)
@@ -297,7 +297,7 @@ class Vectors(unittest.TestCase):
         self.assertIsNone(entries.submission_failure(manifest, roll, x(v["key"]), submission))
         self.assertEqual(entries.member_of(submission), v["member"])
         self.assertEqual(entries.versions_of(manifest, submission), v["versions"])
-        message = signed_message(manifest.round, submission[:-128], manifest.form.width)
+        message = signed_message(manifest.round, submission[:-128], 2)
         self.assertEqual(b"".join(sign(x(seed), message)[1] for seed in v["signing_seeds"]), submission[-128:])
 
     def test_batches(self):
