@@ -19,12 +19,12 @@ it beside the result, as the winners of a ranked count are, would have left it t
 | One share for each motion | A double majority, such as more than half of the votes and 40% of the roll, cannot be written. A least turnout covers the usual case. |
 
 **A new kind of question does not compile.** The tally had `_ => 0` and `matches!`, so a fourth kind would have been counted as a choice of several. Each place now matches every kind, and in the
-pages goes through `byKind`, which wants a case for each.
+pages goes through `byKind`, which wants a case for each. We tried it: a fourth kind gives seven errors in `protocol`, two of them in the tally, then five in `cli`, and eight in six files of the pages.
 
 **The pages do not apply the rule.** They put words to the node's declaration. A member's page shows it only if T + 1 servers agree on it. They used to compare the tally alone, so one liar
 could have put its own outcome beside the true counts.
 
-**The public page** gives each outcome, with the counts folded under it, and then a line for each region. Of more than 15 regions it lists five, with a search box.
+**The public page** gives each outcome, with the counts folded under it, and then a line for each region. Of more than 15 regions it lists five, with a search box. On a phone, with four questions, it is 3,400 px long for 13 regions and 3,250 px for 200.
 With more than 64 batches, the overview that every reader polls gives only how many steps are done.
 
 **The report** is one HTML file, from the template engine that makes the letters. Browsers already print well, and a PDF library would have needed fonts for every script in a manifest. It is made only from a `Verified`.

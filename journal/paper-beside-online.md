@@ -22,4 +22,4 @@ file that `parmix result` and `parmix report` take, with a table for each questi
 
 A ranked count of the sum uses the lot of the online count. The lot is a hash of the first preferences, so whoever wrote the totals could otherwise have tried them until it fell right.
 
-**Until the totals are added,** every outcome of a round with marks is shown with a warning that the paper is missing. A node cannot know of votes in a meeting, and its page shows the online outcome without one.
+**Until the totals are added,** every outcome of a round with marks is shown with a warning that the paper is missing. A node cannot know of votes in a meeting, so the pages say only that any such are not counted there.

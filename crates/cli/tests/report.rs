@@ -4,7 +4,7 @@
 
 use std::{fs, process::Command, sync::LazyLock};
 
-use parmix_conformance::{Plan, Play};
+use parmix_conformance::{Plan, Play, TIMES};
 use parmix_protocol::Changes;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -64,7 +64,7 @@ fn the_result_opens_with_the_outcomes_and_says_that_paper_is_missing() {
                 "Region 0: Choose any  Elected: Option 3. Tied for 1 seat: Option 0; Option 1; Option 2.",
                 "Region 1: Choose any  No outcome.",
                 "It needed 6 to take part, and 4 did.",
-                "Region 1 + Region 2: Option 0",
+                "Region 1 + Region 2.  Option 0: 2; Option 1: 1;",
                 "having reached the quota of",
             ],
         );
@@ -153,4 +153,22 @@ fn a_wrong_record_gets_no_report_and_an_aborted_round_gets_one_with_no_outcome()
     assert_eq!(aborted.run("report record", &[]).0, 0);
     let report = aborted.report().unwrap();
     assert!(report.contains("The round was aborted") && !report.contains("Outcomes"));
+}
+
+#[test]
+fn the_report_tells_of_an_extension_a_remix_and_a_liar() {
+    let mut play = Play::new(Plan::SMALL);
+    let extension = play.parties.extension(0..4, TIMES.cutoff_ms + 60_000);
+    play.open().extend(extension).mix_until(1);
+    let desk = Desk::with_record(play.convict(&play.shuffle(0, 1, 6).marked()).remix(0).finish());
+    assert_eq!(desk.run("report record", &[]).0, 0);
+    assert_says(
+        &desk.report().unwrap(),
+        &[
+            "Cutoff, as extended",
+            "by Body 0, Body 1, Body 2, Body 3.",
+            "Ballots were mixed again",
+            "Caught cheating: <bdi>Body 6",
+        ],
+    );
 }

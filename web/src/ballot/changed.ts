@@ -4,11 +4,16 @@ import { actions, reloadQuietly, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import type { Changed } from "../protocol/credential.ts";
 import type { Round } from "../protocol/round.ts";
-import { button, h, note } from "../ui/dom.ts";
+import { type Child, button, h, note } from "../ui/dom.ts";
 import { keepOnlyLinkOf } from "./storage.ts";
 
-/** `isUsed` says that the newer credential has been used already. */
-export function showChanged({ manifest }: Round, changed: Changed, isUsed = false): void {
+/** `isUsed` says that the newer credential has been used already. A member on paper still gets the `news` of the result. */
+export function showChanged(
+  { manifest }: Round,
+  changed: Changed,
+  isUsed = false,
+  news?: () => Child,
+): void {
   const { issuers } = manifest.issuing;
   const by = changed === "replaced-first" ? 0 : changed === "replaced-second" ? 1 : undefined;
   const named = issuers.filter((_, issuer) => by === undefined || issuer === by);
@@ -25,6 +30,7 @@ export function showChanged({ manifest }: Round, changed: Changed, isUsed = fals
       h("p", { class: "lead" }, t(`${what}.text`, { issuer })),
       isUsed && note("warn", t("replaced.used")),
       h("p", {}, t(`${what}.advice`, { issuer })),
+      what === "paper" && news?.(),
       !isUsed && what !== "paper" && actions(button("primary", t("replaced.enter"), enterAnother)),
     ],
   }));

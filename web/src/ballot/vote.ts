@@ -68,7 +68,9 @@ class Visit {
       return false;
     }
     if (isChanged(found)) {
-      showChanged(this.round, found);
+      showChanged(this.round, found, false, () =>
+        newsCard(this.#servers, false, this.credential.member),
+      );
       return false;
     }
     [this.#voting, this.#isSurelyUnused] = [found, isCertain];

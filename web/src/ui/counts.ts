@@ -15,7 +15,7 @@ import { type Outcome, type OutcomeKey, outcomeOf } from "./outcome.ts";
 import { optionTitle, spoken, words } from "./wording.ts";
 
 type Kind = "one" | "upTo" | "ranked" | "first";
-type Key = OutcomeKey | `result.${Kind | "totals" | "of" | "blank" | "counts"}`;
+type Key = OutcomeKey | `result.${Kind | "totals" | "of" | "blank" | "counts" | "online"}`;
 type Translate = (key: Key, values?: Record<string, string | number>) => string;
 
 /** What the round's questions have decided. */
@@ -64,7 +64,11 @@ export function charts(
         : counts,
     );
   };
-  return [questions.map(card), h("p", { class: "hint" }, t("result.totals", { ballots, spoiled }))];
+  const totals = [
+    t("result.totals", { ballots, spoiled }),
+    found.some(Boolean) && ` ${t("result.online")}`,
+  ];
+  return [questions.map(card), h("p", { class: "hint" }, totals)];
 }
 
 /** Every bar starts at zero. Its number is always written beside it. */

@@ -68,13 +68,15 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         );
         let client = args.source.connect_for(args.answers).await?;
         let result = serde_json::from_slice(&client.result().await?)?;
-        return show(&args, client.round(), &result, &declare::items(client.round(), &result));
+        return show(&args, client.round(), &result, || {
+            Ok(declare::items(client.round(), &result))
+        });
     };
     let record = Record::open(dir)?;
     if !args.comments || record.progress().stage() == Stage::Aborted {
         let (result, added) = (record.result()?, added::read(args.add.as_deref())?);
-        let items = declare::items_with(record.progress(), &result, &added)?;
-        return show(&args, record.round(), &result, &items);
+        let items = || declare::items_with(record.progress(), &result, &added);
+        return show(&args, record.round(), &result, items);
     }
     let has_comments = record.progress().mix().is_some_and(|it| {
         it.tracks().any(|track| matches!(track.name(), Track::Ballots | Track::Comments))
@@ -96,8 +98,16 @@ pub fn write_comments(record: &Record, mut out: impl Write) -> Result<()> {
     Ok(out.flush()?)
 }
 
-fn show(args: &Args, round: &Round, result: &RoundResult, items: &[Item<'_>]) -> Result<ExitCode> {
-    let (form, words) = (&round.manifest().form, Words(round, result, items));
+/// `items` counts the ranked questions, which can take minutes, so the exports do without it.
+fn show<'a>(
+    args: &Args,
+    round: &Round,
+    result: &RoundResult,
+    items: impl Fn() -> Result<Vec<Item<'a>>>,
+) -> Result<ExitCode> {
+    let is_export = args.csv || args.blt.is_some();
+    let items = if is_export { Vec::new() } else { items()? };
+    let (form, words) = (&round.manifest().form, Words(round, result, &items));
     let Outcome::Published { tally, by_track, .. } = &result.outcome else {
         args.output.print(result, words)?;
         return Ok(Exit::Aborted.into());

@@ -133,11 +133,11 @@ impl Words<'_> {
                     else {
                         continue;
                     };
-                    write!(f, "  {}: ", printable(&names(round, &track.constituencies)))?;
+                    write!(f, "  {}.  ", printable(&names(round, &track.constituencies)))?;
                     for (option, votes) in question.options.iter().zip(&counted.counts) {
-                        write!(f, "{} {votes}; ", printable(&option.title))?;
+                        write!(f, "{}: {votes}; ", printable(&option.title))?;
                     }
-                    writeln!(f, "blank {}", counted.blank)?;
+                    writeln!(f, "blank: {}", counted.blank)?;
                 }
             }
         }
