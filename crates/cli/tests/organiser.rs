@@ -176,6 +176,7 @@ fn each_member_gets_a_slot_in_their_own_constituency_and_a_tiny_one_takes_an_exp
     let plan = plan + "[constituency.Isles]\nfewest_ballots = 4\nlate_members = 1\n";
     let plan = plan + "[constituency.North]\nlowest_turnout = '10%'\n";
     let shown = desk.propose(&plan).unwrap();
+    assert!(shown.contains("may well be short: Isles (67%)."), "{shown}");
     assert!(shown.contains("under 100 in Isles (2), South (25)."), "{shown}");
     assert!(shown.contains("Isles\n  Local question 1 (rank up to 2, to elect 1)"), "{shown}");
     let manifest: Value = desk.read("manifest.json").parse().unwrap();

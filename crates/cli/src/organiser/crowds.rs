@@ -46,7 +46,7 @@ pub fn write_constituencies(f: &mut fmt::Formatter<'_>, manifest: &Manifest) -> 
 
 pub fn warnings(manifest: &Manifest) -> Vec<String> {
     let form = &manifest.form;
-    let (mut small, mut hopeless, mut quorums) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut small, mut at_risk, mut quorums) = (Vec::new(), Vec::new(), Vec::new());
     for question in &form.questions {
         if has_quorum_below(question, manifest.members, manifest.min_inputs) {
             quorums.push(format!("\"{}\"", printable(&question.title)));
@@ -58,9 +58,12 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
         if !form.by_constituency && questions.is_empty() {
             continue;
         }
-        if min_inputs > members {
-            hopeless.push(name.clone());
-        } else if crowd(constituency) < SMALL_CROWD {
+        // A round is counted from half of its lowest turnout, so twice its share is that turnout.
+        let needed = percent(*min_inputs, *members);
+        if needed > (2.0 * percent(manifest.min_inputs, manifest.members)).min(100.0) {
+            at_risk.push(format!("{name} ({needed:.0}%)"));
+        }
+        if crowd(constituency) < SMALL_CROWD {
             small.push(format!("{name} ({})", crowd(constituency)));
         }
         if questions.iter().any(|question| has_quorum_below(question, *members, *min_inputs)) {
@@ -76,10 +79,10 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
             some_of(&small)
         ));
     }
-    if !hopeless.is_empty() {
+    if !at_risk.is_empty() {
         warnings.push(format!(
-            "These have fewer members than the ballots that they need, so they are sure to be short: {}.",
-            some_of(&hopeless)
+            "These need a higher turnout than the lowest that is expected, and may well be short: {}.",
+            some_of(&at_risk)
         ));
     }
     if !quorums.is_empty() {
@@ -90,6 +93,10 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
         ));
     }
     warnings
+}
+
+fn percent(part: u32, whole: u32) -> f64 {
+    100.0 * f64::from(part) / f64::from(whole.max(1))
 }
 
 /// How many strangers a member is among at the least.

@@ -6,7 +6,7 @@ use parmix_lab::Ports;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::guide::{Desk, Running, block};
+use crate::guide::{Desk, Running, block, cell};
 
 const BODIES: [&str; 5] = ["north", "south", "east", "west", "scrutineer"];
 
@@ -101,15 +101,15 @@ impl Federation {
         assert!(organiser.read("letters/letters-00001.html").contains("Berg, Bo"));
         organiser.answer(0, "forget", "yes");
         organiser.expect(0, "test ! -e letters -a ! -e letters.secret -a -e issuer.secret");
-        let member = |(number, letter): (usize, &str)| {
+        let member = |number: usize| {
             let mut member =
                 self.desk(&format!("member-{number}-of-{:.8}", organiser.get("ROUND")));
-            member.set("LINK", letter.rsplit(',').nth(3).unwrap());
+            member.set("LINK", cell(&letters, number, "link"));
             organiser.send("manifest.json", &member, "manifest.json");
             member
         };
         bodies.into_iter().for_each(|body| self.bodies[body].wait_for(r#"curl -f "$AT/v1/key""#));
-        letters.lines().skip(1).enumerate().map(member).collect()
+        (0..letters.lines().count() - 1).map(member).collect()
     }
 
     /// Moves every node's clock, so that a round which closes in an hour need not race against the test.

@@ -31,6 +31,13 @@ pub fn block(label: &str) -> &'static str {
     text
 }
 
+/// A cell of a mail-merge file, by its heading. The members' rows count from 0.
+pub fn cell(file: &str, row: usize, heading: &str) -> String {
+    let mut rows = csv::Reader::from_reader(file.as_bytes()).into_deserialize();
+    let mut cells: BTreeMap<String, String> = rows.nth(row).unwrap().unwrap();
+    cells.remove(heading).unwrap()
+}
+
 /// One person's folder and shell variables.
 pub struct Desk {
     pub dir: PathBuf,

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::{
     federation::{Federation, propose_from, write_plan},
-    guide::{Desk, block},
+    guide::{Desk, block, cell},
 };
 
 /// Chen loses a letter, Dara leaves and Eve joins. Ada has voted. Chen and Eve then vote as Ada did.
@@ -23,7 +23,7 @@ pub fn change_the_roll(organiser: &Desk, members: &mut [Desk]) {
     organiser.write("late.csv", block("file=late.csv"));
     organiser.follow("add");
     let late = organiser.read("late-letters/credentials.csv");
-    let link = late.lines().last().unwrap().rsplit(',').nth(3).unwrap();
+    let link = cell(&late, 0, "link");
     assert!(organiser.read("late-letters/letters-00001.html").contains("Eve"));
     assert_eq!(after(&organiser.expect(0, "parmix issuer add 3120"), "Link"), link);
     members[3].set("LINK", link);
@@ -70,7 +70,7 @@ fn with_two_issuers_neither_can_vote_for_a_member_or_make_one_up() {
     first.send("manifest.json", &second, "manifest.json");
     second.follow("invite");
     let letters = second.read("letters/credentials.csv");
-    let code = letters.lines().nth(1).unwrap().rsplit(',').nth(2).unwrap();
+    let code = cell(&letters, 0, "code");
     assert!(ada.expect(1, block("step=vote")).contains("also need the code from The scrutineers"));
 
     let vote = r#"parmix submit "$LINK" --and "$OTHER" --manifest manifest.json --answer No --answer "" --answer """#;

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::{
     federation::{Federation, propose_from, write_plan},
-    guide::{Desk, block},
+    guide::{Desk, block, cell},
 };
 
 #[test]
@@ -43,7 +43,7 @@ fn an_annual_meeting_has_regions_a_late_member_paper_and_an_embargo() {
     let north = organiser.expect(0, "parmix issuer add 77 --constituency North");
     assert!(north.contains("(voter number 14, in North)"));
     let late = organiser.read("late-letters/credentials.csv");
-    members[3].set("LINK", late.lines().last().unwrap().rsplit(',').nth(3).unwrap());
+    members[3].set("LINK", cell(&late, 0, "link"));
     vote(&members[3], "--local Ines");
 
     federation.skip_an_hour();
