@@ -24,9 +24,17 @@ export function signSubmission(credential: Credential, body: Uint8Array): Uint8A
   const { version, member, second } = credential;
   const versions = Uint8Array.from(second ? [second.version] : []);
   const unsigned = concat(Uint8Array.of(2 * version), u32(member), body, versions);
-  const signed = withChain(unsigned, PROOF_LEN + versions.length);
-  const digest = tagged("parmix v3 submission signature", credential.round, signed);
+  const digest = signedDigest(credential.round, unsigned, versions.length);
   return concat(unsigned, ...halvesOf(credential).map((half) => sign(half.signingSeed, digest)));
+}
+
+/** What each half signs. `moreIssuers` is how many versions follow the proof. */
+export function signedDigest(round: Uint8Array, unsigned: Uint8Array, moreIssuers: number) {
+  return tagged(
+    "parmix v3 submission signature",
+    round,
+    withChain(unsigned, PROOF_LEN + moreIssuers),
+  );
 }
 
 /** An entry's leaf in its block (section 2.2 of the specification). */

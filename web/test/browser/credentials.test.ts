@@ -9,8 +9,8 @@ import { sha512 } from "@noble/hashes/sha2.js";
 import type { Browser, Page } from "playwright-core";
 import decodeQR from "qr/decode.js";
 import { concat } from "../../src/crypto/bytes.ts";
-import { tagged } from "../../src/crypto/hash.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
+import { signedDigest } from "../../src/protocol/submission.ts";
 import { DESKTOP, PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
 import { cast, resume, review, standing } from "../support/member.ts";
@@ -144,11 +144,7 @@ test("a ballot that one issuer signed afresh is still the member's own", async (
   const { signingSeed } = readCredential(second.link.replace(/.*#/, ""));
   await page.route("**/v1/submissions", async (route) => {
     const sent = route.request().postDataBuffer()!;
-    const signed = tagged(
-      "parmix v3 submission signature",
-      cluster.round.id,
-      sent.subarray(0, -128),
-    );
+    const signed = signedDigest(cluster.round.id, sent.subarray(0, -128), 1);
     const body = Buffer.concat([sent.subarray(0, -64), signWithNonce(signingSeed, signed, 7n)]);
     assert.ok(!body.equals(sent));
     assert.ok((await fetch(route.request().url(), { method: "POST", body })).ok);
