@@ -10,7 +10,7 @@ the code of intake and the front of the scheduler, and then took in every commen
 
 1. `server/http/intake.rs` takes a permit from a quota and parses the body. Its signature and proof are checked together
    with those of other requests. `core/ledger/admission.rs` answers "decided", "retry", "accepted" or "wait", and pools the ballot.
-2. `Ledger::tick` relays it, through `server/node/gossip.rs`. The request waits for final blocks.
+2. `Ledger::tick` relays it, through the server's gossip (now `server/node/driver.rs`). The request waits for final blocks.
 3. The `board` crate asks its `App` for a block. `ledger/proposing.rs` fills it, `ledger/voting.rs` judges it, and `Ledger::finalize`
    applies it to `protocol/state`. `http/certified.rs` makes the receipt.
 4. `core/drain` decides when to seal. The coin assigns the ballot to a batch.
