@@ -124,6 +124,14 @@ pub mod delay {
     pub const LIMIT_FLOOR_MS: u64 = 1500;
 }
 
+/// How often the mixer looks at every batch.
+pub mod survey {
+    /// For each full so many batches, it waits [`PAUSE_MS`] between two looks. A round with fewer gets one at every poll.
+    pub const BATCHES_PER_PAUSE: u64 = 100;
+    /// A look at that many batches takes about a twentieth of this.
+    pub const PAUSE_MS: u64 = 25;
+}
+
 /// When a server repeats something.
 pub mod repeat {
     /// A statement that has not reached the board is sent again after this long, since gossip can be lost.

@@ -68,6 +68,13 @@ impl Sightings {
                     due.evidence.push(TwoOffers { author: id.author, offers: offers.clone() });
                 }
             } else {
+                if let [(only, _)] = sighting.offers.as_slice()
+                    && mix.offer(id).is_some_and(|first| first.offer() == only)
+                {
+                    // It is on the board, so there is nothing to pass on until a second one is noted.
+                    sighting.next_ms = u64::MAX;
+                    continue;
+                }
                 let sent = due.offers.iter().filter(|signed| signed.server == id.author).count();
                 let has_stray = sighting.offers.iter().any(|(offer, _)| is_stray(mix, id, offer));
                 if !has_stray || sent >= MAX_PER_AUTHOR_PER_TICK {

@@ -42,6 +42,9 @@ impl Mixer {
     /// This server's spot checks. Each costs a download, so one that finds nothing wrong is the last of that
     /// author's in its phase.
     pub(super) fn spot_checks(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
+        if self.scheduler.spot_checks().is_empty() {
+            return Vec::new();
+        }
         let author_and_phase =
             |id: OfferId| (id.author, Duty::Check(id).step() / mix.phase_steps());
         let passed = self.done.values().filter_map(|done| match done.statements[..] {

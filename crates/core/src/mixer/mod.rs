@@ -8,6 +8,7 @@ mod early;
 mod fetching;
 mod losses;
 mod repair;
+mod survey;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +21,7 @@ use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task};
 use repair::Repair;
 pub use repair::owed;
+use survey::Survey;
 
 use crate::{
     disk::Disk,
@@ -59,6 +61,7 @@ pub struct Mixer {
     disk: Arc<dyn Disk>,
     scheduler: Scheduler,
     losses: Losses,
+    survey: Survey,
     /// The scheduler's clock. It stops while this node sees no blocks, so that nobody seems late then.
     scheduler_ms: u64,
     polled_ms: u64,
@@ -87,6 +90,7 @@ impl Mixer {
             disk,
             scheduler: Scheduler::new(Some(me)),
             losses,
+            survey: Survey::default(),
             scheduler_ms: 0,
             polled_ms: 0,
             whole_ms: 0,
@@ -114,26 +118,26 @@ impl Mixer {
         }
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.polled_ms, now_ms));
         let mut plan = Plan { early_outputs: std::mem::take(&mut self.untold), ..Plan::default() };
-        let (mut jobs, lost) = self.repair(progress, contact, now_ms, &mut plan);
         let can_work = contact.in_step && contact.present.len() >= progress.round().threshold();
-        if can_work && progress.ending().is_none() {
+        let is_working = can_work && progress.ending().is_none();
+        if is_working {
             self.scheduler_ms += elapsed_ms;
-            self.scheduler.update(progress, contact, self.scheduler_ms);
+        }
+        let mut jobs = self.survey(progress, contact, is_working, now_ms, &mut plan);
+        if is_working {
             jobs.extend(self.ceremony(progress));
             if let Some(mix) = progress.mix() {
-                self.early_outputs.update(mix, contact);
-                plan.fetch.extend(self.wanted(
-                    progress,
-                    mix,
-                    self.expected.as_ref().unwrap_or(mix),
-                ));
+                plan.fetch.extend(self.survey.wanted.iter().cloned());
                 // Nothing waits for the check of a beaten offer, so every duty comes before it.
                 let is_live = |job: &Job| job.duty().is_some_and(|duty| mix.is_due(duty.task()));
                 let (live, beaten): (Vec<_>, Vec<_>) =
                     self.spot_checks(progress, mix).into_iter().partition(is_live);
                 jobs.extend(live);
                 let duties = self.duties(progress, mix, &mut plan);
-                let ahead = self.shuffles_ahead(progress, mix);
+                let mut ahead = self.survey.ahead.clone();
+                ahead.retain(
+                    |job| matches!(job, Job::ShuffleAhead(input) if mix.offer(*input).is_some()),
+                );
                 jobs.extend(self.in_parts(mix, [duties, beaten, ahead].concat()));
             }
         }
@@ -141,7 +145,7 @@ impl Mixer {
             self.pursue(job, progress, now_ms, &mut plan);
         }
         // The round waits for the other downloads, so those of lost blobs come last.
-        plan.fetch.extend(lost);
+        plan.fetch.extend(self.survey.lost.iter().cloned());
         if can_work || progress.ending().is_some() {
             self.fetching.clone_from(&plan.fetch);
         } else {
@@ -276,6 +280,11 @@ impl Mixer {
     fn duties(&mut self, progress: &Progress, mix: &Mix, plan: &mut Plan) -> Vec<Job> {
         let mine = self.scheduler.pending().filter(|&(_, server, _)| server == self.me);
         let mut mine: Vec<_> = mine.collect();
+        // The scheduler may be a few blocks behind, and one of those may have ended a duty.
+        mine.retain(|&(duty, ..)| match duty {
+            Duty::Do(task) => mix.is_due(task),
+            Duty::Check(id) => mix.offer(id).is_some(),
+        });
         let is_beaten = |duty| matches!(duty, Duty::Check(id) if !mix.is_due(id.task));
         mine.sort_by_key(|&(duty, _, called_ms)| (is_beaten(duty), duty.step(), called_ms));
         // The vouches for outputs end the round, so they wait a little for a share's verdict.

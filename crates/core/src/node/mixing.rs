@@ -18,7 +18,9 @@ impl Core {
         };
         let mut mixer = mixer.lock();
         let progress = self.ledger.snapshot().progress;
-        mixer.expect(self.ledger.expected_mix());
+        if mixer.will_survey(now.steady_ms) {
+            mixer.expect(self.ledger.expected_mix());
+        }
         let Plan { fetch, start, post, early_outputs, appeal, missing } =
             mixer.poll(&progress, contact, now.steady_ms);
         drop(mixer);

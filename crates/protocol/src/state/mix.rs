@@ -129,6 +129,11 @@ impl Mix {
         self.tracks().flat_map(|track| track.layout().batch_ids())
     }
 
+    /// How many batches the round's tracks have together.
+    pub fn batch_count(&self) -> usize {
+        self.track_of_batch.len()
+    }
+
     /// The coin that assigns inputs to batches.
     pub fn coin(&self) -> Digest {
         self.coin
@@ -217,7 +222,7 @@ impl Mix {
     /// Whether offers for `task` are wanted now: its input is accepted, and it is not.
     pub fn is_due(&self, task: Task) -> bool {
         let Some(attempt) = self.attempt_of(task.batch()) else { return false };
-        let done = |task| attempt.authors.contains_key(&task);
+        let done = |task| attempt.accepted.contains_key(&task);
         match task {
             Task::Shuffle { batch, step } => {
                 step.0 < self.steps() && !done(task) && self.has_input(attempt, batch, step)
@@ -335,14 +340,14 @@ impl Mix {
     }
 
     fn author_of(&self, task: Task) -> Option<ServerId> {
-        self.attempt_of(task.batch())?.authors.get(&task).copied()
+        Some(self.accepted_offer(task)?.id().author)
     }
 
     fn has_input(&self, attempt: &Attempt, batch: BatchId, step: Step) -> bool {
         match step.0.checked_sub(1).map(Step) {
             None => true,
             Some(before) if step.0 == self.phase_steps() => attempt.all_passed(before),
-            Some(before) => attempt.authors.contains_key(&Task::Shuffle { batch, step: before }),
+            Some(before) => attempt.accepted.contains_key(&Task::Shuffle { batch, step: before }),
         }
     }
 

@@ -270,6 +270,13 @@ impl Progress {
         self.mix.as_ref()?.find_recorded(loss, &self.blamed)
     }
 
+    /// The blob of the record that has this hash, if there is one.
+    pub fn record_blob(&self, digest: Digest) -> Option<Held> {
+        self.recorded().into_iter().find_map(|offered| {
+            offered.held_at(offered.offer().blobs.iter().position(|blob| blob.digest == digest)?)
+        })
+    }
+
     /// The blobs of the record so far. Equal blobs may appear more than once.
     pub fn record_blobs(&self) -> Vec<Held> {
         self.recorded().into_iter().flat_map(Offered::held).collect()

@@ -315,8 +315,11 @@ pub(super) async fn blob(
     let progress = node.ledger.snapshot().progress;
     // An earlier record is still served, but nobody is asked for its blobs: one of them is lost.
     let replaced = progress.replaced_blobs().into_iter().filter(|held| node.files.holds(held.blob));
-    let Some(held) =
-        progress.record_blobs().into_iter().chain(replaced).find(|held| held.blob.digest == digest)
+    let Some(held) = progress
+        .record_blob(digest)
+        .into_iter()
+        .chain(replaced)
+        .find(|held| held.blob.digest == digest)
     else {
         // The blob may become part of the record a moment later, so no cache may keep this answer.
         return Ok((StatusCode::NOT_FOUND, NO_STORE).into_response());

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use parmix_crypto::{ServerId, Step};
+use parmix_crypto::Step;
 
 use super::MixTrack;
 use crate::{OfferId, Offered, Task, Track};
@@ -12,7 +12,7 @@ use crate::{OfferId, Offered, Task, Track};
 pub struct Attempt {
     pub(super) track: Arc<MixTrack>,
     pub(super) offers: BTreeMap<OfferId, Arc<Offered>>,
-    pub(super) authors: BTreeMap<Task, ServerId>,
+    pub(super) accepted: BTreeMap<Task, Arc<Offered>>,
     pub(super) may_decrypt: bool,
     last_step: Step,
     /// How many batches have passed each step.
@@ -25,7 +25,7 @@ impl Attempt {
         Arc::new(Self {
             track: Arc::new(track),
             offers: BTreeMap::new(),
-            authors: BTreeMap::new(),
+            accepted: BTreeMap::new(),
             may_decrypt: false,
             last_step,
             passed: BTreeMap::new(),
@@ -45,13 +45,12 @@ impl Attempt {
 
     /// The offer that was accepted for a task.
     pub fn accepted_offer(&self, task: Task) -> Option<&Offered> {
-        let id = OfferId { task, author: *self.authors.get(&task)? };
-        self.offers.get(&id).map(Arc::as_ref)
+        self.accepted.get(&task).map(Arc::as_ref)
     }
 
     /// Every accepted offer: shuffles by batch and step, then outputs by batch.
     pub fn accepted_offers(&self) -> impl Iterator<Item = &Offered> {
-        self.authors.keys().filter_map(|&task| self.accepted_offer(task))
+        self.accepted.values().map(Arc::as_ref)
     }
 
     /// Whether every shuffle is accepted.
@@ -79,8 +78,10 @@ impl Attempt {
         self.passed.get(&step) == Some(&self.track.layout().batches())
     }
 
-    pub(super) fn accept(&mut self, OfferId { task, author }: OfferId) {
-        self.authors.insert(task, author);
+    /// Accepts one of its offers. Nobody can judge that any more, so it never changes again.
+    pub(super) fn accept(&mut self, id: OfferId) {
+        let task = id.task;
+        self.accepted.extend(self.offers.get(&id).map(|offered| (task, offered.clone())));
         match task {
             Task::Shuffle { step, .. } => *self.passed.entry(step).or_default() += 1,
             Task::Output { .. } => self.outputs += 1,

@@ -70,7 +70,7 @@ impl Mix {
         let loss = remix.check(&self.round)?;
         // A replaced attempt has no recorded blobs, so one set of consents serves only once.
         let lost = self.find_recorded(loss, blamed).ok_or(Invalid::NotRecorded)?;
-        let all_batches = self.track_of_batch.len() as u32;
+        let all_batches = self.batch_count() as u32;
         let last_step = Step(self.steps() - 1);
         let attempt = self.attempt_mut(loss.batch).ok_or(Invalid::NotRecorded)?;
         let track = attempt.track.next_attempt(all_batches).ok_or(Invalid::OutOfTurn)?;
