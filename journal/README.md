@@ -21,6 +21,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [naming-winners](naming-winners.md): Meek's method from a library, outside the record, with ties by lot
 - [ballot-encoding](ballot-encoding.md): bit fields that give each ballot exactly one plaintext
 - [two-tracks](two-tracks.md): mixing comments apart from answers, and why the answers may be decrypted first
+- [constituencies](constituencies.md): a track for each region, pools for the short ones, and each track's share of the batches
 - [remix](remix.md): mixing a track again when three liars and a lost disk have taken a blob of its record
 - [anonymity-report](anonymity-report.md): figures that anyone can recompute, from a known set drawn by the coin
 
@@ -43,6 +44,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [takeover](takeover.md): when to take over another server's step
 - [full-links](full-links.md): five ways in which a round choked on thin links, and why shares were made twice
 - [tracks-side-by-side](tracks-side-by-side.md): comments beside the answers, and a shuffle sent before its proof; both lost to more batches
+- [hundreds-of-tracks](hundreds-of-tracks.md): scheduling all constituencies' batches as one set, and the polls that cost twenty times the mix
 - [following-the-bottleneck](following-the-bottleneck.md): wider tables, shuffling in advance and thin links, at full size
 - [intake-for-less](intake-for-less.md): SIMD checks, compact blocks and fewer views; two targets missed without IFMA
 - [the-drain](the-drain.md): counting every ballot accepted before the cutoff, when to seal, and extensions

@@ -110,6 +110,9 @@ fn slots(manifest: &Manifest) -> u32 {
 /// `assumed_known`, a round has few batches.
 fn largest_batch(manifest: &Manifest) -> u32 {
     let &Manifest { assumed_known, batches, min_cell, min_inputs, .. } = manifest;
+    // No track has more known inputs than one of all constituencies.
+    let in_each = manifest.form.constituencies.iter().map(|it| it.assumed_known.min(it.members));
+    let assumed_known = assumed_known.max(in_each.sum());
     let mut largest = 0;
     for count in 1..=u32::from(batches) {
         // One more input than this would allow one more batch.

@@ -3,7 +3,8 @@
 use parmix_conformance::{Plan, Play};
 use parmix_crypto::BatchId;
 use parmix_protocol::{
-    Invalid, Stage, Statement, Track,
+    Invalid, Round, Stage, Statement, Track,
+    manifest::ManifestError,
     result::{Outcome, TrackOutcome},
 };
 use parmix_record::Mixed;
@@ -17,6 +18,17 @@ fn tracks(play: &Play) -> Vec<(Track, Vec<u16>, u32)> {
         tracks.push((track.name(), constituencies, track.layout().inputs()));
     }
     tracks
+}
+
+#[test]
+fn every_slot_must_be_in_a_constituency() {
+    let manifest = Play::new(Plan::REGIONS).round().manifest().clone();
+    let (mut on_roll, mut late) = (manifest.clone(), manifest);
+    on_roll.members += 1;
+    late.issuing.late_members += 1;
+    for manifest in [on_roll, late] {
+        assert_eq!(Round::new(manifest).err(), Some(ManifestError::Constituencies));
+    }
 }
 
 #[test]
