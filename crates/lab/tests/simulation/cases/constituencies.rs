@@ -93,6 +93,20 @@ fn liars_are_named_and_a_crash_is_outlasted() {
     assert_eq!(Vec::from_iter(report.blamed.keys().map(|server| server.index())), [1, 5]);
 }
 
+/// With so many batches, most polls go by the mixer's last survey.
+#[test]
+fn a_hundred_tracks_are_published_though_a_server_loses_its_disk() {
+    let Scenario { regions, members, .. } = divided(&[(1, 1); 50]);
+    let mut round =
+        Scenario { regions, members, by_constituency: true, ..Scenario::calm(0, 4, 1, 1) };
+    for machine in &mut round.machines {
+        machine.shuffle_ms = 20;
+    }
+    let crash = Strike::for_good(2, Cue::Accepted(2), 0, Harm::Kill(Restart::with(Disk::Empty)));
+    let report = publish_all(&[round.with_strikes([crash.lasting(500)])]).remove(0);
+    assert!(report.authors.len() >= 102 * 4 && report.blamed.is_empty());
+}
+
 #[test]
 fn a_lost_blob_costs_a_remix_of_one_constituencys_track_alone() {
     // Two tracks of common answers and two local ones begin at servers 0 to 3. Only one of them has servers 0 to 3 as a
