@@ -1,6 +1,6 @@
 # A million readers
 
-2027-01-05. In force. [floods-among-members](floods-among-members.md) replaces the auditors' quota, and lowers the door's rate during the mix.
+2027-01-05. In force. [floods-among-members](floods-among-members.md) replaces the auditors' quota.
 
 ## The problem
 

@@ -17,8 +17,8 @@ Before the handshake nothing tells a member from a neighbour who floods, so each
 The last two are built. We first meant the spare thread to have no bound. But a handshake sends 3 kB, and 5,000 a second would fill a link of 100 Mbit/s, which loopback would never have shown. So it may
 send as much as `readers_mbit_s`: 1,333 handshakes a second. Pages also pause for less now, and so draw more often.
 
-`bench/attacks.py mixed --window-s 45` then lost none of 1,603, with a p99 of 0.9 s where it was 7 to 15 s. The lab's floods can now come from the members' addresses (`among_members`), and
-[lost none](../docs/benchmarks.md#members-with-browsers). **It is still a draw.** A ballot begun 5 s before the cutoff has some forty connections, so losses begin when about one in five is served: at 8,000 hellos a second at each server with a core to spare, and 2,000 without.
+`bench/attacks.py mixed --window-s 45` then lost none of 1,603 in three runs, with a p99 of 0.9 to 1.2 s where it was 7 to 15 s. The lab's floods can now come from the members' addresses (`among_members`), and
+[lost none](../docs/benchmarks.md#members-with-browsers). **It is still a draw.** By reckoning, a ballot begun 5 s before the cutoff has some forty connections, so losses begin when about one in five is served: at 8,000 hellos a second at each server with a core to spare, and 2,000 without.
 
 ## Readers who never read
 
@@ -30,7 +30,7 @@ out waits for the disk in a separate line. Only the readers' table bounds the do
 
 Removing the permits uncovered a second cost: each request for a blob hashed the whole of it first. That is now done once a minute, or when the file has changed.
 
-`bench/attacks.py downloads --window-s 45`, now from 1,000 addresses at every node: all 34 newcomers were served, where none of 281 had been. The auditor verified 5.4 s after the cutoff, on six busy cores, and not only when the attack stopped.
+`bench/attacks.py downloads --window-s 45`, now from 1,000 addresses at every node: all 72 newcomers of two runs were served, where none of 281 had been. The auditor verified 5.4 and 5.8 s after the cutoff, on six busy cores, and not only when the attack stopped.
 
 ## A false alarm
 
@@ -44,5 +44,6 @@ addresses with no debt, or three in four of those that several members share, or
 
 ## A crowd during the mix
 
-The pages' rate serves about 25 new visitors a second during the mix, but the door let in 300, and the rest cost a handshake each to be told "busy". It now lets in 75.
+The pages' rate serves about 25 new visitors a second during the mix, but the door let in 300, and the rest cost a handshake each to be told "busy". `7a0378f` let in 75. With 500 visitors a second the result then took 14.8 and 16.2 s,
+against 6.1 s with none, where [the earlier code](a-million-readers.md#measured) took 8.7 s. The host was crowded and the runs were not in turn, but nothing showed a gain, so it came out again. **The crowd still slows the mix.**
 Moving the crowd to the spare thread would gain nothing, since the lowest priority still gets an eighth of a core beside the mix's.

@@ -142,16 +142,14 @@ impl Visitors {
         Self { paid_at: Instant::now().into(), auditors: VecDeque::new().into() }
     }
 
-    /// During the mix the pages' rate serves few readers, and handshakes for more would only take the mix's CPU.
-    pub(super) fn admit(&self, origin: Origin, is_mixing: bool) -> bool {
+    pub(super) fn admit(&self, origin: Origin) -> bool {
         if self.auditors.lock().contains(&origin) {
             return true;
         }
         let (mut paid_at, now) = (self.paid_at.lock(), Instant::now());
         let has_room = *paid_at <= now + BURST;
         if has_room {
-            let cost = if is_mixing { YIELDING_DIVISOR as u32 } else { 1 };
-            *paid_at = now.max(*paid_at) + cost * Duration::from_secs(1) / VISITORS_PER_SECOND;
+            *paid_at = now.max(*paid_at) + Duration::from_secs(1) / VISITORS_PER_SECOND;
         }
         has_room
     }
@@ -262,15 +260,11 @@ mod tests {
         let origin = |number: u32| Origin::of(std::net::Ipv4Addr::from_bits(number).into());
         let visitors = Visitors::new();
         visitors.note_auditor(origin(0));
-        let admitted = |is_mixing| {
-            (1..9999).filter(|&number| visitors.admit(origin(number), is_mixing)).count()
-        };
-        assert_eq!(admitted(false), 301);
-        assert!(visitors.admit(origin(0), false));
+        let admitted = || (1..9999).filter(|&number| visitors.admit(origin(number))).count();
+        assert_eq!(admitted(), 301);
+        assert!(visitors.admit(origin(0)));
         tokio::time::advance(Duration::from_millis(500)).await;
-        assert_eq!(admitted(false), 150);
-        tokio::time::advance(Duration::from_secs(1)).await;
-        assert_eq!(admitted(true), 75);
+        assert_eq!(admitted(), 150);
     }
 
     #[tokio::test(start_paused = true)]

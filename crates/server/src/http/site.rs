@@ -224,13 +224,10 @@ impl Site {
     fn has_room_for(&self, origin: Origin) -> bool {
         let is_closed = |served: &Arc<Served>| served.node.ledger.snapshot().progress.closed();
         let any_is_closed = self.running.read().values().any(is_closed);
-        let is_mixing =
-            |served: &Arc<Served>| served.node.ledger.snapshot().progress.stage().is_busy();
-        let any_is_mixing = || self.running.read().values().any(is_mixing);
         !any_is_closed
             || self.any_is_open()
             || origin.is_listed()
-            || self.limits.visitors.admit(origin, any_is_mixing())
+            || self.limits.visitors.admit(origin)
     }
 
     /// Whether members may be coming to vote in some round.
