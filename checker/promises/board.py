@@ -92,8 +92,38 @@ def varint(value):
     return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + varint(value >> 7)
 
 
-def tree_root(entries):
-    level = [tagged("leaf", entry) for entry in entries] or [bytes(32)]
+def chain(words, link=bytes(32)):
+    for at in range(len(words), 0, -32):
+        link = blake3(words[at - 32 : at] + link).digest()
+    return link
+
+
+def chained(entry, short=False):
+    """What the leaf takes of an entry that is shaped like a submission, or None. A short one ends in a link (2.3)."""
+    for tail in (128, 193):
+        words = entry[5:-tail]
+        if len(words) >= 64 and len(words) % 32 == 0 and entry[0] % 2 == 0:
+            return entry[:5] + (chain(words[:-32], words[-32:]) if short else chain(words)) + entry[-tail:]
+    return None
+
+
+def leaf(entry, short=False):
+    submission = chained(entry, short)
+    return tagged("submission leaf", submission) if submission else tagged("leaf", entry)
+
+
+def unpack(blob):
+    """The 30 bytes that each point of a batch's packed plaintexts carries, joined (3.8)."""
+    pad, pieces, at = b"\xff" * 31 + b"\0", [], 0
+    while at < len(blob):
+        kept = blob[at]
+        pieces.append((blob[at + 1 : at + 1 + kept] + pad[kept:])[1:31])
+        at += 1 + kept
+    return b"".join(pieces)
+
+
+def tree_root(entries, short=False):
+    level = [leaf(entry, short) for entry in entries] or [bytes(32)]
     while len(level) > 1:
         pairs = [level[at : at + 2] for at in range(0, len(level), 2)]
         level = [branch(b"".join(pair)) if pair[1:] else pair[0] for pair in pairs]
@@ -108,7 +138,7 @@ def read_receipt(data):
     *_, count, root = HEADER.unpack(header)
     if index >= count:
         raise Invalid("its index is outside the block")
-    digest = tagged("leaf", entry)
+    digest = leaf(entry)
     while count > 1:
         if index % 2:
             digest = branch(path.take(32) + digest)
@@ -156,6 +186,11 @@ class Record:
         if blake3(data).hexdigest() != digest:
             raise Invalid(f"blob {digest} has another digest")
         return data
+
+    def rows(self, output, width):
+        """The plaintexts of an offer of an output."""
+        text = unpack(self.blob(output.blobs[0]))
+        return (text[at : at + 30 * width] for at in range(0, len(text), 30 * width))
 
     @property
     def cutoff_ms(self):

@@ -36,11 +36,11 @@ def set_up(federation, plan, random):
     each(federation.start, federation.nodes)
     open_ms = (now_ms() + SET_UP_MS) // 1000 * 1000
     times = open_ms - 5000, open_ms, open_ms + 1000 * plan.window_s
-    one.propose(*times)
+    one.propose(*times, title="A mistake")
     each(one.approve, federation.nodes)
     federation.stop(absent := random.randrange(plan.servers))
-    (one.folder / "manifest.json").rename(one.folder / "replaced.json")
-    one.propose(*times, replaces=one.id)
+    shutil.copy(one.folder / "manifest.json", one.folder / "replaced.json")
+    one.propose(*times)
     for round in (two, broken, unapproved):
         round.propose(*times)
     early.propose(*times[:2], open_ms + 1000 * (plan.window_s // 4))
@@ -55,7 +55,7 @@ def set_up(federation, plan, random):
         shutil.rmtree(broken.on(node) / "data", ignore_errors=True)
         (broken.on(node) / "data").write_text("This is no folder, so the round fails at every start.")
         federation.start(node)
-    each(Round.send_letters, rounds)
+    each(Round.send_letters, (two, one, early))
     return rounds
 
 

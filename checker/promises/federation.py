@@ -104,6 +104,11 @@ def moment(ms):
     return f"{datetime.fromtimestamp(ms // 1000, timezone.utc):%Y-%m-%d %H:%M:%S}[UTC]"
 
 
+def copy(source, target, *names):
+    for name in names:
+        shutil.copy(source / name, target)
+
+
 class Round:
     """An organiser's folder. The first issuer works there, and a second in a folder of its own."""
 
@@ -112,25 +117,29 @@ class Round:
         self.folder, self.id = federation.folder / "rounds" / name, None
         self.desks = [self.folder, self.folder / "second"][:issuers]
         self.desks[-1].mkdir(parents=True)
-        halves = [[]] if issuers == 1 else [["--first-of-two"], ["--second-of-two", "../for-second-issuer.secret"]]
-        for desk, half in zip(self.desks, halves):
-            federation.must(desk, "roll", "--members", members, "--name", desk.name, *half)
-        for name in ("roll.bin", "issuers.json") if issuers == 2 else ():
-            shutil.copy(self.desks[1] / name, self.folder)
+        for desk in self.desks:
+            (desk / "members.csv").write_text("id\n" + "".join(f"{id + 1}\n" for id in range(members)))
 
     def must(self, *words, **how):
         return self.federation.must(self.folder, *words, **how)
 
-    def propose(self, deal_by_ms, open_ms, cutoff_ms, replaces=None):
+    def propose(self, approve_by_ms, open_ms, cutoff_ms, title=None):
+        """Proposing again with another title replaces the round."""
         self.open_ms, self.cutoff_ms = open_ms, cutoff_ms
         (self.folder / "round.toml").write_text(f"""
-            title = "{self.name}"
-            roll = "roll.bin"
-            deal_by = "{moment(deal_by_ms)}"
+            title = "{title or self.name}"
+            help = "Ask the secretariat."
+            federation = "{self.federation.folder / "federation"}"
+            members = "members.csv"
+            ballot_page = "https://vote.example/"
+            checker_page = "https://check.example/"
+            printed_letters = false
+            issuer = "The secretariat"
+            {'second_issuer = "The scrutineers"' if self.desks[1:] else ""}
+            approve_by = "{moment(approve_by_ms)}"
             open = "{moment(open_ms)}"
             cutoff = "{moment(cutoff_ms)}"
-            assumed_known = 0
-            min_inputs = 1
+            fewest_ballots = 1
             late_members = {self.members}
             reissues = {2 * self.members}
             comment_bytes = {COMMENT_BYTES}
@@ -141,9 +150,13 @@ class Round:
             rank_up_to = {OPTIONS}
             seats = {SEATS}
         """)
-        self.id = self.must("manifest", "round.toml", "--federation", "../../federation", waits=True)["round"]
+        for second in self.desks[1:]:
+            self.must("propose")
+            copy(self.folder, second, "round.toml", "for-second-issuer.secret")
+            self.federation.must(second, "issuer", "second")
+            copy(second, self.folder, "roll.bin", "roll.json")
+        self.id = self.must("propose", typed="yes\n", waits=True)["round"]
         self.manifest = json.loads((self.folder / "manifest.json").read_bytes())
-        self.must("propose", "--federation", "../../federation", *(["--replaces", replaces] if replaces else []))
 
     def approve(self, node):
         said = self.must("approve", self.federation.home(node), "--round", self.id, typed="yes\n", waits=True)
@@ -151,14 +164,12 @@ class Round:
 
     def send_letters(self):
         """Notes each member's voter number and codes, by their id."""
-        self.must("pages", "--ballot-url", "https://vote.example/", "--checker-url", "https://check.example/")
-        for desk in self.desks[1:]:
-            shutil.copytree(self.folder / "pages", desk / "pages")
-            shutil.copy(self.folder / "manifest.json", desk)
+        for second in self.desks[1:]:
+            copy(self.folder, second, "manifest.json")
         self.numbers, self.codes = {}, {}
         for desk in self.desks:
-            self.federation.must(desk, "credentials")
-            with open(desk / "credentials.csv", encoding="utf-8-sig") as file:
+            self.federation.must(desk, "invite", waits=True)
+            with open(desk / "letters/credentials.csv", encoding="utf-8-sig") as file:
                 for row in csv.DictReader(file):
                     self.numbers[row["id"]] = int(row["voter_number"])
                     self.codes.setdefault(row["id"], []).append(row["code"])

@@ -65,9 +65,7 @@ def the_records_plaintexts_are_those_ballots(run):
         width, encode = encoder(track.settings)
         rows = Counter()
         for offer in outputs_of(run, track):
-            blob = bytearray(run.record.blob(offer.blobs[0]))
-            del blob[::32], blob[30::31]
-            rows.update(bytes(blob[at : at + 30 * width]) for at in range(0, len(blob), 30 * width))
+            rows.update(run.record.rows(offer, width))
         ballots = cast_in(run, track)
         spoiled = ballots.pop(SPOILED, 0)
         wanted = Counter({encode(*ballot): count for ballot, count in ballots.items()})

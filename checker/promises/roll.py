@@ -9,7 +9,7 @@ from functools import partial
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from .board import CHANGE, Invalid, Record, fields, is_signed, read_receipt, tagged
+from .board import CHANGE, Invalid, Record, chained, fields, is_signed, read_receipt, tagged
 from .checks import FEDERATED, check
 from .cutoff import IN_TIME_MS
 from .federation import SETTINGS
@@ -98,7 +98,8 @@ class Held:
 
     def _submit(self, slot, entry):
         slot.input, unsigned = blake3(entry).hexdigest(), entry[: -64 * len(slot.halves)]
-        message = tagged("submission signature", self.record.round + unsigned)
+        signed = chained(entry)[: -64 * len(slot.halves)]
+        message = tagged("submission signature", self.record.round + signed)
         signatures = (entry[at : at + 64] for at in range(len(unsigned), len(entry), 64))
         named = zip(slot.halves, (entry[0] // 2, unsigned[-1]), signatures)
         current = (v == h.version and h.keys[-1] and is_signed(h.keys[-1], message, s) for h, v, s in named)
@@ -154,9 +155,7 @@ def the_output_has_every_receipted_ballot_and_no_refused_one(run):
     width, encode = encoder(SETTINGS)
     rows = Counter()
     for offer in run.record.accepted("output"):
-        blob = bytearray(run.record.blob(offer.blobs[0]))
-        del blob[::32], blob[30::31]
-        rows.update(bytes(blob[at : at + 30 * width]) for at in range(0, len(blob), 30 * width))
+        rows.update(run.record.rows(offer, width))
     voters = []
     for line, _ in run.lines("submit"):
         found = rows.pop(encode((tuple(line["ranking"]),), line["comment"]), 0)
