@@ -45,5 +45,5 @@ addresses with no debt, or three in four of those that several members share, or
 ## A crowd during the mix
 
 The pages' rate serves about 25 new visitors a second during the mix, but the door let in 300, and the rest cost a handshake each to be told "busy". `7a0378f` let in 75. With 500 visitors a second the result then took 14.8 and 16.2 s,
-against 6.1 s with none, where [the earlier code](a-million-readers.md#measured) took 8.7 s. The host was crowded and the runs were not in turn, but nothing showed a gain, so it came out again. **The crowd still slows the mix.**
+against 6.1 s with none, where [the earlier code](a-million-readers.md#measured) took 8.7 s. The host was crowded and the runs were not in turn, but nothing showed a gain, so it came out again. Without it, one run each took 11.0 s before these changes and 9.0 s after. **The crowd still slows the mix.**
 Moving the crowd to the spare thread would gain nothing, since the lowest priority still gets an eighth of a core beside the mix's.
