@@ -76,6 +76,6 @@ We had meant to run the full size, but starting the machines for seven rounds at
 - **Three neighbours who ration still cost 2.4 times** the clean time on thin links in simulation. They also download every batch, and nothing stops that.
   A peer that ignores its windows takes more of a sender's link than honest ones do; only a fair queue at the sender would stop it.
 - **The auditor falls behind on thin links.** It got a tenth of each link, since one download's best rate is well under the link's, and it catches up after the result, while nodes
-  fetch the plaintexts. So it finished no sooner than before. A smaller `PUBLIC_SHARE` would trade the time of the result for that of its verification. We did not measure that.
+  fetch the plaintexts. So it finished no sooner than before. A smaller `PUBLIC_RATE_DIVISOR` would trade the time of the result for that of its verification. We did not measure that.
 - **Fast links gained nothing.** Their cores idle while the next blob travels, and only more batches fill that gap. A small round pays 0.2 s a step for the vouches' block.
 - **Large blobs on fast, distant links** are beyond this emulator. Where TCP restarts slowly after a pause, small requests may gather speed later than one long one.

@@ -10,7 +10,7 @@ use parmix_protocol::{
 use crate::scheduler::Duty;
 
 /// How many unreleased shuffles a worker keeps. Only after failures are more than two of use.
-pub(crate) const MOST_DRAFTS: usize = 4;
+pub(crate) const MAX_DRAFTS: usize = 4;
 
 /// Something for a [`Worker`] to do. Its outcome depends only on the round secret and final state.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,7 +1,7 @@
 //! Every constant that tunes failure detection, downloads and the scheduler, each with its reason.
 //!
-//! With one exception, no promise but speed rests on them. A timeout that is too short makes servers repeat each other's
-//! work, and one that is too long makes the round wait.
+//! Only speed rests on them, with the exception of [`remix::PATIENCE_MS`].
+//! A timeout that is too short makes servers repeat each other's work, and one that is too long makes the round wait.
 
 /// When a node takes a peer for absent.
 pub mod presence {
@@ -15,7 +15,7 @@ pub mod presence {
     /// a full link vary that much.
     pub const DELAY_FACTOR: u64 = 8;
     /// The limit on that extra time, which bounds how long a dead server goes unnoticed.
-    pub const MOST_EXTRA_MS: u64 = 12_000;
+    pub const MAX_EXTRA_MS: u64 = 12_000;
     /// How long a delayed heartbeat is remembered: about one step of the mix on a thin link.
     pub const DELAY_MEMORY_MS: u64 = 20_000;
     /// After this long without a block, or a quorum's word that none is needed, the board is down or this node
@@ -28,14 +28,14 @@ pub mod link {
     /// The link's load is measured over this time, which smooths out TCP's bursts.
     pub const WINDOW_MS: u64 = 2000;
     /// The link is full at a quarter of its best rate. Liars must deliver that much to make it look full.
-    pub const FULL_SHARE: u64 = 4;
+    pub const FULL_RATE_DIVISOR: u64 = 4;
     /// The link is thin if one offer takes it this long. Transfers then outlast the arithmetic.
     pub const THIN_MS: u64 = 1500;
     /// While a thin link carries the mix, auditors together get this share of its best rate. The record is a
     /// quarter of what servers send each other, so one auditor can about keep up.
-    pub const PUBLIC_SHARE: u64 = 4;
+    pub const PUBLIC_RATE_DIVISOR: u64 = 4;
     /// The best rate is taken to be at least this, in bytes a second, so that a trickle fills no link.
-    pub const LEAST_RATE: u64 = 1 << 18;
+    pub const MIN_RATE: u64 = 1 << 18;
 }
 
 /// How long a node's mirror waits for auditors.
@@ -50,7 +50,7 @@ pub mod mirror {
 /// How downloads share the link, and when one asks another peer. A pair is a least and a greatest value.
 pub mod download {
     /// A blob has 256 pieces at most, and none but its last is shorter than this.
-    pub const LEAST_PIECE_BYTES: u64 = 16 << 10;
+    pub const MIN_PIECE_BYTES: u64 = 16 << 10;
     /// A request is for what the link carries in a third of a round trip, within these times. The least allows for
     /// a busy node's own delays.
     pub const REQUEST_MS: (u64, u64) = (25, 200);
@@ -88,7 +88,7 @@ pub mod download {
     /// Requests that are open to one peer in all. A peer that stalls holds up no more than these.
     pub const REQUESTS_PER_PEER: usize = 16;
     /// The most blobs whose pieces a node announces with one heartbeat.
-    pub const MOST_ANNOUNCED: usize = 32;
+    pub const MAX_ANNOUNCED: usize = 32;
     /// How many early outputs are remembered of each server. The word can come a block before its task is due here.
     pub const EARLY_OUTPUTS_KEPT: usize = 3;
 }

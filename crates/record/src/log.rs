@@ -70,7 +70,7 @@ impl LogWriter<Vec<u8>> {
 
 /// Reads a log that a quorum certified.
 pub struct LogReader<R> {
-    source: Source<R>,
+    source: LogBytes<R>,
     extent: Extent,
     /// The digests of the blocks that are certified and not yet read.
     certified: std::vec::IntoIter<Digest>,
@@ -80,7 +80,7 @@ impl<R: Read + Seek> LogReader<R> {
     /// Checks the chain of headers and its finality before any entry is read. A flaw in an entry is then the
     /// fault of the quorum that certified it, and not of whoever held the copy.
     pub fn new(reader: R, path: PathBuf, round: &Round) -> Result<Self, Error> {
-        let mut source = Source { reader: BufReader::new(reader), path, height: 0 };
+        let mut source = LogBytes { reader: BufReader::new(reader), path, height: 0 };
         let (committee, extent) = (round.committee(), source.start(round)?);
         let (mut digests, mut last) = (Vec::new(), None);
         while let Some(len) = source.next_len()? {
@@ -134,13 +134,13 @@ impl<R: Read + Seek> Iterator for LogReader<R> {
 }
 
 /// The bytes of a log, and the place to name in an error.
-struct Source<R> {
+struct LogBytes<R> {
     reader: BufReader<R>,
     path: PathBuf,
     height: u64,
 }
 
-impl<R: Read + Seek> Source<R> {
+impl<R: Read + Seek> LogBytes<R> {
     fn start(&mut self, round: &Round) -> Result<Extent, Error> {
         self.height = 0;
         self.read(Seek::rewind)?;

@@ -81,7 +81,8 @@ impl Network {
     }
 
     pub(super) fn open(self: &Arc<Self>, channel: Channel) -> (Outbound, Inbound) {
-        let queue = self.queues.get(channel as usize).and_then(|it| it.receiver.lock().take());
+        let queue =
+            self.queues.get(channel as usize).and_then(|queue| queue.receiver.lock().take());
         (Outbound { network: self.clone(), channel }, Inbound { keys: self.keys.clone(), queue })
     }
 

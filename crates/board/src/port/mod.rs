@@ -83,7 +83,8 @@ impl Port {
         let mut unnamed = VecDeque::<AbortHandle>::new();
         loop {
             let accepted = listener.accept().await;
-            let Ok((stream, from)) = accepted.inspect_err(|it| warn_if_short("accept a call", it))
+            let Ok((stream, from)) =
+                accepted.inspect_err(|error| warn_if_short("accept a call", error))
             else {
                 sleep(Duration::from_millis(50)).await;
                 continue;

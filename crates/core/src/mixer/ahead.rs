@@ -6,29 +6,35 @@ use parmix_protocol::{Mix, OfferId, Progress, Statement, Task};
 
 use super::Mixer;
 use crate::{
-    job::{Job, MOST_DRAFTS},
+    job::{Job, MAX_DRAFTS},
     scheduler::{Duty, follows_on},
 };
 
 impl Mixer {
     /// Shuffles of offers that are still being checked, and whose next step will be this server's.
     pub(super) fn shuffles_ahead(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
-        let shuffles = mix.due().filter_map(|task| Some((task, task.next_step()?)));
-        let early = shuffles.filter(|&(_, next)| follows_on(mix, next)).flat_map(|(task, next)| {
-            mix.offers_for(task).filter(move |offered| {
-                let id = offered.id();
-                let checkers = self.scheduler.candidates(progress, Duty::Check(id));
-                let may_follow =
-                    |&author: &ServerId| mix.check_distinct(OfferId { task: next, author }).is_ok();
-                offered.accusers().is_empty()
-                    && self.scheduler.is_open(Duty::Check(id))
-                    && checkers.into_iter().find(may_follow) == Some(self.me)
-            })
-        });
-        let mut jobs = Vec::from_iter(early.map(|offered| Job::ShuffleAhead(offered.id())));
+        let mut jobs = Vec::new();
+        for task in mix.due() {
+            let Some(next) = task.next_step().filter(|&next| follows_on(mix, next)) else {
+                continue;
+            };
+            let may_follow =
+                |&author: &ServerId| mix.check_distinct(OfferId { task: next, author }).is_ok();
+            for offered in mix.offers_for(task) {
+                let check = Duty::Check(offered.id());
+                if !offered.accusers().is_empty() || !self.scheduler.is_open(check) {
+                    continue;
+                }
+                // The next step falls to the first of the offer's checkers that may take it.
+                let checkers = self.scheduler.candidates(progress, check);
+                if checkers.into_iter().find(may_follow) == Some(self.me) {
+                    jobs.push(Job::ShuffleAhead(offered.id()));
+                }
+            }
+        }
         // The worker keeps few shuffles in memory, and would drop any more before they were used.
         jobs.sort_by_key(|job| (!self.has_begun(mix, job), job.duty().map(Duty::step)));
-        jobs.truncate(MOST_DRAFTS - 1);
+        jobs.truncate(MAX_DRAFTS - 1);
         jobs
     }
 
@@ -39,19 +45,23 @@ impl Mixer {
         input.is_some_and(|input| self.done.contains_key(&Job::ShuffleAhead(input.id())))
     }
 
-    /// This server's spot checks. Each costs a download, so one that finds nothing wrong is the last of that
-    /// author's in its phase.
+    /// This server's spot checks. Each costs a download, so once one has found nothing wrong, that author is
+    /// not spot-checked again in the same phase.
     pub(super) fn spot_checks(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
         if self.scheduler.spot_checks().is_empty() {
             return Vec::new();
         }
         let author_and_phase =
             |id: OfferId| (id.author, Duty::Check(id).step() / mix.phase_steps());
-        let passed = self.done.values().filter_map(|done| match done.statements[..] {
-            [Statement::Vouch { id, .. }] if done.posted_ms.is_none() => Some(author_and_phase(id)),
-            _ => None,
-        });
-        let passed = Vec::from_iter(passed);
+        let mut passed = Vec::new();
+        for done in self.done.values() {
+            // A spot check's vouch is never posted, which tells it from a check that was a duty.
+            if let [Statement::Vouch { id, .. }] = done.statements[..]
+                && done.posted_ms.is_none()
+            {
+                passed.push(author_and_phase(id));
+            }
+        }
         let wanted = self.scheduler.spot_checks().iter().filter(|&&id| {
             !passed.contains(&author_and_phase(id))
                 && self.place_among_checkers(progress, id).is_some()

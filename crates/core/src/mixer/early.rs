@@ -64,11 +64,15 @@ impl EarlyOutputs {
                 if !matches!(task, Task::Shuffle { .. }) || !mix.is_due(task) {
                     continue;
                 }
-                // A liar's word costs its checkers one download of the usual size. So the lengths must be
-                // right, and only the first word counts.
+                // A false announcement must cost the checkers no more than one download of the usual size. So
+                // the lengths must be right, and only an author's first announcement for a task counts.
                 let mut lens = mix.blob_lens(task);
                 lens.pop();
-                if early.blobs.iter().map(|blob| blob.len).eq(lens.into_iter().map(|it| it as u64))
+                if early
+                    .blobs
+                    .iter()
+                    .map(|blob| blob.len)
+                    .eq(lens.into_iter().map(|len| len as u64))
                 {
                     let held = |&blob| Held { blob, task, holders: vec![author] };
                     let id = OfferId { task, author };

@@ -55,18 +55,21 @@ impl Mixer {
         let (step, batches) = (Step(mix.phase_steps()), layout.batch_ids());
         let last = |batch| Task::Shuffle { batch, step: Step(step.0 - 1) };
         let accepted =
-            Vec::from_iter(batches.clone().filter_map(|it| mix.accepted_offer(last(it))));
+            Vec::from_iter(batches.clone().filter_map(|batch| mix.accepted_offer(last(batch))));
         if accepted.is_empty() || accepted.len() == batches.len() {
             return Vec::new();
         }
         let want = |batch| {
             let task = Task::Shuffle { batch, step };
             let servers = self.scheduler.candidates(progress, Duty::Do(task));
-            let place = servers.iter().take(step.0.into()).position(|&it| it == self.me)?;
+            let place = servers.iter().take(step.0.into()).position(|&server| server == self.me)?;
             Some((
                 task,
                 place,
-                accepted.iter().filter_map(|it| it.held_at(layout.position(batch))).collect(),
+                accepted
+                    .iter()
+                    .filter_map(|offered| offered.held_at(layout.position(batch)))
+                    .collect(),
             ))
         };
         batches.filter_map(want).collect()

@@ -159,8 +159,8 @@ fn gather(own: &Signed<RemixConsent>, progress: &Progress, contact: &Contact) ->
     let round = progress.round();
     let mut consents = BTreeMap::from([(own.server, own.clone())]);
     for (&server, appeal) in &contact.appeals {
-        let for_this = appeal.consents.iter().find(|it| it.body.loss == own.body.loss);
-        let Some(consent) = for_this.filter(|it| it.server == server) else { continue };
+        let for_this = appeal.consents.iter().find(|consent| consent.body.loss == own.body.loss);
+        let Some(consent) = for_this.filter(|consent| consent.server == server) else { continue };
         // One consent with a false date or signature would void the whole statement.
         let is_fresh = consent.body.at_ms.abs_diff(own.body.at_ms) <= CONSENT_LIFE_MS / 2;
         if is_fresh && consent.check(round).is_ok() {

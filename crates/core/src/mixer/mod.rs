@@ -259,20 +259,25 @@ impl Mixer {
     fn ceremony(&self, progress: &Progress) -> Vec<Job> {
         let (keygen, me) = (progress.keygen(), &self.me);
         let to_mix = progress.seal().is_some() && !progress.too_few_inputs();
-        let jobs = [
-            (keygen.keys().is_some() && progress.key().is_none(), Job::AnnounceKey),
-            (to_mix && progress.mix().is_none() && !progress.has_coin_share(*me), Job::Coin),
-            (progress.too_few_inputs(), Job::Abort),
-        ];
-        let deal = keygen.next_part(*me).map(|part| Job::Deal { part });
-        let to_confirm = progress.mix().into_iter().flat_map(Mix::to_confirm);
-        let unsigned = to_confirm.filter(|group| !group.confirmed_by.contains(me));
-        let confirm = unsigned.map(|group| Job::Confirm(group.digest));
-        jobs.into_iter()
-            .filter_map(|(due, job)| due.then_some(job))
-            .chain(deal)
-            .chain(confirm)
-            .collect()
+        let mut jobs = Vec::new();
+        if keygen.keys().is_some() && progress.key().is_none() {
+            jobs.push(Job::AnnounceKey);
+        }
+        if to_mix && progress.mix().is_none() && !progress.has_coin_share(*me) {
+            jobs.push(Job::Coin);
+        }
+        if progress.too_few_inputs() {
+            jobs.push(Job::Abort);
+        }
+        if let Some(part) = keygen.next_part(*me) {
+            jobs.push(Job::Deal { part });
+        }
+        for group in progress.mix().into_iter().flat_map(Mix::to_confirm) {
+            if !group.confirmed_by.contains(me) {
+                jobs.push(Job::Confirm(group.digest));
+            }
+        }
+        jobs
     }
 
     /// What the scheduler asks of this server, earliest step and oldest call first. Checks of offers that another has
@@ -287,7 +292,8 @@ impl Mixer {
         });
         let is_beaten = |duty| matches!(duty, Duty::Check(id) if !mix.is_due(id.task));
         mine.sort_by_key(|&(duty, _, called_ms)| (is_beaten(duty), duty.step(), called_ms));
-        // The vouches for outputs end the round, so they wait a little for a share's verdict.
+        // Vouches for outputs end the round, after which a false share can no longer be blamed. So while this server
+        // is checking a share, it holds its checks of outputs back for a moment.
         let judges_a_share = mine.iter().any(|&(duty, _, called_ms)| {
             matches!(duty, Duty::Check(id @ OfferId { task: Task::Share { .. }, .. }) if !self.done.contains_key(&Job::Check(id)))
                 && self.scheduler_ms < called_ms + FLOOR_MS

@@ -51,7 +51,8 @@ impl<'a> Repair<'a> {
     /// that gave a share combines them.
     pub(super) fn add_unserved(&mut self) {
         let shares = self.lacking_outputs().map(|(_, share)| share);
-        let own = self.mix.accepted_offers().chain(shares).filter_map(|it| self.own_loss(it));
+        let own =
+            self.mix.accepted_offers().chain(shares).filter_map(|offered| self.own_loss(offered));
         let outputs = self.lacking_outputs().map(|(output, _)| output.id().task);
         let lost: BTreeSet<_> = own.chain(outputs).collect();
         self.redo.extend(lost);

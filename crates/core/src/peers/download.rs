@@ -36,9 +36,9 @@ pub(super) struct Download {
     /// When it was first asked for.
     pub(super) began_ms: Option<u64>,
     pub(super) is_for_mix: bool,
-    /// Since when it has been asking each peer, and getting nothing from any.
+    /// For each peer that is being asked, since when. Any piece that arrives starts these times again.
     waiting_ms: BTreeMap<NodeId, u64>,
-    sources: BTreeMap<NodeId, Source>,
+    copies: BTreeMap<NodeId, PeerCopy>,
 }
 
 pub(super) struct Open {
@@ -49,7 +49,7 @@ pub(super) struct Open {
 
 /// What is known of one peer's copy.
 #[derive(Clone, Copy, Default)]
-struct Source {
+struct PeerCopy {
     /// Whether it has signed for holding the blob.
     is_holder: bool,
     /// Whether it gave pieces the last time that it was asked.
@@ -62,9 +62,9 @@ struct Source {
 
 impl Download {
     pub(super) fn new(blob: Blob) -> Self {
-        let (have, requests, waiting_ms, sources) = Default::default();
+        let (have, requests, waiting_ms, copies) = Default::default();
         let pieces = Pieces::of(blob);
-        Self { pieces, have, requests, began_ms: None, is_for_mix: false, waiting_ms, sources }
+        Self { pieces, have, requests, began_ms: None, is_for_mix: false, waiting_ms, copies }
     }
 
     pub(super) fn missing(&self) -> PieceSet {
@@ -74,37 +74,37 @@ impl Download {
     /// A server that has just signed for the blob is worth asking at once, even if it lacked the blob before.
     pub(super) fn note_holders(&mut self, holders: &[ServerId]) {
         for &holder in holders {
-            let source = self.sources.entry(holder.into()).or_default();
-            if !source.is_holder {
-                *source = Source { is_holder: true, ..Source::default() };
+            let copy = self.copies.entry(holder.into()).or_default();
+            if !copy.is_holder {
+                *copy = PeerCopy { is_holder: true, ..PeerCopy::default() };
             }
         }
     }
 
     /// Only a peer's first announcement ends its pause, or a liar could have itself asked without end.
     pub(super) fn note_announced(&mut self, by: NodeId, pieces: PieceSet) {
-        let source = self.sources.entry(by).or_default();
-        if !source.is_holder && source.announced.is_empty() && !pieces.is_empty() {
-            *source = Source::default();
+        let copy = self.copies.entry(by).or_default();
+        if !copy.is_holder && copy.announced.is_empty() && !pieces.is_empty() {
+            *copy = PeerCopy::default();
         }
-        source.announced = source.announced | pieces;
+        copy.announced = copy.announced | pieces;
     }
 
     /// The pieces that a peer should have.
     pub(super) fn held_by(&self, peer: NodeId) -> PieceSet {
-        match self.sources.get(&peer) {
-            Some(it) if it.is_holder || (it.has_served && it.announced.is_empty()) => {
+        match self.copies.get(&peer) {
+            Some(copy) if copy.is_holder || (copy.has_served && copy.announced.is_empty()) => {
                 self.pieces.all()
             }
-            source => source.map(|it| it.announced).unwrap_or_default(),
+            copy => copy.map(|copy| copy.announced).unwrap_or_default(),
         }
     }
 
     /// A peer that has failed gets a pause, and then one request at a time until it gives a piece.
     pub(super) fn may_ask(&self, peer: NodeId, now_ms: u64) -> bool {
         let has_request = || self.requests.keys().any(|request| request.peer == peer);
-        let source = self.sources.get(&peer).filter(|source| source.pause_ms > 0);
-        source.is_none_or(|source| now_ms >= source.retry_ms && !has_request())
+        let copy = self.copies.get(&peer).filter(|copy| copy.pause_ms > 0);
+        copy.is_none_or(|copy| now_ms >= copy.retry_ms && !has_request())
     }
 
     /// The missing pieces that are still to come from the requests that `counts` picks.
@@ -129,29 +129,31 @@ impl Download {
         if open.to_come.is_empty() {
             self.requests.remove(&request);
         }
-        let awaited = self.requests.iter().filter(|(_, it)| !(it.to_come - self.have).is_empty());
+        let awaited =
+            self.requests.iter().filter(|(_, open)| !(open.to_come - self.have).is_empty());
         self.waiting_ms = awaited.map(|(request, _)| (request.peer, now_ms)).collect();
-        let source = self.sources.entry(request.peer).or_default();
-        (source.has_served, source.pause_ms, source.retry_ms) = (true, 0, 0);
+        let copy = self.copies.entry(request.peer).or_default();
+        (copy.has_served, copy.pause_ms, copy.retry_ms) = (true, 0, 0);
         Some(age_ms)
     }
 
     pub(super) fn fail(&mut self, request: Request, now_ms: u64) {
-        let (least_ms, most_ms) = RETRY_MS;
-        let source = self.sources.entry(request.peer).or_default();
+        let (min_ms, max_ms) = RETRY_MS;
+        let copy = self.copies.entry(request.peer).or_default();
         // Requests that were open together count as one failure.
-        if self.requests.remove(&request).is_some() && now_ms >= source.retry_ms {
-            source.has_served = false;
-            source.pause_ms = (2 * source.pause_ms).clamp(least_ms, most_ms);
-            source.retry_ms = now_ms + source.pause_ms;
+        if self.requests.remove(&request).is_some() && now_ms >= copy.retry_ms {
+            copy.has_served = false;
+            copy.pause_ms = (2 * copy.pause_ms).clamp(min_ms, max_ms);
+            copy.retry_ms = now_ms + copy.pause_ms;
         }
     }
 
-    /// Whether it has asked in vain since `since_ms`, and has asked each holder that `can_ask` for that long.
-    /// Otherwise liars that offer the pieces and then stall could make an honest author seem to withhold them.
+    /// Whether no piece has come since `since_ms`, although every holder that `can_ask` allows has been asked for that
+    /// long. If holders need not be asked, liars that offer the pieces and then stall could make an honest author
+    /// seem to withhold them.
     pub(super) fn is_starved(&self, since_ms: u64, can_ask: impl Fn(NodeId) -> bool) -> bool {
         let was_asked = |peer| self.waiting_ms.get(peer).is_some_and(|&ms| ms <= since_ms);
-        let mut holders = self.sources.iter().filter(|(_, source)| source.is_holder);
+        let mut holders = self.copies.iter().filter(|(_, copy)| copy.is_holder);
         self.waiting_ms.keys().any(was_asked)
             && holders.all(|(peer, _)| was_asked(peer) || !can_ask(*peer))
     }
@@ -167,7 +169,8 @@ impl Download {
     /// The next time at which a request falls overdue or stalls, or a peer's pause ends.
     pub(super) fn next_review_ms(&self, overdue_ms: u64, now_ms: u64) -> Option<u64> {
         let requests = self.requests.values();
-        let times = requests.flat_map(|it| [it.opened_ms + overdue_ms, it.active_ms + STALL_MS]);
-        times.chain(self.sources.values().map(|it| it.retry_ms)).filter(|&ms| ms > now_ms).min()
+        let times =
+            requests.flat_map(|open| [open.opened_ms + overdue_ms, open.active_ms + STALL_MS]);
+        times.chain(self.copies.values().map(|copy| copy.retry_ms)).filter(|&ms| ms > now_ms).min()
     }
 }

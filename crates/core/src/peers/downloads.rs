@@ -18,7 +18,7 @@ use super::{
     pieces::PieceSet,
 };
 use crate::tuning::download::{
-    ALL_WINDOWS, MOST_ANNOUNCED, REQUESTS_PER_BLOB, REQUESTS_PER_PEER, STARVED_FACTOR, WINDOWS,
+    ALL_WINDOWS, MAX_ANNOUNCED, REQUESTS_PER_BLOB, REQUESTS_PER_PEER, STARVED_FACTOR, WINDOWS,
 };
 
 /// Every blob that is on its way to one node.
@@ -91,10 +91,9 @@ impl Downloads {
                 for request in download.useless(now_ms) {
                     download.fail(request, now_ms);
                 }
-                download
-                    .requests
-                    .iter()
-                    .for_each(|(it, open)| poll.add_load(it.peer, open.opened_ms));
+                for (request, open) in &download.requests {
+                    poll.add_load(request.peer, open.opened_ms);
+                }
                 in_order.push(held);
                 download
             });
@@ -122,8 +121,12 @@ impl Downloads {
             let bytes = coming.count() as u64 * piece_len;
             let is_full = bytes > 0 && bytes + run_len as u64 * piece_len / 2 > window;
             let has_room = poll.asked_bytes + bytes < ALL_WINDOWS * poll.request_bytes;
-            let choice = || self.choose(download, coming, has_room, poll);
-            let Some((peer, pieces)) = (!is_full).then(choice).flatten() else { return bytes };
+            if is_full {
+                return bytes;
+            }
+            let Some((peer, pieces)) = self.choose(download, coming, has_room, poll) else {
+                return bytes;
+            };
             // Nodes that want the same blob begin at different places, so that they have something to give each other.
             let start = scatter(self.me, self.requests_made) % download.pieces.count();
             let Some(run) = pieces.run(start - start % run_len, run_len) else {
@@ -153,33 +156,44 @@ impl Downloads {
             return None;
         }
         let turn = scatter(self.me, self.requests_made);
-        let may_ask = |&&peer: &&NodeId| download.may_ask(peer, poll.now_ms);
-        let offers = self.peers.iter().filter(may_ask).filter_map(|&peer| {
+        let mut candidates = Vec::new();
+        for &peer in &self.peers {
+            if !download.may_ask(peer, poll.now_ms) {
+                continue;
+            }
             let (requests, oldest_ms) = poll.load_of(peer);
-            let own = download.requests.keys().filter(|request| request.peer == peer).count();
-            let most = if has_room { REQUESTS_PER_PEER } else { 1 };
-            if requests >= most || own >= REQUESTS_PER_BLOB {
-                return None;
+            let for_this_blob =
+                download.requests.keys().filter(|request| request.peer == peer).count();
+            let max_requests = if has_room { REQUESTS_PER_PEER } else { 1 };
+            if requests >= max_requests || for_this_blob >= REQUESTS_PER_BLOB {
+                continue;
             }
             let known = download.held_by(peer) & wanted;
             let is_guess = known.is_empty();
-            if is_guess && (own > 0 || !has_room || !coming.is_empty()) {
-                return None;
+            if is_guess && (for_this_blob > 0 || !has_room || !coming.is_empty()) {
+                continue;
             }
             let pieces = if is_guess { wanted } else { known };
             let pieces = pieces - download.asked(|request, _| request.peer == peer);
+            if pieces.is_empty() {
+                continue;
+            }
             let cost = (requests as u64 + 1) * (oldest_ms + 1);
+            // Among equals, each node and each request picks another peer.
             let place = (peer.index() + turn) % (self.peers.len() + 1);
-            let order = (poll.absent.contains(&peer), is_guess, cost, place);
-            (!pieces.is_empty()).then_some((order, peer, pieces))
-        });
-        offers.min_by_key(|&(order, ..)| order).map(|(_, peer, pieces)| (peer, pieces))
+            candidates.push(((poll.absent.contains(&peer), is_guess, cost, place), peer, pieces));
+        }
+        let (_, peer, pieces) = candidates.into_iter().min_by_key(|&(order, ..)| order)?;
+        Some((peer, pieces))
     }
 
     /// When [`Self::poll`] next has something to decide, if nothing happens before.
     pub(super) fn next_review_ms(&self, now_ms: u64) -> Option<u64> {
         let overdue_ms = self.pace.overdue_ms();
-        self.active.values().filter_map(|it| it.next_review_ms(overdue_ms, now_ms)).min()
+        self.active
+            .values()
+            .filter_map(|download| download.next_review_ms(overdue_ms, now_ms))
+            .min()
     }
 
     /// Returns whether the blob is now whole.
@@ -202,7 +216,7 @@ impl Downloads {
             return false;
         }
         link.note_download(request.blob.len, now_ms - download.began_ms.unwrap_or(0));
-        if download.is_for_mix && self.completed.len() < MOST_ANNOUNCED {
+        if download.is_for_mix && self.completed.len() < MAX_ANNOUNCED {
             self.completed.push((request.blob, download.have));
         }
         self.active.remove(&request.blob);
@@ -225,22 +239,26 @@ impl Downloads {
         // A holder that has stalled all the requests that one peer may have open cannot be asked for more.
         let can_ask = |peer| {
             let open = self.active.values().flat_map(|download| download.requests.keys());
-            peer != self.me && open.filter(|it| it.peer == peer).count() < REQUESTS_PER_PEER
+            peer != self.me
+                && open.filter(|request| request.peer == peer).count() < REQUESTS_PER_PEER
         };
         let starved = self.active.iter().filter(move |(_, download)| {
             download.is_for_mix && since_ms.is_some_and(|ms| download.is_starved(ms, can_ask))
         });
-        starved.map(|(&blob, _)| blob).take(MOST_ANNOUNCED)
+        starved.map(|(&blob, _)| blob).take(MAX_ANNOUNCED)
     }
 
     pub(super) fn pieces_to_announce(&mut self) -> Vec<(Blob, PieceSet)> {
-        let begun = self.active.iter().filter(|(_, it)| it.is_for_mix && !it.have.is_empty());
+        let begun = self
+            .active
+            .iter()
+            .filter(|(_, download)| download.is_for_mix && !download.have.is_empty());
         let begun = begun.map(|(&blob, download)| (blob, download.have));
-        self.completed.drain(..).chain(begun).take(MOST_ANNOUNCED).collect()
+        self.completed.drain(..).chain(begun).take(MAX_ANNOUNCED).collect()
     }
 
     pub(super) fn hear(&mut self, from: NodeId, announcement: &[(Blob, PieceSet)]) {
-        for (blob, pieces) in announcement.iter().take(MOST_ANNOUNCED) {
+        for (blob, pieces) in announcement.iter().take(MAX_ANNOUNCED) {
             if let Some(download) = self.active.get_mut(blob) {
                 download.note_announced(from, *pieces);
             }

@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 
-use crate::tuning::link::{FULL_SHARE, LEAST_RATE, PUBLIC_SHARE, THIN_MS, WINDOW_MS};
+use crate::tuning::link::{FULL_RATE_DIVISOR, MIN_RATE, PUBLIC_RATE_DIVISOR, THIN_MS, WINDOW_MS};
 
 /// Measures what arrives of wanted blobs. Bytes that arrive twice count once, so junk cannot fill it.
 #[derive(Default)]
@@ -46,19 +46,19 @@ impl Link {
     pub fn is_full(&self) -> bool {
         let ends = self.samples.front().zip(self.samples.back());
         let bytes = ends.map_or(0, |((_, first), (_, last))| last - first);
-        bytes * 1000 / WINDOW_MS >= self.best_rate.max(LEAST_RATE) / FULL_SHARE
+        bytes * 1000 / WINDOW_MS >= self.best_rate.max(MIN_RATE) / FULL_RATE_DIVISOR
     }
 
     /// Whether `bytes` may go to an auditor now, while offers of `offer_bytes` are being moved. If so, they are
     /// counted against the auditors' share.
     pub(super) fn admit_public(&mut self, bytes: u64, offer_bytes: u64, now_ms: u64) -> bool {
-        let rate = self.best_rate.max(LEAST_RATE);
+        let rate = self.best_rate.max(MIN_RATE);
         if self.best_rate == 0 || offer_bytes <= rate * THIN_MS / 1000 {
             return true;
         }
         let is_free = now_ms >= self.public_free_ms;
         if is_free {
-            self.public_free_ms = now_ms + (bytes * 1000 * PUBLIC_SHARE).div_ceil(rate);
+            self.public_free_ms = now_ms + (bytes * 1000 * PUBLIC_RATE_DIVISOR).div_ceil(rate);
         }
         is_free
     }

@@ -30,7 +30,7 @@ pub use pieces::{PieceSet, Pieces};
 pub use presence::{Appeal, Contact, Presence};
 
 use crate::tuning::{
-    download::{EARLY_OUTPUTS_KEPT, MOST_ANNOUNCED, STARVED_NEWS_MS},
+    download::{EARLY_OUTPUTS_KEPT, MAX_ANNOUNCED, STARVED_NEWS_MS},
     remix::APPEAL_NEWS_MS,
 };
 
@@ -106,7 +106,8 @@ impl Peers {
     /// What the scheduler needs to know, given whether this node has caught up.
     pub fn contact(&self, caught_up: bool, now_ms: u64) -> Contact {
         let recent = self.starved.iter().filter(|(_, (at_ms, _))| now_ms < at_ms + STARVED_NEWS_MS);
-        let heard = recent.flat_map(|(&peer, (_, blobs))| blobs.iter().map(move |&it| (peer, it)));
+        let heard =
+            recent.flat_map(|(&peer, (_, blobs))| blobs.iter().map(move |&blob| (peer, blob)));
         let own = self.downloads.starved(now_ms).map(|blob| (self.me, blob));
         let starved = heard.chain(own).collect();
         let mut appeals = BTreeMap::new();
@@ -216,7 +217,7 @@ impl Peers {
     /// Takes a peer's announcement.
     pub fn hear_announcement(&mut self, from: NodeId, heard: &Announcement, now_ms: u64) {
         self.downloads.hear(from, &heard.pieces);
-        let starved = heard.starved.iter().copied().take(MOST_ANNOUNCED);
+        let starved = heard.starved.iter().copied().take(MAX_ANNOUNCED);
         self.starved.insert(from, (now_ms, starved.collect()));
     }
 }
@@ -229,5 +230,6 @@ pub fn may_fetch_for_public(progress: &Progress, task: Task) -> bool {
 
 fn still_mixing(progress: &Progress, task: Task) -> Option<&Mix> {
     let running = progress.mix().filter(|_| progress.ending().is_none());
-    running.filter(|mix| mix.attempt_of(task.batch()).is_some_and(|it| !it.is_published()))
+    running
+        .filter(|mix| mix.attempt_of(task.batch()).is_some_and(|attempt| !attempt.is_published()))
 }

@@ -46,7 +46,8 @@ impl Pace {
     pub(super) fn request_bytes(&self) -> u64 {
         let round_trip_ms = median(self.quickest_ms.values().copied()).unwrap_or(0);
         let request_ms = (round_trip_ms / 3).clamp(REQUEST_MS.0, REQUEST_MS.1);
-        // The best samples are bursts. The newest count all the same, so that a fast link is found quickly.
+        // The highest samples are bursts, so the upper quartile is taken. The newest two count even if they are
+        // higher, so that a fast link is found quickly.
         let mut sorted = Vec::from_iter(&self.samples);
         sorted.sort_unstable();
         let upper_quartile = sorted.get(sorted.len() * 3 / 4).copied();

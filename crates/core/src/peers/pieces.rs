@@ -5,9 +5,9 @@ use std::ops::{BitAnd, BitOr, Range, Sub};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_protocol::Blob;
 
-use crate::tuning::download::LEAST_PIECE_BYTES;
+use crate::tuning::download::MIN_PIECE_BYTES;
 
-const MOST_PIECES: usize = 256;
+const MAX_PIECES: usize = 256;
 
 /// The pieces of one blob. All but the last have the same length, which is a power of two, so that each is a
 /// subtree of the blob's hash.
@@ -20,8 +20,8 @@ pub struct Pieces {
 impl Pieces {
     /// The pieces of `blob`.
     pub fn of(blob: Blob) -> Self {
-        let piece_len = blob.len.div_ceil(MOST_PIECES as u64).next_power_of_two();
-        Self { blob_len: blob.len, piece_len: piece_len.max(LEAST_PIECE_BYTES) }
+        let piece_len = blob.len.div_ceil(MAX_PIECES as u64).next_power_of_two();
+        Self { blob_len: blob.len, piece_len: piece_len.max(MIN_PIECE_BYTES) }
     }
 
     /// How many there are. An empty blob has one.
@@ -52,7 +52,7 @@ impl Pieces {
 
 /// Some of a blob's pieces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PieceSet([u64; MOST_PIECES / 64]);
+pub struct PieceSet([u64; MAX_PIECES / 64]);
 
 impl PieceSet {
     pub(super) fn of(pieces: Range<usize>) -> Self {
@@ -77,7 +77,7 @@ impl PieceSet {
 
     /// Up to `most` consecutive pieces, from the first at or after `start`, or else from the first of all.
     pub(super) fn run(self, start: usize, most: usize) -> Option<Range<usize>> {
-        let first = (start..MOST_PIECES).chain(0..start).find(|&piece| self.contains(piece))?;
+        let first = (start..MAX_PIECES).chain(0..start).find(|&piece| self.contains(piece))?;
         let len = (first..first + most).take_while(|&piece| self.contains(piece)).count();
         Some(first..first + len)
     }

@@ -13,7 +13,7 @@ use parmix_protocol::{Blob, Loss, RemixConsent, Round, Signed, chain::NodeId};
 
 use super::{EarlyOutput, link::Link};
 use crate::tuning::presence::{
-    ABSENT_MS, BOARD_STALLED_MS, DELAY_FACTOR, DELAY_MEMORY_MS, HEARTBEAT_MS, MOST_EXTRA_MS,
+    ABSENT_MS, BOARD_STALLED_MS, DELAY_FACTOR, DELAY_MEMORY_MS, HEARTBEAT_MS, MAX_EXTRA_MS,
     ROWS_PER_EXTRA_MS,
 };
 
@@ -192,7 +192,7 @@ impl Presence {
         // Liars can delay their own heartbeats, so the T worst delays count only on a full link.
         let ignored = if link.is_full() { 0 } else { self.round.threshold() - 1 };
         let delay_ms = delays.iter().nth_back(ignored).unwrap_or(&0);
-        now_ms.saturating_sub(self.silence_ms + MOST_EXTRA_MS.min(DELAY_FACTOR * delay_ms))
+        now_ms.saturating_sub(self.silence_ms + MAX_EXTRA_MS.min(DELAY_FACTOR * delay_ms))
     }
 
     fn heard(&self, node: NodeId, since_ms: u64) -> Option<&Peer> {

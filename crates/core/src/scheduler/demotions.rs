@@ -68,8 +68,8 @@ impl Demotions {
             return;
         };
         let free_ms = FREE_MS + usual_ms * FREE_PERCENT / 100;
-        // A long queue is not the server's fault. Usually a shuffle has it to itself, and a check is in the
-        // middle of T.
+        // A long queue is not the server's fault, so the time counts only up to that of a usual queue. A shuffle
+        // usually waits behind no other, and a check behind half of T checks.
         let queued = if duty.queue() == Queue::Making {
             1
         } else {
@@ -81,8 +81,8 @@ impl Demotions {
     }
 
     /// Demotes those who have starved `threshold` servers, and then those whose total delay is over the limit:
-    /// the worst first, and no more than `most`.
-    pub(super) fn review(&mut self, threshold: usize, most: usize) {
+    /// the worst first, and no more than `max_demoted`.
+    pub(super) fn review(&mut self, threshold: usize, max_demoted: usize) {
         let step_ms: u64 = self.usual.values().filter_map(Times::usual_ms).sum();
         let mut over = Vec::new();
         for (server, total_ms) in &self.total_ms {
@@ -95,11 +95,16 @@ impl Demotions {
             }
         }
         over.sort_by_key(|&(_, &ms)| ms);
-        let withholders = self.starved_by.iter().filter(|(_, starved)| starved.len() >= threshold);
-        let worst = withholders.map(|(&it, _)| it).chain(over.into_iter().rev().map(|(&it, _)| it));
+        let mut worst = Vec::new();
+        for (&author, starved) in &self.starved_by {
+            if starved.len() >= threshold {
+                worst.push(author);
+            }
+        }
+        worst.extend(over.into_iter().rev().map(|(&server, _)| server));
         self.slowest.clear();
         for server in worst {
-            if self.slowest.len() < most {
+            if self.slowest.len() < max_demoted {
                 self.slowest.insert(server);
             }
         }

@@ -97,12 +97,15 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
             && unblamed(author)
             && (!offered.accusers().is_empty() || needs_vouches())
     });
-    let strays =
-        stray_shares(mix).filter(|it| it.vouchers().len() < threshold && unblamed(it.id().author));
-    to_do.map(Duty::Do).chain(to_check.chain(strays).map(|it| Duty::Check(it.id()))).collect()
+    let strays = stray_shares(mix)
+        .filter(|share| share.vouchers().len() < threshold && unblamed(share.id().author));
+    to_do
+        .map(Duty::Do)
+        .chain(to_check.chain(strays).map(|offered| Duty::Check(offered.id())))
+        .collect()
 }
 
-/// The shuffles that another was accepted in place of, and that neither `me` nor any accuser has judged.
+/// The shuffles that lost to another offer for their task, that nobody has accused, and that `me` has not judged.
 pub(super) fn beaten_shuffles(
     progress: &Progress,
     mix: &Mix,
@@ -126,7 +129,7 @@ fn stray_shares(mix: &Mix) -> impl Iterator<Item = &Offered> {
     let mut chosen = BTreeMap::new();
     for task in mix.batch_ids().map(|batch| Task::Share { batch }) {
         let (committee, _) = committee(mix, task);
-        for share in mix.offers_for(task).filter(|it| !committee.contains(&it.id().author)) {
+        for share in mix.offers_for(task).filter(|share| !committee.contains(&share.id().author)) {
             let best = chosen.entry(share.id().author).or_insert(share);
             if share.vouchers().len() > best.vouchers().len() {
                 *best = share;

@@ -48,7 +48,9 @@ impl<'a> Group<'a> {
 
     /// Whether `batch` is one of those.
     pub fn contains(self, batch: BatchId) -> bool {
-        self.mix.attempt_of(batch).is_some_and(|it| it.has_questions() == self.has_questions)
+        self.mix
+            .attempt_of(batch)
+            .is_some_and(|attempt| attempt.has_questions() == self.has_questions)
     }
 }
 

@@ -140,7 +140,8 @@ impl Scheduler {
         servers.retain(|server| self.contact.present.contains(server));
         if let Some(mix) = progress.mix() {
             let (mut committee, to_come) = committee(mix, duty.task());
-            let mut next = Vec::from_iter(servers.iter().filter(|it| !committee.contains(it)));
+            let mut next =
+                Vec::from_iter(servers.iter().filter(|server| !committee.contains(server)));
             next.sort_by_key(|&&server| self.is_demoted(server, Duty::Do(duty.task())));
             committee.extend(next.into_iter().take(to_come));
             servers.sort_by_key(|server| !committee.contains(server));
@@ -208,7 +209,7 @@ impl Scheduler {
                 let is_behind =
                     |call: &&mut Call| (duty.step(), call.at_ms) >= (done.step(), called_ms);
                 if let Some(call) =
-                    calls.get_mut(&server).filter(|it| !it.delivered).filter(is_behind)
+                    calls.get_mut(&server).filter(|call| !call.delivered).filter(is_behind)
                 {
                     call.waited_ms = 0;
                 }
@@ -221,7 +222,9 @@ impl Scheduler {
         let winners = match duty {
             // The board does not say which shares were used.
             Duty::Do(Task::Share { .. }) => None,
-            Duty::Do(task) => mix.accepted_offer(task).map(|it| [it.id().author].into()),
+            Duty::Do(task) => {
+                mix.accepted_offer(task).map(|accepted| [accepted.id().author].into())
+            }
             // The checkers of an offer that failed may never have been given its blobs.
             Duty::Check(id) => (mix.offer(id).map(|offered| offered.vouchers()))
                 .filter(|vouchers| vouchers.len() >= progress.round().threshold())
@@ -264,8 +267,10 @@ impl Scheduler {
             return false;
         }
         let order = self.order.eligible(progress, Duty::Do(task));
-        let mut before =
-            order.iter().take_while(|&&it| it != author).filter_map(|it| calls.get(it));
+        let mut before = order
+            .iter()
+            .take_while(|&&server| server != author)
+            .filter_map(|server| calls.get(server));
         before.any(Call::is_counted_on)
     }
 
@@ -302,7 +307,7 @@ impl Scheduler {
             // Nobody vouches for a share. The only sign that one is withheld is a combiner that is stuck.
             Duty::Do(task @ Task::Share { batch }) => {
                 let offered = mix.offer(OfferId { task, author: server });
-                let is_accused = offered.is_some_and(|it| !it.accusers().is_empty());
+                let is_accused = offered.is_some_and(|offered| !offered.accusers().is_empty());
                 call.is_late |= is_accused || self.is_stuck(mix, batch, call);
             }
             // An offer that is not accepted in time may be withheld. Its author is demoted at once, so

@@ -126,7 +126,10 @@ impl Order {
             }
             if mix.is_due(task) {
                 first_open.get_or_insert(task);
-            } else if mix.accepted_offer(task).is_some_and(|it| it.id().author == id.author) {
+            } else if mix
+                .accepted_offer(task)
+                .is_some_and(|accepted| accepted.id().author == id.author)
+            {
                 return None;
             }
         }
@@ -157,9 +160,10 @@ impl Order {
         let mut orphans =
             Vec::from_iter(layout.batch_ids().map(|batch| Task::Shuffle { batch, step }));
         orphans.retain(|&task| {
-            self.ring.first_choice(mix, task).is_some_and(|it| failed.contains(&it))
+            self.ring.first_choice(mix, task).is_some_and(|server| failed.contains(&server))
         });
-        let working = Vec::from_iter(progress.round().servers().filter(|it| !failed.contains(it)));
+        let working =
+            Vec::from_iter(progress.round().servers().filter(|server| !failed.contains(server)));
         for (place, &task) in orphans.iter().enumerate() {
             // Each track begins with another server, or all would send their first orphan to the same one.
             let turn = (position + place * working.len() / orphans.len()) % working.len();

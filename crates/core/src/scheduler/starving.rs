@@ -1,7 +1,8 @@
 //! What follows when a server says that it is *starved* of an offer: it asks for the blobs, and gets nothing.
 //!
 //! A timeout must allow for a whole transfer and a check, which on a thin link is most of a minute. The server
-//! that waits knows within seconds. Its word costs only itself its duty, until T+1 servers say the same.
+//! that waits knows within seconds. A checker that reports a stalled download is replaced. The author is demoted only
+//! after T+1 such reports.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +30,7 @@ impl Scheduler {
                 };
                 for offered in needed.into_iter().filter(|offered| is_starved(server, offered)) {
                     withheld.push((offered.id(), server));
-                    // The time that it took to say so still counts, or a liar could say so just in time.
+                    // The time until the report counts as delay, or a liar could report just before each timeout.
                     if matches!(duty, Duty::Check(_)) && !call.is_late {
                         self.demotions.add_delay(mix, duty, server, call);
                         (call.is_late, call.is_starved) = (true, true);
@@ -39,9 +40,10 @@ impl Scheduler {
         }
         for (OfferId { task, author }, server) in withheld {
             self.demotions.starved_by.entry(author).or_default().insert(server);
-            let calls = duties.get_mut(&Duty::Do(task));
-            if let (Task::Share { .. }, Some(call)) =
-                (task, calls.and_then(|it| it.get_mut(&author)))
+            // Nobody vouches for a share, so its combiner's report is all the evidence that there can be.
+            if matches!(task, Task::Share { .. })
+                && let Some(calls) = duties.get_mut(&Duty::Do(task))
+                && let Some(call) = calls.get_mut(&author)
             {
                 call.is_late = true;
             }

@@ -17,8 +17,8 @@ use crate::tuning::timeout::{FLOOR_MS, SLACK, UNMEASURED_MS_PER_ROW};
 #[derive(Default)]
 pub(super) struct Timeouts {
     /// The most rows in a batch that is still to be done, and the greatest weight of one.
-    most_rows: u64,
-    most_weight: u64,
+    max_rows: u64,
+    max_weight: u64,
     shuffles: Times,
     checks: Times,
     /// When each batch's latest shuffle was offered.
@@ -31,8 +31,8 @@ impl Timeouts {
         let mut timeouts = Self::default();
         for attempt in current(mix).attempts().filter(|attempt| !attempt.is_published()) {
             let layout = attempt.track().layout();
-            timeouts.most_rows = timeouts.most_rows.max(layout.size(layout.first_batch()) as u64);
-            timeouts.most_weight = timeouts.most_weight.max(weight(attempt.track()));
+            timeouts.max_rows = timeouts.max_rows.max(layout.size(layout.first_batch()) as u64);
+            timeouts.max_weight = timeouts.max_weight.max(weight(attempt.track()));
         }
         timeouts
     }
@@ -40,7 +40,7 @@ impl Timeouts {
     /// Whether the time that `duty` took says how long any may take. One timeout serves for every batch, so it must
     /// be learned from the large ones: many small ones would make it too short for those.
     pub(super) fn learns_from(&self, mix: &Mix, duty: Duty) -> bool {
-        2 * weight(mix.track_of(duty.task().batch())) >= self.most_weight
+        2 * weight(mix.track_of(duty.task().batch())) >= self.max_weight
     }
 
     /// Notes that `server` has delivered what it was called for at `called_ms`.
@@ -77,7 +77,7 @@ impl Timeouts {
     /// How long a server may take over one duty.
     pub(super) fn limit_ms(&self, queue: Queue) -> u64 {
         let learned = |times: &Times| Some(FLOOR_MS + SLACK * times.usual_ms?);
-        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * self.most_rows;
+        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * self.max_rows;
         let making = learned(&self.shuffles).unwrap_or(guess);
         match queue {
             Queue::Making => making,

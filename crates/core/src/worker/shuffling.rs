@@ -9,7 +9,7 @@ use parmix_crypto::{
 use parmix_protocol::{Blob, Mix, Offer, OfferId, Source, Task};
 
 use super::Honest;
-use crate::job::{JobError, MOST_DRAFTS, Outcome};
+use crate::job::{JobError, MAX_DRAFTS, Outcome};
 
 /// A shuffle that has not been offered. Its input need not be final.
 pub(super) struct Draft {
@@ -86,7 +86,7 @@ impl Honest {
         if let Some(draft) = self.kept_draft(slot, &source) {
             return Ok(draft);
         }
-        self.drafts.lock().truncate(MOST_DRAFTS - 1);
+        self.drafts.lock().truncate(MAX_DRAFTS - 1);
         let (key, input) = (mix.track_of(slot.batch).key(), names(&source));
         let permuted = Permuted::new(&slot, key, &self.secret, &self.load(mix, Some(source))?)?;
         let draft = Arc::new(Draft { slot, input, permuted, proof: OnceLock::new() });

@@ -33,7 +33,7 @@ use super::{
 use crate::Node;
 
 const MOST_AT_ONCE: usize = 16;
-const MOST_AN_ORIGIN: usize = 2;
+const MAX_PER_ADDRESS: usize = 2;
 const READ_BYTES: usize = 1 << 18;
 /// The download breaks off if no holder has sent a blob by then.
 const FETCH_WAIT: Duration = Duration::from_secs(300);
@@ -47,7 +47,7 @@ pub(super) struct Archives {
 
 impl Archives {
     pub(super) fn new() -> Self {
-        Self { quota: Quota::new(MOST_AT_ONCE, MOST_AN_ORIGIN), board: Mutex::default() }
+        Self { quota: Quota::new(MOST_AT_ONCE, MAX_PER_ADDRESS), board: Mutex::default() }
     }
 
     /// The log up to `end_height`, which is measured once. A remix leads to a longer one.

@@ -20,7 +20,7 @@ const CACHED_BLOCKS: usize = 64;
 /// How many requests may wait for a receipt from an older block. Anyone can replay an old input, and each
 /// replay costs reading a block, so these have a queue of their own.
 const OLD_WAITING: usize = 1024;
-const OLD_WAITING_AN_ORIGIN: usize = 256;
+const OLD_WAITING_PER_ADDRESS: usize = 256;
 const OLD_READS: usize = 2;
 
 struct Certified {
@@ -53,7 +53,7 @@ impl Certifier {
             accounts,
             reading,
             newest: Mutex::default(),
-            old_waiting: Quota::new(OLD_WAITING, OLD_WAITING_AN_ORIGIN),
+            old_waiting: Quota::new(OLD_WAITING, OLD_WAITING_PER_ADDRESS),
             old_reads: Arc::new(Semaphore::new(OLD_READS)),
         }
     }

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary};
 
 pub(super) const MOST_AT_ONCE: usize = 512;
-pub(super) const MOST_AN_ORIGIN: usize = 256;
+pub(super) const MAX_PER_ADDRESS: usize = 256;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 const UNDECIDED: Unavailable =

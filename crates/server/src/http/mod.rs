@@ -157,7 +157,7 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         submitting: Quota::new(submitting, submitting),
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
         port: site.limits.clone(),
-        changing: Quota::new(changes::MOST_AT_ONCE, changes::MOST_AN_ORIGIN),
+        changing: Quota::new(changes::MOST_AT_ONCE, changes::MAX_PER_ADDRESS),
         record: record::Downloads::new(node),
         crowd: crowd::Crowd::new(site.access.readers_mbit_s),
         overview: Kept::default(),

@@ -34,7 +34,7 @@ const CHALLENGE_PROTOCOL: &[u8] = b"acme-tls/1";
 /// The public port's certificate, which is replaced while the node runs.
 #[derive(Debug)]
 pub struct Certificate {
-    source: Source,
+    source: CertificateSource,
     /// None until an ACME authority has issued the first. Handshakes fail until then.
     current: RwLock<Option<Issued>>,
     /// What an ACME authority is shown, while it checks that this machine has its name.
@@ -42,7 +42,7 @@ pub struct Certificate {
 }
 
 #[derive(Debug)]
-enum Source {
+enum CertificateSource {
     Files { certificate: PathBuf, key: PathBuf },
     Acme(acme::Renewer),
 }
@@ -69,11 +69,14 @@ impl Certificate {
         let (current, source) = match tls {
             Tls::Files { certificate, key } => {
                 let (certificate, key) = (folder.join(certificate), folder.join(key));
-                (Some(Issued::read(&certificate, &key)?), Source::Files { certificate, key })
+                (
+                    Some(Issued::read(&certificate, &key)?),
+                    CertificateSource::Files { certificate, key },
+                )
             }
             Tls::Acme { domain, directory } => {
                 let renewer = acme::Renewer::new(folder, domain, directory);
-                (renewer.cached(), Source::Acme(renewer))
+                (renewer.cached(), CertificateSource::Acme(renewer))
             }
         };
         Ok(Arc::new(Self { source, current: RwLock::new(current), challenge: RwLock::default() }))
@@ -85,7 +88,7 @@ impl Certificate {
         let chain = rcgen::CertificateParams::default().self_signed(&pair)?.pem();
         let current =
             RwLock::new(Some(Issued::from_pem(chain.as_bytes(), pair.serialize_pem().as_bytes())?));
-        let source = Source::Files { certificate: PathBuf::new(), key: PathBuf::new() };
+        let source = CertificateSource::Files { certificate: PathBuf::new(), key: PathBuf::new() };
         Ok(Arc::new(Self { source, current, challenge: RwLock::default() }))
     }
 
@@ -115,8 +118,8 @@ impl Certificate {
 
     async fn renew(&self, hangup: &Notify) -> ! {
         match &self.source {
-            Source::Acme(renewer) => renewer.run(self, hangup).await,
-            Source::Files { certificate, key } => loop {
+            CertificateSource::Acme(renewer) => renewer.run(self, hangup).await,
+            CertificateSource::Files { certificate, key } => loop {
                 hangup.notified().await;
                 match Issued::read(certificate, key) {
                     Ok(issued) => {

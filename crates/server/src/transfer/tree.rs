@@ -76,13 +76,13 @@ fn sides(blob: Blob, piece: usize) -> impl Iterator<Item = bool> {
 
 #[cfg(test)]
 mod tests {
-    use parmix_core::tuning::download::LEAST_PIECE_BYTES;
+    use parmix_core::tuning::download::MIN_PIECE_BYTES;
 
     use super::*;
 
     #[test]
     fn every_piece_proves_itself_and_no_changed_or_misplaced_one_does() {
-        let piece_len = LEAST_PIECE_BYTES as usize;
+        let piece_len = MIN_PIECE_BYTES as usize;
         let lens = [1, 2, 3, 5, 6, 7, 8, 255, 256, 257].map(|pieces| pieces * piece_len);
         for len in lens.into_iter().flat_map(|len| [len - 1, len, len + 1]) {
             let whole = Vec::from_iter((0..len).map(|place| (place % 251) as u8));

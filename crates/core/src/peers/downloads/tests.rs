@@ -4,7 +4,7 @@ use parmix_crypto::{BatchId, Digest, ServerId};
 use parmix_protocol::Task;
 
 use super::*;
-use crate::{peers::Pieces, tuning::download::LEAST_PIECE_BYTES};
+use crate::{peers::Pieces, tuning::download::MIN_PIECE_BYTES};
 
 const NODES: u16 = 5;
 const TICK_MS: usize = 50;
@@ -17,7 +17,7 @@ enum Answer {
 }
 
 fn held(name: u8, pieces: u64) -> Held {
-    let blob = Blob { digest: Digest::of(&[name]), len: pieces * LEAST_PIECE_BYTES };
+    let blob = Blob { digest: Digest::of(&[name]), len: pieces * MIN_PIECE_BYTES };
     Held { blob, task: Task::Share { batch: BatchId(0) }, holders: vec![ServerId(HOLDER.0)] }
 }
 
