@@ -26,7 +26,7 @@ def round_id(text):
     return value
 
 
-def arguments():
+def parse(arguments):
     parser = argparse.ArgumentParser(
         prog="verify", description=__doc__, epilog=EXIT_CODES, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -34,7 +34,7 @@ def arguments():
     parser.add_argument("--round", type=round_id, metavar="ID", help="the round's id, from a source that you trust")
     parser.add_argument("--receipt", type=Path, metavar="FILE", help="also confirm that this submission was mixed")
     parser.add_argument("--json", action="store_true", help="print one line of JSON")
-    return parser.parse_args()
+    return parser.parse_args(arguments)
 
 
 def summary(state, result, round_was_given):
@@ -146,8 +146,8 @@ def show_progress(text):
         print(f"\r\x1b[K{text}", end="", file=sys.stderr, flush=True)
 
 
-def main():
-    options = arguments()
+def main(arguments):
+    options = parse(arguments)
     try:
         code, answer, lines = judge(options)
     except (OSError, MemoryError, BrokenProcessPool) as error:
@@ -160,4 +160,4 @@ def main():
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(sys.argv[1:]))

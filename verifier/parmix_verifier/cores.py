@@ -7,6 +7,10 @@ from multiprocessing import active_children, get_context
 _work = None
 
 
+def cores():
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
+
+
 def _run(number):
     function, items = _work
     return function(items[number])
@@ -21,8 +25,7 @@ def on_every_core(function, items, progress):
     if not items:
         return []
     _work = (function, items)
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
-    pool = ProcessPoolExecutor(min(cores, len(items)), mp_context=get_context("fork"))
+    pool = ProcessPoolExecutor(min(cores(), len(items)), mp_context=get_context("fork"))
     try:
         results = []
         progress(f"0 of {len(items)}")

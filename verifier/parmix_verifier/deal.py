@@ -16,7 +16,7 @@ class Setup:
     round: bytes
     tolerate: int
     width: int
-    box_keys: list
+    box_keys: tuple
 
     @property
     def coefficients(self):

@@ -199,4 +199,4 @@ class Manifest:
         whole = Constituency(self.members, self.late_members, self.assumed_known, self.min_inputs)
         self.constituencies = Constituencies(m["form"], whole)
 
-        self.setup = Setup(self.round, self.tolerate, self.form.width, box_keys)
+        self.setup = Setup(self.round, self.tolerate, self.form.width, tuple(box_keys))

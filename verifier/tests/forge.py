@@ -98,6 +98,11 @@ def last_name(record):
     return _log(record).blocks[-1].header.name
 
 
+def voters_of(record):
+    entries = [entry for block in _log(record).blocks for _, entry in block.entries()]
+    return [member_of(entry) for entry in entries if is_submission(entry)]
+
+
 def _log(record):
     return board.read_log(Manifest((record / "manifest.json").read_bytes()), (record / "board.log").read_bytes())
 

@@ -1,15 +1,25 @@
-"""What the tests share: the vectors, and the two verifiers as programs."""
+"""What the tests share: the vectors, and the two verifiers."""
 
+import io
 import json
 import os
 import subprocess
 import tempfile
 import unittest
+from contextlib import redirect_stdout
+from functools import cache
 from pathlib import Path
+
+import main
+from parmix_verifier.deal import Setup
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARIES = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
 VERIFIERS = {"python": [ROOT / "verifier" / "verify"], "rust": [BINARIES / "parmix", "verify"]}
+
+
+# Checking deals is most of the work on a small record, and many records share theirs.
+Setup.commitments = cache(Setup.commitments)
 
 
 def vectors(name):
@@ -22,12 +32,17 @@ def run(binary, *arguments):
 
 
 def verdict(verifier, record, *options):
-    """The exit code and the JSON answer."""
-    done = subprocess.run(
-        [*VERIFIERS[verifier], record, "--json", *options], capture_output=True, text=True, timeout=600
-    )
-    assert done.stdout, f"the {verifier} verifier exited with {done.returncode} on {record}:\n{done.stderr}"
-    return done.returncode, json.loads(done.stdout)
+    """The exit code and the JSON answer. The Python runs in this process, to save its start and the same deals."""
+    arguments = [str(record), "--json", *map(str, options)]
+    if verifier == "python":
+        with redirect_stdout(io.StringIO()) as printed:
+            code = main.main(arguments)
+        output, errors = printed.getvalue(), ""
+    else:
+        done = subprocess.run([*VERIFIERS[verifier], *arguments], capture_output=True, text=True, timeout=600)
+        code, output, errors = done.returncode, done.stdout, done.stderr
+    assert output, f"the {verifier} verifier exited with {code} on {record}:\n{errors}"
+    return code, json.loads(output)
 
 
 class BothVerifiers(unittest.TestCase):

@@ -1,10 +1,11 @@
 """Both verifiers on the corpus of honest, tampered and forged records (4.4)."""
 
 import json
-import os
 import shutil
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 
+from parmix_verifier.cores import cores
 from parmix_verifier.entries import receipted
 from parmix_verifier.hashing import digest
 from parmix_verifier.manifest import Manifest
@@ -12,6 +13,10 @@ from parmix_verifier.result import check_agrees
 
 from .forge import first_receipt
 from .support import VERIFIERS, BothVerifiers, run, vectors, verdict
+
+
+def verdicts(record):
+    return {verifier: verdict(verifier, record) for verifier in VERIFIERS}
 
 
 class Corpus(BothVerifiers):
@@ -27,11 +32,9 @@ class Corpus(BothVerifiers):
         checks = {None, "manifest", "roll", "board", "entry", "ending", "files", "proof", "blame", "result"}
         self.assertEqual({case["check"] for case in cases}, checks)
 
-        def verdicts(case):
-            return {verifier: verdict(verifier, self.corpus / case["name"]) for verifier in VERIFIERS}
-
-        with ThreadPoolExecutor(os.cpu_count()) as pool:
-            for case, answers in zip(cases, pool.map(verdicts, cases), strict=True):
+        records = [self.corpus / case["name"] for case in cases]
+        with ProcessPoolExecutor(min(cores(), 8), mp_context=get_context("fork")) as pool:
+            for case, answers in zip(cases, pool.map(verdicts, records, chunksize=8), strict=True):
                 with self.subTest(case["name"]):
                     self.assert_as_expected(case, answers)
 

@@ -1,6 +1,5 @@
 """Both verifiers on hand-made rounds in which a track is mixed again (3.17)."""
 
-from parmix_verifier.encoding import u32
 from parmix_verifier.hashing import digest
 
 from .forge import abort

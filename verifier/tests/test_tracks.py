@@ -3,7 +3,7 @@
 from parmix_verifier.encoding import u32
 from parmix_verifier.shuffle import proof_length
 
-from .forge import form
+from .forge import abort, form
 from .parties import Offer, Parties, share_task, shuffle_task
 from .rounds import Round
 from .support import BothVerifiers
@@ -74,6 +74,15 @@ class Tracks(TwoTracks):
         self.assert_flaw(self.record(blocks, 1, [false], blamed=blame), "files")
         self.assert_flaw(self.record(blocks, 1, blamed=blame), "result")
         self.assert_both(0, None, self.record([self.publishing(0) + self.comments.entries], 1))
+
+    def test_the_answers_record_of_an_aborted_round_has_no_blob_of_the_comments(self):
+        blocks = [[*self.answers.entries[:2], *self.comments.entries[:2], *((server, abort()) for server in range(3))]]
+        requests = [{"server": server, "reason": "no"} for server in range(3)]
+        result = {"outcome": "aborted", "reason": "requested", "requests": requests}
+        both = [self.answers.shuffles[0], self.comments.shuffles[0]]
+        self.assert_both(0, None, self.round.record(blocks, both, **result))
+        self.assert_both(0, None, self.round.record(blocks, both[:1], short=True, **result))
+        self.assert_flaw(self.round.record(blocks, both, short=True, **result), "files")
 
     def test_what_follows_in_their_block_must_still_be_valid(self):
         self.assert_flaw(self.record([[*self.publishing(0), self.outputs[0].stated()]], 1), "entry", [0])

@@ -31,7 +31,7 @@ def scalar(text):
 
 
 def setup_of(v):
-    return Setup(x(v["round"]), v["tolerate"], v["width"], [x(key) for key in v["box_keys"]])
+    return Setup(x(v["round"]), v["tolerate"], v["width"], tuple(map(x, v["box_keys"])))
 
 
 @cache
