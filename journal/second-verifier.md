@@ -1,6 +1,6 @@
 # The second verifier
 
-2027-01-04. In force.
+2027-01-04. In force. The part on version 3 is of 2027-01-05.
 
 One verifier that shares its state machine and its proofs with the servers cannot notice a mistake that they share, and
 nothing showed that the specification was enough to write another. `verifier/` was written from `docs/spec.md` and `vectors/`
@@ -8,6 +8,33 @@ without reading any Rust or TypeScript. Where the text was silent, `parmix verif
 
 Version 2 was done the same way. The formats' authors had kept a copy up to date as they went, which made it no second opinion. That
 copy was set aside unread, and the verifier of version 1 was brought forward from the text.
+
+## What the specification of version 3 lacked
+
+Chains, short blocks, packed plaintexts, constituencies, rules, the embargo and marks were again written from the text alone. The Python passed
+every vector and gave the expected verdict and signers for all 363 records of the corpus, on the first run of each. **No record was found
+that one verifier accepts and the other refuses,** and no error in a format or a rule. These were unclear, and are mended:
+
+| gap | settled by | now in |
+|---|---|---|
+| Whether `apart` needs a *common* question. A local one will do, and the track `answers` then carries only the leading bit. | `vectors/tracks.json` | 3.4 |
+| Whether the answers' record of an aborted round, whose "result is the round's", holds the comments' accepted shuffles. It does not. | a hand-made record | 4.1 |
+| `parmix verify --json` gives a receipt more fields than the text listed. A test that compared the whole object failed on that. | the program | 4.3 |
+| With too few inputs "either is `null`", but one case has an empty `pool` and no `tracks`. Forms in vectors have sorted fields, which a manifest refuses. The tag behind `batches.json` was not given. | the vectors | `vectors/README.md` |
+
+The new hand-made tests hold both verifiers to a result with three constituencies that was worked out by hand, to 37 manifests at the edges of
+the new fields, to each rule of marks and of the embargo, and to every cut of a short entry but the right one. They also show what 4.3 admits: where
+a quorum has certified a comment that is no point, or has the wrong length, the whole record fails and the answers' record is right.
+Thirty faults put into the new Python, such as an embargo that ends a millisecond late, each failed a test.
+
+Once, outside the tests, 300 random rounds were made in Python with up to five constituencies, late members, marks, rules, spoiled rows, an embargo or strict
+secrecy. Of these, 51 had too few inputs, 80 pooled some constituencies and not all, and 102 had a remix. Rust accepted the result that Python computed for all 472 records, whole and short.
+
+A rehearsal leaves no answers' record. Starting one of its nodes again on a free port failed, since `parmix fetch` goes to the manifest's addresses, and
+the old port may by then be another test's. So the test keeps the rehearsal's nodes up with a fault that never comes, and fetches both records from them.
+
+The tests now run the Python in their own process, and remember the deals that it has checked: its start took 0.4 s and a small record's deals 0.8 s, for
+each record. `verifier/verify` itself is still run on a real record. On three cores of a busy host, `test_edges.py` went from 54 s to 8 s.
 
 ## What the specification of version 2 lacked
 
@@ -20,7 +47,7 @@ verifier accepts and the other refuses.** These are mended:
 | **An error:** the key's receipt had the tag `0x03` | 3.7 says 1. A client written from 3.6 would have refused every key. | `vectors/round.json` | 3.6 |
 | Whom to name for a false proof in a submission that is also late, replaced or a second one | By the order of 3.5, Python named the member. Rust names nobody. Python now does the same. | hand-made records | 4.3 |
 | Which of two invalid entries in one block is reported | Python reports the first. Rust reported one that does not decode before an earlier false proof. Either is now allowed. | a hand-made record | 4.3 |
-| One block that publishes both tracks | Both kinds of record would have the same log. Both verifiers take it for the whole round's. Honest servers cannot make one. | a hand-made record | 4.1 |
+| One block that publishes both tracks | Both kinds of record would have the same log. Both verifiers take it for the whole round's. Honest servers cannot make one. Since version 3 the log's first line says which kind it is. | a hand-made record | 4.1 |
 | Whether `en-GB` and `en-gb` are distinct languages | They are, for both. | a hand-made record | 3.2 |
 | A verifier was said to need 3.16 | It does not. | 3.16 itself | Part 3 |
 
