@@ -50,13 +50,20 @@ impl Mixer {
     }
 
     /// A batch of the second phase has a part from every batch of the first. Its committee fetches each
-    /// part once that is accepted, while the slowest batches are still being shuffled.
+    /// part once that is offered, while the slowest batches are still being shuffled.
     fn for_second_phase(&self, progress: &Progress, mix: &Mix, layout: Layout) -> Vec<Want> {
         let (step, batches) = (Step(mix.phase_steps()), layout.batch_ids());
         let last = |batch| Task::Shuffle { batch, step: Step(step.0 - 1) };
-        let accepted =
-            Vec::from_iter(batches.clone().filter_map(|batch| mix.accepted_offer(last(batch))));
-        if accepted.is_empty() || accepted.len() == batches.len() {
+        if batches.clone().all(|batch| mix.accepted_offer(last(batch)).is_some()) {
+            return Vec::new();
+        }
+        // The phase waits for the last part, so that is fetched while its offer is being checked.
+        let likeliest = |task| {
+            let unaccused = || mix.offers_for(task).find(|offered| offered.accusers().is_empty());
+            mix.accepted_offer(task).or_else(unaccused)
+        };
+        let offers = Vec::from_iter(batches.clone().filter_map(|batch| likeliest(last(batch))));
+        if offers.is_empty() {
             return Vec::new();
         }
         let want = |batch| {
@@ -66,7 +73,7 @@ impl Mixer {
             Some((
                 task,
                 place,
-                accepted
+                offers
                     .iter()
                     .filter_map(|offered| offered.held_at(layout.position(batch)))
                     .collect(),

@@ -15,10 +15,10 @@ use std::{
 
 use crate::group::Word;
 
-/// An auditor needs one entry for each batch and one for each check under way. At full size that is
-/// 13 entries of 51 MB.
+/// A server needs an entry for each batch that it checks, and for each job under way. At full size that is
+/// about 16 entries of 26 MB. Entries that will not be used again stay until they are the oldest.
 static MOST_BYTES: AtomicUsize = AtomicUsize::new(640 << 20);
-const MOST_ENTRIES: usize = 16;
+const MOST_ENTRIES: usize = 64;
 /// Rows under one lock. Their decoded points fit in the cache.
 pub(super) const PAGE: usize = 512;
 
