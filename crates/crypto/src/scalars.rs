@@ -3,6 +3,7 @@
 use std::iter::successors;
 
 use curve25519_dalek::Scalar;
+use fiat_crypto::curve25519_scalar_64 as proved;
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
@@ -62,13 +63,41 @@ pub(crate) fn running_products(v: &[Scalar]) -> Secrets {
     p
 }
 
+/// `Π (valuesᵢ + first + i·step)`, for public scalars. Dalek would take five times as long, since it converts to and
+/// from Montgomery's form for each product.
+pub(crate) fn product_of_shifted(values: &[Scalar], first: &Scalar, step: &Scalar) -> Scalar {
+    use proved::fiat_25519_scalar_montgomery_domain_field_element as Limbs;
+
+    // Nothing is converted, so each product is also divided by `2²⁵⁶`. That is undone at the end.
+    let (mut product, mut shift) = (Limbs([1, 0, 0, 0]), Limbs(limbs(first)));
+    let (step, mut factor) = (Limbs(limbs(step)), Limbs([0; 4]));
+    for value in values {
+        let (product_before, shift_before) = (product, shift);
+        proved::fiat_25519_scalar_add(&mut factor, &Limbs(limbs(value)), &shift_before);
+        proved::fiat_25519_scalar_mul(&mut product, &product_before, &factor);
+        proved::fiat_25519_scalar_add(&mut shift, &shift_before, &step);
+    }
+    let (radix, mut divisor) = (reduce(&[0, 0, 0, 0, 1, 0, 0, 0]), Scalar::ONE);
+    for bit in (0..usize::BITS - values.len().leading_zeros()).rev() {
+        divisor *= divisor;
+        if values.len() >> bit & 1 == 1 {
+            divisor *= radix;
+        }
+    }
+    let [a, b, c, d] = product.0;
+    reduce(&[a, b, c, d, 0, 0, 0, 0]) * divisor
+}
+
+#[inline]
+#[expect(clippy::indexing_slicing, reason = "a scalar has four limbs")]
+fn limbs(scalar: &Scalar) -> [u64; 4] {
+    std::array::from_fn(|k| u64::from_le_bytes(scalar.as_bytes().as_chunks().0[k]))
+}
+
 /// Adds `a·b` to a number of eight limbs, the lowest first.
 #[inline]
 #[expect(clippy::indexing_slicing, reason = "limbs are counted by constant loops")]
 fn add_product(sum: &mut [u64; 8], a: &Scalar, b: &Scalar) {
-    let limbs = |scalar: &Scalar| -> [u64; 4] {
-        std::array::from_fn(|k| u64::from_le_bytes(scalar.as_bytes().as_chunks().0[k]))
-    };
     let (a, b) = (limbs(a), limbs(b));
     let mut overflow = false;
     for i in 0..4 {
@@ -87,7 +116,7 @@ fn reduce(limbs: &[u64; 8]) -> Scalar {
 }
 
 #[test]
-fn a_dot_product_is_what_dalek_gives_also_for_the_largest_scalars() {
+fn sums_and_products_are_what_dalek_gives_also_for_the_largest_scalars() {
     let random = crate::stream::Stream::new("test", &[]).scalars(700);
     let mut ones = [0xff; 32];
     ones[31] = 0x0f;
@@ -96,6 +125,11 @@ fn a_dot_product_is_what_dalek_gives_also_for_the_largest_scalars() {
         for len in [0, 1, 2, 126, 127, 128, 254, 255, 256, 700] {
             let pairs = || values[..len].iter().zip(values.iter().rev());
             assert_eq!(dot(pairs()), pairs().map(|(a, b)| a * b).sum::<Scalar>());
+
+            let (first, step) = (values[0], values[699]);
+            let factor = |(value, i)| value + first + step * Scalar::from(i);
+            let expected: Scalar = values[..len].iter().zip(0_u64..).map(factor).product();
+            assert_eq!(product_of_shifted(&values[..len], &first, &step), expected);
         }
     }
 }

@@ -13,7 +13,7 @@ pub(crate) mod secret;
 
 use std::ops::Range;
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
 use parmix_simd::{Backend, Points};
 use rayon::prelude::*;
 
@@ -26,11 +26,14 @@ pub use self::{pause::pause_between_chunks, roots::set_root_cache_bytes};
 use crate::{
     Error, Result,
     group::{self, Word},
+    scalars::STRIDE,
 };
 
 /// The most rows in one task of [`column_sum`]. A longer sum can use longer digits, but its decoded
 /// points must stay in the cache.
-const LONGEST_SUM: usize = 16_384;
+const LONGEST_SUM: usize = 20_480;
+/// [`block_sums`] takes blocks of this many rows one by one. Shorter sums would lose more than that saves.
+const LONG_BLOCK: usize = LONGEST_SUM / 2;
 
 /// Rows in one task, where there are few columns to spread over threads or many in memory at once.
 pub(crate) const CHUNK: usize = 4096;
@@ -70,6 +73,42 @@ pub(crate) fn column_sum(rows: Rows, column: usize, weights: &[Scalar]) -> Resul
 /// [`column_sum`] for every column.
 pub(crate) fn column_sums(rows: Rows, weights: &[Scalar]) -> Result<Vec<RistrettoPoint>> {
     sums_of_parts(rows.len(), rows.columns(), weights, |j, part| rows.decode_padded(j, part))
+}
+
+/// The [`column_sums`] in which row `j` of block `k` has the weight `factors[k]·weights[j]`. A block has a row for
+/// each weight, but the last may be short.
+pub(crate) fn block_sums(
+    rows: Rows,
+    factors: &[Scalar],
+    weights: &[Scalar],
+) -> Result<Vec<RistrettoPoint>> {
+    if rows.len() > factors.len() * weights.len() {
+        return Err(Error::Length);
+    }
+    if weights.len() >= LONG_BLOCK {
+        return sums_block_by_block(rows, factors, weights);
+    }
+    let mut products = vec![Scalar::ZERO; rows.len()];
+    products.par_chunks_mut(weights.len()).zip(factors).for_each(|(products, factor)| {
+        let entries = products.par_iter_mut().zip(weights).with_min_len(STRIDE);
+        entries.for_each(|(product, weight)| *product = factor * weight);
+    });
+    column_sums(rows, &products)
+}
+
+/// All blocks share the sorted digits of the weights, and no weight is multiplied by a factor.
+fn sums_block_by_block(
+    rows: Rows,
+    factors: &[Scalar],
+    weights: &[Scalar],
+) -> Result<Vec<RistrettoPoint>> {
+    let (blocks, len) = (factors.len(), weights.len());
+    let sums = sums_of_parts(len, rows.columns() * blocks, weights, |number, part| {
+        let (column, first) = (number / blocks, number % blocks * len);
+        rows.decode_padded(column, first + part.start..first + part.end)
+    })?;
+    let by_column = sums.chunks(blocks);
+    Ok(by_column.map(|sums| RistrettoPoint::vartime_multiscalar_mul(factors, sums)).collect())
 }
 
 /// The [`column_sums`] of `rows`, after `messages` are subtracted from all columns but the first.
@@ -116,4 +155,24 @@ fn sums_of_parts(
     let add = |a: Vec<_>, b: Vec<_>| Ok(a.iter().zip(b).map(|(a, b)| a + b).collect());
     let parts = weights.par_chunks(part_len).enumerate().map(sums);
     parts.try_reduce(|| vec![RistrettoPoint::default(); columns], add)
+}
+
+#[test]
+fn long_blocks_are_summed_to_the_same_points_and_every_row_is_decoded() {
+    use crate::stream::Stream;
+
+    let random = |seed, count| Stream::new("test", &[seed]).scalars(count);
+    let (factors, weights, count) = (random(0, 3), random(1, 700), 3 * 700 - 2);
+    let point = |logarithm| RistrettoPoint::mul_base(logarithm).compress().0;
+    let mut words = Vec::from_iter(random(2, 2 * count).iter().map(point));
+    let rows = Rows::new(words.as_flattened(), 2).unwrap();
+    let expected = block_sums(rows, &factors, &weights).unwrap();
+    // The second time, the roots come from the cache.
+    for _ in 0..2 {
+        let sums = rows.keeping_roots(|rows| sums_block_by_block(rows, &factors, &weights));
+        assert_eq!(sums.unwrap(), expected);
+    }
+    *words.last_mut().unwrap() = [0xff; 32];
+    let rows = Rows::new(words.as_flattened(), 2).unwrap();
+    assert!(sums_block_by_block(rows, &factors, &weights).is_err());
 }

@@ -12,7 +12,7 @@ use crate::{
     Error, PublicKey, Result,
     bulk::{self, Rows},
     group::{Element, G, require},
-    scalars::{STRIDE, Secrets, combine, dot, powers},
+    scalars::{Secrets, combine, dot, powers},
 };
 
 /// `b` holds an opening for each block of `output`.
@@ -84,22 +84,26 @@ pub(super) fn verify(
     let columns = key.bases().zip([&Scalar::ZERO].into_iter().chain(&beta.values));
     let constants = columns.enumerate().map(constant).collect();
 
-    let mut output_weights = vec![Scalar::ZERO; e.len()];
-    let blocks = output_weights.par_chunks_mut(n).zip(u_powers.par_iter().take(m).rev());
-    blocks.for_each(|(weights, power)| {
-        let entries = weights.par_iter_mut().zip(&b.values).with_min_len(STRIDE);
-        entries.for_each(|(weight, b)| *weight = power * b);
-    });
+    let block_factors = Vec::from_iter(u_powers.iter().take(m).rev().copied());
+    let output_weights = b.values.clone();
 
     // (M1) and (M2)
     verifier.require_opens(b, powers(u).zip([&c_phi].into_iter().chain(c_b).copied()));
     verifier.require_opens(beta, sent_powers.into_iter().zip(c_beta));
     let input_factor = *u_powers.get(m).ok_or(Error::Length)?;
-    Ok(CiphertextEquation { output_weights, input_factor, input_weights: e, constants })
+    Ok(CiphertextEquation {
+        block_factors,
+        output_weights,
+        input_factor,
+        input_weights: e,
+        constants,
+    })
 }
 
-/// (M3): in each column, `Σ output_weights[i]·C'ᵢ = input_factor·Σ input_weights[i]·Cᵢ + constant`.
+/// (M3): in each column, `Σₖ block_factors[k]·Σⱼ output_weights[j]·C'ₖⱼ = input_factor·Σ input_weights[i]·Cᵢ + constant`,
+/// where `C'ₖⱼ` is row `j` of the output's block `k`.
 pub(super) struct CiphertextEquation {
+    block_factors: Vec<Scalar>,
     output_weights: Vec<Scalar>,
     input_factor: Scalar,
     /// These are short, which halves the cost of their sum.
@@ -111,7 +115,7 @@ impl CiphertextEquation {
     pub fn check(&self, input: Rows, output: Rows) -> Result<()> {
         let (inputs, outputs) = rayon::join(
             || bulk::column_sums(input, &self.input_weights),
-            || bulk::column_sums(output, &self.output_weights),
+            || bulk::block_sums(output, &self.block_factors, &self.output_weights),
         );
         let right =
             inputs?.into_iter().zip(&self.constants).map(|(sum, k)| sum * self.input_factor + k);

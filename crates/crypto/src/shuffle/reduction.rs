@@ -16,7 +16,7 @@ use super::{
 use crate::{
     PublicKey, Result,
     bulk::generators,
-    scalars::{STRIDE, Secrets, dot, secrets},
+    scalars::{STRIDE, Secrets, dot, product_of_shifted, secrets},
 };
 
 pub(super) fn prove(prover: &mut Prover, key: &PublicKey, mixed: &Mixed) -> Result<()> {
@@ -74,8 +74,7 @@ pub(super) fn verify(
 fn product_of_factors(e: &[Scalar], y: &Scalar, z: &Scalar) -> Scalar {
     let of_chunk = |(index, e): (usize, &[Scalar])| {
         let first = y * Scalar::from((index * STRIDE) as u64) - z;
-        let shifts = std::iter::successors(Some(first), |shift| Some(shift + y));
-        e.iter().zip(shifts).map(|(e, shift)| e + shift).product::<Scalar>()
+        product_of_shifted(e, &first, y)
     };
     e.par_chunks(STRIDE).enumerate().map(of_chunk).product()
 }

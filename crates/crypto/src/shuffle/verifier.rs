@@ -11,7 +11,7 @@ use crate::{
     Result,
     bulk::generators,
     group::{self, Reader, require},
-    scalars::STRIDE,
+    scalars::{STRIDE, dot},
     stream::Stream,
     transcript::Transcript,
 };
@@ -83,7 +83,7 @@ impl<'a> Verifier<'a> {
         let weighted = || weights.iter().zip(&self.equations);
 
         let len = weighted().map(|(_, it)| it.opening.values.len()).max().unwrap_or(0);
-        let value = |i| weighted().filter_map(|(w, it)| Some(w * it.opening.values.get(i)?)).sum();
+        let value = |i| dot(weighted().filter_map(|(w, it)| Some((w, it.opening.values.get(i)?))));
         let values: Vec<Scalar> =
             (0..len).into_par_iter().with_min_len(STRIDE).map(value).collect();
         let blinding: Scalar = weighted().map(|(w, it)| w * it.opening.blinding).sum();
