@@ -1,14 +1,15 @@
 //! Running many checks in bounded memory: over blobs that are all at hand, or as blobs arrive.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, future::try_join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use parmix_protocol::{Blob, Held};
+use parmix_crypto::BatchId;
+use parmix_protocol::{Blob, Held, OfferId};
 use rayon::prelude::*;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -63,19 +64,22 @@ where
 {
     let obtain = &obtain;
     let (mut fetching, mut running) = (FuturesUnordered::new(), FuturesUnordered::new());
-    let (mut ready, mut checked) = (BTreeMap::<_, Check>::new(), Vec::new());
-    let mut free_bytes = MEMORY_BUDGET;
+    let (mut ready, mut checked) = (BTreeMap::<(BatchId, OfferId), Check>::new(), Vec::new());
+    let (mut free_bytes, mut busy) = (MEMORY_BUDGET, BTreeSet::<BatchId>::new());
     loop {
-        // The lowest batch goes first. A verifier that has fallen behind thus follows one batch from step to
-        // step, and finds the square roots of each input still in the cache.
-        while let Some(first) = ready.first_entry() {
-            let bytes = first.get().memory_bytes();
-            let bytes = bytes.clamp(MEMORY_BUDGET / MAX_LIVE_CHECKS, MEMORY_BUDGET);
+        // The lowest batch goes first, one step at a time. A verifier that has fallen behind thus follows a few
+        // batches from step to step, and finds the square roots of each input in the cache.
+        while let Some((&key @ (batch, _), check)) =
+            ready.iter().find(|((batch, _), _)| !busy.contains(batch))
+        {
+            let bytes = check.memory_bytes().clamp(MEMORY_BUDGET / MAX_LIVE_CHECKS, MEMORY_BUDGET);
             if bytes > free_bytes {
                 break;
             }
             free_bytes -= bytes;
-            running.push(run(first.remove()).map_ok(move |outcome| (outcome, bytes)));
+            busy.insert(batch);
+            let started = ready.remove(&key).map(&run);
+            running.extend(started.map(|it| it.map_ok(move |outcome| (outcome, batch, bytes))));
         }
         tokio::select! {
             Some(check) = checks.recv() => fetching.push(async move {
@@ -86,7 +90,8 @@ where
                 ready.insert((check.id().task.batch(), check.id()), check);
             }
             Some(outcome) = running.next() => {
-                let (outcome, bytes) = outcome?;
+                let (outcome, batch, bytes) = outcome?;
+                busy.remove(&batch);
                 free_bytes += bytes;
                 checked.push(outcome);
             }
