@@ -1,4 +1,4 @@
-//! What a server does first, when liars have made work for it or another track waits.
+//! What a server does first when liars have made work for it.
 
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
@@ -11,11 +11,10 @@ use parmix_core::{
     job::Job,
     mixer::{Losses, Mixer},
     peers::Contact,
-    scheduler::Queue,
     tuning::remix::PATIENCE_MS,
 };
 use parmix_crypto::{Digest, ServerId};
-use parmix_protocol::{Blob, OfferId, ballot::Comments};
+use parmix_protocol::{Blob, OfferId};
 
 /// The mixer only asks what is held. Reading and writing are its worker's.
 struct HoldsAll;
@@ -89,25 +88,4 @@ fn an_offer_that_the_round_waits_for_is_checked_before_older_ones_that_are_beate
     play.offer(&awaited, 0);
     assert_eq!(next_check(&mut mixer, &play, 200), awaited.id);
     assert_eq!(next_check(&mut mixer, &play, 300).author, ServerId(1));
-}
-
-#[test]
-fn a_job_of_the_comments_pauses_for_the_answers_until_they_are_out() {
-    let mut play = Play::new(Plan { comments: Comments::Apart, ..Plan::nine(81) });
-    let (me, key) = (ServerId(3), parmix_conformance::Parties::node_key(ServerId(3).into()));
-    let mut mixer = Mixer::new(me, Arc::new(HoldsAll), Losses::new(me, key, PATIENCE_MS));
-    let present = play.start_mixing().round().servers().collect();
-    let contact = Contact { in_step: true, present, ..Contact::default() };
-
-    let plan = mixer.poll(play.state().progress(), &contact, 100);
-    let [(answers, Some(Queue::Making)), (_, Some(Queue::Spare))] = &plan.start[..] else {
-        panic!("{plan:?}")
-    };
-    assert!(plan.pause_spare);
-
-    // The job of the comments is still running when their turn comes, and is not started a second time.
-    mixer.finished(answers.clone(), Ok(Vec::new().into())).unwrap();
-    play.mix().finish_track();
-    let plan = mixer.poll(play.state().progress(), &contact, 200);
-    assert!(plan.start.is_empty() && !plan.pause_spare, "{plan:?}");
 }

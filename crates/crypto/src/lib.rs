@@ -68,7 +68,7 @@ mod stream;
 pub mod submission;
 mod transcript;
 
-pub use bulk::{arithmetic, pause_between_chunks, set_root_cache_bytes, use_reference_arithmetic};
+pub use bulk::{arithmetic, set_root_cache_bytes, use_reference_arithmetic};
 pub use curve25519_dalek::RistrettoPoint;
 pub use digest::{Digest, NotADigest};
 pub use elgamal::{PublicKey, ciphertext_len};

@@ -108,7 +108,6 @@ fn both(rows: usize, first: impl FnOnce() + Send, second: impl FnOnce() + Send) 
         first();
         second();
     } else {
-        crate::bulk::pause::here();
         rayon::join(first, second);
     }
 }

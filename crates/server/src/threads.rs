@@ -1,9 +1,8 @@
 //! The threads for heavy arithmetic, and those of the public port. They all run at a lower priority than the board,
 //! whose timeouts would otherwise fire.
 
-use std::{io, sync::Arc};
+use std::io;
 
-use parking_lot::{Condvar, Mutex};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{getpid, getpriority_process, nice, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
@@ -39,42 +38,6 @@ impl Threads {
             verifying: pool("verifying", cores, VERIFYING_NICENESS)?,
             spare: pool("spare", cores.max(2), SPARE_NICENESS)?,
         })
-    }
-
-    /// Runs `work` on threads of its own, which stand still between chunks of arithmetic while `pause` is set.
-    ///
-    /// A low priority would not do. It still gets a share of each core, and so holds up urgent work.
-    pub(crate) fn pausably<T: Send>(&self, pause: &Pause, work: impl FnOnce() -> T + Send) -> T {
-        let pause = pause.clone();
-        let start = move |_| {
-            _ = nice(BULK_NICENESS);
-            let pause = pause.clone();
-            parmix_crypto::pause_between_chunks(move || pause.wait());
-        };
-        let builder = ThreadPoolBuilder::new().num_threads(self.bulk.current_num_threads());
-        match builder.thread_name(|_| "pausable".to_owned()).start_handler(start).build() {
-            Ok(pool) => pool.install(work),
-            Err(_) => self.bulk.install(work),
-        }
-    }
-}
-
-/// A switch for [`Threads::pausably`].
-#[derive(Clone, Default)]
-pub(crate) struct Pause(Arc<(Mutex<bool>, Condvar)>);
-
-impl Pause {
-    pub(crate) fn set(&self, paused: bool) {
-        let (is_set, changed) = &*self.0;
-        *is_set.lock() = paused;
-        if !paused {
-            changed.notify_all();
-        }
-    }
-
-    fn wait(&self) {
-        let (is_set, changed) = &*self.0;
-        changed.wait_while(&mut is_set.lock(), |is_set| *is_set);
     }
 }
 

@@ -8,7 +8,6 @@ mod early;
 mod fetching;
 mod losses;
 mod repair;
-mod spare;
 mod survey;
 
 use std::{
@@ -40,8 +39,6 @@ pub struct Plan {
     /// Jobs to start, each to be reported to [`Mixer::finished`]. A job in a queue takes all cores for a
     /// long time. Short jobs are in none, so that they do not wait for those.
     pub start: Vec<(Job, Option<Queue>)>,
-    /// Whether the job in [`Queue::Spare`] should pause, until a later plan says otherwise.
-    pub pause_spare: bool,
     /// Statements to sign and send to every node.
     pub post: Vec<Statement>,
     /// To send to every node.
@@ -127,7 +124,6 @@ impl Mixer {
             self.scheduler_ms += elapsed_ms;
         }
         let mut jobs = self.survey(progress, contact, is_working, now_ms, &mut plan);
-        let mut spare = Vec::new();
         if is_working {
             jobs.extend(self.ceremony(progress));
             if let Some(mix) = progress.mix() {
@@ -143,18 +139,10 @@ impl Mixer {
                     |job| matches!(job, Job::ShuffleAhead(input) if mix.offer(*input).is_some()),
                 );
                 jobs.extend(self.in_parts(mix, [duties, beaten, ahead].concat()));
-                spare = self.in_parts(mix, self.spare_jobs(progress, mix, contact));
-                self.review_spare_job(mix);
             }
         }
         for job in jobs {
-            self.pursue(job, Duty::queue, progress, now_ms, &mut plan);
-        }
-        for job in spare {
-            self.pursue(job, |_| Queue::Spare, progress, now_ms, &mut plan);
-        }
-        if let Some(mix) = progress.mix() {
-            self.pause_spare_job(mix, &mut plan);
+            self.pursue(job, progress, now_ms, &mut plan);
         }
         // The round waits for the other downloads, so those of lost blobs come last.
         plan.fetch.extend(self.survey.lost.iter().cloned());
@@ -199,14 +187,7 @@ impl Mixer {
     }
 
     /// Takes a job one step on: fetches what it needs, starts it, or sends what came of it.
-    fn pursue(
-        &mut self,
-        job: Job,
-        queue_of: fn(Duty) -> Queue,
-        progress: &Progress,
-        now_ms: u64,
-        plan: &mut Plan,
-    ) {
+    fn pursue(&mut self, job: Job, progress: &Progress, now_ms: u64, plan: &mut Plan) {
         if let Some(done) = self.done.get_mut(&job) {
             let repost_ms = progress.round().spread_ms(repeat::STATEMENT_MS);
             if done.posted_ms.is_none_or(|posted_ms| now_ms >= posted_ms + repost_ms) {
@@ -217,7 +198,7 @@ impl Mixer {
         }
         let needs = progress.mix().map(|mix| job.needs(mix)).unwrap_or_default();
         let is_ready = progress.mix().is_some_and(|mix| self.is_ready(mix, &job));
-        let queue = job.duty().filter(|_| !is_ready).map(queue_of);
+        let queue = job.duty().filter(|_| !is_ready).map(Duty::queue);
         let is_free = self.running.iter().all(|(&busy, running)| busy != queue && *running != job);
         if is_free && self.holds(&needs) {
             self.running.insert(queue, job.clone());

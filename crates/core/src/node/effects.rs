@@ -33,8 +33,6 @@ pub struct Assignments {
     /// Jobs to start, each to be reported to [`Core::finished`](super::Core::finished). A job in a queue takes all
     /// cores for a long time. Short jobs are in none, so that they do not wait for those.
     pub start: Vec<(Job, Option<Queue>)>,
-    /// Whether the job in [`Queue::Spare`] should pause, until later assignments say otherwise.
-    pub pause_spare: bool,
     /// Every blob that the server lacks and wants, most urgent first. Other downloads may be dropped.
     pub fetch: Vec<Held>,
     /// Its statements and appeals.

@@ -14,20 +14,14 @@ impl Core {
         let (round, mut effects) = (self.ledger.round(), Effects::default());
         let (Some(mixer), Some(me)) = (&self.mixer, round.as_server(self.ledger.me())) else {
             let progress = self.ledger.snapshot().progress;
-            return Assignments {
-                progress,
-                start: Vec::new(),
-                pause_spare: false,
-                fetch: Vec::new(),
-                effects,
-            };
+            return Assignments { progress, start: Vec::new(), fetch: Vec::new(), effects };
         };
         let mut mixer = mixer.lock();
         let progress = self.ledger.snapshot().progress;
         if mixer.will_survey(now.steady_ms) {
             mixer.expect(self.ledger.expected_mix());
         }
-        let Plan { fetch, start, pause_spare, post, early_outputs, appeal, missing } =
+        let Plan { fetch, start, post, early_outputs, appeal, missing } =
             mixer.poll(&progress, contact, now.steady_ms);
         drop(mixer);
         self.notices.lock().missing_blobs = missing.iter().map(|held| held.blob.digest).collect();
@@ -41,6 +35,6 @@ impl Core {
         for statement in post {
             self.add_post(Signed::new(round.id(), me, &self.key, statement), &mut effects);
         }
-        Assignments { progress, start, pause_spare, fetch, effects }
+        Assignments { progress, start, fetch, effects }
     }
 }

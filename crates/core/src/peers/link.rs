@@ -49,16 +49,11 @@ impl Link {
         bytes * 1000 / WINDOW_MS >= self.best_rate.max(MIN_RATE) / FULL_RATE_DIVISOR
     }
 
-    /// The link is thin for offers that are larger than this.
-    pub(super) fn quick_bytes(&self) -> u64 {
-        self.best_rate.max(MIN_RATE) * THIN_MS / 1000
-    }
-
     /// Whether `bytes` may go to an auditor now, while offers of `offer_bytes` are being moved. If so, they are
     /// counted against the auditors' share.
     pub(super) fn admit_public(&mut self, bytes: u64, offer_bytes: u64, now_ms: u64) -> bool {
         let rate = self.best_rate.max(MIN_RATE);
-        if self.best_rate == 0 || offer_bytes <= self.quick_bytes() {
+        if self.best_rate == 0 || offer_bytes <= rate * THIN_MS / 1000 {
             return true;
         }
         let is_free = now_ms >= self.public_free_ms;

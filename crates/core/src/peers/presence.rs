@@ -31,8 +31,6 @@ pub struct Contact {
     pub starved: BTreeSet<(NodeId, Blob)>,
     /// The blobs that it is downloading, for any purpose.
     pub downloads: Vec<Loss>,
-    /// Its link is thin for offers that are larger than this.
-    pub quick_bytes: u64,
     /// The outputs that each server has lately sent ahead of their proofs, newest first.
     pub early_outputs: BTreeMap<ServerId, Vec<EarlyOutput>>,
     /// What other servers have lately said of lost blobs.
@@ -178,7 +176,6 @@ impl Presence {
             in_step: caught_up && self.board_moves(now_ms),
             present: self.round.servers().filter(can_work).collect(),
             congested: link.is_full(),
-            quick_bytes: link.quick_bytes(),
             ..Contact::default()
         }
     }

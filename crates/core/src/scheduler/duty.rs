@@ -24,8 +24,6 @@ pub enum Queue {
     Checking,
     /// Shuffles, shares and outputs.
     Making,
-    /// No duty waits here. It is for jobs of a track whose turn has not come, which pause while the other queues work.
-    Spare,
 }
 
 impl Duty {

@@ -56,8 +56,6 @@ pub struct Scheduler {
     /// Whether the group that servers work on is the questions', and the number of remixes. All that is learned is
     /// about these.
     work: Option<(bool, usize)>,
-    /// When the comments' turn came. The duties that were called then may have been begun in spare time.
-    comments_ms: Option<u64>,
     /// How many batches of that group have an output on offer.
     outputs_on_offer: usize,
     /// For each author and step, which of its offers out of turn is checked. It holds for one update.
@@ -86,7 +84,6 @@ impl Scheduler {
         if self.work.replace(work) != Some(work) {
             (self.order, self.timeouts) = (Order::new(progress, mix), Timeouts::new(mix));
             self.demotions.forget_usual_times();
-            self.comments_ms = (!current(mix).has_questions()).then_some(now_ms);
         }
         let has_output = |&batch: &BatchId| mix.offers_for(Task::Output { batch }).next().is_some();
         self.outputs_on_offer = current(mix).batch_ids().filter(has_output).count();
@@ -197,9 +194,7 @@ impl Scheduler {
                 }
                 if is_wanted && call.is_asked() {
                     delivered.push((server, duty, call.at_ms));
-                    // Work with a head start seems quick, and would teach timeouts that are too short.
-                    let had_head_start = Some(call.at_ms) == self.comments_ms;
-                    if !had_head_start && self.timeouts.learns_from(mix, duty) {
+                    if self.timeouts.learns_from(mix, duty) {
                         self.timeouts.note(mix, duty, server, call.at_ms, self.now_ms);
                         self.demotions.learn(mix, duty, server, call, self.now_ms);
                     }

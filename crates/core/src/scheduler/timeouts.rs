@@ -80,7 +80,7 @@ impl Timeouts {
         let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * self.max_rows;
         let making = learned(&self.shuffles).unwrap_or(guess);
         match queue {
-            Queue::Making | Queue::Spare => making,
+            Queue::Making => making,
             Queue::Checking => learned(&self.checks).unwrap_or(guess.min(SLACK * making)),
         }
     }

@@ -78,7 +78,6 @@ pub(crate) fn sum(values: &[Scalar]) -> RistrettoPoint {
 pub(crate) fn secret_sums(lists: &[SecretWeights]) -> Sums {
     let blocks = blocks(lists.iter().map(|list| list.values.len()).max().unwrap_or(0));
     let parts = blocks.par_chunks(SECRET_CHUNK / BLOCK).enumerate().map(|(index, blocks)| {
-        super::pause::here();
         let chunks = Vec::from_iter(lists.iter().map(|list| SecretWeights {
             values: list.values.chunks(SECRET_CHUNK).nth(index).unwrap_or_default(),
             bytes: list.bytes,

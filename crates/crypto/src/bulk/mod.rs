@@ -6,7 +6,6 @@
 
 pub(crate) mod generators;
 mod interpolation;
-pub(crate) mod pause;
 mod roots;
 mod rows;
 pub(crate) mod secret;
@@ -18,11 +17,11 @@ use parmix_simd::{Backend, Points};
 use rayon::prelude::*;
 
 use self::roots::PAGE;
+pub use self::roots::set_root_cache_bytes;
 pub(crate) use self::{
     interpolation::{WeightedShare, unmask},
     rows::Rows,
 };
-pub use self::{pause::pause_between_chunks, roots::set_root_cache_bytes};
 use crate::{
     Error, Result,
     group::{self, Word},

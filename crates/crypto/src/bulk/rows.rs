@@ -96,7 +96,6 @@ impl<'a> Rows<'a> {
 
     /// Part of a column. Rows beyond the last hold the identity.
     pub fn decode_padded(&self, column: usize, rows: Range<usize>) -> Result<Points> {
-        super::pause::here();
         let word = |row| self.words.get(row * self.columns + column).unwrap_or(&[0; WORD]);
         let decode =
             |roots: &mut _| Backend::get().decode_with_roots(rows.clone().map(word), roots);

@@ -12,11 +12,7 @@ use parmix_protocol::{Progress, Stage};
 use tokio::task::JoinSet;
 
 use super::{driver::Driver, events::Events, ledger::WatchedLedger};
-use crate::{
-    Error,
-    threads::{Pause, Threads},
-    transfer::Fetcher,
-};
+use crate::{Error, threads::Threads, transfer::Fetcher};
 
 /// The mixer is polled at least this often, so that its timeouts run and it hears of new offers.
 const TICK: Duration = Duration::from_millis(50);
@@ -38,18 +34,15 @@ impl Mixing {
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), Error> {
         let (mut blocks, mut jobs) = (self.ledger.subscribe(), JoinSet::new());
         let Driver { core, clock, .. } = self.driver.as_ref();
-        // A job that stayed paused would keep the round from stopping.
-        let pause = scopeguard::guard(Pause::default(), |pause| pause.set(false));
         loop {
             blocks.mark_unchanged();
             let (caught_up, now) = (self.driver.caught_up(), clock.now());
             let plan = core.plan(&core.contact(caught_up, now), now);
             let progress = plan.progress;
             self.driver.carry_out(plan.effects);
-            pause.set(plan.pause_spare);
             for (job, queue) in plan.start {
-                let (mixing, progress, pause) = (self.clone(), progress.clone(), pause.clone());
-                jobs.spawn_blocking(move || (mixing.do_job(&job, queue, &progress, &pause), job));
+                let (mixing, progress) = (self.clone(), progress.clone());
+                jobs.spawn_blocking(move || (mixing.do_job(&job, queue, &progress), job));
             }
             self.fetcher.want(plan.fetch);
             let is_mixing = progress.seal().is_some() && progress.ending().is_none();
@@ -70,7 +63,6 @@ impl Mixing {
         job: &Job,
         queue: Option<Queue>,
         progress: &Progress,
-        pause: &Pause,
     ) -> Result<Outcome, JobError> {
         let run = || self.worker.run(job, progress);
         let (task, checking) = match job.duty() {
@@ -92,7 +84,6 @@ impl Mixing {
         let outcome = match queue {
             None => run(),
             Some(Queue::Making) => self.threads.bulk.install(run),
-            Some(Queue::Spare) => self.threads.pausably(pause, run),
             Some(Queue::Checking) => self.threads.checking.install(run),
         };
         self.events.emit(Happened::Finished { task, checking });

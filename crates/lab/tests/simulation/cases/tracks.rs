@@ -70,12 +70,3 @@ fn with_strict_secrecy_both_tracks_are_confirmed_and_published() {
     };
     assert!(publish_all(&[round])[0].notes.iter().filter(has_both).count() >= 7);
 }
-
-#[test]
-fn comments_that_are_begun_in_spare_time_are_not_shuffled_twice() {
-    let mut round = apart(Scenario::nine_batches(0), false);
-    round.machines.iter_mut().for_each(|machine| machine.shuffle_ms = 1400);
-    let report = publish_all(&[round]).remove(0);
-    assert!(report.saw("spare job"));
-    assert_eq!((report.offered, report.wasted()), (2 * 9 * 8, 0));
-}

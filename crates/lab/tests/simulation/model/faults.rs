@@ -29,10 +29,6 @@ impl World {
         if is_too_early || !self.cued.insert(cue) {
             return;
         }
-        // The comments may have passed their first steps before the answers were out.
-        if let Cue::Accepted(step @ 1..) = cue {
-            self.cue(Cue::Accepted(step - 1));
-        }
         for number in 0..self.scenario.strikes.len() {
             match self.scenario.strikes[number] {
                 Strike { cue: awaited, .. } if awaited != cue => {}

@@ -183,9 +183,6 @@ impl World {
             Job::Combine { .. } => self.report.combined += 1,
             _ => {}
         }
-        if queue == Some(Queue::Spare) {
-            self.count("spare job");
-        }
         let percent = match job {
             Job::Permute { .. } => 35,
             Job::Shuffle { .. } | Job::ShuffleAhead(_) if queue.is_some() => 65,
