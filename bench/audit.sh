@@ -5,6 +5,7 @@
 #
 # A run is CORES:BROWSER:RECORD, such as 0-3:chromium:answers or 4-7:firefox:whole. Runs with the same cores take turns,
 # and others run side by side. PROGRAMS is the folder of parmix and parmix-lab, and NODE_CORES is where they run.
+# COMMENT_BYTES=28 spares the disk, and changes nothing in the answers' record.
 set -euo pipefail
 dir=$(realpath -m "$1") ballots=$2 window_s=$3
 shift 3
@@ -13,7 +14,8 @@ programs=${PROGRAMS:-target/release}
 on_nodes_cores=(taskset -c "${NODE_CORES:-0-$(($(nproc) - 1))}")
 
 if [[ ! -d $dir/round ]]; then
-    "$programs/parmix-lab" workload "$dir/workload" --submissions "$ballots" --window-s "$window_s" --steady --tidy --apart --ranked
+    "$programs/parmix-lab" workload "$dir/workload" --submissions "$ballots" --window-s "$window_s" --steady --tidy --apart --ranked \
+        --comment-bytes "${COMMENT_BYTES:-140}"
     "$programs/parmix-lab" rehearse "$dir/workload" --out "$dir/round" --keep-nodes --no-mirror --no-receipts
 fi
 

@@ -94,6 +94,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [hiding-comments](hiding-comments.md): each operator chooses what their page shows, and the record stays exact
 - [following-a-round](following-a-round.md): verifying while the round runs, and why nodes verify only after it
 - [verifying-in-a-gigabyte](verifying-in-a-gigabyte.md): bounded memory, and checking a record without keeping it
+- [verifying-in-a-browser](verifying-in-a-browser.md): the same verifier as WebAssembly, in workers that share no memory, and a committed build that cannot go stale
 - [a-smaller-record](a-smaller-record.md): the answers' record without comments, plaintexts without padding, and what the rest consists of
 - [record-and-verifier](record-and-verifier.md): one certificate for the record, and a verifier that names the right culprit
 - [second-verifier](second-verifier.md): a verifier written from the specification alone, and what that lacked

@@ -38,14 +38,15 @@ toolchain() {
 # The target is WASI only because the library that counts ranked ballots reads a clock. Debian's C library for it has
 # no threads, so those functions become imports, which nothing calls. No path or line number goes into the module.
 # `usize` has 32 bits there, so an overflow in our own code stops the audit.
+# Most crates are built for size. The level of parmix-audit is also that of the link, where loops become vectors.
 build() {
     flags="-Clinker=wasm-ld-22 -Clink-self-contained=no -Lnative=/usr/lib/wasm32-wasi -Ctarget-feature=+simd128"
     flags="$flags -Clink-arg=--import-undefined -Clink-arg=--export=__wasm_call_ctors -Clink-arg=--strip-all"
     flags="$flags -Zlocation-detail=none"
-    set -- lto='"fat"' codegen-units=1 panic='"abort"' debug=false opt-level='"s"'
+    set -- lto='"fat"' codegen-units=1 panic='"abort"' debug=false opt-level='"s"' package.parmix-audit.opt-level=2
     for crate in blake3 curve25519-dalek fiat-crypto parmix-crypto parmix-simd sha2; do set -- "$@" "package.$crate.opt-level=3"; done
     for crate in audit protocol record; do set -- "$@" "package.parmix-$crate.overflow-checks=true"; done
-    "$RUST/cargo" fetch --locked --target wasm32-wasip1
+    RUSTC="$RUST/rustc" RUSTC_BOOTSTRAP=1 "$RUST/cargo" fetch --locked --target wasm32-wasip1 -Zbuild-std=std,panic_abort
     env -i PATH=/usr/bin:/bin CARGO_HOME="${CARGO_HOME:-$HOME/.cargo}" RUSTC="$RUST/rustc" RUSTC_BOOTSTRAP=1 RUSTFLAGS="$flags" \
         "$RUST/cargo" rustc --frozen --release --package parmix-audit --crate-type cdylib --target wasm32-wasip1 \
         --target-dir "$TARGET/wasm" -Zbuild-std=std,panic_abort $(printf -- '--config=profile.release.%s ' "$@")

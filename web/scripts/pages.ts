@@ -28,7 +28,8 @@ const PAGES = {
   audit: {
     style: "src/audit/style.css",
     connect: "%NODES%",
-    head: `${FOR_MEMBERS.head}<meta name="parmix-verifier" content="%VERIFIER%">\n`,
+    head: `${FOR_MEMBERS.head}<meta name="parmix-verifier" content="%VERIFIER%">
+<!-- That includes wasi-libc (MIT), and the crates that parmix's own notices list. -->\n`,
   },
   public: { style: "src/public/style.css", connect: "'self'", head: "" },
 };

@@ -10,9 +10,9 @@ use serde::Serialize;
 
 const SAMPLE_POINTS: usize = 512;
 // The costs of an audit, where decoding one point costs 1. They were fitted to runs in Chromium.
-const COST_OF_AN_INPUT: f64 = 9.0;
-const COST_OF_A_ROW: f64 = 1.0;
-const COST_OF_A_POINT: f64 = 2.5;
+const COST_OF_AN_INPUT: f64 = 18.0;
+const COST_OF_A_ROW: f64 = 1.5;
+const COST_OF_A_POINT: f64 = 3.5;
 const INDEX_BYTES_AN_INPUT: u64 = 150;
 
 /// The needs of one audit.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::{
     TryStreamExt,
     future::try_join_all,
+    lock::Mutex,
     stream::{self, StreamExt},
 };
 use parmix_protocol::{Blob, Held};
@@ -108,7 +109,12 @@ impl Run<'_> {
             try_join_all(check.needs().into_iter().map(|held| self.blobs.fetch(held))).await?;
             Ok((number, check))
         });
-        let work = |(number, check)| self.check(helper, number, check);
+        // A check that waited at the helper would hold a second copy of its blobs.
+        let turn = Mutex::new(());
+        let work = async |(number, check)| {
+            let _own_turn = turn.lock().await;
+            self.check(helper, number, check).await
+        };
         fetched.try_for_each_concurrent(CHECKS_A_HELPER, work).await
     }
 

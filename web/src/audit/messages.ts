@@ -17,14 +17,24 @@ export type Order =
   | { order: "served"; from: FromNodes }
   | { order: "saved"; files: SavedFiles };
 
-/** The page's first message to a worker. A helper has one port, and the leading worker one for each helper. */
+/** The page's first message to a worker. */
 export interface Briefing {
   module: WebAssembly.Module;
   order: Order;
   manifest: Uint8Array;
   urls: string[];
-  ports: MessagePort[];
+  helpers: number;
 }
+
+/** A message to or from a helper, which the page passes on. */
+export interface Parcel {
+  news: "parcel";
+  helper: number;
+  parts: Uint8Array<ArrayBuffer>[];
+}
+
+/** Has a parcel's bytes moved, and not copied. */
+export const moving = ({ parts }: Parcel) => ({ transfer: parts.map(({ buffer }) => buffer) });
 
 export interface Download {
   path: string;
@@ -58,6 +68,7 @@ export type Progress =
 /** A worker's messages to the page. The estimates are of everything, and of the answers alone. */
 export type Report =
   | Progress
+  | Parcel
   | { news: "estimates"; estimates: [Estimate, Estimate]; sampleMs: number }
   | { news: "verdict"; verdict: Verdict }
   | { news: "winners"; winners: Count[] | undefined }

@@ -4,7 +4,7 @@
 export type Part = Uint8Array | Uint8Array[];
 
 export interface Host {
-  /** The answer to one of the module's requests. */
+  /** The answer to one of the module's requests. Its bytes are then released. */
   handle(request: string, details: any, bulk: Uint8Array<ArrayBuffer>[]): Promise<Part[]>;
   readFile(file: number, offset: number, into: Uint8Array): void;
   crashed(error: string): void;
@@ -21,6 +21,15 @@ interface Exports {
 
 export const toJson = (value: unknown) => new TextEncoder().encode(JSON.stringify(value));
 export const fromJson = (bytes: Uint8Array) => JSON.parse(new TextDecoder().decode(bytes));
+
+const NOWHERE = new MessageChannel().port1;
+NOWHERE.close();
+
+/** Frees the bytes now, by sending them nowhere. The collector would let hundreds of megabytes pile up. */
+export function release(all: Uint8Array[]): void {
+  const buffers = new Set(all.map(({ buffer }) => buffer));
+  NOWHERE.postMessage(null, [...buffers]);
+}
 
 export class Verifier {
   #exports!: Exports;
@@ -82,8 +91,7 @@ export class Verifier {
   }
 
   #answer(number: number, parts: Part[]): void {
-    // Taking each part off the list lets it be freed during the work, which may be long.
-    for (let part; (part = parts.shift());) {
+    for (const part of parts) {
       const chunks = [part].flat();
       const length = chunks.reduce((sum, chunk) => sum + chunk.length, 0);
       let at = this.#exports.new_part(length) >>> 0;
@@ -92,6 +100,7 @@ export class Verifier {
         at += chunk.length;
       }
     }
+    release(parts.flat());
     this.#exports.answer(number);
   }
 

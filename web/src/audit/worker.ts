@@ -1,7 +1,14 @@
 // The script of every worker. It does for the verifier what WebAssembly cannot, and decides nothing.
 
-import type { Briefing, Question, Report, SavedFiles } from "./messages.ts";
-import { type Host, type Part, Verifier, fromJson, toJson } from "./module.ts";
+import {
+  type Briefing,
+  type Parcel,
+  type Question,
+  type Report,
+  type SavedFiles,
+  moving,
+} from "./messages.ts";
+import { type Host, type Part, Verifier, fromJson, release, toJson } from "./module.ts";
 import { Sources } from "./sources.ts";
 
 declare class FileReaderSync {
@@ -15,29 +22,26 @@ type Bulk = Uint8Array<ArrayBuffer>[];
 
 const report = (report: Report) => postMessage(report);
 
-/** The messages of a port, in order. */
+function send(helper: number, parts: Bulk): void {
+  const parcel: Parcel = { news: "parcel", helper, parts };
+  postMessage(parcel, moving(parcel));
+}
+
+/** Messages of one kind, in order. */
 class Inbox<T> {
   readonly #messages: T[] = [];
   readonly #readers: ((message: T) => void)[] = [];
 
-  constructor(port: { onmessage: ((event: MessageEvent) => unknown) | null }) {
-    port.onmessage = ({ data }) => {
-      const reader = this.#readers.shift();
-      if (reader) reader(data);
-      else this.#messages.push(data);
-    };
+  put(message: T): void {
+    const reader = this.#readers.shift();
+    if (reader) reader(message);
+    else this.#messages.push(message);
   }
 
   async next(): Promise<T> {
     return this.#messages.shift() ?? new Promise((read) => this.#readers.push(read));
   }
 }
-
-const post = (port: MessagePort, parts: Bulk) =>
-  port.postMessage(
-    parts,
-    parts.map(({ buffer }) => buffer),
-  );
 
 function fileReader(files: SavedFiles): Host["readFile"] {
   let window = { file: -1, start: 0, bytes: new Uint8Array() };
@@ -48,6 +52,7 @@ function fileReader(files: SavedFiles): Host["readFile"] {
         const piece = files[file]![1].slice(at, at + WINDOW_BYTES);
         const bytes = new Uint8Array(new FileReaderSync().readAsArrayBuffer(piece));
         if (bytes.length === 0) throw new Error("the file has shrunk");
+        release([window.bytes]);
         window = { file, start: at, bytes };
       }
       const piece = window.bytes.subarray(at - window.start).subarray(0, into.length - done);
@@ -57,12 +62,13 @@ function fileReader(files: SavedFiles): Host["readFile"] {
   };
 }
 
-const fromPage = new Inbox<Briefing | Question>(self);
-
-async function work(): Promise<void> {
-  const { module, order, manifest, urls, ports } = (await fromPage.next()) as Briefing;
+async function work({ module, order, manifest, urls, helpers }: Briefing): Promise<void> {
   const files = order.order === "saved" ? order.files : [];
-  const inboxes = ports.map((port) => new Inbox<Bulk>(port));
+  // A helper hears everything as number 0.
+  const inboxes = Array.from({ length: helpers || 1 }, () => new Inbox<Bulk>());
+  const questions = new Inbox<Question>();
+  onmessage = ({ data }: MessageEvent<Parcel | Question>) =>
+    "parts" in data ? inboxes[data.helper]!.put(data.parts) : questions.put(data);
   const sources = new Sources(urls, report);
   let hasWorked = false;
 
@@ -70,17 +76,17 @@ async function work(): Promise<void> {
     switch (request) {
       case "order": {
         const sizes = files.map(([name, { size }]) => [name, size]);
-        return [toJson({ ...order, helpers: ports.length, files: sizes }), manifest];
+        return [toJson({ ...order, helpers, files: sizes }), manifest];
       }
       case "download": {
         const got = await sources.download(details);
         return got ? [toJson(got.node), got.chunks.splice(0)] : [];
       }
       case "call":
-        post(ports[details]!, bulk);
+        send(details, bulk);
         return inboxes[details]!.next();
       case "job":
-        if (hasWorked) post(ports[0]!, bulk);
+        if (hasWorked) send(0, bulk);
         hasWorked = true;
         return inboxes[0]!.next();
       case "tell":
@@ -98,7 +104,7 @@ async function work(): Promise<void> {
         return [];
       case "question": {
         if (details !== null) report({ news: "answer", answer: details });
-        const question = (await fromPage.next()) as Question;
+        const question = await questions.next();
         return "receipt" in question ? [toJson("receipt"), question.receipt] : [toJson(question)];
       }
       default:
@@ -111,4 +117,5 @@ async function work(): Promise<void> {
   await verifier.start(module);
 }
 
-work().catch((error) => report({ news: "crash", error: String(error) }));
+onmessage = ({ data }) =>
+  work(data).catch((error) => report({ news: "crash", error: String(error) }));

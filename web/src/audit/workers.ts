@@ -2,15 +2,17 @@
 
 import { type Count, nodesOf } from "../protocol/api.ts";
 import type { Round } from "../protocol/round.ts";
-import type {
-  Briefing,
-  Estimate,
-  Found,
-  Order,
-  Progress,
-  Question,
-  Report,
-  Verdict,
+import {
+  type Briefing,
+  type Estimate,
+  type Found,
+  type Order,
+  type Parcel,
+  type Progress,
+  type Question,
+  type Report,
+  type Verdict,
+  moving,
 } from "./messages.ts";
 
 /** The build fills this in from `worker.ts`. */
@@ -25,6 +27,9 @@ const USUAL_HELPERS = 4;
 const MEMORY_BYTES = 1.5e9;
 /** Starting a helper is not worth less work than this. */
 const LEAST_SAMPLES_A_HELPER = 100;
+
+/** Every worker checks how the key was made, however small the round. */
+const DEALS_MS = 3000;
 
 /** The page's policy lets only this one address become a script. */
 const SCRIPT_URL = (() => {
@@ -62,7 +67,7 @@ export class Workers {
   /** What it takes to verify everything, and the answers alone. */
   estimate(inputs: number): Promise<{ whole: Needs; answers: Needs }> {
     return new Promise((resolve, reject) => {
-      const worker = this.#start({ order: "estimate", inputs }, [], (report) => {
+      const worker = this.#start({ order: "estimate", inputs }, 0, (report) => {
         worker.terminate();
         if (report.news !== "estimates") return reject(new Error(JSON.stringify(report)));
         const [whole, answers] = report.estimates.map((it) => needsOf(it, report.sampleMs));
@@ -76,7 +81,7 @@ export class Workers {
     let [conclude, nameWinners] = [(_: Verdict) => {}, (_?: Count[]) => {}];
     const verdict = new Promise<Verdict>((resolve) => (conclude = resolve));
     const winners = new Promise<Count[] | undefined>((resolve) => (nameWinners = resolve));
-    const hear = (report: Report) => {
+    const hear = (report: Exclude<Report, Parcel>) => {
       if (report.news === "verdict") {
         conclude(report.verdict);
       } else if (report.news === "winners") {
@@ -90,10 +95,16 @@ export class Workers {
         progressed(report);
       }
     };
-    const channels = Array.from({ length: helpers }, () => new MessageChannel());
-    const leadsEnds = channels.map(({ port1 }) => port1);
-    this.#start(order, leadsEnds, hear);
-    const started = channels.map(({ port2 }) => this.#start({ order: "help" }, [port2], hear));
+    const lead = this.#start(order, helpers, (report) => {
+      if (report.news !== "parcel") hear(report);
+      else started[report.helper]!.postMessage({ ...report, helper: 0 }, moving(report));
+    });
+    const started = Array.from({ length: helpers }, (_, helper) =>
+      this.#start({ order: "help" }, 0, (report) => {
+        if (report.news !== "parcel") hear(report);
+        else lead.postMessage({ ...report, helper }, moving(report));
+      }),
+    );
     // Only the leading worker is needed after that, for receipts.
     void winners.then(() => started.forEach((helper) => helper.terminate()));
     return { verdict, winners };
@@ -112,7 +123,7 @@ export class Workers {
     return new Promise((answer) => this.#answerers.push(answer));
   }
 
-  #start(order: Order, ports: MessagePort[], hear: (report: Report) => void): Worker {
+  #start(order: Order, helpers: number, hear: (report: Report) => void): Worker {
     const worker = new Worker(SCRIPT_URL);
     worker.onmessage = ({ data }) => hear(data);
     worker.onerror = (event) => {
@@ -121,8 +132,8 @@ export class Workers {
     };
     const { module, round } = this;
     const urls = nodesOf(round.manifest).map(({ url }) => url);
-    const briefing: Briefing = { module, order, manifest: round.bytes, urls, ports };
-    worker.postMessage(briefing, ports);
+    const briefing: Briefing = { module, order, manifest: round.bytes, urls, helpers };
+    worker.postMessage(briefing);
     this.#all.push(worker);
     return worker;
   }
@@ -137,5 +148,5 @@ function needsOf({ bytes, samples, lead_bytes, helper_bytes }: Estimate, sampleM
     2 + Math.floor(samples / LEAST_SAMPLES_A_HELPER),
   );
   const memoryBytes = lead_bytes + helpers * helper_bytes;
-  return { bytes, memoryBytes, workMs: (samples * sampleMs) / helpers, helpers };
+  return { bytes, memoryBytes, workMs: DEALS_MS + (samples * sampleMs) / helpers, helpers };
 }
