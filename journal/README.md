@@ -39,6 +39,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 ## The server
 
 - [host-and-core](host-and-core.md): decisions in a crate with no I/O, a host apart from its round, and what that cost in lines
+- [one-interface](one-interface.md): one `Core` that the server and the simulator both drive, answers that must be saved first, and a fork that went unnoticed
 - [many-rounds](many-rounds.md): a lasting host, proposals over the network, one-time box keys, and one port for every board
 - [level-triggered-server](level-triggered-server.md): every decision is made afresh from final state, so there is no recovery code
 - [takeover](takeover.md): when to take over another server's step

@@ -1,6 +1,6 @@
 # A core, a round and a host
 
-2027-01-05. In force.
+2027-01-05. In force, but for how a driver calls the core, which [one-interface](one-interface.md) replaces.
 
 ## The problem
 

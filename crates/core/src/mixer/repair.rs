@@ -10,7 +10,8 @@ use crate::disk::Disk;
 /// The blobs of the record that `me` signed for and does not hold. It is not ready until there are none.
 pub fn owed(progress: &Progress, me: ServerId, disk: &dyn Disk) -> Vec<Held> {
     let signed_for = progress.recorded().into_iter().filter(|offered| offered.judged_by(me));
-    let incomplete = signed_for.filter(|it| !it.offer().blobs.iter().all(|&blob| disk.holds(blob)));
+    let incomplete =
+        signed_for.filter(|offered| !offered.offer().blobs.iter().all(|&blob| disk.holds(blob)));
     incomplete.flat_map(Offered::held).filter(|held| !disk.holds(held.blob)).collect()
 }
 
