@@ -125,6 +125,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [review-of-transfers-and-tests](review-of-transfers-and-tests.md): false reports of starving, the cheaper arithmetic, and which changed tests had become looser
 - [attack-on-the-port](attack-on-the-port.md): floods that are not the lab's
 - [floods-among-members](floods-among-members.md): spare handshakes for flooded addresses, downloads that hold nothing, and what is cause for an extension
+- [review-of-constituencies](review-of-constituencies.md): constituencies, the embargo, early outputs, hash chains, paper and the audit page as an attacker reads them
 - [review-of-changed-tests](review-of-changed-tests.md): every test that changed for version 3: one that had been made to pass, and those that a quiet board had emptied
 - [checking-the-promises](checking-the-promises.md): a checker written from the promises alone
 - [checking-version-3](checking-version-3.md): browsers, floods, the quiet board, extensions and a real remix, under faults and with new seeds

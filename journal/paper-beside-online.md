@@ -7,8 +7,8 @@ would have lowered every quorum.
 
 **A mark is a third kind of change.** Either issuer's is enough, since a member stands at one desk. It races with the member's ballot as any change does, and the board's order decides.
 `parmix issuer paper` says HAND OUT only once it has the mark's receipt. A marked slot takes no further change, also not from the other issuer: a new code would be a second vote, and a second mark a second paper.
-If the command is run again, it says that the member is marked already, and does not say HAND OUT. Two desks that share one issuer's secret and mark one member within the same second would both get
-the receipt. A nonce in the mark would stop that, and we left it out: the secret's file is locked while a command runs.
+If the command is run again, it says that the member is marked already, and does not say HAND OUT. We first left out a nonce, since the secret's file is locked while a command runs.
+But liars can show a marked member as unmarked, so [each mark's signature now has a fresh one](review-of-constituencies.md).
 
 **The marks have a limit,** `issuing.paper`, which is 0 unless the organiser sets it. We had not planned one. But with two issuers, neither could shut out more members than its
 `reissues`, and an unlimited mark would have let either void every code in every round, and then claim that many paper ballots. For the same reason a late slot can be marked only once both have added it.

@@ -43,16 +43,17 @@ impl Nodes<'_> {
         self.get(format!("/v1/blobs/{}", blob.digest), blob.len, holders, accept).await
     }
 
-    /// Fails if more than T nodes serve a result other than the `right` one, as `parmix verify --follow` does.
+    /// Fails if more than T servers serve a result other than the `right` one, as `parmix verify --follow` does.
+    /// Witnesses may lie beside T servers, so they are not asked.
     pub async fn check_served(self, path: &str, right: &RoundResult) -> Result<(), Flaw> {
         let limit = 16 * right.to_bytes().len() as u64;
         let ask = |node| {
             let (path, nodes, holders) = (path.to_owned(), vec![node], Vec::new());
             self.host.download(&Download { path, limit, nodes, holders, is_needed: false })
         };
-        let mut answers: FuturesUnordered<_> = self.all().into_iter().map(ask).collect();
+        let mut answers: FuturesUnordered<_> = (0..self.round.server_count()).map(ask).collect();
         let mut false_ones = 0;
-        // Stop once too few nodes are left to bring the false results above T.
+        // Stop once too few are left to bring the false results above T.
         while false_ones + answers.len() >= self.round.threshold()
             && let Some(answer) = answers.next().await
         {

@@ -240,6 +240,15 @@ fn a_false_result_is_a_flaw_once_more_than_t_nodes_serve_it() {
 }
 
 #[test]
+fn a_witness_does_not_help_t_servers_to_discredit_a_right_record() {
+    let play = honest();
+    let liars: Conduct = &|node, path, bytes| {
+        Some(if matches!(node, 0 | 1 | 7) && path == "/v1/result" { spoiled(bytes) } else { bytes })
+    };
+    World::new(&play, liars).audit(FromNodes::default()).unwrap().map(drop).unwrap();
+}
+
+#[test]
 fn the_answers_are_verified_without_any_blob_of_the_comments() {
     let play = honest();
     let mut answers = Play::new(Plan { comments: Comments::Apart, ..Plan::SMALL });

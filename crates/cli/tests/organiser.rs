@@ -5,9 +5,11 @@
 use std::{
     collections::BTreeMap,
     fs,
-    io::{BufRead, BufReader, Read, Seek, Write},
+    io::{self, BufRead, BufReader, Read, Seek, Write},
     net::{TcpListener, TcpStream},
     process::Command,
+    sync::mpsc,
+    thread,
 };
 
 use parmix_client::Credential;
@@ -200,6 +202,67 @@ fn each_member_gets_a_slot_in_their_own_constituency_and_a_tiny_one_takes_an_exp
         assert!(own.contains(&letter[2].parse().unwrap()), "{name} has slot {}", letter[2]);
     }
     assert!(desk.read("letters/letters-00001.html").contains("constituency is <b>Isles"));
+}
+
+#[test]
+fn fewest_ballots_in_many_small_constituencies_cannot_abort_a_round_that_has_its_turnout() {
+    let desk = Desk::with_server_at("https://north.example");
+    let names = Vec::from_iter((0..20).map(|number| format!("Branch {number}")));
+    desk.write("members.csv", &regional_list(&Vec::from_iter(names.iter().map(|it| (&**it, 40)))));
+    desk.write("candidates.csv", "region,name\nBranch 0,A\nBranch 0,B\n");
+    let plan = PLAN.replace("fewest_ballots = 1", "fewest_ballots = 50") + REGIONS;
+
+    // Each branch casts 20 ballots, and if 25 were assumed known in each, the 400 would hide nobody.
+    let by_region = format!("results_by_constituency = true{plan}");
+    let refusal = desk.preview(&by_region).unwrap_err();
+    assert!(refusal.contains("with 400 ballots, the whole round would abort"), "{refusal}");
+    let unstated = desk.preview(&by_region.replace("lowest_turnout = \"50%\"", "")).unwrap();
+    assert!(unstated.contains("whole round aborts even if 66% take part"), "{unstated}");
+
+    // The setting is for those that are counted apart. The others hide among everybody.
+    let shown = desk.propose(&plan).unwrap();
+    assert!(!shown.contains("whole round aborts"), "{shown}");
+    let manifest: Value = desk.read("manifest.json").parse().unwrap();
+    let least = |at: usize| &manifest["form"]["constituencies"][at]["min_inputs"];
+    assert_eq!([least(0), least(1), &manifest["min_inputs"]], [50, 10, 200]);
+}
+
+/// Liars and one server that lags can show a marked member as unmarked. If the second mark were the first again,
+/// the old receipt would hand out a second paper.
+#[test]
+fn a_mark_for_paper_never_repeats_an_earlier_one() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let desk = Desk::with_server_at(&format!("http://{}", listener.local_addr().unwrap()));
+    let (marks, heard) = mpsc::channel();
+    thread::spawn(move || {
+        for stream in listener.incoming() {
+            let _ = show_every_slot_unused(stream.unwrap(), &marks);
+        }
+    });
+    desk.propose(&format!("{PLAN}paper_ballots = 2")).unwrap();
+    desk.run(INVITE).unwrap();
+    let mark = || {
+        assert!(desk.run("issuer paper 7 --patience 1").unwrap().contains("UNCERTAIN"));
+        heard.try_iter().last().unwrap()
+    };
+    let (first, second) = (mark(), mark());
+    assert!(first[..8] == second[..8] && first != second);
+}
+
+/// Answers one request as a server that is behind, and passes on any mark in it.
+fn show_every_slot_unused(stream: TcpStream, marks: &mpsc::Sender<[u8; 72]>) -> io::Result<()> {
+    let (mut reader, mut head) = (BufReader::new(&stream), String::new());
+    while reader.read_line(&mut head)? > "\r\n".len() {}
+    let (mut status, mut body) = (503, json!({"error": "try again"}));
+    if head.contains("/v1/changes") {
+        let mut mark = [0; 72];
+        reader.read_exact(&mut mark)?;
+        marks.send(mark).unwrap();
+    } else if head.contains("/v1/members/") {
+        let half = json!({"version": 0, "revoked": false, "paper": false});
+        (status, body) = (404, json!({"voting": "open", "halves": [half], "now_ms": 0}));
+    }
+    write!(&stream, "HTTP/1.1 {status} No\r\nconnection: close\r\n\r\n{body}")
 }
 
 #[test]

@@ -66,6 +66,7 @@ fn the_result_opens_with_the_outcomes_and_says_that_paper_is_missing() {
                 "It needed 6 to take part, and 4 did.",
                 "Region 1 + Region 2.  Option 0: 2; Option 1: 1;",
                 "having reached the quota of",
+                "In local questions the least crowd is 3, in Region 3.",
             ],
         );
     }

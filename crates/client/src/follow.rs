@@ -39,24 +39,34 @@ impl Client {
         join_all(self.round().nodes().map(ask)).await
     }
 
-    /// The status of the node that is (T+1)th furthest along, so that T liars cannot put it ahead of
-    /// every honest node. When fewer answer, it is that of the last.
+    /// The highest claim that T+1 servers reach, so that an honest one does. `claims` has a place for each node.
+    pub fn attested<T: Ord>(&self, claims: impl IntoIterator<Item = Option<T>>) -> Option<T> {
+        // T bounds only the servers that lie. Witnesses may lie beside them, so their word adds nothing.
+        let of_servers = claims.into_iter().take(self.round().server_count());
+        let mut sorted = Vec::from_iter(of_servers.flatten());
+        sorted.sort_unstable();
+        sorted.into_iter().nth_back(self.round().threshold() - 1)
+    }
+
+    /// The status of the server that is (T+1)th furthest along, so that liars cannot put it ahead of
+    /// every honest node. When fewer answer, it is that of the last node.
     pub async fn overview(&self) -> Result<Status, Error> {
         self.overview_of(&self.statuses().await)
     }
 
     /// The [`overview`](Self::overview) that these [`statuses`](Self::statuses) give.
     pub fn overview_of(&self, statuses: &[Result<Status, NodeError>]) -> Result<Status, Error> {
-        let (mut views, mut failures) = (Vec::new(), Failures::default());
+        let mut failures = Failures::default();
         for (node, status) in self.0.nodes.iter().zip(statuses) {
-            match status {
-                Ok(view) => views.push(view),
-                Err(fault) => failures.note(&node.url, fault.clone()),
+            if let Err(fault) = status {
+                failures.note(&node.url, fault.clone());
             }
         }
-        views.sort_by_key(|view| std::cmp::Reverse((view.stage, view.inputs, view.height)));
-        views.truncate(self.round().threshold());
-        views.pop().cloned().ok_or_else(|| failures.of("its status"))
+        let place = |view: &Status| (view.stage, view.inputs, view.height);
+        let places = statuses.iter().map(|status| status.as_ref().ok().map(place));
+        let chosen = self.attested(places.clone()).or(places.flatten().min());
+        let view = statuses.iter().flatten().find(|view| Some(place(view)) == chosen);
+        view.cloned().ok_or_else(|| failures.of("its status"))
     }
 
     /// An [`overview`](Self::overview) now, and again after each `pause`, for ever.

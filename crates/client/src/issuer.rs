@@ -81,8 +81,17 @@ impl Issuer {
     }
 
     /// The change that marks a member as voting on paper, if this issuer's half is at `version`.
-    pub fn mark(&self, round: RoundId, member: MemberId, version: u8) -> SignedChange {
-        Change { member, issuer: self.id, version, action: Action::Paper }.sign(round, &self.key())
+    ///
+    /// Let `noise` be random. A receipt then proves that this very mark was the member's first.
+    pub fn mark(
+        &self,
+        round: RoundId,
+        member: MemberId,
+        version: u8,
+        noise: &[u8; 32],
+    ) -> SignedChange {
+        let mark = Change { member, issuer: self.id, version, action: Action::Paper };
+        mark.sign_hedged(round, &self.key(), noise)
     }
 
     fn derive(&self, round: RoundId, member: MemberId, version: u8, salt: &[u8]) -> Credential {

@@ -6,7 +6,8 @@
 use std::fmt;
 
 use curve25519_dalek::{
-    Scalar, constants::ED25519_BASEPOINT_COMPRESSED, edwards::CompressedEdwardsY,
+    EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_COMPRESSED, edwards::CompressedEdwardsY,
+    scalar::clamp_integer,
 };
 use parmix_simd::Backend;
 use sha2::{Digest as _, Sha512};
@@ -41,6 +42,23 @@ impl SigningKey {
     /// Signs `message`. The same message always gets the same signature.
     pub fn sign(&self, message: &[u8]) -> Signature {
         Signature(self.0.sign(message).to_bytes())
+    }
+
+    /// Signs `message` with a nonce that also depends on `noise`, so that other noise gives other bytes.
+    ///
+    /// This is hedged Ed25519 (Aranha et al., Eurocrypt 2020). Verifiers see no difference, and poor noise exposes
+    /// nothing.
+    pub fn sign_hedged(&self, message: &[u8], noise: &[u8; 32]) -> Signature {
+        let seed = self.0.as_bytes();
+        let expanded = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(seed)));
+        let half = expanded.first_chunk().expect("64 bytes have a first half");
+        let secret = Zeroizing::new(Scalar::from_bytes_mod_order(clamp_integer(*half)));
+        // The nonce has a hash of its own, so that it can equal none that `sign` uses for another message.
+        let source = Zeroizing::new([seed, noise, message].concat());
+        let nonce = Zeroizing::new(Stream::new("parmix v3 hedged nonce", &source).scalar());
+        let r = EdwardsPoint::mul_base(&nonce).compress().0;
+        let s = *nonce + challenge(&r, &self.public(), message) * *secret;
+        Signature([r, s.to_bytes()].as_flattened().try_into().expect("it has two halves of 32"))
     }
 }
 
@@ -79,8 +97,7 @@ pub fn verify_all(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> Res
     for ((key, message, signature), weight) in signed.iter().zip(weights) {
         let ([r, s], []) = signature.0.as_chunks() else { return Err(Error::Signature) };
         let s = Scalar::from_canonical_bytes(*s).into_option().ok_or(Error::Signature)?;
-        let hash = Sha512::new().chain_update(r).chain_update(key.0).chain_update(message);
-        let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
+        let k = challenge(r, key, message.as_ref());
         factors.extend([weight, weight * k]);
         points.extend([*r, key.0]);
         of_base -= weight * s;
@@ -89,6 +106,12 @@ pub fn verify_all(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> Res
     points.push(ED25519_BASEPOINT_COMPRESSED.0);
     let holds = Backend::get().edwards_sum_vanishes(&factors, &points) == Some(true);
     holds.then_some(()).ok_or(Error::Signature)
+}
+
+/// The `k` of RFC 8032.
+fn challenge(r: &[u8; 32], key: &VerifyingKey, message: &[u8]) -> Scalar {
+    let hash = Sha512::new().chain_update(r).chain_update(key.0).chain_update(message);
+    Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
 }
 
 /// Hashes every key, message and signature. If anything were left out, a forger could choose it so that two
@@ -113,4 +136,15 @@ fn every_byte_of_every_key_message_and_signature_moves_the_weights() {
         seed_of_weights(&signed)
     };
     (0..2 * 97).for_each(|at| assert_ne!(seed_with(at), seed_with(usize::MAX), "{at}"));
+}
+
+#[test]
+fn a_hedged_signature_is_valid_and_its_nonce_depends_on_key_noise_and_message() {
+    let mut nonces = std::collections::HashSet::new();
+    for [seed, noise, message] in [[0, 0, 0], [1, 0, 0], [0, 1, 0], [0, 0, 1]] {
+        let key = SigningKey::from_seed(&[seed; 32]);
+        let signature = key.sign_hedged(&[message], &[noise; 32]);
+        assert_eq!(key.public().verify(&[message], &signature), Ok(()));
+        assert!(nonces.insert(signature.0[..32].to_vec()));
+    }
 }

@@ -65,6 +65,11 @@ impl Change {
         SignedChange { signature: key.sign(&self.signed_digest(round).0), body: self }
     }
 
+    /// The same, in bytes that differ with `noise`. A receipt is for those bytes, so it is for no other attempt's.
+    pub fn sign_hedged(self, round: RoundId, key: &SigningKey, noise: &[u8; 32]) -> SignedChange {
+        SignedChange { signature: key.sign_hedged(&self.signed_digest(round).0, noise), body: self }
+    }
+
     fn signed_digest(&self, round: RoundId) -> Digest {
         Digest::tagged("parmix v3 change", &[&round.0.0, &encode(self)])
     }

@@ -27,15 +27,17 @@ export async function survey(round: Round): Promise<Offered | undefined> {
     askAll<Records>(round, "/v1/records"),
     askAll<Status>(round, "/v1/status"),
   ]);
-  if (records.length === 0) return;
+  if (records.size === 0) return;
   const heightOf = (field: keyof Records) => {
-    const claims = highestFirst(records.map((record) => record[field]));
-    // An honest node has at least the (T+1)th highest. If few answer, the one that has a record may be the
-    // only honest one among them.
-    const isWorthTrying = claims.length > 0 && records.length < enoughOf(round);
-    return claims[round.threshold - 1] ?? (isWorthTrying ? 0 : undefined);
+    const claimOf = (node: number) => records.get(node)?.[field];
+    // An honest server has at least the servers' (T+1)th highest. Witnesses may lie beside T servers.
+    const ofServers = highestFirst([...round.manifest.servers.keys()].map(claimOf));
+    // If few answer, the one that has a record may be the only honest one among them.
+    const isClaimed = highestFirst([...records.keys()].map(claimOf)).length > 0;
+    const isWorthTrying = isClaimed && records.size < enoughOf(round);
+    return ofServers[round.threshold - 1] ?? (isWorthTrying ? 0 : undefined);
   };
-  const counts = highestFirst(statuses.map(({ inputs }) => inputs));
+  const counts = highestFirst([...statuses.values()].map(({ inputs }) => inputs));
   const inputs = counts[Math.floor(counts.length / 2)] ?? Infinity;
   const { members, issuing } = round.manifest;
   return {
@@ -52,13 +54,14 @@ function highestFirst(claims: unknown[]): number[] {
   return numbers.filter((claim) => claim >= 0).sort((a, b) => b - a);
 }
 
-async function askAll<T>(round: Round, path: string): Promise<T[]> {
-  const [answers, enough] = [[] as T[], new AbortController()];
-  const ask = async ({ url }: { url: string }) => {
+/** The answers, by the numbers of their nodes. */
+async function askAll<T>(round: Round, path: string): Promise<Map<number, T>> {
+  const [answers, enough] = [new Map<number, T>(), new AbortController()];
+  const ask = async ({ url }: { url: string }, node: number) => {
     const answer = await request(url + path, { mostBytes: MOST_BYTES }, TIMEOUT_MS, enough.signal);
     if (answer.status !== 200) return;
-    answers.push({ ...json<T>(answer) });
-    if (answers.length === enoughOf(round)) setTimeout(() => enough.abort(), GRACE_MS);
+    answers.set(node, { ...json<T>(answer) });
+    if (answers.size === enoughOf(round)) setTimeout(() => enough.abort(), GRACE_MS);
   };
   await Promise.allSettled(nodesOf(round.manifest).map(ask));
   return answers;

@@ -106,11 +106,14 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     let desk = Desk::open(args)?;
     let allowed = desk.client.round().manifest().issuing.paper;
     ensure!(allowed > 0, "this round's manifest allows no paper ballots");
+    // The servers may show a marked member as unmarked. If this mark had the bytes of the last, it would get that
+    // one's receipt, and the member a second paper.
+    let noise = files::random_seed()?;
     let reports = each(desk.people(), async |who| {
         let (slot, halves) = desk.changeable(&who).await?;
         let (round, version) = (desk.client.round().id(), desk.own(&halves).version);
         // Until the mark has its receipt, the member's code could still cast a ballot.
-        desk.send(&desk.map.issuer.mark(round, slot, version)).await?;
+        desk.send(&desk.map.issuer.mark(round, slot, version, &noise)).await?;
         let words = "is marked for good, and the code is void. HAND OUT one paper ballot now";
         Ok((json!({"state": "hand-out", "voter_number": slot}), words.to_owned()))
     });

@@ -8,7 +8,7 @@ use parmix_protocol::{
     anonymity::Scenario,
     ballot::{Kind, Question},
     constituency::ConstituencyId,
-    result::{Extended, Outcome, RoundResult, TrackReport, TrackResult, electorate},
+    result::{Extended, Outcome, RoundResult, TrackOutcome, TrackReport, TrackResult, electorate},
     tally::Tally,
 };
 
@@ -45,6 +45,11 @@ impl fmt::Display for Words<'_> {
                         f,
                         "That is for the smallest region. `parmix report` gives every one."
                     )?;
+                }
+                // The table is of the common questions, and a local one may hide its voters far less.
+                if let Some((crowd, track)) = least_local_crowd(by_track) {
+                    let name = printable(&names(round, &track.constituencies));
+                    writeln!(f, "In local questions the least crowd is {crowd:.0}, in {name}.")?;
                 }
                 if let Some(TrackResult { tally, anonymity }) = apart {
                     let (written, spoiled) = (tally.comments, tally.spoiled);
@@ -229,6 +234,18 @@ fn write_changes(f: &mut fmt::Formatter<'_>, round: &Round, changes: &Changes) -
         writeln!(f, "{count:>10}  credentials reissued by {}", printable(&issuer.name))?;
     }
     writeln!(f, "{inputs:>10}  inputs came with a reissued or added credential")
+}
+
+/// The local track that hides a voter least from the attacker that the manifest assumes, and among how many.
+fn least_local_crowd(by_track: &[TrackReport]) -> Option<(f64, &TrackReport)> {
+    let mut crowds = Vec::new();
+    for track in by_track.iter().filter(|it| it.track == Track::Local) {
+        if let TrackOutcome::Published { anonymity, .. } = &track.outcome {
+            let assumed = anonymity.iter().find(|it| it.known_percent.is_none())?;
+            crowds.push((assumed.figures.worst_sender_entropy_bits.exp2(), track));
+        }
+    }
+    crowds.into_iter().min_by(|a, b| a.0.total_cmp(&b.0))
 }
 
 fn write_anonymity(f: &mut fmt::Formatter<'_>, report: &[Scenario]) -> fmt::Result {

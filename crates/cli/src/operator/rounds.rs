@@ -82,23 +82,21 @@ pub async fn list(args: &List) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The stage that T+1 nodes say the round has reached, so that liars alone cannot call it ended.
+/// The stage that T+1 servers say the round has reached, so that liars alone cannot call it ended.
 async fn stage(folder: &RoundFolder) -> Option<Stage> {
     let round = folder.manifest().ok().filter(|_| !folder.is_retired())?;
     let client = Client::new(Arc::new(round), vec![], Options::default()).ok()?;
-    let statuses = client.statuses().await.into_iter().flatten();
-    let mut stages = Vec::from_iter(statuses.filter(|it| it.caught_up).map(|it| it.stage));
-    stages.sort();
-    stages.into_iter().nth_back(client.round().threshold() - 1)
+    let statuses = client.statuses().await.into_iter();
+    client.attested(statuses.map(|it| it.ok().filter(|it| it.caught_up).map(|it| it.stage)))
 }
 
-/// Whether T+1 nodes say that a remix is under way or in sight, so that liars alone cannot put off retiring.
+/// Whether T+1 servers say that a remix is under way or in sight, so that liars alone cannot put off retiring.
 async fn awaits_remix(folder: &RoundFolder) -> bool {
     let Some(round) = folder.manifest().ok().filter(|_| !folder.is_retired()) else { return false };
     let Ok(client) = Client::new(Arc::new(round), vec![], Options::default()) else { return false };
-    let statuses = client.statuses().await.into_iter().flatten();
-    statuses.filter(|it| it.remixing || !it.missing.is_empty()).count()
-        >= client.round().threshold()
+    let statuses = client.statuses().await.into_iter();
+    let awaits = statuses.map(|it| it.ok().map(|it| it.remixing || !it.missing.is_empty()));
+    client.attested(awaits) == Some(true)
 }
 
 /// Why a proposal is no longer worth approving. A restored node hears again of last week's rounds.

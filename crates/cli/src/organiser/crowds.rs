@@ -3,7 +3,13 @@
 use std::fmt;
 
 use parmix_client::printable;
-use parmix_protocol::{ballot::Question, constituency::Constituency, manifest::Manifest};
+use parmix_protocol::{
+    Round,
+    ballot::Question,
+    constituency::{Constituency, Turnout},
+    manifest::Manifest,
+    partition,
+};
 
 use crate::output::some_of;
 
@@ -44,7 +50,8 @@ pub fn write_constituencies(f: &mut fmt::Formatter<'_>, manifest: &Manifest) -> 
     writeln!(f, "  Ballots of late members count, but do not keep it from being short.")
 }
 
-pub fn warnings(manifest: &Manifest) -> Vec<String> {
+pub fn warnings(round: &Round) -> Vec<String> {
+    let manifest = round.manifest();
     let form = &manifest.form;
     let (mut small, mut at_risk, mut quorums) = (Vec::new(), Vec::new(), Vec::new());
     for question in &form.questions {
@@ -85,6 +92,12 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
             some_of(&at_risk)
         ));
     }
+    if let Some(share) = (1..=100).rev().find(|&share| no_pool_suffices_at(round, share)) {
+        warnings.push(format!(
+            "The whole round aborts even if {share}% take part in every constituency, since they would fall so far \
+             short. Lower fewest_ballots, or merge small constituencies."
+        ));
+    }
     if !quorums.is_empty() {
         warnings.push(format!(
             "The quorum can be met while too few have voted for the ballots to be opened, in {}. If so few may \
@@ -93,6 +106,18 @@ pub fn warnings(manifest: &Manifest) -> Vec<String> {
         ));
     }
     warnings
+}
+
+/// Whether the round aborts at this turnout, in percent, although that is well above its own `min_inputs`.
+fn no_pool_suffices_at(round: &Round, share: u32) -> bool {
+    let mut turnout = Vec::new();
+    for (_, constituency) in round.constituencies().iter() {
+        let inputs = (f64::from(constituency.members) * f64::from(share) / 100.0).round() as u32;
+        turnout.push(Turnout { inputs, late_inputs: 0 });
+    }
+    let in_all: u32 = turnout.iter().map(|it| it.inputs).sum();
+    in_all / 2 >= round.manifest().min_inputs
+        && partition::pool(round.constituencies(), &turnout).is_none()
 }
 
 fn percent(part: u32, whole: u32) -> f64 {

@@ -83,12 +83,9 @@ impl<'a> Explanation<'a> {
             survives_down: (nodes - quorum).min(of.server_count() - servers_needed),
             warnings: vec![],
         };
-        explanation.warnings = [
-            explanation.weaknesses(),
-            crowds::warnings(of.manifest()),
-            wording::warnings(of.manifest()),
-        ]
-        .concat();
+        explanation.warnings =
+            [explanation.weaknesses(), crowds::warnings(of), wording::warnings(of.manifest())]
+                .concat();
         explanation
     }
 

@@ -1,7 +1,12 @@
 //! A round's constituencies, from the roll and the organiser's settings, and the turnout that each must reach.
 
 use anyhow::{Context, Result, ensure};
-use parmix_protocol::{ballot::Question, constituency::Constituency, text::Text};
+use parmix_protocol::{
+    ballot::Question,
+    constituency::{self, Constituencies, Constituency},
+    partition,
+    text::Text,
+};
 use serde::Deserialize;
 
 use super::{
@@ -46,22 +51,23 @@ impl Plan {
             "with constituencies, give lowest_turnout as a share, such as \"20%\""
         );
 
-        let (mut constituencies, mut tiny) = (Vec::new(), Vec::new());
+        let (mut constituencies, mut tiny, mut at_lowest) = (Vec::new(), Vec::new(), Vec::new());
         let (mut expected_in_all, mut late_in_all, none) = (0, 0u32, Overrides::default());
         for (Part { name, members }, questions) in roll.parts.iter().zip(local) {
             let own = self.constituency.get(name).unwrap_or(&none);
             let turnout = own.lowest_turnout.as_ref().or(self.lowest_turnout.as_ref());
             let expected = turnout.map_or(Ok(0), |turnout| turnout.of(*members))?;
-            let fewest = own.fewest_ballots.or(self.fewest_ballots);
-            let limits = Limits::new(expected, fewest);
             // A constituency that gets no count of its own hides among all members, however small it is.
             let is_counted_apart = self.results_by_constituency || !questions.is_empty();
+            let fewest = own.fewest_ballots.or(self.fewest_ballots.filter(|_| is_counted_apart));
+            let limits = Limits::new(expected, fewest);
             if is_counted_apart && limits.are_tiny() && fewest.is_none() {
                 tiny.push(format!("{name:?} ({expected} of {members})"));
             }
             let usual_late = (members / 100).max(LEAST_CHANGES);
             let late_members = own.late_members.or(self.late_members).unwrap_or(usual_late);
             expected_in_all += expected;
+            at_lowest.push(constituency::Turnout { inputs: expected, late_inputs: 0 });
             late_in_all = late_in_all.checked_add(late_members).context("too many late_members")?;
             constituencies.push(Constituency {
                 name: own.title.as_ref().map_or_else(|| name.clone().into(), |it| self.text(it)),
@@ -87,8 +93,17 @@ impl Plan {
              fewest_ballots = 10, at the top for all or under [constituency.NAME] for one",
             some_of(&tiny)
         );
+        roll.members().checked_add(late_in_all).context("too many late_members")?;
         if !is_divided {
             constituencies.clear();
+        } else if expected_in_all >= limits.min_inputs {
+            // Half of `fewest_ballots` is assumed known in each constituency, which can leave no crowd at all.
+            let all = Constituencies::new(constituencies.clone());
+            ensure!(
+                partition::pool(&all, &at_lowest).is_some(),
+                "at the lowest turnout, with {expected_in_all} ballots, the whole round would abort, since the \
+                 constituencies fall so far short of their fewest_ballots; lower that, or merge small ones"
+            );
         }
         Ok(Division { constituencies, limits, late_members: late_in_all })
     }

@@ -191,15 +191,16 @@ impl Client {
         Ok(verified)
     }
 
-    /// Fails if more than T nodes serve a result other than the `right` one.
+    /// Fails if more than T servers serve a result other than the `right` one. Witnesses may lie beside T
+    /// servers, so they are not asked.
     ///
     /// A client that follows a round writes `result.json` itself, so checking that file would test nobody's
     /// claim.
     async fn check_served(&self, right: &RoundResult) -> Result<(), Flaw> {
         let mut answers: FuturesUnordered<_> =
-            self.round().nodes().map(|node| self.result_of(node)).collect();
+            self.round().servers().map(|server| self.result_of(server.into())).collect();
         let mut false_ones = 0;
-        // Stop once too few nodes are left to bring the false results above T.
+        // Stop once too few are left to bring the false results above T.
         while false_ones + answers.len() >= self.round().threshold()
             && let Some(answer) = answers.next().await
         {

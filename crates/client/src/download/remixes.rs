@@ -40,7 +40,7 @@ impl Wanted {
 #[derive(Clone, Copy, Default)]
 struct News {
     latest: Wanted,
-    /// Whether more than T nodes answered, so that it is not ahead of every honest one.
+    /// Whether more than T servers answered, so that it is not ahead of every honest one.
     is_sure: bool,
 }
 
@@ -94,7 +94,7 @@ impl Client {
         }
     }
 
-    /// The (T+1)th highest of each figure that the nodes give, or the lowest if fewer answer.
+    /// The (T+1)th highest of each figure that the servers give, or any node's lowest if fewer answer.
     async fn ask_for_records(&self) -> Option<News> {
         let ask = async |node: &Endpoint| {
             let answer = timeout(self.0.options.retry, node.get("/v1/records", MAX_RECORDS_BYTES));
@@ -103,12 +103,11 @@ impl Client {
             Some((records.remixes, answers.or(records.end_height)))
         };
         let answers = join_all(self.0.nodes.iter().map(ask)).await;
-        let (mut remixes, mut heights): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
-        remixes.sort_unstable();
-        heights.sort_unstable();
-        let place = remixes.len().checked_sub(self.round().threshold());
-        let at = place.unwrap_or(0);
-        let latest = Wanted { remixes: *remixes.get(at)?, height: *heights.get(at)? };
-        Some(News { latest, is_sure: place.is_some() })
+        let remixes = answers.iter().map(|answer| answer.map(|(remixes, _)| remixes));
+        let heights = answers.iter().map(|answer| answer.map(|(_, height)| height));
+        let attested = self.attested(remixes.clone()).zip(self.attested(heights.clone()));
+        let (remixes, height) =
+            attested.or(remixes.flatten().min().zip(heights.flatten().min()))?;
+        Some(News { latest: Wanted { remixes, height }, is_sure: attested.is_some() })
     }
 }

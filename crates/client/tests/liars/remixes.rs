@@ -82,6 +82,26 @@ async fn liars_who_once_answer_alone_cannot_make_a_follower_wait_for_a_remix_tha
     follow.await.expect("the follower is still waiting for a later record").unwrap();
 }
 
+#[tokio::test]
+async fn a_witness_helps_t_servers_neither_to_stall_a_follower_nor_to_discredit_a_right_record() {
+    for lie in ["/v1/records", "/v1/result"] {
+        let nodes = Nodes::start(move |request| {
+            let lies = matches!(request.node, 0 | 1 | 7) && request.path == lie;
+            match request.path.as_str() {
+                "/v1/records" if lies => records(1, u64::MAX),
+                "/v1/records" => records(0, PLAY.blocks.len() as u64),
+                "/v1/result" if lies => say(truth(&OTHER, request)),
+                _ => honest(request),
+            }
+        });
+        LazyLock::force(&OTHER);
+        let (client, dir) = (impatient(&nodes.await), tempdir().unwrap());
+        let follow = client.follow_record(None, dir.path(), |_| ());
+        let verdict = timeout(Duration::from_secs(30), follow).await;
+        verdict.expect("the follower is still waiting for a later record").expect(lie);
+    }
+}
+
 /// Whether a follower of `play` objects when every node serves `result`.
 async fn objects(play: &'static Play, result: RoundResult) -> bool {
     let nodes = Nodes::start(move |request| match request.path.as_str() {

@@ -1,9 +1,9 @@
 //! The embargo, marks for paper, and who counts as entitled.
 
-use parmix_conformance::{Plan, Play, TIMES};
-use parmix_crypto::BatchId;
+use parmix_conformance::{Parties, Plan, Play, TIMES};
+use parmix_crypto::{BatchId, MemberId};
 use parmix_protocol::{
-    Electorate, Invalid, Reason, Round, Stage, Statement, Task,
+    Action, Change, Electorate, Invalid, IssuerId, Reason, Round, Stage, Statement, Task,
     manifest::{MAX_EMBARGO_MS, ManifestError},
     result::RoundResult,
 };
@@ -64,6 +64,20 @@ fn either_issuers_mark_voids_a_code_and_ends_all_changes() {
         let changes = progress(&play).credentials().changes().unwrap();
         assert_eq!((changes.on_paper, changes.revoked), (1, 0));
     }
+}
+
+#[test]
+fn of_two_marks_that_differ_only_in_their_signatures_the_second_is_refused_and_has_no_place() {
+    let mut play = Play::new(Plan::PAPER);
+    let mark =
+        Change { member: MemberId(11), issuer: IssuerId(0), version: 0, action: Action::Paper };
+    let (round, key) = (play.round().id(), Parties::issuer_key(0));
+    let [first, second] = [1, 2].map(|noise| mark.sign_hedged(round, &key, &[noise; 32]));
+    assert_eq!(play.open().judge(second.to_entry()), Ok(()));
+    play.post([first.to_entry()]);
+    assert_eq!(play.judge(second.to_entry()), Err(Reason::OnPaper.into()));
+    let has_place = |mark| progress(&play).credentials().place_of(&mark).is_some();
+    assert_eq!([first, second].map(has_place), [true, false]);
 }
 
 #[test]

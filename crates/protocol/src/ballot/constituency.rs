@@ -89,7 +89,7 @@ impl Turnout {
 
 impl Constituencies {
     /// `list` is not empty, and has fewer than 2³² slots.
-    pub(crate) fn new(list: Vec<Constituency>) -> Self {
+    pub fn new(list: Vec<Constituency>) -> Self {
         let on_roll = list.iter().map(|constituency| constituency.members);
         let late = list.iter().map(|constituency| constituency.late_members);
         let (mut ends, mut end) = (Vec::new(), 0);
