@@ -106,7 +106,8 @@ test("voting, testing and checking show the servers no secret, and run nothing o
     assert.match(url, body ? /\/v1\/submissions$/ : /\/v1\/(key|status|members\/\d+(\?keep)?)$/);
   }
   assert.equal(submissions(toNodes).length, 1);
-  for (const { page } of [first, second]) assert.equal(await page.locator("a").count(), 0);
+  const elsewhere = `a:not([href="${cluster.checkerUrl}audit.html"])`;
+  for (const { page } of [first, second]) assert.equal(await page.locator(elsewhere).count(), 0);
 });
 
 test("the checker shows no ballot of an invented round, wherever its manifest is offered", async (t) => {
