@@ -62,7 +62,8 @@ impl Desk {
             parmix.current_dir(&self.0).args(command.split(' ')).stdin(typed).output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
         // No node runs, so a proposal ends with "try again later".
-        let is_done = matches!(output.status.code(), Some(0 | 4));
+        let is_done =
+            output.status.success() || (command == "propose" && output.status.code() == Some(4));
         if is_done { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
     }
 
@@ -419,6 +420,9 @@ fn a_list_whose_members_changed_since_the_roll_gets_no_links() {
 #[test]
 fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
     let desk = Desk::with_server_at("https://north.example");
+    desk.write("round.toml", PLAN);
+    let files = || fs::read_dir(&desk.0).unwrap().count();
+    let files_before = files();
     let list =
         "\u{feff}Email,name\nada@a.example,\"Ada\nA.\"\n\n,\n ADA@a.example,Ada\nbo@a.example\n";
     for line_end in ["\n", "\r\n"] {
@@ -432,7 +436,7 @@ fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
         assert_eq!(Vec::from_iter(complaint.lines().skip(1).map(str::trim)), expected);
     }
     assert!(desk.propose(PLAN).unwrap_err().contains("as id_column"));
-    assert!(!desk.has("roll.bin") && !desk.has("issuer.secret"), "something was written");
+    assert_eq!(files(), files_before, "something was written");
 }
 
 #[test]

@@ -51,6 +51,16 @@ fn assert_says(text: &str, phrases: &[&str]) {
     }
 }
 
+/// Each draws the lot by itself. With two lots, a tie would give the report other winners than the pages.
+#[test]
+fn the_command_line_counts_transferable_votes_with_the_same_lot_as_the_pages() {
+    let (_, said) = Desk::with_record(&MEETING).run("verify record --json", &[]);
+    let counts =
+        parmix_stv::count_all(&MEETING.round().manifest().form, &MEETING.result()).unwrap();
+    assert!(!counts.is_empty());
+    assert_eq!(said.parse::<Value>().unwrap()["winners"], json!(counts));
+}
+
 #[test]
 fn the_result_opens_with_the_outcomes_and_says_that_paper_is_missing() {
     let desk = Desk::with_record(&MEETING);

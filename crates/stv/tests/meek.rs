@@ -6,8 +6,10 @@ use std::{collections::BTreeSet, env, fs, path::Path};
 
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
+    Track,
     ballot::{Ballot, Comments, Form, Kind, Question},
-    outcome::Rule,
+    outcome::{Declaration, Finding, Rule},
+    result::{Outcome, RoundResult},
     tally::Tally,
 };
 use parmix_record::export;
@@ -59,10 +61,33 @@ impl Election {
         Self::new(options, rng.random_range(1..options), &piles)
     }
 
+    /// Counts as nodes and the audit page do, so that the vectors fix their lot too.
     fn count(&self, round: u8) -> Count {
-        let tally = &self.tally.questions[0];
-        let lot = parmix_stv::draw_lot(RoundId(Digest([round; 32])), 0, &tally.counts);
-        parmix_stv::count(0, &self.form.questions[0], tally, lot).unwrap()
+        let (constituency, finding) = (None, Finding::Transferable);
+        let result = RoundResult {
+            round: RoundId(Digest([round; 32])),
+            inputs: 0,
+            constituencies: vec![],
+            outcome: Outcome::Published {
+                tracks: vec![Track::Ballots],
+                tally: self.tally.clone(),
+                anonymity: vec![],
+                comments: None,
+                by_track: vec![],
+            },
+            declarations: vec![Declaration {
+                constituency,
+                question: 0,
+                electorate: 0,
+                turnout: 0,
+                finding,
+            }],
+            blamed: vec![],
+            extensions: vec![],
+            changes: None,
+            remixes: vec![],
+        };
+        parmix_stv::count_all(&self.form, &result).unwrap().remove(0)
     }
 }
 
