@@ -13,7 +13,7 @@ use parmix_protocol::Round;
 use crate::files;
 
 #[derive(clap::Args)]
-pub struct Source {
+pub struct RoundLocation {
     /// The round's manifest.json, which lists every node. Without this or --url, the one in this folder
     #[arg(long, value_name = "FILE", conflicts_with = "url")]
     pub manifest: Option<PathBuf>,
@@ -22,17 +22,17 @@ pub struct Source {
     pub url: Vec<String>,
 }
 
-/// A [`Source`] for commands that have no credential to take the round's id from.
+/// A [`RoundLocation`] for commands that have no credential to take the round's id from.
 #[derive(clap::Args)]
-pub struct NamedSource {
+pub struct NamedRoundLocation {
     #[command(flatten)]
-    source: Source,
+    source: RoundLocation,
     /// The round's whole id; without it, --url must be the round's address, and that node is believed
     #[arg(long, value_name = "ID")]
     round: Option<RoundId>,
 }
 
-impl Source {
+impl RoundLocation {
     pub async fn connect(&self, id: Option<RoundId>, options: Options) -> Result<Client> {
         let here = Path::new("manifest.json");
         let usual = (self.url.is_empty() && here.exists()).then_some(here);
@@ -48,7 +48,7 @@ impl Source {
     }
 }
 
-impl NamedSource {
+impl NamedRoundLocation {
     pub async fn connect(&self) -> Result<Client> {
         self.connect_for(false).await
     }

@@ -63,4 +63,4 @@ pub use state::{
     Inputs, Keygen, Mix, MixTrack, Offered, Progress, Remixed, Seal, Stage, State, ToConfirm,
 };
 pub use submission::Submission;
-pub use task::{Blob, Held, Offer, OfferId, Source, Task, TwoOffers, concat};
+pub use task::{Blob, Held, Offer, OfferId, Task, TaskInput, TwoOffers, concat};

@@ -132,14 +132,14 @@ pub struct Held {
 
 /// Where the ciphertexts that a task works on come from.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Source {
+pub enum TaskInput {
     /// The inputs that the coin assigned to this batch.
     Board(BatchId),
     /// These blobs, concatenated.
     Blobs(Vec<Held>),
 }
 
-impl Source {
+impl TaskInput {
     /// The blobs that it needs.
     pub fn blobs(&self) -> &[Held] {
         match self {
@@ -169,7 +169,7 @@ pub fn concat(parts: &[Bytes]) -> Bytes {
 pub struct Offer {
     /// The task.
     pub task: Task,
-    /// The [name](Source::name) of the ciphertexts that it worked on. This keeps the offer, and the
+    /// The [name](TaskInput::name) of the ciphertexts that it worked on. This keeps the offer, and the
     /// vouches for it, from being replayed on another side of a fork.
     pub input: Digest,
     /// The result; see [`Task`].

@@ -20,7 +20,7 @@ use serde_json::json;
 use zeroize::Zeroizing;
 
 use super::receipt;
-use crate::{exit::Exit, files, output::Output, source::Source, terms::Terms};
+use crate::{exit::Exit, files, output::Output, source::RoundLocation, terms::Terms};
 
 /// A code has 39 characters as it is printed, and what follows the # of a link has 72.
 const LONGEST_CODE: usize = 63;
@@ -52,7 +52,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     patience: u16,
     #[command(flatten)]
-    source: Source,
+    source: RoundLocation,
     #[command(flatten)]
     output: Output,
 }
@@ -105,7 +105,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     send(&client, &submission, &pending, &args).await
 }
 
-fn read_credential(text: String, source: &Source) -> Result<Credential> {
+fn read_credential(text: String, source: &RoundLocation) -> Result<Credential> {
     let text = Zeroizing::new(match text.as_str() {
         "-" => io::stdin().lines().next().context("standard input holds no link")??,
         _ => text,

@@ -8,14 +8,14 @@ use parmix_protocol::{Stage, chain::NodeId};
 use serde_json::json;
 
 use super::progress::{ProgressDisplay, forecast};
-use crate::{exit::Exit, files, output::Output, source::NamedSource};
+use crate::{exit::Exit, files, output::Output, source::NamedRoundLocation};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to make
     record: PathBuf,
     #[command(flatten)]
-    source: NamedSource,
+    source: NamedRoundLocation,
     /// The node to ask first [default: many at once]
     #[arg(long, value_name = "NODE")]
     from: Option<u16>,

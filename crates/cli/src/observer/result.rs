@@ -20,7 +20,7 @@ use super::{
     declare::{self, Item},
     words::Words,
 };
-use crate::{exit::Exit, output::Output, source::NamedSource};
+use crate::{exit::Exit, output::Output, source::NamedRoundLocation};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("format").args(["json", "csv", "comments", "blt", "count_sheet"]))]
@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(conflicts_with_all = ["manifest", "url", "round"])]
     record: Option<PathBuf>,
     #[command(flatten)]
-    source: NamedSource,
+    source: NamedRoundLocation,
     /// With comments apart, ask for the result of the answers, which is ready first
     #[arg(long, conflicts_with = "record")]
     answers: bool,

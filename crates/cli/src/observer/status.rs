@@ -14,7 +14,7 @@ use serde_json::json;
 use crate::{
     exit::Exit,
     output::{Output, node_name, node_names, utc},
-    source::NamedSource,
+    source::NamedRoundLocation,
     terms::Terms,
 };
 
@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    source: NamedSource,
+    source: NamedRoundLocation,
     /// Print each change, until the round ends
     #[arg(long)]
     watch: bool,

@@ -25,7 +25,7 @@ use crate::{
     exit::Exit,
     files,
     output::Output,
-    source::{Source, block_on},
+    source::{RoundLocation, block_on},
 };
 
 /// A round with the default batches is verified in this much memory: its checks, its downloads and these roots.
@@ -56,7 +56,7 @@ pub struct Args {
     #[arg(long, requires = "follow")]
     answers: bool,
     #[command(flatten)]
-    source: Source,
+    source: RoundLocation,
     /// With --follow: an HTTP cache to ask for blobs before the nodes. It need not be trusted
     #[arg(long, value_name = "URL")]
     cache: Option<String>,
@@ -86,7 +86,7 @@ impl Args {
             record: Some(record.into()),
             follow: true,
             answers: false,
-            source: Source { manifest: Some(manifest.into()), url: Vec::new() },
+            source: RoundLocation { manifest: Some(manifest.into()), url: Vec::new() },
             cache: None,
             round: None,
             receipt: None,

@@ -49,7 +49,7 @@ pub(super) struct Wanted<'a> {
 }
 
 pub(super) struct Sources<'a> {
-    sources: Vec<Source<'a>>,
+    sources: Vec<DownloadSource<'a>>,
     patience: Duration,
     /// Counts the requests, so that equally good sources take turns.
     requests: AtomicUsize,
@@ -57,7 +57,7 @@ pub(super) struct Sources<'a> {
     dropped: &'a (dyn Fn(&str, &NodeError) + Sync),
 }
 
-struct Source<'a> {
+struct DownloadSource<'a> {
     endpoint: &'a Endpoint,
     received: AtomicU64,
     under_way: AtomicUsize,
@@ -74,7 +74,7 @@ struct Link {
 
 /// One request to one source.
 struct Attempt<'a> {
-    source: &'a Source<'a>,
+    source: &'a DownloadSource<'a>,
     began: Instant,
     received: AtomicU64,
     /// Set once all of the answer is here, and is being checked.
@@ -89,7 +89,7 @@ impl<'a> Sources<'a> {
         dropped: &'a (dyn Fn(&str, &NodeError) + Sync),
     ) -> Self {
         let now = Instant::now();
-        let source = |endpoint| Source {
+        let source = |endpoint| DownloadSource {
             endpoint,
             received: 0.into(),
             under_way: 0.into(),
@@ -161,7 +161,7 @@ impl<'a> Sources<'a> {
         &self,
         untried: &mut Vec<usize>,
         wanted: &Wanted<'_>,
-    ) -> Option<(usize, &Source<'a>)> {
+    ) -> Option<(usize, &DownloadSource<'a>)> {
         let (now, turn) = (Instant::now(), self.requests.fetch_add(1, Relaxed));
         let candidates =
             untried.iter().filter_map(|&index| Some((index, self.sources.get(index)?)));
@@ -175,7 +175,7 @@ impl<'a> Sources<'a> {
         Some(best)
     }
 
-    fn penalize(&self, source: &Source<'_>, error: &NodeError) {
+    fn penalize(&self, source: &DownloadSource<'_>, error: &NodeError) {
         let (failures, until) = &mut *source.penalty.lock();
         let now = Instant::now();
         match error {
@@ -223,7 +223,7 @@ impl<'a> Sources<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    fn new(source: &'a Source<'a>) -> Self {
+    fn new(source: &'a DownloadSource<'a>) -> Self {
         source.under_way.fetch_add(1, Relaxed);
         Self { source, began: Instant::now(), received: 0.into(), is_complete: false.into() }
     }

@@ -11,8 +11,8 @@ use parmix_crypto::{
     shuffle::{self, Shuffled, Slot},
 };
 use parmix_protocol::{
-    Blob, Evidence, Loss, MixTrack, Offer, OfferId, Remix, Signed, Source, Statement, Submission,
-    Task, Track, TwoOffers,
+    Blob, Evidence, Loss, MixTrack, Offer, OfferId, Remix, Signed, Statement, Submission, Task,
+    TaskInput, Track, TwoOffers,
     layout::Layout,
     plaintexts::{pack, unpack},
     result::RemixReport,
@@ -531,7 +531,7 @@ impl Play {
     }
 
     fn attempt(&self, task: Task, author: u16, blobs: Vec<Vec<u8>>) -> Attempt {
-        let input = Source::name(&self.mixing().coin, self.batch(task.batch()).source.clone());
+        let input = TaskInput::name(&self.mixing().coin, self.batch(task.batch()).source.clone());
         let id = OfferId { task, author: ServerId(author) };
         Attempt { id, input, blobs, claim: Vec::new(), endorsements: Vec::new() }
     }

@@ -19,8 +19,8 @@ use parmix_crypto::{
     keygen::{self, KeyShare, RoundKeys},
 };
 use parmix_protocol::{
-    AcceptedMix, Blob, Held, Mix, Offer, OfferId, Offered, Progress, Round, Source, Statement,
-    Task, concat, plaintexts::pack,
+    AcceptedMix, Blob, Held, Mix, Offer, OfferId, Offered, Progress, Round, Statement, Task,
+    TaskInput, concat, plaintexts::pack,
 };
 
 use self::{one_shuffle::Gate, shuffling::Draft};
@@ -102,10 +102,10 @@ impl Honest {
     }
 
     /// The ciphertexts that a source names.
-    pub fn load(&self, mix: &Mix, source: Option<Source>) -> Result<Bytes, JobError> {
+    pub fn load(&self, mix: &Mix, source: Option<TaskInput>) -> Result<Bytes, JobError> {
         match source.ok_or(JobError::NotDue)? {
-            Source::Board(batch) => Ok(self.ledger.batch(mix, batch)?.into()),
-            Source::Blobs(parts) => Ok(concat(&self.read(&parts)?)),
+            TaskInput::Board(batch) => Ok(self.ledger.batch(mix, batch)?.into()),
+            TaskInput::Blobs(parts) => Ok(concat(&self.read(&parts)?)),
         }
     }
 

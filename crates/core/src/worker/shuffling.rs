@@ -6,7 +6,7 @@ use parmix_crypto::{
     BatchId, ServerId, Step,
     shuffle::{Permuted, Slot},
 };
-use parmix_protocol::{Blob, Mix, Offer, OfferId, Source, Task};
+use parmix_protocol::{Blob, Mix, Offer, OfferId, Task, TaskInput};
 
 use super::Honest;
 use crate::job::{JobError, MAX_DRAFTS, Outcome};
@@ -82,7 +82,7 @@ impl Honest {
         Slot { round: self.ledger.round().id(), batch, step, server: self.me }
     }
 
-    fn draft(&self, mix: &Mix, slot: Slot, source: Source) -> Result<Arc<Draft>, JobError> {
+    fn draft(&self, mix: &Mix, slot: Slot, source: TaskInput) -> Result<Arc<Draft>, JobError> {
         if let Some(draft) = self.kept_draft(slot, &source) {
             return Ok(draft);
         }
@@ -96,13 +96,13 @@ impl Honest {
 
     /// The draft for this slot, only if it is of this very input. One that was made from an offer that then lost
     /// must never leave.
-    fn kept_draft(&self, slot: Slot, source: &Source) -> Option<Arc<Draft>> {
+    fn kept_draft(&self, slot: Slot, source: &TaskInput) -> Option<Arc<Draft>> {
         let (drafts, input) = (self.drafts.lock(), names(source));
         drafts.iter().find(|draft| draft.slot == slot && draft.input == input).cloned()
     }
 }
 
-fn final_input(mix: &Mix, batch: BatchId, step: Step) -> Result<Source, JobError> {
+fn final_input(mix: &Mix, batch: BatchId, step: Step) -> Result<TaskInput, JobError> {
     mix.source(Task::Shuffle { batch, step }).ok_or(JobError::NotDue)
 }
 
@@ -111,14 +111,14 @@ fn offered_input(
     batch: BatchId,
     step: Step,
     author: ServerId,
-) -> Result<Source, JobError> {
+) -> Result<TaskInput, JobError> {
     let step = Step(step.0.checked_sub(1).ok_or(JobError::NotDue)?);
     let offered = mix.offer(OfferId { task: Task::Shuffle { batch, step }, author });
     let output = offered.and_then(|offered| offered.held_at(0)).ok_or(JobError::NotDue)?;
-    Ok(Source::Blobs(vec![output]))
+    Ok(TaskInput::Blobs(vec![output]))
 }
 
-fn names(source: &Source) -> Vec<Blob> {
+fn names(source: &TaskInput) -> Vec<Blob> {
     source.blobs().iter().map(|held| held.blob).collect()
 }
 

@@ -27,7 +27,7 @@ use parmix_crypto::{
 pub use self::{attempt::Attempt, confirming::ToConfirm, remixing::Remixed, track::MixTrack};
 use super::Offered;
 use crate::{
-    Blob, Held, Invalid, Offer, OfferId, Round, Source, Task, concat, partition::TrackPlan,
+    Blob, Held, Invalid, Offer, OfferId, Round, Task, TaskInput, concat, partition::TrackPlan,
     plaintexts, tally::Tally,
 };
 
@@ -68,7 +68,7 @@ impl<'a> AcceptedMix<'a> {
     }
 
     /// Its ciphertexts after its last shuffle.
-    pub fn source(self) -> Option<Source> {
+    pub fn source(self) -> Option<TaskInput> {
         self.mix.input(self.batch, Step(self.mix.steps()))
     }
 }
@@ -248,7 +248,7 @@ impl Mix {
     }
 
     /// The ciphertexts that a task works on, once they are accepted.
-    pub fn source(&self, task: Task) -> Option<Source> {
+    pub fn source(&self, task: Task) -> Option<TaskInput> {
         match task {
             Task::Shuffle { batch, step } if step.0 < self.steps() => self.input(batch, step),
             Task::Shuffle { .. } => None,
@@ -256,9 +256,9 @@ impl Mix {
         }
     }
 
-    /// The [name](Source::name) of a task's input, once that is accepted.
+    /// The [name](TaskInput::name) of a task's input, once that is accepted.
     pub fn input_name(&self, task: Task) -> Option<Digest> {
-        Some(Source::name(&self.coin, self.source(task)?.blobs().iter().map(|held| held.blob)))
+        Some(TaskInput::name(&self.coin, self.source(task)?.blobs().iter().map(|held| held.blob)))
     }
 
     /// An offer of `blobs` for a task, once its input is accepted. An output still needs its claim.
@@ -351,10 +351,10 @@ impl Mix {
         }
     }
 
-    fn input(&self, batch: BatchId, step: Step) -> Option<Source> {
+    fn input(&self, batch: BatchId, step: Step) -> Option<TaskInput> {
         let layout = self.attempt_of(batch)?.track.layout();
         let Some(before) = step.0.checked_sub(1).map(Step) else {
-            return Some(Source::Board(batch));
+            return Some(TaskInput::Board(batch));
         };
         let part = |from, index| {
             self.accepted_offer(Task::Shuffle { batch: from, step: before })?.held_at(index)
@@ -367,6 +367,6 @@ impl Mix {
         } else {
             vec![part(batch, 0)?]
         };
-        Some(Source::Blobs(parts))
+        Some(TaskInput::Blobs(parts))
     }
 }

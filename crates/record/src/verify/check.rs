@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parmix_crypto::Digest;
-use parmix_protocol::{Blob, Held, Inputs, Mix, OfferId, Offered, Source, Task, concat};
+use parmix_protocol::{Blob, Held, Inputs, Mix, OfferId, Offered, Task, TaskInput, concat};
 
 use crate::{Error, Flaw, folder::named};
 
@@ -92,8 +92,8 @@ impl Check {
             blobs.iter().map(|held| Ok(named(held.blob, read(held.blob)?)?)).collect()
         };
         let input = match self.source() {
-            Source::Blobs(parts) => concat(&read_all(&parts)?),
-            Source::Board(batch) => self.inputs.rows(self.mix.track_of(batch), batch)?.into(),
+            TaskInput::Blobs(parts) => concat(&read_all(&parts)?),
+            TaskInput::Board(batch) => self.inputs.rows(self.mix.track_of(batch), batch)?.into(),
         };
         let offered = self.offered();
         Ok(Job { id: self.id, digest: offered.digest(), input, blobs: read_all(&offered.held())? })
@@ -110,7 +110,7 @@ impl Check {
         self.mix.offer(self.id).expect("a check is made only for an offer of this mix")
     }
 
-    fn source(&self) -> Source {
+    fn source(&self) -> TaskInput {
         self.mix.source(self.id.task).expect("an offer is taken only once its input is accepted")
     }
 }
