@@ -21,10 +21,10 @@ FIGURES = [
 ]
 
 
-def play(lab: Path, case: str, ballots: int) -> list:
+def play(lab: Path, case: str, ballots: int, rate: int) -> list:
     comments, count = case.split(":")
     seed = random.randrange(10**6)
-    shape = ["-n", ballots, "--window-s", max(5, ballots // 15000), "--seed", seed, "--give-up-s", 150, *COMMENTS[comments]]
+    shape = ["-n", ballots, "--window-s", max(5, ballots // rate), "--seed", seed, "--give-up-s", 240, *COMMENTS[comments]]
     if int(count) > 0:
         shape += ["--constituencies", count, "--by-constituency"]
     with tempfile.TemporaryDirectory() as folder:
@@ -42,11 +42,12 @@ def main() -> None:
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("-n", "--ballots", type=int, default=200_000)
+    parser.add_argument("--rate", type=int, default=15_000, help="ballots a second, on average")
     parser.add_argument("--lab", type=Path, default=Path(__file__).parent.parent / "target/release/parmix-lab")
     args = parser.parse_args()
     print("comments", "constituencies", "seed", "exit_code", *FIGURES, sep=",")
     for case in args.cases * args.runs:
-        print(*play(args.lab, case, args.ballots), sep=",", flush=True)
+        print(*play(args.lab, case, args.ballots, args.rate), sep=",", flush=True)
 
 
 if __name__ == "__main__":
