@@ -19,6 +19,15 @@ its own batches between the phases.
 - **A spot check** of offers made out of turn is one for each server and step in the whole group. One in each track would let a liar cause 400.
 - **Shuffles in advance** are limited to the three that the worker keeps. A server with 45 batches would otherwise make them only to drop them.
 
+## What 13 constituencies cost
+
+[The benchmarks](../docs/benchmarks.md#constituencies) have the times: 1.33 to 1.56 times as long with comments, but 1.87 in one turn on a disturbed host, and 2.25 without comments. In the two quiet turns
+the regions added 270 to 340 s of CPU, whatever the comments. The common answers alone take 257 s, so nearly all of that is the second mix of 200,000 rows, and the division costs from a twentieth to a third more on top of it.
+No batch was shuffled twice. So scheduling cannot mend the miss. Carrying a region's local answers in the same row as its common ones would save most of it, but would let a rare local answer give away the common ones,
+and cannot serve a pool. We did not build that.
+
+We did not time the old scheduler against the new on an undivided round. There it has one track in each group, and begins each batch where it did.
+
 ## What 200 constituencies cost
 
 The first round with 200 was right, and took 198 s. It had only 10,000 ballots, with eleven nodes on four cores of a busy host. The nodes used 716 s of CPU, and the threads that shuffle
