@@ -132,4 +132,5 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [the-lab](the-lab.md): keeping the test rig out of `parmix`, and one judge for rehearsals and simulations
 - [tidying](tidying.md): a reading of all the Rust as a newcomer, and the licence check
 - [a-federations-first-year](a-federations-first-year.md): the package and its guides, tried independently over four rounds
+- [a-first-annual-meeting](a-first-annual-meeting.md): regions, paper, an embargo and votes in the room, tried independently from the guides
 - [reading-as-a-newcomer](reading-as-a-newcomer.md): version 2 read independently: what was hard to understand, and which aims of the rearrangement are met

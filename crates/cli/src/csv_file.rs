@@ -36,6 +36,14 @@ pub fn position(headings: &ByteRecord, name: &str) -> Option<usize> {
     headings.iter().position(|heading| normalised(heading) == normalised(name.as_bytes()))
 }
 
+/// What to tell someone who named a column that is not there.
+pub fn list_headings(headings: &ByteRecord) -> String {
+    match Result::<Vec<_>, _>::from_iter(headings.iter().map(str::from_utf8)) {
+        Ok(names) => format!("Its headings are {names:?}"),
+        Err(_) => "Its headings cannot be read: save it as \"CSV UTF-8\"".into(),
+    }
+}
+
 /// Without surrounding spaces, and in lower case.
 pub fn normalised(cell: &[u8]) -> Vec<u8> {
     match str::from_utf8(cell) {

@@ -13,6 +13,8 @@ use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
 
 pub const MANIFEST: &str = "manifest.json";
+/// The folder that `parmix finish` writes, once the record has verified.
+pub const RESULT: &str = "result";
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))

@@ -721,3 +721,14 @@ fn auto_extend_is_explained_and_may_be_an_hour_at_most() {
     assert!(manifest("30m").unwrap().contains("By themselves"));
     assert!(desk.read("manifest.json").contains(r#""auto_extend_ms": 1800000"#));
 }
+
+#[test]
+fn a_letter_without_a_name_still_says_whose_it_is() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.write("members.csv", "Numéro;Nom\n0042;Zoé\n0043;Noël\n");
+    assert!(desk.propose(PLAN).unwrap_err().contains(r#"headings are ["Numéro", "Nom"]"#));
+    desk.propose(&format!("{PLAN}id_column = 'Numéro'")).unwrap();
+    desk.run(INVITE).unwrap();
+    let letters = fs::read_to_string(desk.0.path().join("letters/letters-00001.html")).unwrap();
+    assert!(letters.contains("Member 0042") && letters.contains("Member 0043"));
+}

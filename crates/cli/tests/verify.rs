@@ -47,7 +47,10 @@ fn a_right_record_gives_its_result_the_receipts_place_and_the_exact_anonymity() 
     assert_eq!(json["known"]["known_inputs"], 1);
     assert_eq!(desk.json(&format!("{args} --reference")), (code, json));
     let (_, words) = desk.words(&args);
-    assert!(words.contains("member 10 is input 0") && words.contains("your 1 known"), "{words}");
+    assert!(
+        words.contains("voter number 10 is input 0") && words.contains("your 1 known"),
+        "{words}"
+    );
 }
 
 #[test]

@@ -12,6 +12,7 @@ import {
 } from "../protocol/api.ts";
 import { localQuestions } from "../protocol/form.ts";
 import { type Child, fill, h } from "../ui/dom.ts";
+import { majorityOf } from "../ui/outcome.ts";
 import { optionTitle, prose, spoken, words } from "../ui/wording.ts";
 import { actions } from "../member/screen.ts";
 import { t } from "../member/text.ts";
@@ -52,9 +53,11 @@ export function ballotForm(
 function fieldset(question: Question, name: string, answer: number[], seed: string): HTMLElement {
   const kind = byKind(question, { one: "one", up_to: "upTo", ranked: "ranked" } as const);
   const seats = seatsOf(question);
+  const rule = majorityOf(t, question);
   const hint = [
     t(`choose.${kind}`, { max: mostChoices(question) }),
     seats !== undefined && ` ${t("choose.seats", { seats })}`,
+    rule !== "" && ` ${t("choose.majority", { rule })}`,
     question.random_order && ` ${t("choose.random")}`,
   ];
   const [rows, last] = (kind === "one" ? radios : checkboxes)(question, name, answer);

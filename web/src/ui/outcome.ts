@@ -79,7 +79,8 @@ export function outcomeOf(
   }
 }
 
-function majorityOf(t: Translate, { rule }: Question): string {
+/** What a motion needs, or nothing for another kind of question. */
+export function majorityOf(t: Translate, { rule }: Question): string {
   if (!rule || !("motion" in rule.decides)) return "";
   const { needs, share, of } = rule.decides.motion;
   return `${t(`result.${needs}`, { share: fraction(share) })} ${t(`result.base.${of}`)}`;

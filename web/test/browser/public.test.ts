@@ -297,7 +297,7 @@ test("two hundred regions keep the page short, and a reader finds their own", as
   const height = await page.evaluate<number>("document.documentElement.scrollHeight");
   assert.ok(height < 5 * PHONE.viewport.height, `the page is ${height} px long`);
   await inspect(page, "public-200-regions-fr");
-  await page.getByLabel("Chercher une région").fill("region 177");
+  await page.getByLabel("Chercher une circonscription").fill("region 177");
   assert.deepEqual(await page.locator(".region > summary strong").allInnerTexts(), ["Région 177"]);
   await page.getByRole("button", { name: "Tout afficher" }).click();
   assert.equal(await page.locator(".region").count(), 200);

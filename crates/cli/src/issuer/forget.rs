@@ -44,7 +44,7 @@ pub struct Args {
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let _lock = files::lock_folder()?;
-    let is_over = args.everything || has_closed(files::own_round()?).await?;
+    let is_over = args.everything || is_over(files::own_round()?).await?;
     ensure!(
         is_over || roll::has_given_letters()?,
         "there are no letters to forget yet; run `parmix invite` first"
@@ -64,7 +64,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     let mut words = "There is nothing left to destroy for now.".to_owned();
     if !paths.is_empty() {
         let question = if is_over {
-            "Nobody can be looked up afterwards. Are all disputes settled?"
+            "Nobody can be looked up afterwards, not even to vote in a meeting. Is the vote over, and are all disputes settled?"
         } else {
             "The letters cannot be made again. Have they all been sent?"
         };
@@ -81,7 +81,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     }
     if !is_over {
         words += &format!(
-            "\nKeep {}, which replaces lost letters.\n\
+            "\nKeep {}, which replaces lost letters and looks members up.\n\
              Next: after the cutoff, `parmix finish`, and later `parmix forget` again.",
             map::FILE
         );
@@ -89,7 +89,11 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     args.output.done(json!({"destroyed": paths}), words)
 }
 
-async fn has_closed(round: Round) -> Result<bool> {
+async fn is_over(round: Round) -> Result<bool> {
+    // An embargo lasts until a meeting, where those who want to vote must be looked up.
+    if unix_ms() < round.manifest().times.reveal_ms && !Path::new(files::RESULT).exists() {
+        return Ok(false);
+    }
     if unix_ms() >= round.manifest().times.latest_cutoff_ms {
         return Ok(true);
     }

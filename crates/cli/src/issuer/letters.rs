@@ -21,7 +21,11 @@ use parmix_server::durable::UNFINISHED;
 use rayon::prelude::*;
 
 use super::{list::List, merge};
-use crate::{csv_file::delimiter_of, files, plan::Plan};
+use crate::{
+    csv_file::{delimiter_of, position},
+    files,
+    plan::Plan,
+};
 
 pub const FOLDER: &str = "letters";
 pub const MERGE_FILE: &str = "credentials.csv";
@@ -83,14 +87,23 @@ fn print(dir: &Path, plan: &Plan, round: &Round) -> Result<()> {
     let template = if own.exists() { files::read(own)? } else { TEMPLATE.into() };
     let mut templates = Environment::new();
     templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
-    templates.add_template_owned(TEMPLATE_FILE, String::from_utf8(template)?)?;
+    let template = String::from_utf8(template)?;
+    let prints_name = template.contains("letter.name");
+    templates.add_template_owned(TEMPLATE_FILE, template)?;
     let path = dir.join(MERGE_FILE);
     let cannot_use = || format!("cannot print letters from {}", path.display());
     let mut file = BufReader::new(File::open(&path).with_context(cannot_use)?);
     let delimiter = delimiter_of(file.fill_buf().with_context(cannot_use)?);
     let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(file);
     let headings = reader.headers().with_context(cannot_use)?.clone();
-    let printer = Printer { headings, round, zone: plan.zone(), templates };
+    if prints_name && position(headings.as_byte_record(), "name").is_none() {
+        eprintln!(
+            "Warning: the list has no column \"name\", so the printed letters show only each member's id. \
+             They take names and addresses from the columns \"name\" and \"address\"."
+        );
+    }
+    let id_at = position(headings.as_byte_record(), &plan.id_column);
+    let printer = Printer { headings, id_at, round, zone: plan.zone(), templates };
 
     let mut rows = reader.into_records();
     let batches = std::iter::from_fn(|| {
@@ -107,6 +120,7 @@ struct Printer<'a> {
     round: &'a Round,
     zone: TimeZone,
     headings: StringRecord,
+    id_at: Option<usize>,
     templates: Environment<'static>,
 }
 
@@ -148,6 +162,7 @@ impl Printer<'_> {
         let home = self.round.constituencies().of(credential.member());
         let home = home.and_then(|id| self.round.manifest().form.constituencies.get(id.index()));
         let added = [
+            ("member_id", self.id_at.and_then(|at| row.get(at)).into()),
             ("votes_in", home.map(|constituency| &*constituency.name).into()),
             ("qr", Value::from_safe_string(qr_image(link)?)),
             ("page", link.split('#').next().into()),

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
 
 use crate::{
-    csv_file::{CsvFile, normalised, position},
+    csv_file::{CsvFile, list_headings, normalised, position},
     plan::{Members, Plan},
 };
 
@@ -67,9 +67,11 @@ impl List {
         let Some(column) = column else {
             return Ok([(String::new(), Vec::from_iter(0..self.members.len()))].into());
         };
-        let cells = self.column(column)?.with_context(|| {
-            format!("{} has no column {column:?}, for the constituencies", self.file.path.display())
-        })?;
+        let Some(cells) = self.column(column)? else {
+            let (path, headings) =
+                (self.file.path.display(), list_headings(self.file.reader().byte_headers()?));
+            bail!("{path} has no column {column:?}, for the constituencies. {headings}");
+        };
         let (mut rows, mut problems) = (BTreeMap::<String, Vec<usize>>::new(), Vec::new());
         let mut spellings = HashMap::new();
         for (row, (cell, Member { line, .. })) in cells.iter().zip(&self.members).enumerate() {
@@ -160,7 +162,8 @@ fn find_column(path: &Path, headings: &ByteRecord, name: &str) -> Result<usize> 
     position(headings, name).with_context(|| {
         format!(
             "{path} has no column {name:?} on line 1; name the one that tells members apart, \
-                 such as a membership number, as id_column in round.toml"
+                 such as a membership number, as id_column in round.toml. {}",
+            list_headings(headings)
         )
     })
 }

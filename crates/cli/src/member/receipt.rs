@@ -62,9 +62,9 @@ pub fn show(
         "outcome": "receipt", "round": round.id(), "member": member, "receipt": path,
         "submission": submission.digest(), "height": header.height, "time_ms": header.time_ms,
     });
-    let Terms { ballot, cast, .. } = Terms::of(round.manifest());
+    let Terms { ballot, cast, number, .. } = Terms::of(round.manifest());
     let words = format!(
-        "The {ballot} of member {member} is {cast} in \"{}\".\n\
+        "The {ballot} of {number} {member} is {cast} in \"{}\".\n\
          {} nodes certified it in block {}, of {}.\n\
          Round:      {}\n\
          Submission: {}\n\

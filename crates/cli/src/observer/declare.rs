@@ -98,7 +98,7 @@ pub fn items_with<'a>(
     }
     for (place, totals) in (1..).zip(added) {
         attach(round, &mut items, totals)
-            .with_context(|| format!("the totals in place {place} of the file cannot be added"))?;
+            .with_context(|| format!("table {place} of the totals cannot be added"))?;
     }
     for item in &mut items {
         item.add_up(round.id()).with_context(|| {
@@ -113,8 +113,13 @@ fn attach(round: &Round, items: &mut [Item<'_>], totals: &Added) -> Result<()> {
     let constituency = constituency.map(|name| constituency_called(round, name)).transpose()?;
     let is_it =
         |item: &&mut Item| (item.constituency, item.number + 1) == (constituency, totals.question);
-    let item = items.iter_mut().find(is_it).context("the result has no such question")?;
-    ensure!(item.online.is_some(), "that question was aborted, so it has no outcome");
+    let item = items.iter_mut().find(is_it).context(
+        "there is no such question. The common ones count from 1, and so do each constituency's own",
+    )?;
+    ensure!(
+        item.online.is_some(),
+        "that question was aborted, since too few voted online in its constituency. Take the table out"
+    );
     let earlier = item.added.insert(totals.from, totals.counts(item.question)?);
     ensure!(earlier.is_none(), "that question has totals from there already; give their sum");
     Ok(())

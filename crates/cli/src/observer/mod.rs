@@ -1,7 +1,7 @@
 //! Commands for anyone who follows a round.
 
 pub mod added;
-mod declare;
+pub mod declare;
 mod fetch;
 mod progress;
 pub mod report;

@@ -35,7 +35,9 @@ const TEMPLATE: &str = include_str!("report.html");
   ballots = 120               # with the blank and the spoiled ones
   blank = 3
   spoiled = 2
-  votes = { For = 70, Against = 45 }
+  votes = { "For" = 70, "Against" = 45 }
+
+Each constituency's own questions count from 1. If no paper came back for a question, give it ballots = 0.
 
 For a ranked question, in place of votes:
 

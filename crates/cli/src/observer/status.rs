@@ -11,6 +11,7 @@ use parmix_protocol::{
 };
 use serde_json::json;
 
+use super::declare::percent;
 use crate::{
     exit::Exit,
     output::{Output, node_name, node_names, utc},
@@ -191,7 +192,11 @@ impl fmt::Display for Words<'_> {
         write!(f, "{}: {}", printable(&manifest.title), stage_name(status.stage))?;
         match status.stage {
             Stage::KeyGeneration | Stage::Ready => writeln!(f, "; opens {}", utc(times.open_ms))?,
-            Stage::Intake => writeln!(f, "; {} {cast}; cutoff {}", status.inputs, utc(cutoff_ms))?,
+            Stage::Intake => {
+                let Status { inputs, electorate, .. } = *status;
+                let (turnout, cutoff) = (percent(inputs.into(), electorate.into()), utc(cutoff_ms));
+                writeln!(f, "; {inputs} {cast}, or {turnout} of {electorate}; cutoff {cutoff}")?;
+            }
             _ => writeln!(f, "; {} of {} members took part", status.inputs, status.electorate)?,
         }
         if times.reveal_ms > cutoff_ms && status.stage <= Stage::Embargoed {

@@ -26,6 +26,7 @@ use crate::{
     files,
     output::Output,
     source::{RoundLocation, block_on},
+    terms::Terms,
 };
 
 /// A round with the default batches is verified in this much memory: its checks, its downloads and these roots.
@@ -75,13 +76,16 @@ pub struct Args {
     /// Do all curve arithmetic with the curve25519-dalek library alone, which takes longer
     #[arg(long)]
     reference: bool,
+    /// A file of totals that the caller will add, if it exists by then.
+    #[arg(skip)]
+    totals: Option<PathBuf>,
     #[command(flatten)]
     output: Output,
 }
 
 impl Args {
     /// As `verify --follow RECORD --manifest MANIFEST`.
-    pub fn following(manifest: &str, record: &str, output: Output) -> Self {
+    pub fn following(manifest: &str, record: &str, totals: &str, output: Output) -> Self {
         Self {
             record: Some(record.into()),
             follow: true,
@@ -92,17 +96,13 @@ impl Args {
             receipt: None,
             known: None,
             reference: false,
+            totals: Some(totals.into()),
             output,
         }
     }
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    verify_and_print(args).map(|(code, _)| code)
-}
-
-/// Returns the exit code, and the record if it is right.
-pub fn verify_and_print(args: &Args) -> Result<(ExitCode, Option<Verified>)> {
     if args.reference {
         ensure!(parmix_crypto::use_reference_arithmetic(), "other arithmetic is already in use");
     }
@@ -110,6 +110,30 @@ pub fn verify_and_print(args: &Args) -> Result<(ExitCode, Option<Verified>)> {
     let receipt = args.receipt.as_deref().map(files::read).transpose()?;
     let known = args.known.as_deref().map(read_known).transpose()?;
 
+    let Some(verified) = check(args)? else { return Ok(Exit::Wrong.into()) };
+    let report = Report {
+        items: &declare::items_with(verified.record().progress(), verified.result(), &[])?,
+        receipt: receipt.map(|bytes| verified.confirm(&Receipt::from_bytes(&bytes)?)),
+        known: known.map(|known| verified.record().anonymity(&known)).transpose()?,
+        id_compared: args.round.is_some() || args.source.manifest.is_some(),
+        verified: &verified,
+    };
+    args.output.print(report.json(), &report)?;
+    Ok(match report.receipt {
+        None | Some(Ok(_)) => ExitCode::SUCCESS,
+        Some(Err(NotMixed::Aborted)) => Exit::Aborted.into(),
+        Some(Err(_)) => Exit::Wrong.into(),
+    })
+}
+
+/// Prints the result of a round whose manifest the caller trusts.
+pub fn print_result(verified: &Verified, items: &[Item<'_>], output: Output) -> Result<()> {
+    let report = Report { verified, items, id_compared: true, receipt: None, known: None };
+    output.print(report.json(), &report)
+}
+
+/// Returns the record if it is right, and otherwise prints its flaw.
+pub fn check(args: &Args) -> Result<Option<Verified>> {
     let is_online =
         args.source.manifest.is_some() || !args.source.url.is_empty() || args.cache.is_some();
     ensure!(args.follow || !is_online, "--manifest, --url and --cache go with --follow");
@@ -120,8 +144,8 @@ pub fn verify_and_print(args: &Args) -> Result<(ExitCode, Option<Verified>)> {
         Some(dir) if !args.follow => verify_offline(dir, args.round)?,
         _ => block_on(follow(args))?,
     };
-    let verified = match verdict {
-        Ok(verified) => verified,
+    match verdict {
+        Ok(verified) => Ok(Some(verified)),
         Err(flaw) => {
             let json = json!({
                 "valid": false, "check": flaw.check(), "error": flaw.to_string(),
@@ -131,23 +155,9 @@ pub fn verify_and_print(args: &Args) -> Result<(ExitCode, Option<Verified>)> {
             if args.record.is_none() {
                 words += "\nTo keep the evidence, run this again with a folder for the record.";
             }
-            return args.output.print(json, words).map(|()| (Exit::Wrong.into(), None));
+            args.output.print(json, words).map(|()| None)
         }
-    };
-    let report = Report {
-        items: declare::items_with(verified.record().progress(), verified.result(), &[])?,
-        receipt: receipt.map(|bytes| verified.confirm(&Receipt::from_bytes(&bytes)?)),
-        known: known.map(|known| verified.record().anonymity(&known)).transpose()?,
-        id_compared: args.round.is_some() || args.source.manifest.is_some(),
-        verified: &verified,
-    };
-    args.output.print(report.json(), &report)?;
-    let code = match report.receipt {
-        None | Some(Ok(_)) => ExitCode::SUCCESS,
-        Some(Err(NotMixed::Aborted)) => Exit::Aborted.into(),
-        Some(Err(_)) => Exit::Wrong.into(),
-    };
-    Ok((code, Some(verified)))
+    }
 }
 
 fn read_known(path: &Path) -> Result<Vec<Known>> {
@@ -167,7 +177,14 @@ async fn follow(args: &Args) -> Result<Result<Verified, Flaw>> {
     }
     eprintln!("{}", forecast(client.round(), args.answers, args.record.is_some()));
     let progress = ProgressDisplay::new(client.round().clone())?;
-    let (cache, show) = (args.cache.as_deref(), |news: Fetched<'_>| progress.show(news));
+    let show = |news: Fetched<'_>| {
+        // The early answers lack any totals, so their outcomes could be announced in error.
+        let has_totals = || args.totals.as_deref().is_some_and(Path::exists);
+        if !(matches!(news, Fetched::Answers(_)) && has_totals()) {
+            progress.show(news);
+        }
+    };
+    let cache = args.cache.as_deref();
     let verdict = match &args.record {
         Some(dir) => client.follow_record(cache, dir, show).await,
         None => {
@@ -206,7 +223,7 @@ pub fn verify_offline(dir: &Path, round: Option<RoundId>) -> Result<Result<Verif
 /// What there is to say about a record that is right.
 struct Report<'a> {
     verified: &'a Verified,
-    items: Vec<Item<'a>>,
+    items: &'a [Item<'a>],
     id_compared: bool,
     receipt: Option<Result<Mixed, NotMixed>>,
     known: Option<Figures>,
@@ -220,18 +237,25 @@ impl Report<'_> {
             }
             Err(why) => json!({"mixed": false, "error": why.to_string()}),
         });
-        let winners = self.items.iter().filter_map(|item| item.last()?.transfers.as_ref());
-        json!({
+        // Like `result`, these rest on the record alone.
+        let winners = self.items.iter().filter_map(|item| item.online.as_ref()?.transfers.as_ref());
+        let mut json = json!({
             "valid": true, "result": self.verified.result(), "winners": Vec::from_iter(winners),
             "receipt": receipt, "known": self.known,
-        })
+        });
+        if self.items.iter().any(|item| item.total.is_some())
+            && let Some(fields) = json.as_object_mut()
+        {
+            fields.insert("questions".into(), json!(self.items));
+        }
+        json
     }
 }
 
 impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (record, result) = (self.verified.record(), self.verified.result());
-        writeln!(f, "{}", Words(record.round(), result, &self.items))?;
+        writeln!(f, "{}", Words(record.round(), result, self.items))?;
         if let Some(figures) = &self.known {
             write_known(f, figures)?;
         }
@@ -255,17 +279,18 @@ impl fmt::Display for Report<'_> {
                 "Compare the round's id with one from a source that you trust, or pass --round."
             )?;
         }
+        let number = Terms::of(record.round().manifest()).number;
         match &self.receipt {
             Some(Ok(Mixed { member, input, batch, local_aborted: true, .. })) => writeln!(
                 f,
-                "The submission of member {member} is input {input}. It entered the mix in batch \
+                "The submission of {number} {member} is input {input}. It entered the mix in batch \
                  {batch}, and its answers to the common questions are among the outputs.\n\
                  Its answers to the local questions were NOT counted: too few voted in that \
                  constituency to keep them secret, so those questions were aborted."
             ),
             Some(Ok(Mixed { member, input, batch, .. })) => writeln!(
                 f,
-                "The submission of member {member} is input {input}. It entered the mix in batch \
+                "The submission of {number} {member} is input {input}. It entered the mix in batch \
                  {batch}, and is among the outputs."
             ),
             Some(Err(why)) => writeln!(f, "NOT confirmed: {why}."),

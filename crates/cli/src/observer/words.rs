@@ -43,7 +43,7 @@ impl fmt::Display for Words<'_> {
                 if by_track.iter().filter(|it| it.track.is_common()).count() > 1 {
                     writeln!(
                         f,
-                        "That is for the smallest region. `parmix report` gives every one."
+                        "That is for the smallest constituency. `parmix report` gives every one."
                     )?;
                 }
                 // The table is of the common questions, and a local one may hide its voters far less.
@@ -73,6 +73,11 @@ impl fmt::Display for Words<'_> {
 }
 
 impl Words<'_> {
+    /// A line for each question that has a rule.
+    pub fn outcomes(&self) -> impl fmt::Display {
+        fmt::from_fn(|f| self.write_outcomes(f))
+    }
+
     fn write_turnout(
         &self,
         f: &mut fmt::Formatter<'_>,
@@ -111,7 +116,7 @@ impl Words<'_> {
             let marked = count(result.changes.as_ref().map_or(0, |it| it.on_paper), "member");
             writeln!(
                 f,
-                "Marked as voting on paper: {marked}. Their ballots may change an outcome; see --add."
+                "Marked as voting on paper: {marked}. Their ballots may change an outcome; see `parmix report --help`."
             )?;
         }
         if items.iter().any(|item| item.total.is_some()) {
@@ -132,7 +137,7 @@ impl Words<'_> {
         let form = &round.manifest().form;
         if form.by_constituency {
             for (number, question) in form.questions.iter().enumerate() {
-                writeln!(f, "\nOnline ballots by region: {}", printable(&question.title))?;
+                writeln!(f, "\nOnline ballots by constituency: {}", printable(&question.title))?;
                 for track in by_track.iter().filter(|it| it.track.is_common()) {
                     let Some(counted) = track.tally().and_then(|it| it.questions.get(number))
                     else {

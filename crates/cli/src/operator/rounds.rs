@@ -105,7 +105,18 @@ fn is_over(folder: &RoundFolder, stage: Option<Stage>) -> Option<&'static str> {
 }
 
 pub fn approve(args: &Approve) -> Result<ExitCode> {
-    let (folder, proposed) = (args.round.node.folder(), args.round.find(&[RoundState::Proposed])?);
+    let folder = args.round.node.folder();
+    if args.round.is_named()
+        && let Ok(approved) = args.round.find(&[RoundState::Approved])
+        && args.round.find(&[RoundState::Proposed]).is_err()
+    {
+        let id = approved.id();
+        let words = format!(
+            "Round {id:.12} is approved already. If you lack its backup's key, run `parmix backup --round {id:.12}`."
+        );
+        return args.output.done(json!({"approved": id}), words);
+    }
+    let proposed = args.round.find(&[RoundState::Proposed])?;
     let (id, round) = (proposed.id(), proposed.manifest()?);
     round.check_witnesses().context("do not approve it, and tell the organiser")?;
     let terms = proposed.proposal().context("its proposal is missing; let the node run")?.terms;

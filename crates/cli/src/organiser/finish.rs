@@ -11,16 +11,17 @@ use parmix_server::{durable::create_dir_durably, unix_ms};
 
 use crate::{
     exit::Exit,
-    files::{self, MANIFEST},
+    files::{self, MANIFEST, RESULT},
     observer::{
         added::{self, Added},
+        declare::{self, Item},
         report, result, verify,
+        words::Words,
     },
     output::{Output, utc},
 };
 
 const RECORD: &str = "record";
-const RESULT: &str = "result";
 const REPORT: &str = "report.html";
 /// Votes that were counted on paper or in a meeting, if there are any.
 const TOTALS: &str = "totals.toml";
@@ -40,30 +41,46 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
         );
     }
     // A slip in this file should not cost a whole verification.
-    let totals = added::read(Some(Path::new(TOTALS)).filter(|path| path.exists()))?;
-    let (code, verified) =
-        verify::verify_and_print(&verify::Args::following(MANIFEST, RECORD, output))?;
-    let Some(verified) = verified else {
+    read_totals()?;
+    let Some(verified) = verify::check(&verify::Args::following(MANIFEST, RECORD, TOTALS, output))?
+    else {
         eprintln!("Announce nothing. Keep the folder {RECORD}, and call the scrutineer.");
-        return Ok(code);
+        return Ok(Exit::Wrong.into());
     };
+    // The meeting may have voted while this waited for the end of an embargo.
+    let totals = read_totals()?;
+    let (record, result) = (verified.record(), verified.result());
+    let items = declare::items_with(record.progress(), result, &totals).with_context(|| {
+        format!("the record is right, but announce nothing yet. Mend {TOTALS}, and run this again")
+    })?;
+    verify::print_result(&verified, &items, output)?;
     let names = write_files(&verified, &totals)?.join(", ");
+
+    // By now the outcomes have scrolled off the screen.
+    eprint!("{}", Words(record.round(), result, &items).outcomes());
     eprintln!("\nWrote {names} to the folder {RESULT}.");
-    let on_paper = verified.result().changes.as_ref().map_or(0, |changes| changes.on_paper);
     if !totals.is_empty() {
-        eprintln!("Only {REPORT} adds the votes in {TOTALS}. Announce the outcomes from there.");
-    } else if on_paper > 0 {
         eprintln!(
-            "THE PAPER BALLOTS ARE NOT COUNTED YET. Write their totals in {TOTALS}, as `parmix report --help` \
-             shows, and run this again before you announce anything."
+            "Of those, only {REPORT} adds the votes in {TOTALS}. The web pages do not add them either."
         );
     }
-    eprintln!(
-        "Next: announce the result, publish the folder {RECORD}, and ask every body to run `parmix retire`.\n\
-         When disputes are settled, run `parmix forget`."
-    );
+    if items.iter().any(Item::awaits_paper) {
+        eprintln!(
+            "THE PAPER BALLOTS ARE NOT COUNTED YET. Write their totals for every question in {TOTALS}, as \
+             `parmix report --help` shows, and run this again before you announce anything."
+        );
+    } else {
+        eprintln!(
+            "Next: announce the result, publish the folder {RECORD}, and ask every body to run `parmix retire`.\n\
+             When disputes are settled, run `parmix forget`."
+        );
+    }
     let is_aborted = verified.record().progress().stage() == Stage::Aborted;
-    Ok(if is_aborted { Exit::Aborted.into() } else { code })
+    Ok(if is_aborted { Exit::Aborted.into() } else { ExitCode::SUCCESS })
+}
+
+fn read_totals() -> Result<Vec<Added>> {
+    added::read(Some(Path::new(TOTALS)).filter(|path| path.exists()))
 }
 
 /// Returns their names.

@@ -149,7 +149,18 @@ impl Plan {
             path.exists(),
             "there is no {FILE} here; go to the round's folder, or make one with `parmix new FOLDER`"
         );
-        toml::from_slice(&files::read(path)?).with_context(cannot_use)
+        toml::from_slice(&files::read(path)?).map_err(|error: toml::de::Error| {
+            // TOML gives a line at the end of the file to the last table, which surprises everyone once.
+            let said = error.message();
+            let is_in_question =
+                said.starts_with("unknown field") && said.contains("`options_from`");
+            let hint = if is_in_question {
+                " (a setting for the whole vote must stand above the first [[question]])"
+            } else {
+                ""
+            };
+            anyhow::Error::new(error).context(cannot_use() + hint)
+        })
     }
 
     pub fn manifest(&self, ingredients: &Ingredients<'_>) -> Result<Manifest> {

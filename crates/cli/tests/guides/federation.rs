@@ -114,7 +114,12 @@ impl Federation {
 
     /// Moves every node's clock, so that a round which closes in an hour need not race against the test.
     pub fn skip_an_hour(&self) {
-        fs::write(self.temp.path().join("clock"), "3600000").unwrap();
+        self.skip_minutes(60);
+    }
+
+    /// Sets the nodes' clocks so far ahead of the real time.
+    pub fn skip_minutes(&self, minutes: u64) {
+        fs::write(self.temp.path().join("clock"), (minutes * 60_000).to_string()).unwrap();
     }
 
     pub fn desk(&self, name: &str) -> Desk {

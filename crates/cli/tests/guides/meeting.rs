@@ -46,6 +46,12 @@ fn an_annual_meeting_has_regions_a_late_member_paper_and_an_embargo() {
     members[3].set("LINK", cell(&late, 0, "link"));
     vote(&members[3], "--local Ines");
 
+    // Between the cutoff and the meeting, the desk still needs its secret.
+    federation.skip_minutes(40);
+    organiser.expect(0, "parmix status --until embargoed");
+    organiser.answer(0, "forget", "yes");
+    assert!(organiser.expect(0, "parmix issuer look-up 77").contains("did not vote"));
+
     federation.skip_an_hour();
     assert!(organiser.follow("finish").contains("PAPER BALLOTS ARE NOT COUNTED YET"));
     let result: Value = organiser.read("result/result.json").parse().unwrap();
@@ -58,6 +64,11 @@ fn an_annual_meeting_has_regions_a_late_member_paper_and_an_embargo() {
 
     let online_only = organiser.read("result/report.html");
     organiser.write("totals.toml", block("file=totals.toml"));
-    assert!(organiser.follow("finish").contains("adds the votes in totals.toml"));
+    let said = organiser.follow("finish");
+    assert!(said.contains("adds the votes in totals.toml"));
+    assert!(said.contains("Carried. 4 of 5 were in favour"), "the terminal adds them too: {said}");
+    assert!(said.contains("NOT COUNTED YET"), "the other questions still lack their paper");
     assert_ne!(organiser.read("result/report.html").len(), online_only.len());
+    organiser.answer(0, "forget", "yes");
+    organiser.expect(0, "test ! -e issuer.secret");
 }
