@@ -61,9 +61,9 @@ impl Desk {
         let output =
             parmix.current_dir(&self.0).args(command.split(' ')).stdin(typed).output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
-        // No node runs, so a proposal ends with "try again later".
-        let is_done =
-            output.status.success() || (command == "propose" && output.status.code() == Some(4));
+        // No node runs, so a proposal or a mark for paper ends with "try again later".
+        let needs_nodes = command == "propose" || command.starts_with("issuer paper");
+        let is_done = output.status.success() || (needs_nodes && output.status.code() == Some(4));
         if is_done { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
     }
 
