@@ -21,7 +21,7 @@ the public page and the audit page. The audit page found the browser's receipt, 
 
 | what happened | now |
 |---|---|
-| With `totals.toml`, `finish` printed the online outcomes, three of them the opposite of the report's. One line, 130 lines later, said to announce from the report. It also printed them before refusing a faulty file. | It prints the outcomes with the totals, and repeats them last. It prints none if the totals are faulty, and leaves out the early online-only answers. |
+| With `totals.toml`, `finish` printed the online outcomes, three of which differed from the report's. One line, 130 lines later, said to announce from the report. It also printed them before refusing a faulty file. | It prints the outcomes with the totals, and repeats them last. It prints none if the totals are faulty, and leaves out the early online-only answers. |
 | `finish` read the totals only at its start. The guide says to start it before the meeting, so the room's votes would have been left out in silence. (Found in the source.) | It reads them again after the wait. |
 | Any totals at all silenced the warning about uncounted paper, though other questions still lacked theirs. | The warning stays until each question has them, and takes the place of "announce the result". |
 | `forget`, run between the cutoff and the meeting, destroyed `issuer.secret`. Nobody could then check whether a member in the room had voted online. | During an embargo it keeps that secret. Otherwise its question names the meeting. |
