@@ -13,10 +13,14 @@ pub struct Group<'a> {
     has_questions: bool,
 }
 
-/// The group that servers work on: that of the first track that is not published.
+/// The group that servers work on: that of the first track that is not published. While an embargo holds the
+/// questions back after their last shuffle, they go on to the comments.
 pub fn current(mix: &Mix) -> Group<'_> {
-    let unpublished = mix.attempts().find(|attempt| !attempt.is_published());
-    let has_questions = unpublished.or(mix.attempts().last()).is_some_and(Attempt::has_questions);
+    let has_work = |attempt: &&Attempt| {
+        if mix.is_embargoed() { !attempt.is_shuffled() } else { !attempt.is_published() }
+    };
+    let first = mix.attempts().find(has_work).or(mix.attempts().last());
+    let has_questions = first.is_some_and(Attempt::has_questions);
     Group { mix, has_questions }
 }
 

@@ -129,6 +129,11 @@ impl Mix {
         self.tracks().flat_map(|track| track.layout().batch_ids())
     }
 
+    /// Whether an embargo still keeps every track from being decrypted.
+    pub fn is_embargoed(&self) -> bool {
+        self.is_embargoed
+    }
+
     /// How many batches the round's tracks have together.
     pub fn batch_count(&self) -> usize {
         self.track_of_batch.len()

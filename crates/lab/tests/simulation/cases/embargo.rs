@@ -42,6 +42,16 @@ fn the_board_rests_through_an_embargo_and_nobody_is_replaced_or_blamed_for_waiti
 }
 
 #[test]
+fn the_comments_are_shuffled_during_an_embargo() {
+    let mut round = Scenario { comments: Comments::Apart, batches: 1, ..round(0) };
+    // Eight such shuffles, one after another, would not fit in the time that is allowed after the embargo.
+    for machine in &mut round.machines {
+        machine.shuffle_ms = 2000;
+    }
+    assert_published_on_time(&publish_all(&[round])[0]);
+}
+
+#[test]
 fn three_liars_and_both_witnesses_cannot_end_an_embargo_by_their_clocks() {
     let ahead = |seed, cue| {
         let mut round = Scenario { demand: Demand::Ending, ..round(seed) };
