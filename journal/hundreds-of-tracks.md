@@ -41,3 +41,11 @@ and check had 5% of the profile. We had expected the syncs of 400 batches' blobs
 | a request for a blob, which first listed every blob with its holders | every request | only the blob that is found |
 
 The same round then took 98 s and 335 s of CPU, in a debug build, with nothing above 5% of the profile. Each figure is of one run. Below 100 batches the mixer is polled as before.
+
+**200,000 ballots in 200 constituencies,** with comments apart, were verified 272 s after the cutoff, with every promise held and 0 shuffles made twice. That is one run of `5f7c69b`, with all eleven nodes and the
+auditor on four cores of a very busy host with IFMA. The nodes used 774 s of CPU, and the largest held 581 MiB. A run on the 32-core host was cut off by its time limit before it ended, so we have no ratio for 200.
+
+## Comments during an embargo
+
+Servers worked on the first group that was not published. Under an embargo that stays the questions, so no comment was shuffled until it ended. An independent check found that. They now go on to the
+comments once the questions have had their last shuffle, and come back when the embargo ends.
