@@ -43,6 +43,7 @@ pub struct FromNodes {
 pub struct Audit<'a> {
     host: &'a dyn Host,
     verifier: Verifier,
+    store: MemoryInputs,
     with_helpers: VecDeque<SharedPage<'a>>,
 }
 
@@ -145,9 +146,9 @@ impl<'a> Audit<'a> {
         Helpers(host).begin(round, &roll, scope).await?;
         let slots = round.manifest().members + round.manifest().issuing.late_members;
         let store = MemoryInputs::with_capacity(round, expected_inputs.min(slots.into()) as usize);
-        let state = scope.new_state(round.clone(), store);
+        let state = scope.new_state(round.clone(), store.clone());
         let verifier = Verifier::with_state(state, checked_roll);
-        Ok(Self { host, verifier, with_helpers: VecDeque::new() })
+        Ok(Self { host, verifier, store, with_helpers: VecDeque::new() })
     }
 
     /// Notes that the helpers owe an `answer` about the page that the verifier has just applied.
@@ -177,6 +178,9 @@ impl<'a> Audit<'a> {
     }
 
     async fn conclude(mut self, blobs: &Blobs<'_>) -> Result<Passed, Failure> {
+        // The blobs need the room: a fifth of a gigabyte, at 2.4 million inputs.
+        self.verifier.drop_roll();
+        self.store.close();
         let checked = proofs::run(self.host, blobs, &self.verifier.new_checks()).await?;
         self.verifier.conclude(&checked)?;
         let state = self.verifier.into_state();

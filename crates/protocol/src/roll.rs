@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use parmix_crypto::{MemberId, sign::VerifyingKey};
+use parmix_crypto::{Digest, MemberId, sign::VerifyingKey};
 
 use crate::{
     IssuerId, Round,
@@ -24,6 +24,18 @@ pub struct Roll {
 #[error("this is not the roll that the manifest names; get roll.bin from the organiser again")]
 pub struct WrongRoll;
 
+struct NoKeys;
+
+impl RollStore for NoKeys {
+    fn name(&self) -> (Digest, u64) {
+        Default::default()
+    }
+
+    fn read(&self, _: u64, _: &mut [u8]) -> Result<(), StoreError> {
+        Err(StoreError::Closed)
+    }
+}
+
 impl Roll {
     /// The length of a round's `roll.bin`.
     pub fn file_len(round: &Round) -> u64 {
@@ -38,6 +50,12 @@ impl Roll {
         } else {
             Err(WrongRoll)
         }
+    }
+
+    /// The same roll with no memory behind it. Every read of it fails.
+    #[must_use]
+    pub fn without_keys(&self) -> Self {
+        Self { store: Arc::new(NoKeys), ..*self }
     }
 
     /// The key that an issuer gave a member at first, if the roll has that member.

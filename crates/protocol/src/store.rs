@@ -3,7 +3,10 @@
 //! This crate keeps them in memory. `parmix-store` keeps them in files. A store gives the right answer or an
 //! error. "Not found" is an answer too, since it lets a member vote.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use parking_lot::RwLock;
 use parmix_crypto::{Digest, MemberId};
@@ -20,6 +23,8 @@ pub enum StoreError {
     Io { file: String, why: String },
     #[error("there is no input {0}")]
     NoSuchInput(u32),
+    #[error("the store takes no more entries")]
+    Closed,
 }
 
 /// The inputs, which are numbered from 0 in board order.
@@ -61,17 +66,18 @@ impl<T: AsRef<[u8]> + Send + Sync> RollStore for T {
     }
 }
 
-/// An [`InputStore`] in memory, for small rounds, for tests, and for a browser.
+/// An [`InputStore`] in memory, for small rounds, for tests, and for a browser. Clones share it.
+#[derive(Clone)]
 pub struct MemoryInputs {
     form: Form,
     expected: usize,
-    kept: RwLock<Kept>,
+    kept: Arc<RwLock<Kept>>,
 }
 
-#[derive(Default)]
 struct Kept {
     number_of: HashMap<MemberId, u32>,
-    randomness: HashSet<[u8; 32]>,
+    /// Gone once the store is closed.
+    randomness: Option<HashSet<[u8; 32]>>,
     in_order: Vec<(Digest, Place)>,
     rows: HashMap<Track, Vec<u8>>,
 }
@@ -86,11 +92,16 @@ impl MemoryInputs {
     pub fn with_capacity(round: &Round, expected: usize) -> Self {
         let kept = Kept {
             number_of: HashMap::with_capacity(expected),
-            randomness: HashSet::with_capacity(expected),
+            randomness: Some(HashSet::with_capacity(expected)),
             in_order: Vec::with_capacity(expected),
             rows: HashMap::new(),
         };
-        Self { form: round.manifest().form.clone(), expected, kept: RwLock::new(kept) }
+        Self { form: round.manifest().form.clone(), expected, kept: Arc::new(RwLock::new(kept)) }
+    }
+
+    /// Frees what serves only to admit further inputs. It then admits none.
+    pub fn close(&self) {
+        self.kept.write().randomness = None;
     }
 }
 
@@ -99,7 +110,7 @@ impl InputStore for MemoryInputs {
         let kept = &mut *self.kept.write();
         for (submission, place) in inputs {
             kept.number_of.insert(submission.member(), kept.in_order.len() as u32);
-            kept.randomness.insert(submission.randomness());
+            kept.randomness.as_mut().ok_or(StoreError::Closed)?.insert(submission.randomness());
             kept.in_order.push((submission.digest(), *place));
         }
         for &track in self.form.tracks() {
@@ -121,7 +132,7 @@ impl InputStore for MemoryInputs {
     }
 
     fn has_randomness(&self, randomness: &[u8; 32]) -> Result<bool, StoreError> {
-        Ok(self.kept.read().randomness.contains(randomness))
+        Ok(self.kept.read().randomness.as_ref().ok_or(StoreError::Closed)?.contains(randomness))
     }
 
     fn get(&self, number: u32) -> Result<(Digest, Place), StoreError> {

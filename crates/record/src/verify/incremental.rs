@@ -97,6 +97,11 @@ impl Verifier {
         Ok(())
     }
 
+    /// Frees the roll, once the last block is checked. Any further submission fails, and is no flaw of the record.
+    pub fn drop_roll(&mut self) {
+        self.roll = self.roll.without_keys();
+    }
+
     /// A check for each offer that has become part of the record since the last call.
     pub fn new_checks(&mut self) -> Vec<Check> {
         self.new_checks_for(self.state.awaits_answers())
