@@ -5,11 +5,13 @@ import struct
 from collections import namedtuple
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 from blake3 import blake3
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
+
+from .census import Census
 
 Header = namedtuple("Header", "height view parent time_ms count root")
 Input = namedtuple("Input", "digest member randomness time_ms")
@@ -54,10 +56,10 @@ class Reader:
         return Task(kind, self.number(4), self.number(2) if kind == "shuffle" else None)
 
     def offer(self):
-        """The task, the blobs' digests and the bytes of an offer."""
+        """The task, the blobs' digests and lengths, and the bytes of an offer."""
         start, task = self.at, self.task()
         self.take(32)  # The name of its input.
-        blobs = [self.take(40)[:32].hex() for _ in range(self.number(4))]
+        blobs = [(self.take(32).hex(), self.number(8)) for _ in range(self.number(4))]
         self.sized(), self.sized()
         return task, blobs, self.data[start : self.at]
 
@@ -158,7 +160,9 @@ class Offer:
     author: int
     digest: str
     blobs: list
+    lengths: list
     position: int
+    time_ms: int
     vouchers: set
     accusers: set = field(default_factory=set)
     accepted_at: int = None
@@ -167,8 +171,9 @@ class Offer:
 class Record:
     """The board, replayed only as far as the promises need. Proofs are for a verifier."""
 
-    def __init__(self, folder):
-        self.folder = folder
+    def __init__(self, folder, short=False):
+        """With `short`, it is the record of the answers alone."""
+        self.folder, self._short = folder, short
         text = (folder / "manifest.json").read_bytes()
         self.manifest, self.round = json.loads(text), tagged("manifest", text)
         self.result = json.loads((folder / "result.json").read_bytes())
@@ -191,6 +196,10 @@ class Record:
         """The plaintexts of an offer of an output."""
         text = unpack(self.blob(output.blobs[0]))
         return (text[at : at + 30 * width] for at in range(0, len(text), 30 * width))
+
+    @cached_property
+    def census(self):
+        return Census(self.manifest, (entry.member for entry in self.inputs))
 
     @property
     def cutoff_ms(self):
@@ -233,7 +242,7 @@ class Record:
         return frozenset(signers)
 
     def _read(self, log):
-        if log.take(16) != b"parmix v3 board\n":
+        if log.take(16) != (b"parmix v3 short\n" if self._short else b"parmix v3 board\n"):
             raise Invalid("board.log has another beginning")
         parent, time_ms = tagged("genesis", self.round), 0
         while frame := log.sized():
@@ -241,7 +250,8 @@ class Record:
             self.headers.append(block.take(HEADER.size))
             header = fields(self.headers[-1])
             entries = [block.sized() for _ in range(header.count)]
-            if (header.height, header.parent, header.root) != (len(self.headers), parent, tree_root(entries)):
+            root = tree_root(entries, self._short)
+            if (header.height, header.parent, header.root) != (len(self.headers), parent, root):
                 raise Invalid(f"block {len(self.headers)} does not fit the chain")
             parent, time_ms = tagged("header", self.headers[-1]), max(time_ms, header.time_ms)
             for entry in entries:
@@ -274,7 +284,8 @@ class Record:
         elif tag == OFFER:
             task, blobs, encoded = reader.offer()
             digest = tagged("offer", encoded).hex()
-            offer = Offer(task, server, digest, blobs, self._position, {server})
+            names, lengths = [name for name, _ in blobs], [length for _, length in blobs]
+            offer = Offer(task, server, digest, names, lengths, self._position, time_ms, {server})
             self.offers.append(offer)
             self._offers[task, server, digest] = offer
             self._settle(offer)

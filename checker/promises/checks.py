@@ -10,6 +10,10 @@ PROMISES = {
     "7": "a ballot sent in time is counted",
     "8": "T servers cannot keep the round from opening",
     "9": "load does not stop intake",
+    "T": "constituencies are mixed, pooled and withheld by the rules",
+    "O": "the outcomes follow from the ballots",
+    "E": "the embargo holds",
+    "A": "the answers have a record of their own",
     "C": "changes to the roll do what they say",
     "H": "rounds on one host leave each other alone",
     "S": "nodes tell the truth about the round",
@@ -32,3 +36,8 @@ def check(promise, timed=False, among=CHECKS):
         return function
 
     return register
+
+
+def everywhere(promise):
+    """Registers a check that needs only the record and the ballots, for rehearsals and federations alike."""
+    return lambda function: check(promise)(check(promise, among=FEDERATED)(function))

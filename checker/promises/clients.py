@@ -33,11 +33,24 @@ class Clients:
         self.lines.append({"id": len(self.lines), "at_ms": int(at_ms), "do": do, "via": via, **more})
         return self.lines[-1]
 
-    def ballot(self, mark=""):
+    def answers(self, questions):
         choices = []
-        for question in self.settings["questions"]:
+        for question in questions:
             answer = self.random.sample(range(question["options"]), self.random.randint(0, question["max"]))
             choices.append(answer if question.get("ranked") else sorted(answer))
+        return choices
+
+    def local(self, member):
+        """Answers to the questions of the member's constituency, if it has any."""
+        first = 0
+        for constituency in self.settings.get("constituencies", []):
+            first += constituency["members"]
+            if member < first:
+                return {"local": self.answers(constituency["questions"])} if constituency.get("questions") else {}
+        return {}
+
+    def ballot(self, mark=""):
+        choices = self.answers(self.settings["questions"])
         text = mark + self.random.choice(AWKWARD) * self.random.choice([1, 1, 2, self.settings["comment_bytes"]])
         return {"choices": choices, "comment": text.encode()[: self.settings["comment_bytes"]].decode(errors="ignore")}
 
@@ -46,8 +59,8 @@ class Clients:
         if self.random.random() < 0.01:
             return self.add(at_ms, "garbage", member=member)
         if self.random.random() < 0.4 and len(mark) <= self.settings["comment_bytes"]:
-            return self.add(at_ms, "submit", member=member, known=True, **self.ballot(mark))
-        return self.add(at_ms, "submit", member=member, **self.ballot())
+            return self.add(at_ms, "submit", member=member, known=True, **self.ballot(mark), **self.local(member))
+        return self.add(at_ms, "submit", member=member, **self.ballot(), **self.local(member))
 
     def arrival(self):
         """Three fifths come steadily, and the rest in the first and last tenths of the window."""
@@ -64,7 +77,7 @@ class Clients:
             case "resend":
                 self.add(then, "resend", of=vote["id"])
             case "second":
-                second = self.add(then, "submit", member=vote["member"], **self.ballot())
+                second = self.add(then, "submit", member=vote["member"], **self.ballot(), **self.local(vote["member"]))
                 self.add(max(then, late), "resend", of=second["id"])
             case "verbatim" | "rerandomized":
                 copy = self.add(then, "copy", member=self.abstainers[-1], of=vote["id"], how=kind)

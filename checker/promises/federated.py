@@ -5,6 +5,7 @@ import shutil
 from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from random import Random
 
 from . import hosts, roll  # noqa: F401 (they register)
@@ -13,14 +14,14 @@ from .checks import FEDERATED
 from .federation import Federation, Round, each, now_ms, sleep_until
 from .onlooker import Onlooker
 from .operators import reserve_ports
-from .races import STORIES, Member
+from .races import MEETING_STORIES, STORIES, Member, regions_for
 from .rehearsal import write_lines
 from .verdict import conclude, together
 
 Plan = namedtuple("Plan", "servers witnesses tolerate members window_s")
 PLANS = {"federation": Plan(9, 2, 3, 400, 60), "small-federation": Plan(4, 1, 1, 32, 20)}
 # The rounds that must end with a result. The last closes first, and is retired while the others are open.
-HELD = ("two-issuers", "one-issuer", "early")
+HELD = ("two-issuers", "one-issuer", "meeting", "early")
 SET_UP_MS = 20_000
 # Every command is a process, so only so many members of a round act at a time.
 AT_ONCE = 16
@@ -29,10 +30,11 @@ WAVE_MS, FAULT_MS = 9000, 3000
 
 
 def set_up(federation, plan, random):
-    """Proposes five rounds while a server is down. One replaces a proposal, one has an approval too few, one fails."""
-    sizes = zip(HELD, (plan.members, plan.members, plan.members // 4), (2, 1, 1))
-    rounds = [Round(federation, *size) for size in (*sizes, ("broken", 8), ("unapproved", 8))]
-    two, one, early, broken, unapproved = rounds
+    """Proposes six rounds while a server is down. One replaces a proposal, one has an approval too few, one fails."""
+    two, one = Round(federation, "two-issuers", plan.members, 2), Round(federation, "one-issuer", plan.members)
+    meeting = Round(federation, "meeting", plan.members, 2, regions_for(plan.members))
+    early = Round(federation, "early", plan.members // 4)
+    broken, unapproved = Round(federation, "broken", 8), Round(federation, "unapproved", 8)
     each(federation.start, federation.nodes)
     open_ms = (now_ms() + SET_UP_MS) // 1000 * 1000
     times = open_ms - 5000, open_ms, open_ms + 1000 * plan.window_s
@@ -41,26 +43,27 @@ def set_up(federation, plan, random):
     federation.stop(absent := random.randrange(plan.servers))
     shutil.copy(one.folder / "manifest.json", one.folder / "replaced.json")
     one.propose(*times)
-    for round in (two, broken, unapproved):
+    for round in (two, meeting, broken, unapproved):
         round.propose(*times)
     early.propose(*times[:2], open_ms + 1000 * (plan.window_s // 4))
-    for round in (two, one, early, broken):
+    for round in (two, one, meeting, early, broken):
         each(round.approve, set(federation.nodes) - {absent})
     others = [node for node in federation.nodes if node != absent]
     each(unapproved.approve, others[plan.tolerate :])
     federation.start(absent)
-    each(lambda round: round.approve(absent), (two, one, early, broken))
+    each(lambda round: round.approve(absent), (two, one, meeting, early, broken))
     for node in federation.nodes:
         federation.stop(node)
         shutil.rmtree(broken.on(node) / "data", ignore_errors=True)
         (broken.on(node) / "data").write_text("This is no folder, so the round fails at every start.")
         federation.start(node)
-    each(Round.send_letters, (two, one, early))
-    return rounds
+    each(Round.send_letters, (two, one, meeting, early))
+    return two, one, meeting, early, broken, unapproved
 
 
 def strike(federation, rounds, random, faults):
     """T nodes at a time fail, in each way in turn. The last wave spans the cutoff."""
+    *lasting, early = rounds
     first_ms, last_ms = rounds[0].open_ms + 1000, rounds[0].cutoff_ms - random.randrange(1500)
     ways = ["empty", "kill", "pause", "restored"]
     for wave, at_ms in enumerate(reversed(range(last_ms, first_ms, -WAVE_MS))):
@@ -72,8 +75,8 @@ def strike(federation, rounds, random, faults):
             federation.pause(node, True) if way == "pause" else federation.stop(node)
         for node, way in struck.items():
             if way == "restored":
-                federation.restore(node, rounds if now_ms() < rounds[2].cutoff_ms else rounds[:2])
-            for round in rounds[:2] if way == "empty" else []:
+                federation.restore(node, rounds if now_ms() < early.cutoff_ms else lasting)
+            for round in lasting if way == "empty" else []:
                 shutil.rmtree(round.on(node) / "data", ignore_errors=True)
         sleep_until(at_ms + FAULT_MS)
         for node, way in struck.items():
@@ -84,7 +87,7 @@ def strike(federation, rounds, random, faults):
 
 def hold(round, seed):
     """Each member lives one story. One in 32 begins it within a second of the cutoff."""
-    random, history = Random(f"{round.name} {seed}"), []
+    random, history, stories = Random(f"{round.name} {seed}"), [], MEETING_STORIES if round.regions else STORIES
     (round.folder / "receipts").mkdir()
     starts = [random.uniform(round.open_ms, round.cutoff_ms - 1000) for _ in range(round.members)]
     starts[: round.members // 32] = (round.cutoff_ms + random.uniform(-1000, 1000) for _ in range(round.members // 32))
@@ -93,12 +96,17 @@ def hold(round, seed):
         for index, at_ms in enumerate(sorted(starts)):
             sleep_until(at_ms)
             member = Member(round, str(index + 1), Random(random.random()), history)
-            lives.append(pool.submit(STORIES[index % len(STORIES)], member))
+            lives.append(pool.submit(stories[index % len(stories)], member))
         for life in lives:
             life.result()
     write_lines(round.folder / "history.jsonl", history)
     round.must("status", "--manifest", "manifest.json", "--watch", waits=True)
-    round.must("fetch", "record", "--manifest", "manifest.json", waits=True)
+    if round.regions:
+        round.must("finish")
+        round.must("fetch", "answers", "--answers", waits=True)
+        round.must("verify", "answers", "--round", round.id)
+    else:
+        round.must("fetch", "record", "--manifest", "manifest.json", waits=True)
     round.must("verify", "record", "--round", round.id)
 
 
@@ -131,10 +139,10 @@ def run(parmix, folder, plan, seed):
     with ExitStack() as held:
         federation = Federation(parmix, folder, reserve_ports(held), plan.servers, plan.witnesses, plan.tolerate)
         held.callback(each, federation.stop, federation.nodes)
-        rounds = two, one, early, *_ = set_up(federation, plan, random)
-        acts = [lambda: hold(early, seed) or retire(early), lambda: strike(federation, rounds[:3], random, faults)]
-        retired, *_ = each(lambda act: act(), [*acts, lambda: hold(two, seed), lambda: hold(one, seed)])
-        seen = {round.name: look_around(round, patient=round in (two, one)) for round in rounds}
+        rounds = two, one, meeting, early, *_ = set_up(federation, plan, random)
+        acts = [lambda: hold(early, seed) or retire(early), lambda: strike(federation, rounds[:4], random, faults)]
+        retired, *_ = each(lambda act: act(), [*acts, *(partial(hold, round, seed) for round in (two, one, meeting))])
+        seen = {round.name: look_around(round, patient=round in (two, one, meeting)) for round in rounds}
         replaced = json.loads((one.folder / "replaced.json").read_bytes())
         seen["replaced"] = [{"status": Onlooker(replaced).get(node, "status")} for node in federation.nodes]
     notes = {"faults": faults, "crashes": federation.crashes, "seen": seen, "retired": retired}

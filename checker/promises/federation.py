@@ -14,7 +14,23 @@ from datetime import datetime, timezone
 from .board import Invalid
 
 OPTIONS, SEATS, COMMENT_BYTES = 5, 2, 20
-SETTINGS = {"questions": [{"options": OPTIONS, "max": OPTIONS, "ranked": True}], "comment_bytes": COMMENT_BYTES}
+# The constituencies of a meeting, and how many local questions each has.
+REGIONS = {"North": 1, "Coast": 0, "Isles": 1}
+EMBARGO_MS = 4000
+MEETING = """
+    [[question]]
+    title = "Do you agree?"
+    options = ["For", "Against", "Abstain"]
+    carried_by = "at least 1/5 of the roll"
+    quorum = "50%"
+    [[question]]
+    title = "Should the office move?"
+    options = ["For", "Against", "Abstain"]
+    carried_by = "more than 1/6 of the roll"
+    only_in = ["North", "Isles"]
+    [constituency."Isles"]
+    fewest_ballots = 2
+"""
 # The guides bound none of the steps that set a round up.
 SET_UP_S = 120
 # A hundred commands may run at once, and each would start a thread for every core.
@@ -112,13 +128,16 @@ def copy(source, target, *names):
 class Round:
     """An organiser's folder. The first issuer works there, and a second in a folder of its own."""
 
-    def __init__(self, federation, name, members, issuers=1):
-        self.federation, self.name, self.members = federation, name, members
+    def __init__(self, federation, name, members, issuers=1, regions=None):
+        """With `regions`, each member's by id, it is a meeting: with rules, paper, an embargo and comments apart."""
+        self.federation, self.name, self.members, self.regions = federation, name, members, regions or {}
         self.folder, self.id = federation.folder / "rounds" / name, None
         self.desks = [self.folder, self.folder / "second"][:issuers]
         self.desks[-1].mkdir(parents=True)
+        rows = (f"{id},{self.regions.get(id, '')}\n" for id in map(str, range(1, members + 1)))
+        listed = "id,region\n" + "".join(rows)
         for desk in self.desks:
-            (desk / "members.csv").write_text("id\n" + "".join(f"{id + 1}\n" for id in range(members)))
+            (desk / "members.csv").write_text(listed)
 
     def must(self, *words, **how):
         return self.federation.must(self.folder, *words, **how)
@@ -126,6 +145,12 @@ class Round:
     def propose(self, approve_by_ms, open_ms, cutoff_ms, title=None):
         """Proposing again with another title replaces the round."""
         self.open_ms, self.cutoff_ms = open_ms, cutoff_ms
+        meeting = f"""
+            constituency_column = "region"
+            results_by_constituency = true
+            paper_ballots = {self.members}
+            embargo_until = "{moment(cutoff_ms + EMBARGO_MS)}"
+        """
         (self.folder / "round.toml").write_text(f"""
             title = "{title or self.name}"
             help = "Ask the secretariat."
@@ -143,12 +168,13 @@ class Round:
             late_members = {self.members}
             reissues = {2 * self.members}
             comment_bytes = {COMMENT_BYTES}
-            comments = "together"
+            {meeting if self.regions else 'comments = "together"'}
             [[question]]
             title = "Who?"
             options = {[f"Candidate {option}" for option in range(OPTIONS)]}
             rank_up_to = {OPTIONS}
             seats = {SEATS}
+            {MEETING if self.regions else ""}
         """)
         for second in self.desks[1:]:
             self.must("propose")

@@ -45,6 +45,7 @@ def only_resends_repeat_bytes(run):
 def the_round_is_the_workloads(run):
     if run.record:
         manifest, times = run.record.manifest, run.record.manifest["times"]
+        embargo_ms = round(1000 * run.round.get("reveal_s", 0))
         for name, found, wanted in (
             ("servers", len(manifest["servers"]), run.round["servers"]),
             ("nodes", len(run.record.keys), run.nodes),
@@ -52,6 +53,7 @@ def the_round_is_the_workloads(run):
             ("members", manifest["members"], run.round["members"]),
             ("window", times["cutoff_ms"] - times["open_ms"], round(run.window_ms)),
             ("auto_extend", times.get("auto_extend_ms", 0), round(1000 * run.round.get("auto_extend_s", 0))),
+            ("embargo", times.get("reveal_ms", times["cutoff_ms"]) - times["cutoff_ms"], embargo_ms),
             ("strict_secrecy", manifest["strict_secrecy"], run.round.get("strict_secrecy", False)),
             ("comments", manifest["form"]["comments"], run.round.get("comments", "together")),
             ("tolerance", times["tolerance_ms"], DOCUMENTED_TOLERANCE_MS),

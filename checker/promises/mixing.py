@@ -1,11 +1,11 @@
 """Who shuffled what and when, how the round ended, and who was blamed."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from math import inf
 
 from .board import Task
-from .checks import check
-from .tracks import attempts, published_tracks
+from .checks import check, everywhere
+from .tracks import mixed_at, published_tracks
 
 # Time enough for a remix of each track.
 REMIX_S = 1800
@@ -42,6 +42,13 @@ def offered_twice(run, but=()):
     return [key for key, signed in digests.items() if len(signed) > 1]
 
 
+def begun_again(run):
+    """The slots in which an honest server began its own shuffle more than once. An output may have left each time."""
+    starts = (event for event in run.events if event["event"] == "started" and event["checking"] is None)
+    own = Counter((it["node"], slot(it["task"])) for it in starts if it["task"]["kind"] == "shuffle")
+    return [key for key, times in own.items() if times > 1 and key[0] not in run.lies]
+
+
 @check("R")
 def the_listed_shuffles_are_the_boards(run):
     if run.record:
@@ -70,23 +77,19 @@ def each_batch_passes_distinct_servers_in_each_phase(run):
             yield f"batch {batch} passed servers {servers} in phase {phase + 1}"
 
 
-@check("6")
+@everywhere("6")
 def nothing_is_opened_early(run):
     if not run.record:
         return
     if any(time < run.record.cutoff_ms for time in run.record.coin_times):
         yield "a coin share is on the board before the seal"
-    if len(run.inputs) < run.round.get("min_inputs", 1) and (offers(run) or run.record.coin_times or run.published):
+    if run.has_too_few and (offers(run) or run.record.coin_times or run.published):
         yield "too few inputs were mixed"
-    # A batch may be opened only after the last shuffle of every batch of its own attempt.
-    mixed_at = {}
-    for track in attempts(run):
-        accepted = [offer.accepted_at for offer in run.record.accepted("shuffle") if offer.task.batch in track.sizes]
-        if len(accepted) == run.steps * len(track.sizes):
-            mixed_at |= dict.fromkeys(track.sizes, max(accepted))
+    # Otherwise a majority could see one constituency's result, and then abort the round.
+    mixed = mixed_at(run)
     for offer in offers(run):
-        if offer.task.kind != "shuffle" and offer.position <= mixed_at.get(offer.task.batch, offer.position):
-            yield f"server {offer.author} decrypted batch {offer.task.batch} before the mix of its track was complete"
+        if offer.task.kind != "shuffle" and offer.position <= mixed.get(offer.task.batch, inf):
+            yield f"server {offer.author} decrypted batch {offer.task.batch} before every track of its group was mixed"
 
 
 @check("4")
@@ -118,7 +121,7 @@ def the_round_ends_as_it_should(run):
             yield "the round was still waiting, with few enough faults to finish"
         elif not run.summary.get("waited_for"):
             yield "the round was waiting and did not say for whom"
-    elif (outcome == "aborted") != (len(run.inputs) < run.round.get("min_inputs", 1)):
+    elif (outcome == "aborted") != run.has_too_few:
         yield f"the round was {outcome} with {len(run.inputs)} inputs"
 
 

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.client import HTTPException
+from itertools import cycle
 from math import inf
 from threading import Event, Thread
 from urllib.error import HTTPError
@@ -23,6 +24,8 @@ from .rehearsal import write_lines
 PATIENCE_S = 120
 STATUS_EVERY_S = 0.5
 STATUS_FIELDS = ("height", "phase", "inputs", "ready", "stalled", "clock_error_ms", "blamed", "forked_at", "waiting")
+# Any of these would tell of the result. During an embargo, each status is followed by a request for the next.
+TELLING = ("result", "answers", "summary", "winners", "result.csv", "comments", "comments.csv", "record.tar")
 OPENER = build_opener(ProxyHandler({}))
 
 
@@ -74,10 +77,14 @@ class Onlooker:
             return None
 
     def watch_status(self, node):
+        paths = cycle(TELLING)
         while not self.stop.wait(STATUS_EVERY_S):
             asked_ms = self.now_ms()
             if status := self.get(node, "status", timeout=2):
                 line = {"node": node, "asked_ms": asked_ms, "readyz": self.readyz(node), "load": os.getloadavg()[0]}
+                if self.times["cutoff_ms"] < 1000 * time.time() < self.times.get("reveal_ms", 0):
+                    path = next(paths)
+                    line["told"] = self.get(node, path, lambda _: path, timeout=2)
                 self.statuses.append(line | {"ms": self.now_ms()} | {name: status.get(name) for name in STATUS_FIELDS})
 
     @contextmanager

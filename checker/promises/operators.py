@@ -82,15 +82,16 @@ class Operators:
             line = {"do": "extend", "server": server, "cutoff_ms": cutoff_ms, "ms": self.onlooker.now_ms()}
             self.commands.append(line | {"code": process.returncode, "said": said})
 
-    def follow(self):
+    def follow(self, answers=False):
         """Runs a follower that starts only now, with nothing but the manifest."""
-        command = [self.parmix, "verify", "--follow", self.out / "followed", "--manifest", self.out / "manifest.json"]
+        folder = self.out / ("answers" if answers else "followed")
+        command = [self.parmix, "verify", "--follow", folder, "--manifest", self.out / "manifest.json"]
         try:
-            done = subprocess.run([*command, "--json"], capture_output=True, timeout=PATIENCE_S)
+            done = subprocess.run([*command, "--json", *["--answers"] * answers], capture_output=True, timeout=PATIENCE_S)
             code, verdict = done.returncode, json.loads((done.stdout.splitlines() or ["{}"])[-1])
         except subprocess.TimeoutExpired:
             code, verdict = None, {}
-        self.commands.append({"do": "follow", "code": code, "verdict": verdict})
+        self.commands.append({"do": "follow-answers" if answers else "follow", "code": code, "verdict": verdict})
         shutil.rmtree(self.out / "followed", ignore_errors=True)
 
 
@@ -127,6 +128,8 @@ def rehearse(parmix, workload, out, flags, log, scenario):
             operators.wipe(scenario.wiped_after_result)
             onlooker.visit(everyone, READERS)
             operators.follow()
+            if scenario.round().get("comments") == "apart":
+                operators.follow(answers=True)
         onlooker.save(out)
         write_lines(out / "operators.jsonl", operators.commands)
         return clients.returncode

@@ -5,8 +5,8 @@ from functools import lru_cache
 from math import isclose, log2, sqrt
 from struct import pack
 
-from .checks import check
-from .tracks import published_tracks
+from .checks import check, everywhere
+from .tracks import COMMON, published_tracks, settings_of
 
 SPOILED = None
 
@@ -14,17 +14,11 @@ SPOILED = None
 def content(line):
     if line.get("spoiled") or line.get("do") == "garbage":
         return SPOILED
-    return tuple(map(tuple, line.get("choices", []))), line.get("comment", "")
-
-
-def cast(run):
-    """Every receipted ballot, and those without an answer if and only if they are on the board."""
-    receipted = {line["submission"] for line in run.history if line["outcome"] == "receipt"}
-    return Counter(content(run.made_by[digest]) for digest in receipted | run.ballots.keys())
+    return tuple(map(tuple, line.get("choices", line.get("local", [])))), line.get("comment", "")
 
 
 def cast_in(run, track):
-    return Counter(map(track.part, cast(run).elements()))
+    return Counter(track.part(ballot) for number in track.constituencies for ballot in run.cast.get(number, []))
 
 
 def outputs_of(run, track):
@@ -53,13 +47,13 @@ def encoder(settings):
 
 @check("2")
 def outputs_are_the_multiset_behind_the_receipts(run):
-    wanted = Counter((track.name, part) for track in published_tracks(run) for part in cast_in(run, track).elements())
-    found = Counter((line.get("track", "ballots"), content(line)) for line in run.outputs)
+    wanted = Counter((track.key, part) for track in published_tracks(run) for part in cast_in(run, track).elements())
+    found = Counter((key, content(line)) for key, lines in run.outputs_by_track.items() for line in lines)
     yield from (f"missing from the output: {ballot!r}" for ballot in (wanted - found).elements())
     yield from (f"added to the output: {ballot!r}" for ballot in (found - wanted).elements())
 
 
-@check("2")
+@everywhere("2")
 def the_records_plaintexts_are_those_ballots(run):
     for track in published_tracks(run):
         width, encode = encoder(track.settings)
@@ -71,7 +65,7 @@ def the_records_plaintexts_are_those_ballots(run):
         wanted = Counter({encode(*ballot): count for ballot, count in ballots.items()})
         missing, others = (wanted - rows).total(), (rows - wanted).total()
         if missing or others != spoiled:
-            yield f"the record lacks {missing} {track.name}, and has {others} other rows for {spoiled} spoiled inputs"
+            yield f"the record lacks {missing} of {track}, and has {others} other rows for {spoiled} spoiled inputs"
 
 
 def tally_of(settings, ballots):
@@ -89,11 +83,19 @@ def tally_of(settings, ballots):
     return wanted
 
 
-@check("2")
+def common_tally(run):
+    common = [track for track in published_tracks(run) if track.name in COMMON]
+    ballots = sum((cast_in(run, track) for track in common), Counter())
+    return tally_of(settings_of(run.record.manifest["form"]["questions"]), ballots)
+
+
+@everywhere("2")
 def the_tally_counts_those_ballots(run):
     for track in published_tracks(run):
         wanted, found = tally_of(track.settings, cast_in(run, track)), track.result(run).get("tally", {})
-        yield from (f"the tally's {name} are wrong" for name in wanted if found.get(name) != wanted[name])
+        yield from (f"the tally of {track} has the wrong {name}" for name in wanted if found.get(name) != wanted[name])
+    if run.published and run.record.result.get("tally") != common_tally(run):
+        yield "the tally of the common questions is not that of all ballots together"
 
 
 def tally_bytes(tally):
@@ -111,7 +113,7 @@ def tally_bytes(tally):
 def each_accepted_tally_counts_its_batch(run):
     for track in published_tracks(run):
         for offer in outputs_of(run, track):
-            ballots = Counter(content(line) for line in track.lines(run.outputs) if line["batch"] == offer.task.batch)
+            ballots = Counter(content(line) for line in track.lines(run) if line["batch"] == offer.task.batch)
             if run.record.blob(offer.blobs[1]) != tally_bytes(tally_of(track.settings, ballots)):
                 yield f"the tally that server {offer.author} gave for batch {offer.task.batch} is false"
 
@@ -119,25 +121,18 @@ def each_accepted_tally_counts_its_batch(run):
 @check("6")
 def batches_are_even_and_hold_no_dummies(run):
     for track in published_tracks(run):
-        entered, left = map(track.batch_of, run.inputs), (line["batch"] for line in track.lines(run.outputs))
+        entered, left = track.entered(run).values(), (line["batch"] for line in track.lines(run))
         for name, batches in (("inputs", entered), ("outputs", left)):
             if Counter(batches) != Counter(track.sizes):
-                yield f"the {name} are not in batches of {list(track.sizes.values())}"
-
-
-def batches_by_input(run, track):
-    if track.name == "comments":
-        return {line["submission"]: track.batch_of(line) for line in run.inputs}
-    return run.counted
+                yield f"the {name} of {track} are not in the batches {track.sizes}"
 
 
 @check("6")
 def arrival_does_not_decide_the_batch(run):
-    for track in published_tracks(run) if len(run.inputs) > 1 else []:
-        batch_of = batches_by_input(run, track)
-        batches = [batch_of.get(entry.digest) for entry in run.record.inputs]
+    for track in published_tracks(run):
+        batches = list(track.entered(run).values())
         together = sum(first == second for first, second in zip(batches, batches[1:]))
-        expected = sum(size * (size - 1) for size in track.sizes.values()) / len(run.inputs)
+        expected = sum(size * (size - 1) for size in track.sizes.values()) / track.inputs
         # Eight standard deviations or more, so that chance never fails a run.
         if abs(together - expected) > 8 * sqrt(expected) + 8:
             yield f"{together} neighbours on the board share a batch, where chance gives {expected:.0f}"
@@ -152,15 +147,21 @@ def differences(found, wanted, where, at_most=False):
             yield f"{where} has {found.get(name)} for {name}, not {value}"
 
 
-def unknown_flows(run):
-    """U[i][j] of docs/spec.md, 4.2, for the workload's known inputs, in the track that has their comments."""
-    track = published_tracks(run)[-1]
-    sizes, batch_of = track.sizes, batches_by_input(run, track)
+def track_of_the_known(run):
+    """The track that has the comments, or the largest such. Of equals, it is the one that the report names."""
+    tracks = [track for track in published_tracks(run) if track.name in ("ballots", "comments")]
+    named = {batch["batch"] for batch in run.anonymity["batches"]}
+    return max(tracks, key=lambda track: (track.inputs, named == track.sizes.keys()))
+
+
+def unknown_flows(run, track):
+    """U[i][j] of docs/spec.md, 4.2, for the workload's known inputs."""
+    sizes, batch_of = track.sizes, track.entered(run)
     sources = (batch for batch, size in sizes.items() for _ in range(size))
     flows = Counter((source, min(sizes) + row % len(sizes)) for row, source in enumerate(sources))
-    came_out_in = {line.get("comment"): line["batch"] for line in track.lines(run.outputs)}
+    came_out_in = {line.get("comment"): line["batch"] for line in track.lines(run)}
     for digest, request in run.ballots.items():
-        if request.get("known"):
+        if request.get("known") and digest in batch_of:
             flows[batch_of[digest], came_out_in.get(request["comment"])] -= 1
     return sizes, flows
 
@@ -169,7 +170,8 @@ def unknown_flows(run):
 def the_exact_report_matches_the_known_inputs_paths(run):
     if not run.published:
         return
-    sizes, flows = unknown_flows(run)
+    track = track_of_the_known(run)
+    sizes, flows = unknown_flows(run, track)
     if min(flows.values()) < 0:
         yield "known inputs took paths that the distribution does not have"
         return
@@ -180,8 +182,8 @@ def the_exact_report_matches_the_known_inputs_paths(run):
     bits = {(i, j): log2(sent[i] * received[j] / count) for (i, j), count in flows.items()}
     senders = [sum(flows[i, j] / sent[i] * bits[i, j] for j in received if (i, j) in bits) for i in sent]
     # The report takes off what an earlier attempt leaked, and the paths through that attempt are lost with it.
-    name = published_tracks(run)[-1].name
-    leaked = any(remix["track"] == name and remix["decrypted"] for remix in run.record.result.get("remixes", []))
+    opened = (remix for remix in run.record.result.get("remixes", []) if remix["decrypted"])
+    leaked = any((remix["track"], tuple(remix.get("constituencies", [0]))) == track.key for remix in opened)
     yield from differences(run.anonymity, {"worst_sender_entropy_bits": min(senders, default=0)}, "the report", leaked)
     if len(run.anonymity["batches"]) != len(sizes):
         yield "the report does not list every batch"
@@ -197,19 +199,23 @@ def the_exact_report_matches_the_known_inputs_paths(run):
         yield from differences(found, wanted, f"batch {j}", leaked)
 
 
-@check("5")
+@everywhere("5")
 def the_result_reports_each_batch_under_five_scenarios(run):
     for track in published_tracks(run):
-        yield from flaws_of_report(run, track)
+        yield from (f"{track}: {flaw}" for flaw in flaws_of_report(run, track))
+    if common := [track for track in published_tracks(run) if track.name in COMMON]:
+        smallest = min(common, key=lambda track: track.inputs)
+        if run.record.result.get("anonymity") != smallest.result(run).get("anonymity"):
+            yield "the round's anonymity is not that of its smallest common track"
 
 
 def flaws_of_report(run, track):
-    scenarios, inputs = track.result(run).get("anonymity", []), len(run.inputs)
+    scenarios, inputs = track.result(run).get("anonymity", []), track.inputs
     if [scenario["known_percent"] for scenario in scenarios] != [0, 10, 40, 90, None]:
         yield "the result does not have the five scenarios"
     for scenario in scenarios:
         percent, batches = scenario["known_percent"], scenario["batches"]
-        known = min(inputs, run.round.get("assumed_known", 0)) if percent is None else inputs * percent // 100
+        known = min(inputs, track.known) if percent is None else inputs * percent // 100
         ideal = log2(max(1, inputs - known))
         yield from differences(scenario, {"known_inputs": known, "ideal_entropy_bits": ideal}, f"scenario {percent}")
         if [(batch["batch"], batch["outputs"]) for batch in batches] != list(track.sizes.items()):

@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from . import clients, deadlines, federated, mixtures, oddities, operators  # noqa: F401 (oddities registers scenarios)
+from . import clients, deadlines, federated, meetings, mixtures, oddities, operators  # noqa: F401 (oddities registers scenarios)
 from .onlooker import watch
 from .rehearsal import keeps_witness_rule, witnesses_of, write_lines
 from .scenarios import SCENARIOS
@@ -23,7 +23,7 @@ VOID = 5
 # Each of these names stands for the scenarios of its module.
 GROUPS = {
     group: [name for name, make in SCENARIOS.items() if make.__module__ == module.__name__ and "small" not in name]
-    for group, module in (("deadlines", deadlines), ("mixtures", mixtures))
+    for group, module in (("deadlines", deadlines), ("mixtures", mixtures), ("meetings", meetings))
 }
 
 
@@ -42,9 +42,13 @@ def write_workload(folder, name, seed, voters=None, apart=False):
 
 def write_round(folder, random, scenario, voters):
     settings = {"members": clients.roll_size(voters), **scenario.round()}
+    if scenario.divide:
+        settings |= scenario.divide(random, settings)
     folder.mkdir(parents=True, exist_ok=True)
-    (folder / "round.json").write_text(json.dumps(settings) + "\n")
     requests = clients.requests(random, settings, voters, scenario.more_requests)
+    if scenario.divide:
+        meetings.draw_the_lines(settings, requests)
+    (folder / "round.json").write_text(json.dumps(settings) + "\n")
     write_lines(folder / "clients.jsonl", requests)
     write_lines(folder / "faults.jsonl", scenario.faults)
 

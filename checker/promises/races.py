@@ -9,7 +9,7 @@ from urllib.request import Request
 from blake3 import blake3
 
 from .board import Reader
-from .federation import OPTIONS, each, now_ms
+from .federation import OPTIONS, REGIONS, each, now_ms
 from .onlooker import OPENER
 
 STORIES = []
@@ -25,10 +25,11 @@ class Member:
     def __init__(self, round, id, random, history):
         self.round, self.id, self.random, self.history = round, id, random, history
         self.number, self.codes = round.numbers.get(id), list(round.codes.get(id, []))
+        self.region = round.regions.get(id)
         self.issuers = range(len(round.desks))
 
     def note(self, do, line, **more):
-        self.history.append({"do": do, "id": self.id, "member": self.number, **more, **line})
+        self.history.append({"do": do, "id": self.id, "member": self.number, "region": self.region, **more, **line})
         return line["said"]
 
     def vote(self, codes=None):
@@ -40,8 +41,13 @@ class Member:
         comment = f"ballot {next(BALLOTS)}"
         words = ["submit", first, *(word for code in second for word in ("--and", code)), "--manifest", "manifest.json"]
         words += ["--answer", ",".join(str(option + 1) for option in ranking), "--comment", comment, "--receipt", f"receipts/{comment}"]
+        choices, local = [ranking], []
+        if self.region:
+            choices.append([self.random.randrange(3)])
+            local = [[self.random.randrange(3)] for _ in range(REGIONS[self.region])]
+            words += ["--answer", choices[1][0] + 1, *(word for [option] in local for word in ("--local", option + 1))]
         line = self.round.federation.run(self.round.folder, *words)
-        self.note("submit", line, codes=codes, ranking=ranking, comment=comment)
+        self.note("submit", line, codes=codes, choices=choices, local=local, comment=comment)
         return self.round.folder / "receipts" / comment if line["code"] == 0 else None
 
     def change(self, do, issuer=0, *more):
@@ -54,6 +60,14 @@ class Member:
         """The member's codes, with the new one if there is one."""
         code = self.change("reissue", issuer)
         return [code if code and half == issuer else old for half, old in enumerate(self.codes)]
+
+    def join(self):
+        """Becomes a late member. Returns whether every issuer gave a code."""
+        self.id, self.number, where = f"late-{self.id}", None, ["--constituency", self.region] * bool(self.region)
+        self.codes = [self.change("add", 0, *where)]
+        if self.codes[0] and self.issuers[1:]:
+            self.codes.append(self.change("add", 1, "--number", self.number, *where))
+        return all(self.codes)
 
     def race(self, *acts):
         """A ballot takes longer to make than a change, so each begins at a random moment of a tenth of a second."""
@@ -122,11 +136,7 @@ def calls_two_clerks_at_once(member):
 
 @story
 def joins_late(member):
-    member.id, member.number = f"late-{member.id}", None
-    member.codes = [member.change("add")]
-    if member.codes[0] and member.issuers[1:]:
-        member.codes.append(member.change("add", 1, "--number", member.number))
-    if all(member.codes):
+    if member.join():
         votes_as_the_letter_is_replaced(member)
 
 
@@ -136,3 +146,41 @@ def is_sent_again_among_forgeries(member):
         true = Reader(receipt.read_bytes()).sized()
         forged = [true[:at] + bytes([true[at] ^ 2]) + true[at + 1 :] for at in (1, 40, len(true) - 40)]
         member.send_bundle(member.random.sample([true, true, *forged], 5))
+
+
+def asks_both_issuers_for_paper_and_votes(member):
+    member.race(member.vote, *(lambda issuer=issuer: member.change("paper", issuer) for issuer in member.issuers))
+    member.vote()
+    member.change("look-up")
+
+
+def gets_paper_and_then_tries_everything(member):
+    member.change("paper", member.random.choice(member.issuers))
+    member.vote()
+    for issuer in member.issuers:
+        member.change("paper", issuer)
+        member.change("revoke", issuer)
+    member.vote(member.reissue(member.random.choice(member.issuers)))
+
+
+def joins_late_and_races_for_paper(member):
+    if member.join():
+        new, _ = member.race(lambda: member.reissue(0), lambda: member.change("paper", 1))
+        member.vote(new)
+
+
+MEETING_STORIES = [
+    *STORIES,
+    asks_both_issuers_for_paper_and_votes,
+    gets_paper_and_then_tries_everything,
+    joins_late_and_races_for_paper,
+]
+
+
+def regions_for(members):
+    """One member of the Isles votes, and the others join them late. So they are short, however many inputs they have."""
+    regions = {}
+    for index in range(members):
+        is_islander = index == 0 or MEETING_STORIES[index % len(MEETING_STORIES)] is joins_late
+        regions[str(index + 1)] = "Isles" if is_islander else ("Coast", "North", "North")[index % 3]
+    return regions

@@ -66,6 +66,8 @@ class Rehearsal:
         self.anonymity = json.loads((out / "anonymity.json").read_bytes())
         self.summary = json.loads((out / "summary.json").read_bytes())
         self.record = None if self.summary["outcome"] == "waiting" else Record(out / "record")
+        has_answers = self.record and (out / "answers/result.json").exists()
+        self.answers = Record(out / "answers", short=True) if has_answers else None
 
         self.tolerate = self.round["tolerate"]
         self.has_browsers = self.round.get("clients") == "browsers"
@@ -125,6 +127,34 @@ class Rehearsal:
         """The good requests that were counted, by their digests."""
         known = ((digest, self.made_by.get(digest)) for digest in self.counted)
         return {digest: request for digest, request in known if request and is_good(request)}
+
+    @cached_property
+    def cast(self):
+        """By constituency: every receipted ballot, and those without an answer if and only if they are on the board."""
+        receipted = {line["submission"] for line in self.history if line["outcome"] == "receipt"}
+        cast = defaultdict(list)
+        for digest in receipted | self.ballots.keys():
+            request = self.made_by[digest]
+            cast[self.record.census.home(request.get("member", 0))].append(request)
+        return cast
+
+    def electorate(self, constituency):
+        return len(constituency.slots)
+
+    @cached_property
+    def input_lines(self):
+        return {line["submission"]: line for line in self.inputs}
+
+    @cached_property
+    def outputs_by_track(self):
+        found = defaultdict(list)
+        for line in self.outputs:
+            found[line.get("track", "ballots"), tuple(line.get("constituencies", [0]))].append(line)
+        return found
+
+    @property
+    def has_too_few(self):
+        return len(self.inputs) < self.round.get("min_inputs", 1) or bool(self.record and self.record.census.has_too_few)
 
     @cached_property
     def input_of(self):

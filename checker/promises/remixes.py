@@ -58,7 +58,9 @@ def the_result_and_the_summary_tell_of_each_remix(run):
     for attempt, said in zip(sorted(replaced(run), key=lambda one: one.replaced_by.position), listed):
         consents = attempt.replaced_by.consents
         wanted = {"track": attempt.name, "blob": consents[0].blob, "servers": [one.server for one in consents]}
-        yield from (f"the result has another {name} for a remix" for name in wanted if said[name] != wanted[name])
+        if run.record.census.is_listed:
+            wanted["constituencies"] = list(attempt.constituencies)
+        yield from (f"the result has another {name} for a remix" for name in wanted if said.get(name) != wanted[name])
         was_opened = any(offer.task.kind != "shuffle" and offer.task.batch in attempt.sizes for offer in offers(run))
         if was_opened and not said["decrypted"]:
             yield f"an attempt at the {attempt.name} was decrypted, and the anonymity report leaves it out"

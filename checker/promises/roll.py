@@ -4,22 +4,25 @@ import json
 import struct
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 
 from blake3 import blake3
 from nacl.signing import SigningKey
 
+from . import answers, outcomes, regions
 from .board import CHANGE, Invalid, Record, chained, fields, is_signed, read_receipt, tagged
 from .checks import FEDERATED, check
 from .cutoff import IN_TIME_MS
-from .federation import SETTINGS
 from .intake import CLIENT_GIVES_UP_MS
 from .outages import Outages
-from .outputs import encoder
+from .outputs import encoder, outputs_of
 from .rehearsal import DOCUMENTED_TOLERANCE_MS, lines
+from .tracks import tracks
 
 check = partial(check, among=FEDERATED)
 DONE, REFUSED = 0, 3
+ISSUE, REVOKE, MARK = range(3)
+VOIDED = ("replaced", "revoked", "on-paper")
 CROCKFORD = str.maketrans("0123456789ABCDEFGHJKMNPQRSTVWXYZ", "0123456789abcdefghijklmnopqrstuv", "-")
 # A look-up believes T+1 servers, which may not have the newest block yet.
 STALE_MS = 2000
@@ -36,6 +39,7 @@ def credential(code):
 class Half:
     keys: list
     revoked: bool = False
+    marked: bool = False
 
     @property
     def version(self):
@@ -51,6 +55,14 @@ class Slot:
     @property
     def revoked(self):
         return all(half.revoked for half in self.halves)
+
+    @property
+    def marked(self):
+        return any(half.marked for half in self.halves)
+
+    @property
+    def is_issued(self):
+        return all(half.keys[-1] for half in self.halves)
 
     def began(self, do, by_ms):
         return [line for line in self.history if line["do"] == do and line["sent_ms"] <= by_ms]
@@ -68,7 +80,41 @@ class Held:
         self.record, self.history = Record(self.folder / "record"), list(lines(self.folder / "history.jsonl"))
         self.manifest, self.cutoff_ms = self.record.manifest, self.record.cutoff_ms
         self.outages = Outages(self.notes["faults"], [], len(self.record.keys), self.manifest["tolerate"])
+        self.published, self.has_too_few = self.record.result["outcome"] == "published", self.record.census.has_too_few
+        self.answers = Record(self.folder / "answers", short=True) if name == "meeting" else None
+        self.lies = {}
         self.replay()
+
+    def electorate(self, constituency):
+        slots = (self.slots[member] for member in (*constituency.slots, *constituency.late_slots))
+        return sum(slot.is_issued - slot.revoked for slot in slots)
+
+    def home(self, line):
+        """The number of the constituency that the list of members gives, whatever slot the member got."""
+        names = [one["name"] for one in self.manifest["form"].get("constituencies", [{"name": None}])]
+        return names.index(line["region"])
+
+    @cached_property
+    def found(self):
+        """How often each ballot that was sent is in the tracks that have the comments, by its comment; and other rows."""
+        found, others = Counter(), 0
+        for track in tracks(self):
+            if track.settings["comment_bytes"]:
+                width, encode = encoder(track.settings)
+                sent = {encode(*track.part(line)): line["comment"] for line, _ in self.lines("submit")}
+                rows = [row for offer in outputs_of(self, track) for row in self.record.rows(offer, width)]
+                found.update(sent[row] for row in rows if row in sent)
+                others += sum(row not in sent for row in rows)
+        return found, others
+
+    @cached_property
+    def cast(self):
+        """By constituency: every receipted ballot, and those without an answer if their comments came out."""
+        cast = defaultdict(list)
+        for line, _ in self.lines("submit"):
+            if line["code"] == DONE or (line["code"] != REFUSED and self.found[0][line["comment"]]):
+                cast[self.home(line)].append(line)
+        return cast
 
     def replay(self):
         """Fills `slots` as the board's order does. `flaws` has the entries that were invalid where they stood."""
@@ -81,7 +127,7 @@ class Held:
         for time_ms, entry in self.record.members_entries:
             member = int.from_bytes(entry[1:5], "little")
             slot = self.slots[member]
-            fresh = not slot.input and time_ms < self.cutoff_ms
+            fresh = not slot.input and not slot.marked and time_ms < self.cutoff_ms
             if not (self._change if entry[0] == CHANGE else self._submit)(slot, entry) or not fresh:
                 self.flaws.append(f"{'a change' if entry[0] == CHANGE else 'the input'} of member {member} is invalid")
         for line in self.history:
@@ -89,11 +135,12 @@ class Held:
                 self.slots[line["member"]].history.append(line)
 
     def _change(self, slot, entry):
-        issuer, version, revokes = entry[5:8]
+        issuer, version, action = entry[5:8]
         half, key = slot.halves[issuer], bytes.fromhex(self.manifest["issuing"]["issuers"][issuer]["key"])
-        valid = version == half.version and not half.revoked
-        half.revoked |= bool(revokes)
-        half.keys += [] if revokes else [entry[8:40]]
+        valid = version == half.version and not half.revoked and (action != MARK or slot.is_issued)
+        half.revoked |= action == REVOKE
+        half.marked |= action == MARK
+        half.keys += [entry[8:40]] if action == ISSUE else []
         return valid and is_signed(key, tagged("change", self.record.round + entry[1:-64]), entry[-64:])
 
     def _submit(self, slot, entry):
@@ -129,12 +176,14 @@ def facts(run):
     ends = Counter(line["said"].get("reason", line["said"].get("outcome")) for line, _ in run.lines("submit"))
     yield f"{len(run.history)} commands; ballots {dict(ends)}; changes {run.record.result.get('changes')}"
     yield f"{len(run.notes['faults'])} faults; {len(list(beaten(run)))} ballots lost to a change begun after them"
+    for module in (regions, outcomes, answers):
+        yield from module.facts(run)
 
 
 def beaten(run):
     for line, slot in run.lines("submit", code=REFUSED):
-        if line["said"]["reason"] in ("replaced", "revoked"):
-            if not slot.began("reissue", line["sent_ms"]) + slot.began("revoke", line["sent_ms"]):
+        if line["said"]["reason"] in VOIDED:
+            if not any(slot.began(do, line["sent_ms"]) for do in ("reissue", "revoke", "paper")):
                 yield line
 
 
@@ -152,13 +201,9 @@ def a_receipted_ballot_is_its_members_input(run):
 
 @check("2")
 def the_output_has_every_receipted_ballot_and_no_refused_one(run):
-    width, encode = encoder(SETTINGS)
-    rows = Counter()
-    for offer in run.record.accepted("output"):
-        rows.update(run.record.rows(offer, width))
-    voters = []
+    (times, rows), voters = run.found, []
     for line, _ in run.lines("submit"):
-        found = rows.pop(encode((tuple(line["ranking"]),), line["comment"]), 0)
+        found = times[line["comment"]]
         voters += [line["member"]] * found
         if found not in {DONE: [1], REFUSED: [0]}.get(line["code"], [0, 1]):
             yield f"{about(line)} is {found} times in the output"
@@ -175,6 +220,8 @@ def is_true(run, line, slot, reason):
             return any(change["issuer"] in stale for change in slot.began("reissue", line["done_ms"]))
         case "revoked":
             return slot.revoked and len(slot.began("revoke", line["done_ms"])) >= len(slot.halves)
+        case "on-paper":
+            return slot.marked and any(other is not line for other in slot.began("paper", line["done_ms"]))
         case "already-submitted":
             return slot.input and any(other is not line for other in slot.began("submit", line["done_ms"]))
         case "closed":
@@ -186,11 +233,12 @@ def a_refusal_was_true_and_stays_true(run):
     for line, slot in run.lines("submit", code=REFUSED):
         if not is_true(run, line, slot, line["said"]["reason"]):
             yield f"{about(line)} was falsely refused"
-    for line, slot in run.lines("reissue", "revoke", "add", code=REFUSED):
+    for line, slot in run.lines("reissue", "revoke", "add", "paper", code=REFUSED):
         rivals = (other for other in slot.began("reissue", line["done_ms"]) if other is not line)
         raced = any(other["issuer"] == line["issuer"] and other["done_ms"] > line["sent_ms"] for other in rivals)
         void = slot.halves[line["issuer"]].revoked
-        if not (raced or void or any(is_true(run, line, slot, why) for why in ("already-submitted", "closed"))):
+        reasons = ("already-submitted", "on-paper", "closed")
+        if not (raced or void or any(is_true(run, line, slot, why) for why in reasons)):
             yield f"{about(line)} was falsely refused"
 
 
@@ -203,6 +251,27 @@ def a_change_that_was_confirmed_is_on_the_board(run):
     for line, slot in run.lines("revoke", code=DONE):
         if not slot.halves[line["issuer"]].revoked or (line["said"]["state"] == "revoked" and not slot.revoked):
             yield f"{about(line)} revoked nothing"
+
+
+def hands_out(line):
+    return line["do"] == "paper" and line["code"] == DONE and line["said"]["state"] == "hand-out"
+
+
+@check("C")
+def nobody_has_a_paper_and_a_second_vote(run):
+    for line, slot in run.lines("paper"):
+        if hands_out(line):
+            if not slot.halves[line["issuer"]].marked:
+                yield f"{about(line)} said to hand out a paper, and its mark is not on the board"
+            if slot.input or sum(map(hands_out, slot.history)) > 1:
+                yield f"{about(line)} said to hand out a paper to a member who has another vote"
+
+
+@check("T")
+def each_member_has_a_slot_of_their_own_constituency(run):
+    for line in run.history:
+        if line["member"] is not None and run.record.census.home(line["member"]) != run.home(line):
+            yield f"{about(line)} concerns a slot that is not in {line['region']}"
 
 
 @check("C")
@@ -221,7 +290,8 @@ def the_board_has_no_change_that_was_refused_or_never_asked(run):
     for member, slot in run.slots.items():
         for issuer, half in enumerate(slot.halves):
             asked = Counter(x["do"] for x in slot.history if x.get("issuer") == issuer and x["code"] != REFUSED)
-            if half.version > asked["reissue"] + asked["add"] + (nameless > 0) or half.revoked > asked["revoke"]:
+            issued = asked["reissue"] + asked["add"] + (nameless > 0)
+            if half.version > issued or half.revoked > asked["revoke"] or half.marked > asked["paper"]:
                 yield f"issuer {issuer} did not ask for every change to member {member}"
 
 
@@ -237,6 +307,8 @@ def the_result_counts_the_changes(run):
         "revoked": sum(slot.revoked for _, slot in slots),
         "inputs": sum(bool(slot.input) and any(half.version for half in slot.halves) for _, slot in slots),
     }
+    if marked := sum(slot.marked for _, slot in slots):
+        wanted["on_paper"] = marked
     if run.record.result.get("changes") != wanted:
         yield f"the result has {run.record.result.get('changes')}, and the board {wanted}"
 
@@ -246,7 +318,8 @@ def a_look_up_tells_the_truth(run):
     for line, slot in run.lines("look-up", code=DONE):
         state, receipts = line["said"]["state"], (x for x in slot.history if x["do"] == "submit" and x["code"] == DONE)
         known = any(receipt["done_ms"] + STALE_MS < line["sent_ms"] for receipt in receipts)
-        if (not slot.input if state == "voted" else known) or (state == "revoked" and not slot.revoked):
+        is_false = {"voted": not slot.input, "revoked": not slot.revoked, "on-paper": not slot.marked}.get(state)
+        if is_false or (known and state != "voted"):
             yield f"{about(line)} was false"
 
 
@@ -264,12 +337,12 @@ def only_a_change_to_its_own_credential_beats_a_ballot(run):
     for line, slot in run.lines("submit"):
         in_time = line["sent_ms"] < run.cutoff_ms - 4 * IN_TIME_MS
         if in_time and run.outages.tolerable(line["sent_ms"], run.cutoff_ms + DOCUMENTED_TOLERANCE_MS):
-            if not slot.input and not any(is_true(run, line, slot, why) for why in ("replaced", "revoked")):
+            if not slot.input and not any(is_true(run, line, slot, why) for why in VOIDED):
                 yield f"{about(line)} began {run.cutoff_ms - line['sent_ms']} ms before the cutoff, and is no input"
 
 
 @check("1")
 def nothing_begun_after_the_cutoff_gets_in(run):
-    for line, slot in run.lines("submit", "reissue", "add", code=DONE):
-        if line["sent_ms"] > run.cutoff_ms + DOCUMENTED_TOLERANCE_MS:
+    for line, _ in run.lines("submit", "reissue", "add", "paper", code=DONE):
+        if (line["do"] != "paper" or hands_out(line)) and line["sent_ms"] > run.cutoff_ms + DOCUMENTED_TOLERANCE_MS:
             yield f"{about(line)} began {line['sent_ms'] - run.cutoff_ms} ms after the cutoff"

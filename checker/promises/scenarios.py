@@ -20,6 +20,8 @@ class Scenario:
     beside: object = None
     # More for `parmix-lab rehearse`.
     flags: tuple = ()
+    # A function of the randomness and the settings. It gives the settings that divide the roll into constituencies.
+    divide: object = None
 
     def round(self):
         usual = {"window_s": 16, "servers": 9, "tolerate": 3, "comment_bytes": 140, "give_up_s": 300}

@@ -2,19 +2,19 @@
 
 import json
 from collections import Counter, defaultdict
+from itertools import combinations
 from math import inf, sqrt
 
 from .checks import check
 from .outputs import content
-from .tracks import attempts, published_tracks
+from .tracks import attempts, finishes, groups, mixed_at, published_tracks
 
 
-def confirmed_at(run, track):
-    """The position of the statement by which enough servers had confirmed one mix of this track."""
-    shuffles = [offer.accepted_at for offer in run.record.accepted("shuffle") if offer.task.batch in track.sizes]
+def confirmed_at(run, mixed):
+    """The position of the statement by which enough servers had confirmed one mix, after it was complete."""
     servers = defaultdict(set)
     for confirmation in run.record.confirmations:
-        if confirmation.position > max(shuffles, default=inf):
+        if confirmation.position > mixed:
             servers[confirmation.body].add(confirmation.server)
             if len(servers[confirmation.body]) >= run.confirmers:
                 return confirmation.position
@@ -25,8 +25,9 @@ def confirmed_at(run, track):
 def strict_secrecy_holds_decryption_back(run):
     if not run.confirmers:
         return
+    mixed = mixed_at(run)
     for track in attempts(run) if run.record else []:
-        confirmed = confirmed_at(run, track)
+        confirmed = confirmed_at(run, mixed[min(track.sizes)])
         for offer in run.record.offers:
             if offer.task.kind != "shuffle" and offer.task.batch in track.sizes and offer.position < confirmed:
                 yield f"server {offer.author} decrypted batch {offer.task.batch} before the mix was confirmed"
@@ -48,20 +49,17 @@ def the_round_beside_has_other_secrets(run):
         yield "a server has one box key in both rounds"
 
 
-def both_tracks(run):
-    return published_tracks(run) if run.published and run.round.get("comments") == "apart" else None
+def has_comments_apart(run):
+    return run.published and run.round.get("comments") == "apart"
 
 
 @check("2")
 def the_answers_come_first(run):
-    if not both_tracks(run):
+    if not has_comments_apart(run):
         return
-    outputs, published = run.record.accepted("output"), inf
-    for track in attempts(run):
-        accepted = [offer.accepted_at for offer in outputs if offer.task.batch in track.sizes]
-        if track.name == "answers" and len(accepted) == len(track.sizes):
-            published = min(published, max(accepted))
-    comments = {batch for track in attempts(run) if track.name == "comments" for batch in track.sizes}
+    questions, attempts_at_comments = groups(run)
+    published = min(finishes(run, questions, "output"), default=inf)
+    comments = {batch for attempt in attempts_at_comments for batch in attempt.sizes}
     decrypting = (offer for offer in run.record.offers if offer.task.kind != "shuffle")
     if any(offer.task.batch in comments and offer.position < published for offer in decrypting):
         yield "comments were decrypted before the answers were published"
@@ -76,19 +74,26 @@ def beyond_chance(found, expected):
 
 
 @check("6")
+def an_inputs_batch_in_one_track_says_nothing_of_that_in_another(run):
+    tracks = [(track, track.entered(run)) for track in published_tracks(run) if len(track.sizes) > 1]
+    for (one, ones), (other, others) in combinations(tracks, 2):
+        both, apart = ones.keys() & others.keys(), min(other.sizes) - min(one.sizes)
+        alike = sum(ones[digest] is not None and others[digest] == ones[digest] + apart for digest in both)
+        if beyond_chance(alike, len(both) / max(len(one.sizes), len(other.sizes))):
+            yield f"{alike} of {len(both)} inputs entered {one} and {other} in the same batch"
+
+
+@check("6")
 def a_comments_place_says_nothing_of_its_answers(run):
-    if not both_tracks(run):
+    if not has_comments_apart(run):
         return
-    answers, comments = both_tracks(run)
-    batches, apart = len(answers.sizes), min(comments.sizes) - min(answers.sizes)
-    alike = sum(comments.batch_of(line) == answers.batch_of(line) + apart for line in run.inputs)
-    if beyond_chance(alike, len(run.inputs) / batches):
-        yield f"{alike} of {len(run.inputs)} inputs entered both tracks in the same batch"
+    answers, *_, comments = published_tracks(run)
     # The attacker knows who wrote some comments, and guesses the answers that came out in the same row.
-    known = {request["comment"]: content(request)[0] for request in run.ballots.values() if request.get("known")}
-    rows = [(content(line) or [None])[0] for line in answers.lines(run.outputs)]
-    guesses = zip(rows, (line.get("comment") for line in comments.lines(run.outputs)))
+    ballots = (request for number in answers.constituencies for request in run.cast.get(number, []))
+    known = {request["comment"]: content(request)[0] for request in ballots if request.get("known")}
+    rows = [(content(line) or [None])[0] for line in answers.lines(run)]
+    guesses = zip(rows, (line.get("comment") for line in comments.lines(run)))
     right = sum(comment in known and known[comment] == choices for choices, comment in guesses)
     popularity = Counter(rows)
-    if beyond_chance(right, sum(popularity[choices] for choices in known.values()) / len(rows)):
+    if beyond_chance(right, sum(popularity[choices] for choices in known.values()) / comments.inputs):
         yield f"{right} of {len(known)} known comments came out in the same row as their answers"

@@ -7,7 +7,6 @@ from blake3 import blake3
 
 from .board import fields
 from .checks import check
-from .outputs import cast
 from .tracks import attempts
 
 # An export has a space for each control character but the line feed.
@@ -25,7 +24,8 @@ def is_from_before_a_remix(run, result):
 
 def totals(result):
     """What a remix must leave as it was."""
-    return result.get("round"), result.get("inputs"), result.get("tally"), result.get("comments", {}).get("tally")
+    tallies = [part.get("tally") for part in (result, result.get("comments", {}), *result.get("by_track", []))]
+    return result.get("round"), result.get("inputs"), result.get("declarations"), tallies
 
 
 @check("2")
@@ -40,7 +40,8 @@ def every_node_serves_the_records_result(run):
 @check("2")
 def the_answers_served_first_are_the_records(run):
     for node, result in answers(run, "answers"):
-        names = ("round", "inputs", "tally") + (() if is_from_before_a_remix(run, result) else ("anonymity",))
+        names = ("round", "inputs", "tally", "constituencies", "declarations")
+        names += () if is_from_before_a_remix(run, result) else ("anonymity", "by_track")
         if any(result.get(name) != run.record.result.get(name) for name in names):
             yield f"node {node} served other answers than the record has"
 
@@ -53,12 +54,15 @@ def followers_verify_the_records_result(run):
     for line in run.commands if run.record else []:
         if line["do"] == "follow" and (line["code"], line["verdict"].get("result")) != (0, run.record.result):
             yield f"the checker's follower exited with {line['code']}, and did not verify the record's result"
+        if line["do"] == "follow-answers" and line["code"] != 0:
+            yield f"the checker's follower of the answers exited with {line['code']}"
 
 
 @check("2")
 def every_node_serves_the_comments_that_were_cast(run):
     for node, comments in answers(run, "comments.csv"):
-        wanted = Counter(ballot[1].translate(BLANKED) for ballot in cast(run).elements() if ballot and ballot[1])
+        cast = (ballot.get("comment") for ballots in run.cast.values() for ballot in ballots)
+        wanted = Counter(comment.translate(BLANKED) for comment in cast if comment)
         # An apostrophe may be put before a comment, to keep a spreadsheet from running it.
         if Counter(text if text in wanted else text.removeprefix("'") for text in comments) != wanted:
             yield f"node {node} served other comments than were cast"
@@ -71,8 +75,8 @@ def holds_an_attempt_at_each_track(run, blobs):
         own = [offer for offer in shuffles + outputs if offer.task.batch in attempt.sizes]
         is_published = len(own) == (run.steps + 1) * len(attempt.sizes)
         if is_published and all(blob in blobs for offer in own for blob in offer.blobs):
-            whole.add(attempt.name)
-    return whole == {attempt.name for attempt in attempts(run)}
+            whole.add(attempt.key)
+    return whole == {attempt.key for attempt in attempts(run)}
 
 
 @check("2")

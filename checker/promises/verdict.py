@@ -7,7 +7,8 @@ from collections import Counter
 from pathlib import Path
 
 # Importing these registers their checks.
-from . import cutoff, faults, intake, mixing, opening, outputs, remixes, secrecy, serving, status  # noqa: F401
+from . import answers, cutoff, embargo, faults, intake, mixing, opening, outcomes, outputs, regions  # noqa: F401
+from . import remixes, secrecy, serving, status  # noqa: F401
 from .board import Invalid
 from .checks import CHECKS, PROMISES, TIMED
 from .rehearsal import Rehearsal
@@ -22,15 +23,19 @@ def breaches(run, timed, among=CHECKS):
 
 
 def facts(run):
-    summary, answers = run.summary, Counter(line["outcome"] for line in run.history)
+    summary, ends = run.summary, Counter(line["outcome"] for line in run.history)
     yield (
-        f"{summary['outcome']}: {len(run.inputs)} inputs; {answers['receipt']} receipts, {answers['refused']} refused, "
-        f"{answers['unknown']} unknown; {len(run.outages.spells)} faults; blamed {summary['blamed']}"
+        f"{summary['outcome']}: {len(run.inputs)} inputs; {ends['receipt']} receipts, {ends['refused']} refused, "
+        f"{ends['unknown']} unknown; {len(run.outages.spells)} faults; blamed {summary['blamed']}"
     )
     times = {name: summary.get(f"close_to_{name}_s") for name in ("seal", "answers", "result", "verified")}
     yield "from the manifest's cutoff: " + ", ".join(f"{name} {s:.1f} s" for name, s in times.items() if s is not None)
     if receipts := summary.get("receipt_ms"):
         yield f"receipts: p99 {receipts['p99']:.0f} ms, slowest {receipts['max']:.0f} ms"
+    for module in (regions, outcomes, embargo, answers):
+        yield from module.facts(run)
+    if again := mixing.begun_again(run):
+        yield f"honest servers began {len(again)} of their shuffles more than once"
     for remix in run.record.result.get("remixes", []) if run.record else []:
         yield f"servers {remix['servers']} had the {remix['track']} mixed again, for a blob of {remix['task']}"
     if run.cutoff_ms != run.window_ms:

@@ -3,8 +3,10 @@
 import json
 
 from blake3 import blake3
-from promises import cutoff, faults, intake, mixing, opening, outputs, remixes, secrecy, serving, status
-from promises.board import Consent, Exposure, Invalid, Remix
+from promises import answers, cutoff, embargo, faults, intake, mixing, opening, outcomes, outputs, regions, remixes
+from promises import secrecy, serving, status
+from promises.board import Consent, Exposure, Invalid, Remix, Statement, fields
+from promises.tracks import tracks
 
 DOCTORS = []
 
@@ -214,7 +216,7 @@ def a_ballot_turned_spoiled(run):
 @caught_by(outputs.the_records_plaintexts_are_those_ballots)
 def other_plaintexts_in_the_record(run):
     read = run.record.blob
-    run.record.blob = lambda digest: bytes(32) + read(digest)[32:]
+    run.record.blob = lambda digest: b"\x20" + bytes(32) + read(digest)[1 + read(digest)[0] :]
 
 
 @caught_by(outputs.the_tally_counts_those_ballots)
@@ -498,7 +500,7 @@ def comments_decrypted_first(run):
     next(offer for offer in run.record.offers if offer.task[:2] == ("share", 3)).position = last - 1
 
 
-@caught_by(secrecy.a_comments_place_says_nothing_of_its_answers, "small-apart")
+@caught_by(secrecy.an_inputs_batch_in_one_track_says_nothing_of_that_in_another, "small-apart")
 def one_assignment_for_both_tracks(run):
     for each in run.inputs:
         each["comment_batch"] = each["batch"] + 3
@@ -659,3 +661,217 @@ def a_remix_by_the_liars_alone(run):
     lost = run.record.accepted("shuffle")[0]
     consents = [Consent(server, lost.task.batch, lost.blobs[0], 0, True) for server in run.lies]
     run.record.remixes.append(Remix(lost.accepted_at + 1, consents))
+
+
+# In `small-regions`, constituency 1 is short and is pooled with 3. All but 2 have local questions.
+
+
+def regional(*checks):
+    def register(function):
+        DOCTORS.extend((function, check, "small-regions") for check in checks)
+        return function
+
+    return register
+
+
+def track(run, name, *constituencies):
+    return next(each for each in tracks(run) if each.key == (name, constituencies))
+
+
+def said(run, name, *constituencies):
+    found = (each for each in run.record.result["by_track"] if each["track"] == name)
+    return next(each for each in found if each["constituencies"] == list(constituencies))
+
+
+def a_share(run):
+    return next(offer for offer in run.record.offers if offer.task.kind == "share")
+
+
+@regional(regions.the_constituencies_are_the_workloads)
+def a_border_moved(run):
+    run.round["constituencies"][0]["members"] += 1
+
+
+@regional(regions.the_tracks_of_a_column_share_no_input_and_leave_none_out)
+def a_constituency_counted_alone_and_in_the_pool(run):
+    run.record.result["by_track"].append(said(run, "answers", 1, 3) | {"constituencies": [3]})
+
+
+@regional(regions.every_published_track_has_its_crowd)
+@regional(regions.the_result_has_the_tracks_and_the_pool_that_the_seal_calls_for)
+def a_short_constituency_left_alone(run):
+    pool, alone = said(run, "answers", 1, 3), said(run, "answers", 2)
+    pool["constituencies"], alone["constituencies"] = [1], [2, 3]
+
+
+@regional(regions.the_result_has_the_tracks_and_the_pool_that_the_seal_calls_for)
+def a_pool_with_a_larger_constituency_than_it_needs(run):
+    pool, alone = said(run, "answers", 1, 3), said(run, "answers", 2)
+    pool["constituencies"], alone["constituencies"] = [1, 2], [3]
+
+
+@regional(regions.the_result_tells_each_constituencys_turnout)
+def a_shortfall_kept_quiet(run):
+    run.record.result["constituencies"][1]["short"] = False
+
+
+@regional(regions.nothing_is_decrypted_but_the_columns_of_a_track)
+def a_share_that_opens_the_local_column_too(run):
+    a_share(run).lengths[0] *= 2
+
+
+@regional(regions.nothing_is_decrypted_but_the_columns_of_a_track, mixing.nothing_is_opened_early)
+def a_share_for_a_track_that_was_aborted(run):
+    share = a_share(run)
+    share.task = share.task._replace(batch=max(tracks(run)[-1].sizes) + 1)
+
+
+@regional(regions.a_short_constituencys_local_questions_have_no_count_and_no_outcome)
+def a_count_of_a_short_constituency(run):
+    said(run, "local", 1)["tally"] = said(run, "local", 0)["tally"]
+
+
+@regional(regions.a_short_constituencys_local_questions_have_no_count_and_no_outcome)
+@regional(outcomes.the_declared_outcomes_follow_from_the_ballots_and_the_rules)
+def an_outcome_in_a_short_constituency(run):
+    run.record.result["declarations"][-1]["constituency"] = 1
+
+
+@regional(regions.only_inputs_whose_local_answers_are_mixed_have_a_local_batch)
+def a_short_constituencys_answers_mixed(run):
+    next(each for each in run.inputs if each.get("local_batch") is None)["local_batch"] = 0
+
+
+@regional(outputs.outputs_are_the_multiset_behind_the_receipts, outputs.the_records_plaintexts_are_those_ballots)
+@regional(outputs.the_tally_counts_those_ballots)
+def a_ballot_counted_in_another_constituency(run):
+    run.cast[2].append(run.cast[3].pop())
+
+
+@regional(outputs.outputs_are_the_multiset_behind_the_receipts, outputs.the_records_plaintexts_are_those_ballots)
+@regional(outputs.the_tally_counts_those_ballots)
+def a_local_answer_changed(run):
+    next(each for each in run.cast[0] if each.get("local", [[]])[0])["local"][0].pop()
+
+
+@regional(outputs.the_tally_counts_those_ballots)
+def a_sum_that_leaves_out_a_constituency(run):
+    run.record.result["tally"] = said(run, "answers", 0)["tally"]
+
+
+@regional(outputs.batches_are_even_and_hold_no_dummies)
+def an_input_in_another_constituencys_batch(run):
+    own, other = track(run, "answers", 0), track(run, "answers", 2)
+    one, two = (next(each for each in run.inputs if each["batch"] in it.sizes) for it in (own, other))
+    one["batch"], two["batch"] = two["batch"], one["batch"]
+
+
+@regional(outputs.the_result_reports_each_batch_under_five_scenarios)
+def the_largest_tracks_anonymity_given_for_the_round(run):
+    run.record.result["anonymity"] = said(run, "answers", 0)["anonymity"]
+
+
+@regional(outputs.the_result_reports_each_batch_under_five_scenarios)
+def a_constituencys_known_inputs_forgotten(run):
+    said(run, "local", 3)["anonymity"][-1]["known_inputs"] = 0
+
+
+@regional(mixing.nothing_is_opened_early)
+def one_constituency_opened_while_another_is_mixed(run):
+    """The local track's own shares still follow its last shuffle."""
+    local, end = track(run, "local", 3), run.record.offers[-1].position
+    for offer in run.record.offers:
+        if offer.task.batch in local.sizes:
+            offer.position += end
+            offer.accepted_at = offer.accepted_at and offer.accepted_at + end
+
+
+@regional(secrecy.the_answers_come_first)
+def comments_decrypted_before_a_local_question(run):
+    last = max(offer.position for offer in run.record.offers)
+    next(it for it in run.record.accepted("output") if it.task.batch in track(run, "local", 3).sizes).accepted_at = last + 1
+
+
+@regional(secrecy.an_inputs_batch_in_one_track_says_nothing_of_that_in_another)
+def one_assignment_for_common_and_local_answers(run):
+    for each in run.inputs:
+        each["local_batch"] = each["batch"] + min(track(run, "local", 0).sizes)
+
+
+@regional(outcomes.the_declared_outcomes_follow_from_the_ballots_and_the_rules)
+def a_motion_declared_the_other_way(run):
+    motion = next(each for each in run.record.result["declarations"] if "votes" in each)
+    motion["finding"] = "lost" if motion["finding"] == "carried" else "carried"
+
+
+@regional(outcomes.the_declared_outcomes_follow_from_the_ballots_and_the_rules)
+def a_winner_left_out(run):
+    next(each for each in run.record.result["declarations"] if each.get("elected"))["elected"].pop()
+
+
+@regional(outcomes.the_rules_are_the_workloads)
+def a_rule_dropped(run):
+    del run.record.manifest["form"]["questions"][0]["rule"]
+
+
+@regional(embargo.no_block_dated_before_the_end_has_a_share_or_a_confirmation)
+def a_share_a_millisecond_too_soon(run):
+    a_share(run).time_ms = run.record.manifest["times"]["reveal_ms"] - 1
+
+
+@regional(embargo.no_block_dated_before_the_end_has_a_share_or_a_confirmation)
+def a_confirmation_during_the_embargo(run):
+    run.record.confirmations.append(Statement(0, 0, run.record.cutoff_ms, bytes(32)))
+
+
+@regional(embargo.no_block_that_ends_it_is_final_too_soon)
+def a_block_from_the_future(run):
+    end_ms = run.record.manifest["times"]["reveal_ms"]
+    run.statuses[0]["height"] = next(it.height for it in map(fields, run.record.headers) if it.time_ms >= end_ms)
+
+
+@regional(embargo.no_honest_server_begins_to_decrypt_too_soon)
+def a_share_made_ahead(run):
+    task = {"kind": "share", "batch": 0}
+    run.events.append({"ms": embargo.reveal_ms(run) - 1, "node": 0, "event": "started", "task": task})
+
+
+@regional(embargo.no_node_tells_a_result_too_soon)
+def answers_served_during_the_embargo(run):
+    served(run, "answers")["ms"] = embargo.reveal_ms(run) - 1
+
+
+@regional(embargo.no_node_tells_a_result_too_soon)
+def winners_named_during_the_embargo(run):
+    run.statuses[0]["told"] = "winners"
+
+
+@regional(embargo.the_mix_does_not_wait_for_it)
+def a_mix_that_waited(run):
+    run.round["reveal_s"], run.commands = 60, []
+    run.record.accepted("shuffle")[0].time_ms = run.record.manifest["times"]["reveal_ms"]
+
+
+@regional(answers.the_answers_record_is_of_the_same_board)
+def answers_from_a_fork(run):
+    run.answers.headers[-1] = bytes(92)
+
+
+@regional(answers.the_answers_record_gives_the_same_answers)
+def other_outcomes_in_the_answers_record(run):
+    run.answers.result["declarations"].pop()
+
+
+@regional(answers.the_answers_record_holds_no_comment_even_encrypted)
+def whole_submissions_in_the_answers_record(run):
+    run.answers.members_entries = [(ms, entry + bytes(32)) for ms, entry in run.answers.members_entries]
+
+
+@regional(answers.the_answers_record_holds_no_comment_even_encrypted)
+def comments_among_the_answers_blobs(run):
+    run.answers.folder = run.record.folder
+
+
+@regional(serving.followers_verify_the_records_result)
+def no_record_of_the_answers(run):
+    run.commands[-1]["code"] = 1

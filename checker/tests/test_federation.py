@@ -2,9 +2,9 @@
 
 import unittest
 
-from promises import federated, hosts, roll
+from promises import federated, hosts, outcomes, outputs, regions, roll
 from promises.board import CHANGE
-from promises.checks import FEDERATED
+from promises.checks import CHECKS, FEDERATED
 from promises.roll import DONE, REFUSED
 
 from .test_rehearsals import PARMIX, RUNS
@@ -177,6 +177,65 @@ def both_seats_for_the_minority(run):
         seen["winners"] = [{"winners": [1, 3]}]
 
 
+def a_paper(run):
+    return next((line, slot) for line, slot in run.lines("paper") if roll.hands_out(line))
+
+
+@caught_by(roll.every_ballot_and_change_is_valid_where_it_stands, "meeting")
+def a_mark_made_twice(run):
+    mark = next(it for it in run.record.members_entries if it[1][0] == CHANGE and it[1][7] == roll.MARK)
+    run.record.members_entries.append(mark)
+    replayed(run)
+
+
+@caught_by(roll.nobody_has_a_paper_and_a_second_vote, "meeting")
+@caught_by(roll.the_result_counts_the_changes, "meeting")
+def a_paper_without_its_mark(run):
+    line, slot = a_paper(run)
+    slot.halves[line["issuer"]].marked = False
+
+
+@caught_by(roll.nobody_has_a_paper_and_a_second_vote, "meeting")
+def a_paper_and_a_ballot(run):
+    a_paper(run)[1].input = "00" * 32
+
+
+@caught_by(roll.nobody_has_a_paper_and_a_second_vote, "meeting")
+def two_papers(run):
+    line, slot = a_paper(run)
+    slot.history.append(dict(line))
+
+
+@caught_by(roll.the_board_has_no_change_that_was_refused_or_never_asked, "meeting")
+@caught_by(roll.a_refusal_was_true_and_stays_true, "meeting")
+def a_mark_that_nobody_asked_for(run):
+    for _, slot in run.lines("paper"):
+        slot.history = [line for line in slot.history if line["do"] != "paper"]
+
+
+@caught_by(roll.each_member_has_a_slot_of_their_own_constituency, "meeting")
+def a_late_member_in_another_constituency(run):
+    line, _ = first(run, "add")
+    line["region"] = "North" if line["region"] != "North" else "Coast"
+
+
+@caught_by(regions.the_result_tells_each_constituencys_turnout, "meeting")
+def late_members_who_lift_a_constituency_over_its_line(run):
+    for each in run.record.result["constituencies"]:
+        each.update(short=False, late_inputs=0)
+
+
+@caught_by(outcomes.the_declared_outcomes_follow_from_the_ballots_and_the_rules, "meeting")
+def a_member_on_paper_left_out_of_the_electorate(run):
+    run.record.result["declarations"][0]["electorate"] -= 1
+
+
+@caught_by(outputs.the_records_plaintexts_are_those_ballots, "meeting")
+def an_answer_changed(run):
+    choices = first(run, "submit")[0]["choices"]
+    choices[1] = [(choices[1][0] + 1) % 3]
+
+
 class Federation(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
@@ -186,7 +245,9 @@ class Federation(unittest.TestCase):
         self.assertTrue(self.held, "\n".join([f"see {FOLDER}", *self.report]))
 
     def test_every_check_has_a_doctor(self):
-        self.assertEqual({check for _, check in FEDERATED}, {check for _, check, _ in DOCTORS})
+        # Those that rehearsals share have their doctors there.
+        shared = {check for _, check in CHECKS}
+        self.assertEqual({check for _, check in FEDERATED} - shared, {check for _, check, _ in DOCTORS} - shared)
 
     def test_doctored_histories_are_caught(self):
         for doctor, check, round in DOCTORS:

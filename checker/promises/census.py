@@ -1,0 +1,72 @@
+"""Who belongs where, who voted, and which constituencies must be pooled (docs/spec.md, 3.4 and 3.8)."""
+
+from bisect import bisect_right
+from dataclasses import dataclass
+
+
+@dataclass
+class Constituency:
+    number: int
+    slots: range
+    late_slots: range
+    min_inputs: int
+    assumed_known: int
+    questions: list
+    inputs: int = 0
+    late_inputs: int = 0
+
+    @property
+    def count(self):
+        """Late slots do not count, since an issuer can fill them."""
+        return self.inputs - self.late_inputs
+
+    @property
+    def is_short(self):
+        return self.count < self.min_inputs
+
+    @property
+    def crowd(self):
+        return max(0, self.count - self.assumed_known)
+
+    @property
+    def need(self):
+        return self.min_inputs - self.assumed_known
+
+
+def hides_its_members(constituencies):
+    return sum(one.crowd for one in constituencies) >= max((one.need for one in constituencies), default=0)
+
+
+class Census:
+    def __init__(self, manifest, voters):
+        # A round that lists no constituencies is one.
+        whole = manifest | {"late_members": manifest["issuing"]["late_members"]}
+        self.is_listed, self.all = "constituencies" in manifest["form"], []
+        first, first_late = 0, manifest["members"]
+        for number, it in enumerate(manifest["form"].get("constituencies", [whole])):
+            slots, late = range(first, first + it["members"]), range(first_late, first_late + it["late_members"])
+            limits = it["min_inputs"], it["assumed_known"]
+            self.all.append(Constituency(number, slots, late, *limits, it.get("questions", [])))
+            first, first_late = slots.stop, late.stop
+        self._ends = [one.slots.stop for one in self.all] + [one.late_slots.stop for one in self.all]
+        for member in voters:
+            home = self.all[self.home(member)]
+            home.inputs += 1
+            home.late_inputs += member in home.late_slots
+        self._min_inputs = manifest["min_inputs"]
+
+    def home(self, member):
+        """The number of this slot's constituency."""
+        return bisect_right(self._ends, member) % len(self.all)
+
+    def pool(self):
+        """The short constituencies and as many of the smallest others as they need. It may still be too small."""
+        pool = [one for one in self.all if one.is_short]
+        others = sorted((one for one in self.all if not one.is_short), key=lambda one: (one.count, one.number))
+        while others and not hides_its_members(pool):
+            pool.append(others.pop(0))
+        return sorted(pool, key=lambda one: one.number)
+
+    @property
+    def has_too_few(self):
+        return not hides_its_members(self.pool()) or sum(one.count for one in self.all) < self._min_inputs
