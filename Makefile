@@ -114,7 +114,7 @@ ifdef RUN
 else
 	failed=0; \
 	$(PLAY) deadlines --jobs 4 --flags='--threads 2 $(FLAGS)' || failed=1; \
-	$(PLAY) mixtures federation crashes liars two-rounds --flags='$(FLAGS)' || failed=1; \
+	$(PLAY) mixtures meetings federation crashes liars two-rounds --flags='$(FLAGS)' || failed=1; \
 	$(PLAY) crashes-and-liars --apart --flags='$(FLAGS)' || failed=1; \
 	exit $$failed
 endif

@@ -67,7 +67,7 @@ def no_node_tells_a_result_too_soon(run):
             yield f"node {line['node']} served {line['path']} at {line['ms']} ms"
     for line in run.statuses:
         if line["ms"] < reveal_ms(run) and (line.get("told") or line["phase"] in ("decrypting", "published")):
-            yield f"node {line['node']} was in the phase {line['phase']} at {line['ms']} ms, and served {line.get('told')}"
+            yield f"node {line['node']} was {line['phase']} at {line['ms']} ms, and served {line.get('told')}"
 
 
 @check("E", timed=True)

@@ -17,7 +17,7 @@ MONTH_MS = 30 * 86_400_000
 
 
 def draw_rule(random, question, members):
-    """Members choose at random, so each share is near what the motion will get, and each least turnout near the turnout."""
+    """Members choose at random. Shares and least turnouts are near what that gives, so findings go both ways."""
     if question["max"] == 1 and question["options"] <= 3:
         of = random.choice(["votes", "ballots", "roll"])
         denominator = {"votes": 2, "ballots": 2 * question["options"], "roll": 3 * question["options"] - 1}[of]
@@ -47,7 +47,8 @@ def divide(random, settings, shares=THIRTEEN, margins=None, by_constituency=True
     sizes = [max(2, members * share // sum(shares)) for share in shares]
     sizes[sizes.index(max(sizes))] += members - sum(sizes)
     if margins is None:
-        margins = dict(zip(random.sample([2, 4, 5, 8, 10, 12], 4), (-1, -random.randint(2, 40), 0, 1)))
+        # One falls so far short that the pool must take in others.
+        margins = dict(zip(random.sample([2, 4, 5, 8, 10, 12], 4), (-1, -members // random.randint(6, 20), 0, 1)))
     forms = [LOCAL_FORMS[number % len(LOCAL_FORMS)] for number in range(len(sizes))]
     constituencies, names = [], []
     for number, (size, questions) in enumerate(zip(sizes, forms)):
@@ -95,7 +96,7 @@ def regions_and_crashes(random):
 
 @scenario
 def regions_and_liars(random):
-    """Three liars, with their clocks a month ahead, attack many tracks. Comments are together, so they come out by region."""
+    """Three liars, with clocks a month ahead, attack many tracks. Comments are together, so they come out by region."""
     a, b, c = random.sample(range(9), 3)
     faults = liar(a, "censor", "forge", "equivocate", "tag@step:3", "false-attest")
     faults += liar(b, "false-refuse", "ration", "false-loss", "false-attest", "false-tally")
@@ -106,13 +107,14 @@ def regions_and_liars(random):
 
 @scenario
 def embargo_and_clocks(random):
-    """Two liars and five honest nodes, one short of a quorum, think that the embargo is over. Then the other four restart."""
+    """Two liars and five honest nodes, one short of a quorum, think that the embargo is over. The others restart."""
     a, b = random.sample(range(9), 2)
     others = random.sample([node for node in range(11) if node not in (a, b)], 9)
     faults = liar(a, "forge", "false-tally", "false-attest") + liar(b, "forge", "slow-leader", "bad-share")
-    faults += [fault("skew", node, "close", 8, 22, by_ms=random.choice([60_000, MONTH_MS])) for node in (a, b, *others[:5])]
-    faults += [fault("kill", others[0], "close", 12, 1), fault("kill", others[5], "close", 14, 1, disk="empty")]
-    faults += [fault("kill", node, "close", 18, random.random()) for node in others[6:]]
+    ahead = {node: random.choice([60_000, MONTH_MS]) for node in (a, b, *others[:5])}
+    faults += [fault("skew", node, "decrypt", 0, 20, by_ms=by_ms) for node, by_ms in ahead.items()]
+    faults += [fault("kill", others[0], "decrypt", 4, 1), fault("kill", others[5], "decrypt", 6, 1, disk="empty")]
+    faults += [fault("kill", node, "decrypt", 10, random.random()) for node in others[6:]]
     settings = {"window_s": 10, "comments": "apart", "reveal_s": 40, "strict_secrecy": True}
     return Scenario(faults, settings, 4000, divide=partial(divide, by_constituency=False))
 
@@ -154,6 +156,7 @@ def many_branches(random):
     """Sixty branches, of which a third are short by a few. A liar, a crash and a lost disk meet a hundred tracks."""
     shares = [random.randint(1, 30) for _ in range(60)]
     margins = {number: random.randint(-4, 1) for number in random.sample(range(60), 30)}
+    margins[random.randrange(60)] = -1500
     a, b, c = random.sample(range(9), 3)
     faults = [*liar(a, "drop@step:2"), fault("kill", b, "step:4"), fault("kill", c, "decrypt", 0, 1, disk="empty")]
     branches = partial(divide, shares=shares, margins=margins)

@@ -1,6 +1,6 @@
 """Who shuffled what and when, how the round ended, and who was blamed."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from math import inf
 
 from .board import Task
@@ -43,10 +43,13 @@ def offered_twice(run, but=()):
 
 
 def begun_again(run):
-    """The slots in which an honest server began its own shuffle more than once. An output may have left each time."""
-    starts = (event for event in run.events if event["event"] == "started" and event["checking"] is None)
-    own = Counter((it["node"], slot(it["task"])) for it in starts if it["task"]["kind"] == "shuffle")
-    return [key for key, times in own.items() if times > 1 and key[0] not in run.lies]
+    """The shuffles of its own that a server began both before and after a crash. An output may have left each time."""
+    starts = defaultdict(list)
+    for event in run.events:
+        if event["event"] == "started" and event["checking"] is None and event["task"]["kind"] == "shuffle":
+            starts[event["node"], slot(event["task"])].append(event["ms"])
+    kills = [spell for spell in run.outages.spells if spell.fault["do"] == "kill"]
+    return [key for key, ms in starts.items() if any(k.node == key[0] and min(ms) < k.start < max(ms) for k in kills)]
 
 
 @check("R")

@@ -4,11 +4,14 @@ import csv
 import io
 import json
 import os
+import shutil
 import ssl
+import subprocess
 import tarfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from http.client import HTTPException
 from itertools import cycle
 from math import inf
@@ -125,6 +128,18 @@ class Onlooker:
         self.wait_for_cutoff()
         self.visit(range(len(self.urls)), ["answers", "result"], patience_s=inf)
 
+    def follow_answers(self, parmix, out):
+        """Has `parmix` fetch and verify the answers' record. The rehearsal may stop the nodes before it is done."""
+        command = [parmix, "verify", "--follow", out / "answers", "--answers", "--manifest", out / "manifest.json"]
+        with open(out / "answers.log", "w") as log, subprocess.Popen(command, stdout=log, stderr=log) as follower:
+            self.stop.wait()
+            if (code := follower.poll()) is None:
+                follower.kill()
+        if code is None:
+            shutil.rmtree(out / "answers", ignore_errors=True)
+        else:
+            write_lines(out / "operators.jsonl", [{"do": "follow-answers", "code": code}])
+
     def save(self, out):
         write_lines(out / "served.jsonl", self.lines)
         write_lines(out / "statuses.jsonl", self.statuses)
@@ -137,14 +152,15 @@ def manifest_in(out):
         return None
 
 
-def watch(rehearsal, out):
+def watch(rehearsal, out, follower=None):
     """Notes each node's status and first result while the rehearsal runs. Returns the rehearsal's exit code."""
     while rehearsal.poll() is None:
         if not (manifest := manifest_in(out)):
             time.sleep(0.1)
             continue
         onlooker = Onlooker(manifest, opener_for(out))
-        with onlooker.watching(onlooker.collect_results):
+        following = [partial(onlooker.follow_answers, follower, out)] if follower else []
+        with onlooker.watching(onlooker.collect_results, *following):
             # A rehearsal that is late for its own window starts again, with another manifest.
             while rehearsal.poll() is None and manifest_in(out) in (manifest, None):
                 time.sleep(0.1)

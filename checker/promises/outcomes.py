@@ -55,7 +55,8 @@ def declared(run):
     for track in published_tracks(run):
         if track.name == "local":
             one, tally = everybody[track.constituencies[0]], tally_of(track.settings, cast_in(run, track))
-            yield from (it | {"constituency": one.number} for it in declarations(one.questions, tally, run.electorate(one)))
+            for declaration in declarations(one.questions, tally, run.electorate(one)):
+                yield declaration | {"constituency": one.number}
 
 
 def facts(run):

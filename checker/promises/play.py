@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from . import clients, deadlines, federated, meetings, mixtures, oddities, operators  # noqa: F401 (oddities registers scenarios)
+from . import clients, deadlines, federated, meetings, mixtures, oddities, operators  # noqa: F401
 from .onlooker import watch
 from .rehearsal import keeps_witness_rule, witnesses_of, write_lines
 from .scenarios import SCENARIOS
@@ -65,8 +65,9 @@ def play(parmix, folder, scenario, flags=(), timed=True):
                 flags = ["--any-witnesses", *flags]
             command = [parmix.with_name("parmix-lab"), "rehearse", workload, "--out", out, *scenario.flags, *flags]
             command += ["--beside", workload / "beside"] if scenario.beside else []
+            follower = parmix if scenario.has_answers_to_follow else None
             with subprocess.Popen(command, stdout=log, stderr=log) as rehearsal, ThreadPoolExecutor() as pool:
-                code, *_ = pool.map(partial(watch, rehearsal), [out, out / "beside"])
+                code, *_ = pool.map(partial(watch, rehearsal), [out, out / "beside"], [follower, None])
     complaint = [f"parmix-lab rehearse exited with {code}: {(folder / 'rehearse.log').read_text()[-600:].strip()}"]
     if not (out / "summary.json").exists():
         return False, complaint

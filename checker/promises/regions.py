@@ -37,8 +37,8 @@ def the_constituencies_are_the_workloads(run):
         questions = [{"ranked": False} | question for question in it.get("questions", [])]
         # The last has any members who are left over.
         has_its_size = len(one.slots) == it["members"] or it is wanted[-1]
-        limits = it.get("min_inputs", 1), it.get("assumed_known", 0)
-        if not has_its_size or (one.min_inputs, one.assumed_known) != limits or list(map(shape, one.questions)) != questions:
+        has_its_limits = (one.min_inputs, one.assumed_known) == (it.get("min_inputs", 1), it.get("assumed_known", 0))
+        if not (has_its_size and has_its_limits) or list(map(shape, one.questions)) != questions:
             yield f"constituency {one.number} is not the workload's"
 
 
@@ -77,7 +77,7 @@ def the_result_has_the_tracks_and_the_pool_that_the_seal_calls_for(run):
             wanted.append(("local", [one.number], one.inputs, "aborted" if one.is_short else "published"))
     said = [(it["track"], it["constituencies"], it["inputs"], it["outcome"]) for it in said_tracks(run)]
     if said != (wanted if listed(run) else []):
-        yield f"the result has the tracks {[it for it in said if it not in wanted]}, not {[it for it in wanted if it not in said]}"
+        yield f"the result has other tracks, such as {[it for it in said if it not in wanted][:2]}"
 
 
 @everywhere("T")

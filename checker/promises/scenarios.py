@@ -23,6 +23,11 @@ class Scenario:
     # A function of the randomness and the settings. It gives the settings that divide the roll into constituencies.
     divide: object = None
 
+    @property
+    def has_answers_to_follow(self):
+        """A meeting gets a follower of its answers, unless its nodes have certificates that `parmix` would refuse."""
+        return self.divide and self.settings.get("comments") == "apart" and self.settings.get("clients") != "browsers"
+
     def round(self):
         usual = {"window_s": 16, "servers": 9, "tolerate": 3, "comment_bytes": 140, "give_up_s": 300}
         return {**usual, "questions": QUESTIONS, **self.settings}

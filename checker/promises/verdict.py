@@ -35,7 +35,7 @@ def facts(run):
     for module in (regions, outcomes, embargo, answers):
         yield from module.facts(run)
     if again := mixing.begun_again(run):
-        yield f"honest servers began {len(again)} of their shuffles more than once"
+        yield f"{len(again)} shuffles were cut short by a crash, and begun again by the same server"
     for remix in run.record.result.get("remixes", []) if run.record else []:
         yield f"servers {remix['servers']} had the {remix['track']} mixed again, for a blob of {remix['task']}"
     if run.cutoff_ms != run.window_ms:

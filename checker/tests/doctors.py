@@ -788,8 +788,8 @@ def one_constituency_opened_while_another_is_mixed(run):
 
 @regional(secrecy.the_answers_come_first)
 def comments_decrypted_before_a_local_question(run):
-    last = max(offer.position for offer in run.record.offers)
-    next(it for it in run.record.accepted("output") if it.task.batch in track(run, "local", 3).sizes).accepted_at = last + 1
+    local, last = track(run, "local", 3), run.record.offers[-1].position
+    next(offer for offer in run.record.accepted("output") if offer.task.batch in local.sizes).accepted_at = last + 1
 
 
 @regional(secrecy.an_inputs_batch_in_one_track_says_nothing_of_that_in_another)
