@@ -112,9 +112,9 @@ def embargo_and_clocks(random):
     others = random.sample([node for node in range(11) if node not in (a, b)], 9)
     faults = liar(a, "forge", "false-tally", "false-attest") + liar(b, "forge", "slow-leader", "bad-share")
     ahead = {node: random.choice([60_000, MONTH_MS]) for node in (a, b, *others[:5])}
-    faults += [fault("skew", node, "decrypt", 0, 20, by_ms=by_ms) for node, by_ms in ahead.items()]
-    faults += [fault("kill", others[0], "decrypt", 4, 1), fault("kill", others[5], "decrypt", 6, 1, disk="empty")]
-    faults += [fault("kill", node, "decrypt", 10, random.random()) for node in others[6:]]
+    faults += [fault("skew", node, "close", 3, 30, by_ms=by_ms) for node, by_ms in ahead.items()]
+    faults += [fault("kill", others[0], "close", 18, 1), fault("kill", others[5], "close", 20, 1, disk="empty")]
+    faults += [fault("kill", node, "close", 24, random.random()) for node in others[6:]]
     settings = {"window_s": 10, "comments": "apart", "reveal_s": 40, "strict_secrecy": True}
     return Scenario(faults, settings, 4000, divide=partial(divide, by_constituency=False))
 
@@ -144,9 +144,18 @@ def killed_while_proving(random):
 
 @scenario
 def regions_remixed(random):
-    """Three liars and a lost disk, during an embargo. Several tracks are mixed again, after a shortened wait."""
+    """Three liars and a lost disk, as an embargo ends. Several tracks are mixed again, after a shortened wait."""
+    return remixed(random, "decrypt")
+
+
+@scenario
+def remixed_under_embargo(random):
+    return remixed(random, "step:6")
+
+
+def remixed(random, moment):
     liars = neighbours(random)
-    faults = lost_blobs(liars, (liars[-1] + 1) % 9, "decrypt")
+    faults = lost_blobs(liars, (liars[-1] + 1) % 9, moment)
     settings = {"window_s": 10, "comments": "apart", "reveal_s": 30}
     return Scenario(faults, settings, 4000, flags=("--remix-after-ms", "4000", "--wait-for-mirrors"), divide=divide)
 
