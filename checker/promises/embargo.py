@@ -76,3 +76,10 @@ def the_mix_does_not_wait_for_it(run):
     if run.published and end <= reveal_ms(run) and run.outages.tolerable(start, start + MIX_BEGINS_MS // 2):
         if run.record.accepted("shuffle")[0].time_ms >= run.record.manifest["times"]["reveal_ms"]:
             yield "nothing was mixed during the embargo"
+
+
+@check("R", timed=True)
+def the_embargo_held_something_back(run):
+    if run.published and run.statuses and run.cutoff_ms < reveal_ms(run):
+        if not any(line["phase"] == "embargoed" for line in asked_too_soon(run)):
+            yield "the mix outlasted the embargo, so this run does not test it"

@@ -112,10 +112,10 @@ def embargo_and_clocks(random):
     others = random.sample([node for node in range(11) if node not in (a, b)], 9)
     faults = liar(a, "forge", "false-tally", "false-attest") + liar(b, "forge", "slow-leader", "bad-share")
     ahead = {node: random.choice([60_000, MONTH_MS]) for node in (a, b, *others[:5])}
-    faults += [fault("skew", node, "close", 3, 30, by_ms=by_ms) for node, by_ms in ahead.items()]
-    faults += [fault("kill", others[0], "close", 18, 1), fault("kill", others[5], "close", 20, 1, disk="empty")]
-    faults += [fault("kill", node, "close", 24, random.random()) for node in others[6:]]
-    settings = {"window_s": 10, "comments": "apart", "reveal_s": 40, "strict_secrecy": True}
+    faults += [fault("skew", node, "close", 22, 20, by_ms=by_ms) for node, by_ms in ahead.items()]
+    faults += [fault("kill", others[0], "close", 26, 1), fault("kill", others[5], "close", 28, 1, disk="empty")]
+    faults += [fault("kill", node, "close", 32, random.random()) for node in others[6:]]
+    settings = {"window_s": 10, "comments": "apart", "reveal_s": 48, "strict_secrecy": True}
     return Scenario(faults, settings, 4000, divide=partial(divide, by_constituency=False))
 
 

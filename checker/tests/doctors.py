@@ -852,6 +852,11 @@ def a_mix_that_waited(run):
     run.record.accepted("shuffle")[0].time_ms = run.record.manifest["times"]["reveal_ms"]
 
 
+@regional(embargo.the_embargo_held_something_back)
+def an_embargo_that_ended_before_the_mix(run):
+    run.statuses = [each | {"phase": "mixing"} for each in run.statuses]
+
+
 @regional(answers.the_answers_record_is_of_the_same_board)
 def answers_from_a_fork(run):
     run.answers.headers[-1] = bytes(92)
