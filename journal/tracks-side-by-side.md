@@ -1,6 +1,6 @@
 # Tracks side by side, and shuffles that travel early
 
-2027-01-05. In force: servers mix the comments after the answers, and send a shuffle once it is proved. Both alternatives were built, and taken out.
+2027-01-05. In force for the order of the tracks. [the-slowest-server](the-slowest-server.md) replaces the rest: a shuffle's output now travels before its proof.
 This replaces "One after the other, or side by side" in [two-tracks](two-tracks.md).
 
 ## The problem
