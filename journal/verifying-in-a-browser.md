@@ -57,6 +57,9 @@ The workers' own memories come to 1.0 GB at full size: 570 MB for the verifier, 
 | `ArrayBuffer.transfer(0)` | 3.2 GB: Chromium seems to keep the bytes, and no longer to count them |
 | it is sent to a closed port | 1.4 GB; chosen |
 
+Those runs read a saved record. From the nodes, a layer of blobs waits in the verifier too, which took it to 860 MB. Freeing the roll and the inputs' randomness after the board
+brought that to 690. The whole browser still peaked at 2.25 GB, **which misses the target**. Next to try: reusing a few buffers for downloads and jobs, so that there is no garbage.
+
 ## Nodes that stall
 
 The verifier judges bytes, so all that a node can take is time. A fixed timeout fails a member on a slow line, and a floor on the rate lets a liar
