@@ -24,7 +24,7 @@ check: lint structure licences test-quick
 
 # Tools are installed first, one at a time. Then all is compiled, and then all is tested.
 # Clusters need their cores on time, so whatever only computes runs beside them at the lowest priority.
-SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 YIELDING := nice -n 19
 test: $(addprefix need-,rust lints curl nginx pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
 	-@scripts/install.sh wasm
@@ -32,9 +32,11 @@ test: $(addprefix need-,rust lints curl nginx pebble debhelper python deny nexte
 	$(MAKE) $(SIDE_BY_SIDE) test-clusters test-web test-audit test-promises test-verifier \
 		test-logic test-models test-taint test-backends test-release test-wasm
 
-# Many seeds of random faults. PARMIX_SEEDS and BOARD_SEEDS ask for more.
+# Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. Then the audit page on the whole corpus, or with
+# fewer than 16 cores on a share of it.
 soak: need-rust need-nextest
 	$(NEXTEST) soak
+	$(MAKE) --no-print-directory test-audit EVERY=$$(( ($$(nproc) + 15) / $$(nproc) ))
 
 # In a folder of its own, so that it need not wait for the tests' build.
 lint: need-rust need-lints
@@ -98,9 +100,9 @@ test-models: need-python need-tlc
 test-web: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && npm test
 
-# The audit page on every record of the conformance corpus, in two browsers. That takes half an hour of CPU, so with fewer than 16 cores
-# it takes only every so many records, unless you say EVERY=1.
-EVERY ?= $(shell echo $$(( ($$(nproc) + 15) / $$(nproc) )))
+# The audit page on the conformance corpus, in two browsers. All of it takes half an hour of CPU, so this takes every
+# eighth record unless you say EVERY=1.
+EVERY ?= 8
 test-audit: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && EVERY=$(EVERY) $(YIELDING) npm run test:corpus
 
