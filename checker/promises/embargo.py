@@ -3,9 +3,12 @@
 A block's date is its leader's word. So most of these rules go by the checker's own clock.
 """
 
+from math import inf
+
 from .board import fields, quorum
 from .checks import check, everywhere
 from .status import statuses
+from .tracks import groups
 
 # The longest that a seal may take, and as much again for a first shuffle.
 MIX_BEGINS_MS = 30_000
@@ -76,6 +79,18 @@ def the_mix_does_not_wait_for_it(run):
     if run.published and end <= reveal_ms(run) and run.outages.tolerable(start, start + MIX_BEGINS_MS // 2):
         if run.record.accepted("shuffle")[0].time_ms >= run.record.manifest["times"]["reveal_ms"]:
             yield "nothing was mixed during the embargo"
+
+
+@check("E", timed=True)
+def comments_are_mixed_while_the_answers_wait(run):
+    rested_ms = min((line["ms"] for line in asked_too_soon(run) if line["phase"] == "embargoed"), default=inf)
+    if not run.published or rested_ms + MIX_BEGINS_MS // 2 > reveal_ms(run):
+        return
+    batches = {batch for attempt in groups(run)[1] for batch in attempt.sizes}
+    if batches and run.outages.tolerable(rested_ms, rested_ms + MIX_BEGINS_MS // 2):
+        first_ms = min(offer.time_ms for offer in run.record.offers if offer.task.batch in batches)
+        if first_ms >= run.record.manifest["times"]["reveal_ms"]:
+            yield f"the questions were mixed by {rested_ms} ms, and no comment was until the embargo had ended"
 
 
 @check("R", timed=True)

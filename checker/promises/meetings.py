@@ -153,11 +153,13 @@ def remixed_under_embargo(random):
     return remixed(random, "step:6")
 
 
-def remixed(random, moment):
+def remixed(random, moment, wait_ms=4000, shares=THIRTEEN):
     liars = neighbours(random)
     faults = lost_blobs(liars, (liars[-1] + 1) % 9, moment)
-    settings = {"window_s": 10, "comments": "apart", "reveal_s": 30}
-    return Scenario(faults, settings, 4000, flags=("--remix-after-ms", "4000", "--wait-for-mirrors"), divide=divide)
+    # A rehearsal ignores `remix_after_ms`. It tells the checker what the flag was.
+    settings = {"window_s": 10, "comments": "apart", "reveal_s": 30, "remix_after_ms": wait_ms}
+    flags = ("--remix-after-ms", str(wait_ms), "--wait-for-mirrors")
+    return Scenario(faults, settings, 4000, flags=flags, divide=partial(divide, shares=shares))
 
 
 @scenario

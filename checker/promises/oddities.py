@@ -1,5 +1,6 @@
 """Small rounds at the edges of what the documents allow, and rounds drawn at random."""
 
+from .meetings import remixed
 from .scenarios import SMALL, Scenario, fault, liar, scenario
 
 LIES = (
@@ -214,6 +215,15 @@ def rationed_then_lost(_):
     """Two liars leave few honest holders of their shuffles, and one of those loses its disk."""
     faults = liar(0, "ration", "identity") + liar(1, "ration", "withhold@step:2")
     return Scenario(faults + [fault("kill", 2, "step:2", 0, 1, disk="empty")], {"batches": 9})
+
+
+@scenario
+def branches_remixed(random):
+    """One lost disk takes blobs of many tracks. The wait is long enough to show whether each has one of its own."""
+    many = remixed(random, "decrypt", 20_000, [random.randint(5, 30) for _ in range(40)])
+    many.settings |= {"comments": "together", "reveal_s": 0, "give_up_s": 900}
+    many.voters = 2000
+    return many
 
 
 @scenario

@@ -5,6 +5,7 @@ from .mixing import offers
 from .tracks import attempts
 
 CONSENTS_WITHIN_MS = 300_000
+WAIT_MS, REMIX_MS = 600_000, 30_000
 
 
 def remixes(run):
@@ -38,6 +39,15 @@ def a_remix_has_a_majority_for_one_recorded_blob(run):
 def t_faults_never_bring_about_a_remix(run):
     if (remixes(run) or run.summary.get("remixes")) and not run.outages.may_lose_a_blob:
         yield "a track was mixed again, though no more than T servers ever failed or lied"
+
+
+@check("D", timed=True)
+def one_lost_disk_costs_two_waits_at_most(run):
+    """Servers miss some blobs in the mix, and the rest when they copy the record. Tracks must not wait in turn."""
+    times = [max(one.time_ms for one in consents) for _, consents in remixes(run)]
+    limit_ms = 1.5 * run.round.get("remix_after_ms", WAIT_MS) + REMIX_MS
+    if times and run.outages.remix_owed and max(times) - min(times) > limit_ms:
+        yield f"{len(times)} remixes for one lost disk were spread over {(max(times) - min(times)) / 1000:.0f} s"
 
 
 @check("3")

@@ -624,6 +624,14 @@ def a_remix_for_a_made_up_blob(run):
     with_consents(run, lambda consents: [one._replace(blob="00" * 32) for one in consents])
 
 
+@caught_by(remixes.one_lost_disk_costs_two_waits_at_most, "small-remix")
+def a_third_wait_for_a_remix(run):
+    first = run.record.remixes[0]
+    later = [one._replace(time_ms=one.time_ms + 2 * remixes.WAIT_MS) for one in first.consents]
+    run.record.remixes.append(first._replace(consents=later))
+    run.outages.remix_owed = True
+
+
 @caught_by(remixes.a_remix_uses_no_slot_again, "small-remix")
 def work_on_a_replaced_attempt(run):
     position, (consent, *_) = run.record.remixes[0]
@@ -850,6 +858,13 @@ def winners_named_during_the_embargo(run):
 def a_mix_that_waited(run):
     run.round["reveal_s"], run.commands = 60, []
     run.record.accepted("shuffle")[0].time_ms = run.record.manifest["times"]["reveal_ms"]
+
+
+@regional(embargo.comments_are_mixed_while_the_answers_wait)
+def servers_that_idle_through_the_embargo(run):
+    run.round["reveal_s"], run.commands, run.statuses[0]["phase"] = 60, [], "embargoed"
+    for offer in run.record.offers:
+        offer.time_ms = run.record.manifest["times"]["reveal_ms"]
 
 
 @regional(embargo.the_embargo_held_something_back)
