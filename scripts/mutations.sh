@@ -6,6 +6,7 @@
 #
 # A patch begins with "# caught by: cargo test ..." or "... scripts/test-page.sh FILE". That command must pass without it. With it,
 # the code must still compile and the command must fail. Logs stay in target/mutations.
+# Its context must match exactly: with fuzz, a hunk can slide into another function when the code changes.
 set -euo pipefail
 
 root=$(git -C "$(dirname "$0")" rev-parse --show-toplevel)
@@ -13,7 +14,7 @@ scratch=${MUTATIONS_DIR:-$root/target/mutations}
 if [[ ${1:-} == --only-apply ]]; then
     stale=0
     for patch in "$root"/tests/mutations/*.patch; do
-        patch -d "$root" -p1 --dry-run --force <"$patch" >/dev/null ||
+        patch -d "$root" -p1 --dry-run --force --fuzz=0 <"$patch" >/dev/null ||
             { echo "$patch does not apply; bring it up to date"; stale=1; }
     done
     exit $stale
@@ -39,12 +40,12 @@ failed=0
 for patch in "${patches[@]}"; do
     name=$(basename "$patch" .patch) command=$(command_of "$patch")
     log=$scratch/$name.log
-    if [[ -z $command ]] || ! patch -p1 --dry-run --force <"$patch" >"$log" 2>&1; then
+    if [[ -z $command ]] || ! patch -p1 --dry-run --force --fuzz=0 <"$patch" >"$log" 2>&1; then
         echo "$name: DOES NOT APPLY; bring the patch up to date"
         failed=1
         continue
     fi
-    patch -p1 --silent --no-backup-if-mismatch <"$patch"
+    patch -p1 --silent --fuzz=0 --no-backup-if-mismatch <"$patch"
     if $command >"$log" 2>&1; then
         echo "$name: NOT CAUGHT by $command"
         failed=1
@@ -56,6 +57,6 @@ for patch in "${patches[@]}"; do
         echo "$name: DOES NOT COMPILE; see $log"
         failed=1
     fi
-    patch -p1 --silent --no-backup-if-mismatch --reverse <"$patch"
+    patch -p1 --silent --fuzz=0 --no-backup-if-mismatch --reverse <"$patch"
 done
 exit $failed
