@@ -116,6 +116,27 @@ fn liars_that_take_turns_to_stall_cannot_starve_a_node_of_a_blob_that_its_holder
     panic!("the blob never came");
 }
 
+/// The holder seems absent, so the other peers are asked before it. Nobody answers.
+#[test]
+fn a_node_is_starved_only_once_the_holder_itself_has_had_its_full_wait() {
+    let (wanted, mut downloads) = (held(0, 1), downloads());
+    let wait_ms = STARVED_FACTOR * downloads.pace.overdue_ms();
+    let mut holder_asked_ms = None;
+    for now_ms in (0..60_000).step_by(TICK_MS) {
+        let requests = downloads.poll((std::slice::from_ref(&wanted), &[]), &[HOLDER], now_ms);
+        if requests.iter().any(|request| request.peer == HOLDER) {
+            holder_asked_ms.get_or_insert(now_ms);
+        }
+        if downloads.starved(now_ms).count() > 0 {
+            let asked_ms = holder_asked_ms.expect("starved although only liars were asked");
+            assert!(asked_ms > 0, "no liar was asked before the holder");
+            assert!(now_ms >= asked_ms + wait_ms, "asked at {asked_ms} ms, starved at {now_ms} ms");
+            return;
+        }
+    }
+    panic!("the node was never starved");
+}
+
 /// Its stalled requests soon fill the holder's share of the connections, so that it cannot be asked for more.
 #[test]
 fn a_node_is_starved_of_every_blob_that_their_holder_withholds() {
