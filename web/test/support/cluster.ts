@@ -245,7 +245,14 @@ export class Cluster {
 /** Any question gets a yes. */
 function run(cwd: string, words: string[]): string {
   const options = { cwd, input: "yes\n", encoding: "utf8", stdio: "pipe" } as const;
-  return execFileSync(join(PROGRAMS, "parmix"), words, options);
+  try {
+    return execFileSync(join(PROGRAMS, "parmix"), words, options);
+  } catch (error) {
+    // A command that asks nothing may succeed before the yes is written.
+    const { code, status, stdout } = error as { code?: string; status?: number; stdout: string };
+    if (code === "EPIPE" && status === 0) return stdout;
+    throw error;
+  }
 }
 
 function federationFile({ servers, witnesses, tolerate }: Plan): string {
