@@ -27,3 +27,6 @@ and every node passed on their lists too: up to ten times as much. Votes waited 
 |---|---|---|
 | before | 11 of 25 | 17 s |
 | all but the second change | 2 of 49; one had sealed after 124 s | 89 s |
+| all four, at `a4361c9` | 1 of 30, which sealed after 150 s and published after 208 | 41 s |
+
+Every round now ends, but a large backlog on so thin a link is still slow to drain. We suspect the echo at the cutoff, in which each node sends every peer what that peer has not yet listed. We did not measure it.
