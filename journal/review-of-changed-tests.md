@@ -55,3 +55,31 @@ The tests in the first three rows had not been edited at all. **Nobody votes on 
 - **After a remix that followed decryption,** the checker holds the exact anonymity figures only to an upper bound.
 - **A board that stands still in the mix with a quorum** is not caught by `status.py`, which cannot know when a block is due there. The round must still end.
 - **T servers can put a page's clock back by a second,** or ten if no others answer. It hurries from 1.5 s before the cutoff, which covers the first.
+
+## The second pass: constituencies, outcomes, the smaller record and one node
+
+Another reader who wrote none of the changes went through the tests, the judge, the liars, the checker and the mutations from `2ba92a0` to `6a4aadb`, and compared the lists of test names.
+No limit, timing, workload or seed of a fault test had been changed to make it pass, and no mutation was removed. The tests of random faults moved to `make soak`, which `.ci/run` calls.
+
+The simulation's model now drives `Core`. A diff cannot show that it still notices what it did, so its 25 older mutations were applied one by one, and each was caught.
+So were the two `lists-*` patches, and seven for the four rules that no rehearsal used to notice: a seal vote is saved first, a server that lacks blobs votes but is not ready,
+nothing is served after a fork, and no node reports that it has drained while a relay is unread.
+
+| looser without need | what could pass | now |
+|---|---|---|
+| the tests of the transferable vote drew the lot themselves, while the pages and the report each draw their own | a lot that is known before the vote; a tie that gives the report other winners than the pages | the vectors go through `count_all`, a test compares the two draws, and each has a mutation |
+| the organiser's tests took exit code 4 for success, from any command | an `invite` or a `forget` that only said "try again later" | only commands that need a node may end so |
+| "nothing was written" after a bad list looked for two names | any other file, such as `letters.secret` | it counts the files again |
+
+**Two pinned seeds no longer show what their test's name says.** `a_dripping_liar_does_not_keep_a_blob_from_being_fetched…` passes with the patch `holder-not-asked-again`.
+A seed means another run after any change to the model or the downloads, and we did not find out which change it was. The downloads' own test catches that patch.
+
+What stays looser, and why:
+
+- **With T + 1 requests unanswered, a page asks a further server after 8 to 16 s,** where it was about a second, and gives a request 30 s, where it was 15. Its test was changed to match.
+  That is [the cure for a backlog](the-end-of-a-backlog.md), and its price is paid by a member who meets three silent liars and one dead server.
+- **Two tests of the failure detector went with [their heuristics](taking-heuristics-out.md):** a peer whose blob is arriving, and the grace after a stall. They guarded time, and no answer.
+- **The board's test of `may_vote` went with that hook,** which no real node used. Two tests that borrowed it now keep their node from voting by a cut link, and by rejecting every block.
+- **The test of a full port takes either wording,** "dropped some connections" or "overloaded", since which is right depends on the host's speed. Every member must still get a receipt.
+- **The checker sends no letters for its two rounds that never open.** Nobody used them.
+- **`make test` gives the audit page every eighth record of the corpus.** `make soak` gives it all of them on 16 cores or more.
