@@ -46,6 +46,9 @@ The `mixtures` were played with seed 918406, two at a time and beside the checke
 
 So I put the late runs down to the host. That is an inference, and they do show what overload costs.
 
+After `48a4497`, on a debug build and with seed 377190, `embargo-and-clocks`, `regions-remixed` and `many-branches` passed. The first two mixed their comments
+during the embargo. `branches-remixed` again had one remix for each wait, and was stopped after four.
+
 ## Findings
 
 1. **Tracks wait for their remixes in turn.** Three liars and one lost disk take blobs of many tracks at once, and the documents speak of one wait of ten minutes.
