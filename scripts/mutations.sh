@@ -51,6 +51,9 @@ for patch in "${patches[@]}"; do
         failed=1
     elif grep -q '^test result: FAILED' "$log"; then
         echo "$name: caught: $(grep -m 1 -A 1 'panicked at' "$log" | tail -n 1 | cut -c 1-120)"
+    elif grep -q ' \.\.\. FAILED$' "$log"; then
+        # The taint test has a harness of its own, which prints no summary.
+        echo "$name: caught: $(grep -m 1 ' \.\.\. FAILED$' "$log" | cut -c 1-120)"
     elif grep -q '^✖ failing tests' "$log"; then
         echo "$name: caught: $(grep -m 1 '^✖' "$log" | cut -c 1-120)"
     else
