@@ -147,6 +147,11 @@ pub mod remix {
     pub const PATIENCE_MS: u64 = 600_000;
     /// It names a blob to the others after asking for it for this fraction of its patience.
     pub const NAMING_DIVISOR: u64 = 10;
+    /// The most tracks of which one server may have a blob pursued at a time.
+    pub const MAX_NAMES: usize = 32;
+    /// Those blobs' bytes together, unless there is only one. What nine servers name then takes a small server's link
+    /// under a minute, of the five in which it goes first. A link of 16 Mbit/s would need all five.
+    pub const MAX_NAMED_BYTES: u64 = 64 << 20;
     /// A named blob goes ahead of all other downloads after this fraction.
     pub const URGENT_DIVISOR: u64 = 2;
     /// Its own lost work is computed again after this fraction at the latest, so that this comes before a remix.

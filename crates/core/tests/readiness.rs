@@ -78,7 +78,8 @@ fn a_server_keeps_its_secret_while_it_lacks_a_blob_or_a_remix_runs() {
     // Another server names a blob that this one never signed for.
     let progress = node.snapshot().progress;
     let lacked = progress.record_blobs().into_iter().find(|held| !node.disk.holds(held.blob));
-    let missing = lacked.map(|held| Loss { batch: held.task.batch(), blob: held.blob });
+    let missing =
+        Vec::from_iter(lacked.map(|held| Loss { batch: held.task.batch(), blob: held.blob }));
     assert!(node.hear(NodeId(1), Gossip::Appeal(Appeal { missing, consents: Vec::new() }), 0));
     let _ = node.core.plan(&node.core.contact(true, node.now(0)), node.now(0));
     assert!(!health(&node).may_retire);

@@ -4,7 +4,11 @@
 
 mod support;
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -74,8 +78,12 @@ struct Server {
 
 impl Server {
     fn new() -> Self {
-        let play = Play::new(Plan::SMALL).finish().clone();
-        let disk = Arc::new(Lacks(vec![play.loss(0).blob, play.loss(1).blob], Mutex::default()));
+        Self::lacking(Play::new(Plan::SMALL).finish().clone(), &[0, 1])
+    }
+
+    fn lacking(play: Play, batches: &[u32]) -> Self {
+        let lacked = batches.iter().map(|&batch| play.loss(batch).blob).collect();
+        let disk = Arc::new(Lacks(lacked, Mutex::default()));
         let mixer =
             Mixer::new(ME, disk, Losses::new(ME, Parties::node_key(ME.into()), PATIENCE_MS));
         let appeals = BTreeMap::from([(ServerId(0), naming(play.loss(0)))]);
@@ -97,12 +105,12 @@ impl Server {
 
     fn hears_consent(&mut self, server: u16, at_ms: u64) {
         let Remix(consents) = self.play.parties.remix([server], self.play.loss(0), at_ms);
-        self.contact.appeals.insert(ServerId(server), Appeal { missing: None, consents });
+        self.contact.appeals.insert(ServerId(server), Appeal { missing: Vec::new(), consents });
     }
 }
 
 fn naming(loss: Loss) -> Appeal {
-    Appeal { missing: Some(loss), consents: Vec::new() }
+    Appeal { missing: vec![loss], consents: Vec::new() }
 }
 
 #[test]
@@ -129,10 +137,26 @@ fn a_named_blob_goes_ahead_of_all_other_downloads_long_before_the_server_consent
 }
 
 #[test]
-fn a_liar_has_one_blob_pursued_at_a_time() {
+fn a_liar_has_one_blob_of_a_track_pursued_at_a_time() {
     let mut server = Server::new();
     server.contact.appeals.insert(ServerId(0), naming(server.play.loss(1)));
     assert_eq!(server.after(PATIENCE_MS).missing.len(), 1);
+}
+
+#[test]
+fn lost_blobs_of_two_tracks_cost_one_wait() {
+    let play = Play::new(Plan::APART).finish().clone();
+    let last = play.state().progress().mix().unwrap().batch_ids().last().unwrap().0;
+    let losses = vec![play.loss(0), play.loss(last)];
+    let [mut namer, mut hearer] = [(); 2].map(|()| Server::lacking(play.clone(), &[0, last]));
+    namer.contact.downloads = losses.clone();
+    namer.after(0);
+    let appeal = namer.after(PATIENCE_MS / 10).appeal.unwrap();
+    assert_eq!(BTreeSet::from_iter(&appeal.missing), BTreeSet::from_iter(&losses));
+
+    hearer.contact.appeals = [(ServerId(0), appeal)].into();
+    hearer.after(0);
+    assert_eq!(hearer.after(PATIENCE_MS).appeal.unwrap().consents.len(), 2);
 }
 
 #[test]

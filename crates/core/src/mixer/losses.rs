@@ -4,11 +4,12 @@
 //! fetch it. One that still lacks it after ten minutes consents. Any of those gathers a majority's consents.
 //!
 //! T faults alone cannot bring that about. A majority holds a sound server, a recorded blob has T+1 holders
-//! and so a sound one, and for the last five minutes the first asks the second for it ahead of all else.
+//! and so a sound one, and for the last five minutes the first asks the second for it ahead of all else. What each
+//! server may name is limited, so liars cannot fill those minutes with other blobs.
 
 use std::collections::BTreeMap;
 
-use parmix_crypto::{ServerId, sign::SigningKey};
+use parmix_crypto::{BatchId, ServerId, sign::SigningKey};
 use parmix_protocol::{
     CONSENT_LIFE_MS, Held, Loss, Progress, Remix, RemixConsent, Signed, Statement,
 };
@@ -17,7 +18,7 @@ use super::Plan;
 use crate::{
     disk::Disk,
     peers::{Appeal, Contact},
-    tuning::remix::{APPEAL_MS, NAMING_DIVISOR, URGENT_DIVISOR},
+    tuning::remix::{APPEAL_MS, MAX_NAMED_BYTES, MAX_NAMES, NAMING_DIVISOR, URGENT_DIVISOR},
 };
 
 /// A blob that some server has named, and that this one lacks.
@@ -25,6 +26,13 @@ struct Missing {
     held: Held,
     /// How long this server has tried to fetch it, while it heard a quorum.
     tried_ms: u64,
+}
+
+/// A blob that is pursued because one server named it.
+struct Name {
+    loss: Loss,
+    attempt: Option<BatchId>,
+    since_ms: u64,
 }
 
 /// One server's part in deciding on a remix. It forgets all at a restart, which only makes it wait longer.
@@ -37,8 +45,8 @@ pub struct Losses {
     counted_ms: u64,
     /// Since when each of this node's downloads has been wanted.
     wanted_since_ms: BTreeMap<Loss, u64>,
-    /// The one blob that is pursued for each server, and since when.
-    named: BTreeMap<ServerId, (Loss, u64)>,
+    /// What is pursued for each server: one blob of a track at most.
+    named: BTreeMap<ServerId, Vec<Name>>,
     missing: BTreeMap<Loss, Missing>,
     appealed_ms: Option<u64>,
 }
@@ -80,13 +88,21 @@ impl Losses {
         for missing in self.missing.values_mut() {
             missing.tried_ms += elapsed_ms;
         }
+        self.forget_settled_names();
         for (&server, appeal) in &contact.appeals {
-            if let Some(loss) = appeal.missing {
-                self.take_name(server, loss, progress, disk);
+            for &loss in &appeal.missing {
+                // Each look-up reads through the record, so a liar's invented names get only one.
+                if self.has_room(server, loss, progress, disk)
+                    && !self.take_name(server, loss, progress)
+                {
+                    break;
+                }
             }
         }
         for loss in self.overdue_downloads(contact) {
-            self.take_name(self.me, loss, progress, disk);
+            if self.has_room(self.me, loss, progress, disk) {
+                self.take_name(self.me, loss, progress);
+            }
         }
 
         for Missing { held, tried_ms } in self.missing.values() {
@@ -119,25 +135,41 @@ impl Losses {
         overdue
     }
 
-    /// Begins to fetch a blob that `server` names. A server's next name is taken only once its last is settled,
-    /// and no more often than an honest one could have waited, which bounds the downloads that a liar causes.
-    fn take_name(&mut self, server: ServerId, loss: Loss, progress: &Progress, disk: &dyn Disk) {
-        if let Some((earlier, since_ms)) = self.named.get(&server) {
-            let is_recent = self.counted_ms < since_ms + self.patience_ms / NAMING_DIVISOR;
-            if is_recent || self.missing.contains_key(earlier) {
-                return;
-            }
-        }
-        if disk.holds(loss.blob) {
-            return;
-        }
-        if let Some(held) = progress.find_recorded(loss) {
-            self.named.insert(server, (loss, self.counted_ms));
-            self.missing.entry(loss).or_insert(Missing { held, tried_ms: 0 });
+    /// A name stays until its blob has come or has left the record, and at least as long as an honest server waits
+    /// before it names another. That bounds the downloads that a liar causes.
+    fn forget_settled_names(&mut self) {
+        let stays_ms = self.patience_ms / NAMING_DIVISOR;
+        for names in self.named.values_mut() {
+            names.retain(|name| {
+                self.counted_ms < name.since_ms + stays_ms || self.missing.contains_key(&name.loss)
+            });
         }
     }
 
-    /// Names this server's blob, and consents anew for each blob that it has tried long enough to fetch.
+    /// Whether this server lacks a blob that `server` names, and that server's other names leave room for it.
+    fn has_room(&self, server: ServerId, loss: Loss, progress: &Progress, disk: &dyn Disk) -> bool {
+        let names = self.named.get(&server).map_or(&[][..], Vec::as_slice);
+        let attempt = attempt_of(loss, progress);
+        // One lost blob is enough to have its track mixed again. Tracks wait side by side, since one disk can take
+        // blobs of them all.
+        if names.len() >= MAX_NAMES || names.iter().any(|name| name.attempt == attempt) {
+            return false;
+        }
+        let named_bytes: u64 = names.iter().map(|name| name.loss.blob.len).sum();
+        let fits = loss.blob.len <= MAX_NAMED_BYTES.saturating_sub(named_bytes);
+        (fits || names.is_empty()) && !disk.holds(loss.blob)
+    }
+
+    /// Begins to fetch a blob that `server` names. Returns false if the record has no such blob.
+    fn take_name(&mut self, server: ServerId, loss: Loss, progress: &Progress) -> bool {
+        let Some(held) = progress.find_recorded(loss) else { return false };
+        let name = Name { loss, attempt: attempt_of(loss, progress), since_ms: self.counted_ms };
+        self.named.entry(server).or_default().push(name);
+        self.missing.entry(loss).or_insert(Missing { held, tried_ms: 0 });
+        true
+    }
+
+    /// Names this server's blobs, and consents anew for each blob that it has tried long enough to fetch.
     fn appeal(&self, progress: &Progress, contact: &Contact, plan: &mut Plan) {
         let mut consents = Vec::new();
         for (&loss, missing) in &self.missing {
@@ -148,10 +180,15 @@ impl Losses {
         }
         let remix = consents.iter().find_map(|own| gather(own, progress, contact));
         plan.post.extend(remix.map(Statement::Remix));
-        let named = self.named.get(&self.me).map(|&(loss, _)| loss);
-        let missing = named.filter(|loss| self.missing.contains_key(loss));
+        let named = self.named.get(&self.me).into_iter().flatten().map(|name| name.loss);
+        let missing = named.filter(|loss| self.missing.contains_key(loss)).collect();
         plan.appeal = Some(Appeal { missing, consents });
     }
+}
+
+/// The first batch of the attempt that a blob belongs to.
+fn attempt_of(loss: Loss, progress: &Progress) -> Option<BatchId> {
+    Some(progress.mix()?.attempt_of(loss.batch)?.track().layout().first_batch())
 }
 
 /// The remix that this server's consent makes with the others', if they are enough.

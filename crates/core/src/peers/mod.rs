@@ -31,7 +31,7 @@ pub use presence::{Appeal, Contact, Presence};
 
 use crate::tuning::{
     download::{EARLY_OUTPUTS_KEPT, MAX_ANNOUNCED, STARVED_NEWS_MS},
-    remix::APPEAL_NEWS_MS,
+    remix::{APPEAL_NEWS_MS, MAX_NAMES},
 };
 
 /// What a node tells the others of its downloads for the mix.
@@ -196,8 +196,9 @@ impl Peers {
     /// Takes a peer's appeal, and returns whether an honest node could have sent it.
     pub fn hear_appeal(&mut self, from: NodeId, appeal: Appeal, now_ms: u64) -> bool {
         let Some(server) = self.round.as_server(from) else { return false };
-        // A server pursues one blob for each server.
-        let fits = appeal.consents.len() <= self.round.server_count();
+        // A server pursues what each server names.
+        let fits = appeal.missing.len() <= MAX_NAMES
+            && appeal.consents.len() <= MAX_NAMES * self.round.server_count();
         if fits {
             self.appeals.insert(server, (now_ms, appeal));
         }

@@ -42,8 +42,8 @@ pub struct Contact {
 /// What a server tells the others while it lacks a blob that some server has named.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Appeal {
-    /// The blob that it names itself.
-    pub missing: Option<Loss>,
+    /// The blobs that it names itself.
+    pub missing: Vec<Loss>,
     /// Its own consents to a remix, unchecked.
     pub consents: Vec<Signed<RemixConsent>>,
 }

@@ -32,7 +32,7 @@ impl Lie for FalseLoss {
         let made_up = Loss { batch: BatchId(0), blob: Blob::of(b"lost") };
         let losses = Vec::from_iter(losses.chain([made_up]).take(liar.round().server_count()));
         let consents = losses.iter().map(|&loss| liar.sign(RemixConsent { loss, at_ms })).collect();
-        let appeal = Appeal { missing: losses.first().copied(), consents };
+        let appeal = Appeal { missing: losses, consents };
         Some(vec![Outgoing::to_all(Gossip::Appeal(appeal))])
     }
 }

@@ -84,7 +84,7 @@ impl World {
             // A liar's appeals are made by `appeal_falsely`.
             Gossip::Appeal(_) if self.scenario.is_liar(node) => {}
             Gossip::Appeal(ref appeal) => {
-                self.count(if appeal.missing.is_some() { "blob named" } else { "blob pursued" });
+                self.count(if appeal.missing.is_empty() { "blob pursued" } else { "blob named" });
                 self.report.consenters.extend(appeal.consents.first().map(|_| node));
                 self.send(node, outgoing);
             }
@@ -99,9 +99,9 @@ impl World {
         let own = record.iter().cycle().nth((self.now_ms / 1000) as usize % 97);
         let missing = own.map(|held| Loss { batch: held.task.batch(), blob: held.blob });
         let (round, key, at_ms) = (self.setup.round.id(), self.key(node), self.clock_ms(node));
-        let named = appeals.values().filter_map(|appeal| appeal.missing).chain(missing);
+        let named = appeals.values().flat_map(|appeal| appeal.missing.clone()).chain(missing);
         let consents = named.map(|loss| Signed::new(round, me, &key, RemixConsent { loss, at_ms }));
-        let appeal = Appeal { missing, consents: consents.collect() };
+        let appeal = Appeal { missing: Vec::from_iter(missing), consents: consents.collect() };
         self.send(node, Outgoing::to_all(Gossip::Appeal(appeal)));
     }
 
