@@ -86,3 +86,8 @@ The engine stopped at the first journal section that it could not open, and a jo
 
 - A caller that sends one byte has had its turn, and can finish its hello when it likes. A table's worth at once stalls intake for about a second, and takes 16 s of the debtors' budget to set up.
 - A filter in the kernel could drop debtors' first packets. Without it, a flood faster than one thread can reset fills the backlog. Status then says so.
+
+## A proxy's line
+
+On a crowded host, a test of a flood behind a named proxy twice had the member's connection reset. The proxy stood in an ordinary line, which drops whoever has waited 250 ms in an overload.
+That drop is blind, since only the request says who is behind a connection. A named proxy now has a line of its own, served in order, which loses a caller only for lack of room.

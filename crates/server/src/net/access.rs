@@ -63,7 +63,9 @@ impl Default for Access {
 impl Access {
     /// The origin of a connection from `peer`.
     pub(super) fn origin(&self, peer: IpAddr) -> Origin {
-        if is_in(&self.bundles_from, peer) || is_in(&self.proxies, peer) {
+        if is_in(&self.proxies, peer) {
+            Origin::proxy(peer)
+        } else if is_in(&self.bundles_from, peer) {
             Origin::listed(peer)
         } else {
             Origin::of(peer)

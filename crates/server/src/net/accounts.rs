@@ -41,6 +41,7 @@ const WAYS: usize = 4;
 pub(crate) struct Origin {
     address: IpAddr,
     is_listed: bool,
+    is_proxy: bool,
 }
 
 /// How an address stands, the best first.
@@ -48,6 +49,8 @@ pub(crate) struct Origin {
 pub(super) enum Standing {
     /// New, or paid up.
     Fresh,
+    /// A proxy that the operator has named. Who is behind a connection shows only in its request.
+    Proxy,
     /// As a member who has had to try a few times.
     Good,
     /// In debt, but it has brought a ballot. Members may share it with a flood.
@@ -114,12 +117,17 @@ impl Origin {
             IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 72 << 72).into(),
             ip => ip,
         };
-        Self { address, is_listed: false }
+        Self { address, is_listed: false, is_proxy: false }
     }
 
     /// An address that the operator has listed. It is never a debtor, but may have to wait for those who are paid up.
     pub(super) fn listed(address: IpAddr) -> Self {
-        Self { address, is_listed: true }
+        Self { address, is_listed: true, is_proxy: false }
+    }
+
+    /// A proxy that the operator has named.
+    pub(super) fn proxy(address: IpAddr) -> Self {
+        Self { address, is_listed: true, is_proxy: true }
     }
 
     pub(crate) fn is_listed(self) -> bool {
@@ -128,8 +136,8 @@ impl Origin {
 }
 
 impl Standing {
-    pub(super) const ALL: [Self; 5] =
-        [Self::Fresh, Self::Good, Self::Shared, Self::Doubtful, Self::Bad];
+    pub(super) const ALL: [Self; 6] =
+        [Self::Fresh, Self::Proxy, Self::Good, Self::Shared, Self::Doubtful, Self::Bad];
 
     pub(super) fn is_debtor(self) -> bool {
         self > Self::Good
@@ -167,7 +175,7 @@ impl Accounts {
     pub(super) fn note_dropped(&self, origin: Origin, now: Instant) -> Dropped {
         let account = self.read(origin, now);
         match self.standing_of(origin, account) {
-            Standing::Fresh => Dropped::LikelyMember,
+            Standing::Fresh | Standing::Proxy => Dropped::LikelyMember,
             Standing::Good if origin.is_listed => Dropped::LikelyMember,
             Standing::Shared if account.has_several_members() => {
                 let are_odds_bad = self.books.lock().add_shared_losses(1);
@@ -222,6 +230,7 @@ impl Accounts {
 
     fn standing_of(&self, origin: Origin, account: Account) -> Standing {
         match account.debt / self.scale {
+            _ if origin.is_proxy => Standing::Proxy,
             ..FRESH_DEBT => Standing::Fresh,
             ..GOOD_DEBT => Standing::Good,
             _ if origin.is_listed => Standing::Good,

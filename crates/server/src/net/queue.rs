@@ -3,6 +3,9 @@
 //! Each line follows Facebook's server queues (Maurer, "Fail at Scale", 2015). While it is short it is first in,
 //! first out. Once it is slow the newest goes first, whose client is surely still there. And as in CoDel, a burst
 //! may wait long, but a line that has not been empty for that long is an overload, and is kept short.
+//!
+//! A proxy's line is the exception. To drop from it would be blind, and a flood behind the proxy is turned away for
+//! little once its header is read. So that line is served in order, and only a lack of room drops from it.
 
 use std::{
     collections::VecDeque,
@@ -88,7 +91,7 @@ impl<T> Queue<T> {
             }
         }
         let waiting = &mut self.lines.get_mut(standing as usize)?.waiting;
-        let is_slow = now >= waiting.front()?.0 + SLOW;
+        let is_slow = standing != Standing::Proxy && now >= waiting.front()?.0 + SLOW;
         let (_, item) = if is_slow { waiting.pop_back() } else { waiting.pop_front() }?;
         Some((standing, item))
     }
@@ -99,7 +102,8 @@ impl<T> Queue<T> {
         for (standing, line) in Standing::ALL.into_iter().zip(&mut self.lines).rev() {
             let Some(&(joined, _)) = line.waiting.front() else { continue };
             let must_make_room = len > self.capacity && standing != Standing::Fresh;
-            if must_make_room || (line.is_overloaded(now) && now >= joined + TARGET) {
+            let is_stale = line.is_overloaded(now) && now >= joined + TARGET;
+            if must_make_room || (is_stale && standing != Standing::Proxy) {
                 return line.waiting.pop_front().map(|(_, item)| item);
             }
         }
@@ -138,6 +142,15 @@ mod tests {
     }
 
     #[test]
+    fn a_proxys_line_is_served_in_order_and_loses_a_caller_only_for_lack_of_room() {
+        let start = Instant::now();
+        let (mut queue, late) = (Queue::new(3, start), start + 10 * INTERVAL);
+        (0..4).for_each(|number| queue.push(Standing::Proxy, number, start));
+        assert_eq!([queue.shed(late), queue.shed(late)], [Some(0), None]);
+        assert_eq!(queue.pop(late), Some((Standing::Proxy, 1)));
+    }
+
+    #[test]
     fn addresses_that_members_share_get_most_of_the_debtors_turns_and_no_line_gets_none() {
         let now = Instant::now();
         let mut queue = Queue::new(usize::MAX, now);
@@ -146,7 +159,7 @@ mod tests {
         }
         let mut served = [0; Standing::ALL.len()];
         (0..60).for_each(|_| served[queue.pop(now).unwrap().0 as usize] += 1);
-        assert_eq!(served, [0, 0, 40, 10, 10]);
+        assert_eq!(served, [0, 0, 0, 40, 10, 10]);
     }
 
     #[test]

@@ -59,7 +59,7 @@ enum State {
 fn grace(standing: Standing) -> Duration {
     Duration::from_secs(match standing {
         Standing::Fresh => 8,
-        Standing::Good => 4,
+        Standing::Proxy | Standing::Good => 4,
         Standing::Shared | Standing::Doubtful => 2,
         Standing::Bad => 1,
     })
