@@ -166,7 +166,7 @@ test("the time left follows the servers and an extension, whatever this device's
     attempt(() => cluster.parmix(`extend ${server} --until ${later.toISOString()}`));
   for (const node of [0, 1, 2, 3]) await cluster.reach(node, (it) => it.cutoff_ms === +later);
   cluster.close(30 * MINUTE_MS);
-  await cluster.reach(0, ({ now_ms }) => now_ms > cutoff_ms);
+  for (const node of [0, 1, 2, 3]) await cluster.reach(node, ({ now_ms }) => now_ms > cutoff_ms);
   await page.context().setOffline(false);
   await page.clock.fastForward(5 * MINUTE_MS);
   await page.getByText("has extended the vote").waitFor();
