@@ -55,6 +55,7 @@ during the embargo. `branches-remixed` again had one remix for each wait, and wa
    With 13 constituencies and the real wait, four tracks were mixed again after 11 minutes, three after 21, and one after 31. The result was served after 12 minutes. A follower from
    before the cutoff had verified it after 22, and after 35 the nodes still lacked a blob of the record. With 40 constituencies and a wait of 20 s, there were 22 remixes in 19 waits, which would really be over three hours. There the follower had each blob
    before the loss, and was not delayed. Status listed one to three missing blobs at a time, so servers seem to name them in turn. The rule `one_lost_disk_costs_two_waits_at_most` came of this.
+   It is [mended](remix.md#many-tracks-at-once).
 2. **No comment was mixed during an embargo.** The servers rested for 18 s, and began the comments only after the answers were out. That is mended in `48a4497`. The new rule
    fails on the old run's record.
 3. **The rehearsal's guide was wrong twice.** Its moment `decrypt` comes only when an embargo is over, and `timeline.jsonl` can have three lines for one shuffle. It now says both.

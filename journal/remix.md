@@ -56,3 +56,12 @@ holds evidence only from the attempts that it covers; the rest stands on four si
 - Under `strict_secrecy` three servers can refuse to confirm the new attempt. The earlier result then stands unverifiable.
 - A remix of the answers that cannot finish also holds up comments that are still being mixed.
 - An aborted round is never remixed, so its record can still lose a blob. Nothing was decrypted there.
+
+## Many tracks at once
+
+A server could have one blob pursued at a time, so that a liar could cause few downloads. With constituencies, one lost disk takes blobs of dozens of tracks, and
+[each then waited its own ten minutes](checking-constituencies.md#findings): 22 remixes took 19 waits.
+
+A server may now name one blob of each track, of 32 tracks at most, and 64 MiB in all unless it is one blob. `checker/play branches-remixed --seed 5150`, with a wait of 20 s, then had 30 remixes and a verified result after 40 s.
+The limits keep the argument that T faults cause no remix: what all nine can name fits in the five urgent minutes on any link of 16 Mbit/s. So more tracks or larger blobs still take several waits.
+An independent reading found that each invented name cost a search of the record, so a server's first false name now ends its list. No test reaches the two limits.
