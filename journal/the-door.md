@@ -91,3 +91,4 @@ The engine stopped at the first journal section that it could not open, and a jo
 
 On a crowded host, a test of a flood behind a named proxy twice had the member's connection reset. The proxy stood in an ordinary line, which drops whoever has waited 250 ms in an overload.
 That drop is blind, since only the request says who is behind a connection. A named proxy now has a line of its own, served in order, which loses a caller only for lack of room.
+An independent reading found that it then starved direct callers who had retried, so the two lines take turns. Status reports a proxy's line only when it overflows, and not while it is merely slow.

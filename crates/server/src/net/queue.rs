@@ -31,6 +31,8 @@ pub(super) struct Queue<T> {
     capacity: usize,
     /// The place in [`DEBTORS_ROTA`].
     debtors_turn: usize,
+    /// Proxies and those in good standing take turns, so that a flood behind a proxy shuts nobody else out.
+    is_proxys_turn: bool,
     lines: [Line<T>; Standing::ALL.len()],
 }
 
@@ -49,7 +51,7 @@ impl<T> Line<T> {
 impl<T> Queue<T> {
     pub(super) fn new(capacity: usize, now: Instant) -> Self {
         let line = |_| Line { waiting: VecDeque::new(), last_empty: now };
-        Self { capacity, debtors_turn: 0, lines: Standing::ALL.map(line) }
+        Self { capacity, debtors_turn: 0, is_proxys_turn: false, lines: Standing::ALL.map(line) }
     }
 
     pub(super) fn push(&mut self, standing: Standing, item: T, now: Instant) {
@@ -83,6 +85,12 @@ impl<T> Queue<T> {
     /// The next to be served, and the line that it was in.
     pub(super) fn pop(&mut self, now: Instant) -> Option<(Standing, T)> {
         let mut standing = self.best()?;
+        if standing == Standing::Proxy && self.len_of(Standing::Good) > 0 {
+            self.is_proxys_turn = !self.is_proxys_turn;
+            if !self.is_proxys_turn {
+                standing = Standing::Good;
+            }
+        }
         if standing.is_debtor() {
             self.debtors_turn = (self.debtors_turn + 1) % DEBTORS_ROTA.len();
             let &due = DEBTORS_ROTA.get(self.debtors_turn)?;
@@ -99,15 +107,23 @@ impl<T> Queue<T> {
     /// The next that must be dropped, since it has waited too long or there is no room for it.
     pub(super) fn shed(&mut self, now: Instant) -> Option<T> {
         let len: usize = self.lines.iter().map(|line| line.waiting.len()).sum();
+        // Of the two lines that take turns, the longer makes room.
+        let spares_good = self.len_of(Standing::Good) < self.len_of(Standing::Proxy);
         for (standing, line) in Standing::ALL.into_iter().zip(&mut self.lines).rev() {
             let Some(&(joined, _)) = line.waiting.front() else { continue };
-            let must_make_room = len > self.capacity && standing != Standing::Fresh;
+            let is_spared =
+                standing == Standing::Fresh || (standing == Standing::Good && spares_good);
+            let must_make_room = len > self.capacity && !is_spared;
             let is_stale = line.is_overloaded(now) && now >= joined + TARGET;
             if must_make_room || (is_stale && standing != Standing::Proxy) {
                 return line.waiting.pop_front().map(|(_, item)| item);
             }
         }
         None
+    }
+
+    fn len_of(&self, standing: Standing) -> usize {
+        self.lines.get(standing as usize).map_or(0, |line| line.waiting.len())
     }
 }
 
@@ -148,6 +164,17 @@ mod tests {
         (0..4).for_each(|number| queue.push(Standing::Proxy, number, start));
         assert_eq!([queue.shed(late), queue.shed(late)], [Some(0), None]);
         assert_eq!(queue.pop(late), Some((Standing::Proxy, 1)));
+    }
+
+    #[test]
+    fn a_flooded_proxy_takes_neither_the_room_nor_all_the_turns_of_those_in_good_standing() {
+        let now = Instant::now();
+        let mut queue = Queue::new(10, now);
+        (0..10).for_each(|number| queue.push(Standing::Proxy, number, now));
+        queue.push(Standing::Good, 10, now);
+        assert_eq!([queue.shed(now), queue.shed(now)], [Some(0), None]);
+        let served = [(); 3].map(|()| queue.pop(now).unwrap().1);
+        assert_eq!(served, [1, 10, 2]);
     }
 
     #[test]
