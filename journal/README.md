@@ -103,6 +103,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 
 ## Testing
 
+- [tests-in-ten-minutes](tests-in-ten-minutes.md): running the tests side by side, and what moved to `make soak`
 - [testing-the-proofs](testing-the-proofs.md): forgeries that each fail exactly one equation
 - [simulating-a-round](simulating-a-round.md): thousands of seeded fault schedules over the server's real logic
 - [liars](liars.md): dishonest servers, and which of their lies stay unnamed

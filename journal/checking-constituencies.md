@@ -73,3 +73,8 @@ during the embargo. `branches-remixed` again had one remix for each wait, and wa
 - Liars who offer a share or an output during an embargo, since no workload can ask for that. Their clocks were a month ahead.
 - Late slots and paper with liars, or with more than 400 members. Only `federation` has them.
 - Totals from paper or a meeting, the report, and the audit page.
+
+## After the last fixes
+
+At `b7b13ce`, on an otherwise idle 32-core host, 15 rounds were played once with new seeds, and all passed. Seed 317561 had `meetings`, `federation`, and `crashes-and-liars --apart` with 100,000 submissions.
+Seed 317562 had `flooded-at-cutoff`, `browsers-in-a-blackout`, `liars-and-lost-disks` and `rejoin-after-the-seal`. No ballot that was sent more than 151 ms before the cutoff missed it.
