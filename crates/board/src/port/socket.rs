@@ -18,7 +18,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// The most that waits in the kernel and is not yet on the wire. The rest waits in this node's own queues, where a
 /// vote can overtake gossip.
 #[cfg(target_os = "linux")]
-const MOST_UNSENT_BYTES: u32 = 32 << 10;
+const MAX_UNSENT_BYTES: u32 = 32 << 10;
 
 /// A send takes the socket out, and puts it back only if it completes. So nothing follows half a message.
 pub(crate) struct Sink {
@@ -37,7 +37,7 @@ pub(crate) struct Stream {
 pub(super) fn split(socket: TcpStream, patience: Duration) -> io::Result<(Sink, Stream)> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     // What is unsent when a link is dropped is stale.
     socket.set_zero_linger()?;
     let (reader, writer) = socket.into_split();

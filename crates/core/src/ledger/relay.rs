@@ -19,7 +19,7 @@ const RELAY_AGAIN_MS: u64 = 2000;
 const LIST_AGAIN_MS: u64 = 1000;
 /// While no block becomes final, that pause may grow to this much for each digest that was last repeated. That is
 /// 8 kB a second for each peer.
-const MOST_PAUSE_MS_PER_DIGEST: u64 = 4;
+const MAX_PAUSE_MS_PER_DIGEST: u64 = 4;
 const REPORT_AGAIN_MS: u64 = 100;
 const CONSENTS_AGAIN_MS: u64 = 250;
 /// With a tiny tolerance, δ/2 would be too short a pause between echoes.
@@ -105,7 +105,7 @@ impl Relay {
         let unchanged = self.height_since_ms.filter(|&(seen, _)| seen == height);
         let (_, since_ms) = *self.height_since_ms.insert(unchanged.unwrap_or((height, now_ms)));
         let stalled_ms = now_ms.saturating_sub(since_ms);
-        (stalled_ms / 2).min(self.repeated * MOST_PAUSE_MS_PER_DIGEST).max(LIST_AGAIN_MS)
+        (stalled_ms / 2).min(self.repeated * MAX_PAUSE_MS_PER_DIGEST).max(LIST_AGAIN_MS)
     }
 
     /// Notes how much a repeat of the lists came to, with those of other nodes that it passes on.
