@@ -1,6 +1,6 @@
 # Each target installs what it needs; see scripts/install.sh.
 .PHONY: demo release dist check test soak lint structure licences test-quick test-release test-clusters test-logic \
-	test-backends test-taint test-verifier test-promises test-models test-web test-audit \
+	test-backends test-taint test-verifier test-promises test-models test-web test-audit test-known-issues \
 	check-promises check-dist check-arm mutations web wasm test-wasm bins built-tests
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(HOME)/.cargo/bin:$(abspath $(TARGET))/tools/node/bin:$(PATH):$(abspath $(TARGET))/tools/bin
@@ -33,10 +33,11 @@ test: $(addprefix need-,rust lints curl nginx pebble debhelper python deny nexte
 		test-logic test-models test-taint test-backends test-release test-wasm
 
 # Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. Then the audit page on the whole corpus, or with
-# fewer than 16 cores on a share of it.
+# fewer than 16 cores on a share of it. Then the open bugs that take real processes to show.
 soak: need-rust need-nextest
 	$(NEXTEST) soak
 	$(MAKE) --no-print-directory test-audit EVERY=$$(( ($$(nproc) + 15) / $$(nproc) ))
+	$(MAKE) --no-print-directory test-known-issues
 
 # In a folder of its own, so that it need not wait for the tests' build.
 lint: need-rust need-lints
@@ -106,10 +107,14 @@ EVERY ?= 8
 test-audit: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && EVERY=$(EVERY) $(YIELDING) npm run test:corpus
 
+# Expected failures: this fails once one of their bugs is gone.
+test-known-issues: bins $(addprefix need-,python curl nginx namespaces)
+	tests/known-issues/run $(TARGET)/debug
+
 # Rehearsals judged by the checker: small ones that attack the deadlines or mix faults, a federation, and four with 200,000 submissions.
 # `make check-promises RUN=liars N=50000 SEED=7` runs one.
 PLAY = checker/play --parmix $(TARGET)/release/parmix $(if $(N),--submissions $(N)) $(if $(SEED),--seed $(SEED))
-check-promises: need-rust need-python
+check-promises: need-rust need-python need-namespaces
 	cargo build --release --locked
 ifdef RUN
 	$(PLAY) $(RUN) --flags='$(FLAGS)'
@@ -118,6 +123,7 @@ else
 	$(PLAY) deadlines --jobs 4 --flags='--threads 2 $(FLAGS)' || failed=1; \
 	$(PLAY) mixtures meetings federation crashes liars two-rounds --flags='$(FLAGS)' || failed=1; \
 	$(PLAY) crashes-and-liars --apart --flags='$(FLAGS)' || failed=1; \
+	tests/known-issues/run $(TARGET)/release --timed || failed=1; \
 	exit $$failed
 endif
 
