@@ -78,6 +78,7 @@ impl Intake {
         let (round, cutoff) = (&self.round, Cutoff { at_ms, ..self.cutoff });
         self.holdings = Holdings::new(round.clone(), cutoff, self.pool.capacity());
         self.reports = Reports::new(round.clone(), cutoff, self.me, self.pool.blocks_to_drain());
+        self.saver.restart_lists();
         self.outage.restart_wait();
         self.proposed_late.clear();
         self.has_overflowed = false;

@@ -132,19 +132,19 @@ impl Ledger {
         self.intake.lock().pool.len()
     }
 
-    /// Takes the submissions that [`Ledger::save_pool`] wrote before a restart.
+    /// Takes the submissions and lists that [`Ledger::save_pool`] wrote before a restart.
     pub(crate) fn load_pool(&self, disk: &dyn Disk) -> io::Result<()> {
         let file = disk.read_pool()?;
         self.intake.lock().saver.load(&self.round, &file);
         Ok(())
     }
 
-    /// Writes the undecided submissions that are due to be saved.
+    /// Writes the undecided submissions and the lists that are due to be saved.
     pub(crate) fn save_pool(&self, disk: &dyn Disk, now_ms: u64) -> io::Result<()> {
         let _writing = self.pool_file.lock();
         let write = {
-            let Intake { saver, pool, cutoff, .. } = &mut *self.intake.lock();
-            saver.next_write(&self.round, pool, *cutoff, now_ms)
+            let Intake { saver, pool, holdings, cutoff, .. } = &mut *self.intake.lock();
+            saver.next_write(&self.round, pool, holdings, *cutoff, now_ms)
         };
         write.map_or(Ok(()), |write| disk.write_pool(write))
     }

@@ -43,6 +43,8 @@ pub(super) struct Pool {
     pooled: BTreeMap<u64, Pooled>,
     number_of: HashMap<Digest, u64>,
     queues: BTreeMap<QueueId, Queue>,
+    /// The submissions that have turned out to be held earlier, or have been accepted here, since they were pooled.
+    amended: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -61,6 +63,7 @@ impl Pool {
             pooled: BTreeMap::new(),
             number_of: HashMap::new(),
             queues: BTreeMap::new(),
+            amended: BTreeSet::new(),
         }
     }
 
@@ -87,6 +90,10 @@ impl Pool {
         self.pooled.get(self.number_of.get(&digest)?)
     }
 
+    pub(super) fn numbered(&self, number: u64) -> Option<&Pooled> {
+        self.pooled.get(&number)
+    }
+
     pub(super) fn contains(&self, submission: &Submission) -> bool {
         self.number_of.contains_key(&submission.digest())
     }
@@ -95,7 +102,7 @@ impl Pool {
     pub(super) fn room(&self, queue_id: QueueId) -> usize {
         let blocks = if Some(queue_id) == self.own { OWN_QUOTA_BLOCKS } else { PEER_QUOTA_BLOCKS };
         let used = self.queues.get(&queue_id).map_or(0, |queue| queue.numbers.len());
-        blocks * self.block_len - used
+        (blocks * self.block_len).saturating_sub(used)
     }
 
     /// The submission that `member` has in a queue.
@@ -114,16 +121,56 @@ impl Pool {
         if self.room(queue_id) == 0 || self.of_member(queue_id, submission.member()).is_some() {
             return false;
         }
+        self.add(queue_id, submission, held_ms);
+        true
+    }
+
+    /// Adds a submission that waited in a queue before a restart. What has come since must not keep it out, or a
+    /// liar could make the node forget a ballot. So it may overfill the queue, and takes the place of a later rival.
+    pub(super) fn restore(&mut self, queue_id: QueueId, submission: &Submission, held_ms: u64) {
+        let member = submission.member();
+        if let Some(rival) = self.of_member(queue_id, member)
+            && rival.submission.digest() != submission.digest()
+        {
+            if rival.held_ms <= held_ms {
+                return;
+            }
+            self.remove_from(queue_id, member);
+        }
+        self.add(queue_id, submission, held_ms);
+    }
+
+    fn add(&mut self, queue_id: QueueId, submission: &Submission, held_ms: u64) {
         let number = *self.number_of.entry(submission.digest()).or_insert(self.next_number);
+        let was_pooled = number < self.next_number;
         self.next_number = self.next_number.max(number + 1);
         let new = || Pooled { submission: submission.clone(), held_ms };
         let pooled = self.pooled.entry(number).or_insert_with(new);
+        if was_pooled && (held_ms < pooled.held_ms || Some(queue_id) == self.own) {
+            self.amended.insert(number);
+        }
         // Another peer's copy may have arrived earlier and been checked later.
         pooled.held_ms = pooled.held_ms.min(held_ms);
         let queue = self.queues.entry(queue_id).or_default();
         queue.numbers.insert(number);
         queue.of_member.insert(submission.member(), number);
-        true
+    }
+
+    /// Drops a member's submission from one queue, and from the pool if it waits in no other.
+    fn remove_from(&mut self, queue_id: QueueId, member: MemberId) {
+        let Some(queue) = self.queues.get_mut(&queue_id) else { return };
+        let Some(number) = queue.of_member.remove(&member) else { return };
+        queue.numbers.remove(&number);
+        if self.queue_of(number).is_none()
+            && let Some(pooled) = self.pooled.remove(&number)
+        {
+            self.number_of.remove(&pooled.submission.digest());
+        }
+    }
+
+    /// The submissions whose saved copies, if they have any, have become out of date since the last call.
+    pub(super) fn take_amended(&mut self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.amended)
     }
 
     /// Any one of the submissions that a member has waiting.

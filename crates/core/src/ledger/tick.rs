@@ -124,6 +124,7 @@ impl Ledger {
         let now_ms = tick.now_ms;
         let is_draining = now_ms >= intake.cutoff.at_ms;
         intake.saver.restore_into(&mut intake.pool, state);
+        intake.saver.restore_lists_into(&mut intake.holdings, intake.cutoff);
         if intake.prune.is_due(now_ms, if is_draining { DRAIN_PRUNE_MS } else { PRUNE_MS }) {
             intake.pool.retain(|submission| state.refusal(submission).is_none());
         }

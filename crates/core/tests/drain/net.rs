@@ -116,7 +116,8 @@ impl Net {
         }
     }
 
-    fn tick(&self, node: u16, peers: &[u16]) {
+    /// One moment of `node`, which `peers` hear.
+    pub fn tick(&self, node: u16, peers: &[u16]) {
         self.beat(node, peers.len() >= self.play.round().committee().quorum(), None, self.now_ms);
         let effects = self.node(node).handle(Event::Tick { caught_up: true }, self.now_ms);
         for Outgoing { to, gossip } in effects.send {
