@@ -20,6 +20,8 @@ pub(super) struct Call {
     pub(super) is_late: bool,
     /// Whether the server said in time that it cannot get the offer that it is to check.
     pub(super) is_starved: bool,
+    /// Whether it was let go before it delivered, because those before it had become enough.
+    is_let_go: bool,
     pub(super) state: CallState,
 }
 
@@ -39,6 +41,7 @@ impl Call {
             total_ms: 0,
             is_late: false,
             is_starved: false,
+            is_let_go: false,
             state: CallState::Unasked,
         }
     }
@@ -55,12 +58,28 @@ impl Call {
         self.is_asked() && !self.delivered
     }
 
+    /// Stops the wait, which [`Self::take_up`] continues. If it began anew, liars who take turns at being first in
+    /// line would never be late. If it ran on, an honest stand-in would be late as soon as it was needed again.
+    pub(super) fn let_go(&mut self) {
+        self.is_let_go = true;
+    }
+
+    pub(super) fn take_up(&mut self, now_ms: u64) {
+        // Timeouts are learned from the time since the call, which must not include the pause.
+        if std::mem::take(&mut self.is_let_go) {
+            self.at_ms = now_ms;
+        }
+    }
+
     pub(super) fn wait(&mut self, counted_ms: u64) {
-        self.waited_ms += counted_ms;
-        self.total_ms += counted_ms;
+        if !self.is_let_go {
+            self.waited_ms += counted_ms;
+            self.total_ms += counted_ms;
+        }
     }
 
     pub(super) fn deliver(&mut self) {
+        self.is_let_go = false;
         (self.delivered, self.waited_ms, self.is_late) = (true, 0, false);
     }
 }

@@ -15,7 +15,8 @@
 //! | doubted | it timed out, or its offer did, or it cannot get its blobs (`starving.rs`) | yes, and it may still be first | yes |
 //!
 //! A delivery starts a new wait, so a doubted server is counted on again when its offer appears, and its
-//! stand-in is let go. `Scheduler::can_count_on` has every timeout rule, and `timeouts.rs` learns their
+//! stand-in is let go. No change of the order starts a new wait: whoever is called again has only the rest of
+//! its timeout. `Scheduler::can_count_on` has every timeout rule, and `timeouts.rs` learns their
 //! lengths. Servers that have been slow are *demoted* to the end of every order (`demotions.rs`).
 
 mod call;
@@ -282,10 +283,11 @@ impl Scheduler {
         for server in self.candidates(progress, duty) {
             let delivered = duty.delivered_by(mix, server);
             if missing == 0 && !delivered && !calls.get(&server).is_some_and(|call| call.is_late) {
-                calls.remove(&server);
+                calls.entry(server).and_modify(Call::let_go);
                 continue;
             }
             let call = calls.entry(server).or_insert_with(|| Call::new(self.now_ms, delivered));
+            call.take_up(self.now_ms);
             if missing > 0 && self.can_count_on(mix, duty, server, call) {
                 call.state = CallState::CountedOn;
                 missing -= 1;
