@@ -1,34 +1,24 @@
 //! Names the winners of a ranked question by the single transferable vote (STV).
 //!
-//! The rule is Meek's method, and the `stv-rs` library counts it. `docs/spec.md` gives the
-//! parameters. Winners are not part of the record: they follow from its verified rankings, so any
+//! The rule is Meek's method, as the reference rule that `docs/spec.md` names, and `meek.rs` counts
+//! it. Winners are not part of the record: they follow from its verified rankings, so any
 //! program for Meek's method can count them again from the BLT file.
 
+mod meek;
 mod stages;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
-use num::BigInt;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     ballot::{Form, Question},
     constituency::ConstituencyId,
     outcome::Finding,
     result::RoundResult,
-    tally::{QuestionTally, Rankings},
+    tally::QuestionTally,
 };
 use serde::Serialize;
-use stv_rs::{
-    arithmetic::BigFixedDecimal9,
-    cli::Parallel,
-    meek,
-    types::{Ballot, Candidate, Election},
-};
 
-pub use crate::stages::Stage;
-
-/// Surpluses are passed on until less than 10⁻⁶ of a vote is left, as in the reference rule.
-const OMEGA_EXPONENT: usize = 6;
+pub use crate::stages::{Stage, Standing};
+use crate::{meek::Meek, stages::Sheet};
 
 /// The count of one question.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, utoipa::ToSchema)]
@@ -44,15 +34,12 @@ pub struct Count {
     pub lot: Vec<u16>,
     /// Whether the lot was needed at any stage. It need not have changed the winners.
     pub tied: bool,
-    /// Every stage of the count, for people to read.
+    /// The figures behind every stage.
     #[serde(skip)]
-    pub sheet: String,
-    /// The same in short.
-    #[serde(skip)]
-    pub stages: Vec<Stage>,
+    pub standings: Vec<Standing>,
 }
 
-/// The library gave up on these ballots.
+/// The question has no seats, or the tally has no rankings that fit it. No verified result gives this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("question {number} could not be counted; give its BLT file to another program", number = .0 + 1)]
 pub struct Uncountable(usize);
@@ -80,18 +67,30 @@ pub fn count(
 ) -> Result<Count, Uncountable> {
     let (seats, rankings) =
         question.seats().zip(tally.rankings.as_ref()).ok_or(Uncountable(number))?;
-    // The library asserts its invariants, and the ballots are anybody's.
-    let count = AssertUnwindSafe(|| count_one(number, question, seats, rankings, lot));
-    catch_unwind(count).ok().flatten().ok_or(Uncountable(number))
+    let meek =
+        Meek::new(rankings, question.options.len(), seats, &lot).ok_or(Uncountable(number))?;
+    let standings = if rankings.0.is_empty() { Vec::new() } else { meek.count() };
+    let count = Count { question: number, lot, standings, ..Count::default() };
+    let winners = Vec::from_iter(count.stages().filter_map(Stage::winner));
+    let tied = count.stages().any(Stage::used_the_lot);
+    Ok(Count { winners, tied, ..count })
 }
 
 impl Count {
+    /// What happened to each option that was elected or excluded, in the order of the count.
+    pub fn stages(&self) -> impl Iterator<Item = &Stage> {
+        self.standings.iter().flat_map(|standing| &standing.stages)
+    }
+
+    /// Every option's votes at every stage, for people to read.
+    pub fn sheet(&self, question: &Question) -> String {
+        Sheet(question, &self.standings).to_string()
+    }
+
     /// A sentence or two for each option that was elected or excluded, in the order of the count.
     pub fn in_words(&self, question: &Question) -> Vec<String> {
-        let numbered = (1..).zip(&self.stages);
-        numbered
-            .map(|(place, stage)| stage.in_words(question, place == self.stages.len()))
-            .collect()
+        let (numbered, last) = ((1..).zip(self.stages()), self.stages().count());
+        numbered.map(|(place, stage)| stage.in_words(question, place == last)).collect()
     }
 }
 
@@ -104,51 +103,4 @@ pub fn draw_lot(round: RoundId, question: usize, first_preferences: &[u64]) -> V
         Digest::tagged("parmix v3 lot", &[&round.0.0, &question, &option.to_le_bytes(), &counts])
     });
     options
-}
-
-fn count_one(
-    number: usize,
-    question: &Question,
-    seats: usize,
-    Rankings(rankings): &Rankings,
-    lot: Vec<u16>,
-) -> Option<Count> {
-    let mut count = Count { question: number, lot, ..Count::default() };
-    if rankings.is_empty() {
-        return Some(count);
-    }
-    let candidate = |option| {
-        let name = stages::token(option);
-        Candidate { nickname: name.clone(), name, is_withdrawn: false }
-    };
-    let ballot = |(ranking, &count): (&Vec<u16>, &u64)| {
-        Ballot::new(count as usize, ranking.iter().map(|&option| [usize::from(option)]))
-    };
-    let election = Election::builder()
-        .title(&question.title)
-        .num_seats(seats)
-        .candidates(Vec::from_iter((0..question.options.len()).map(candidate)))
-        .ballots(Vec::from_iter(rankings.iter().map(ballot)))
-        .tie_order(Vec::from_iter(count.lot.iter().map(|&option| usize::from(option))))
-        .build();
-
-    let mut sheet = Vec::new();
-    let (threads, fixed_ranges, positive_surplus, equalize) = (None, false, true, false);
-    let result = meek::stv_droop::<BigInt, BigFixedDecimal9>(
-        &mut sheet,
-        &election,
-        "stv-rs",
-        OMEGA_EXPONENT,
-        Parallel::Rayon,
-        threads,
-        fixed_ranges,
-        positive_surplus,
-        equalize,
-    );
-    count.winners = result.ok()?.elected.into_iter().map(|option| option as u16).collect();
-    let sheet = String::from_utf8(sheet).ok()?;
-    count.stages = stages::read(&sheet);
-    count.tied = count.stages.iter().any(Stage::used_the_lot);
-    count.sheet = stages::with_titles(&sheet, question);
-    Some(count)
 }

@@ -1,81 +1,102 @@
-//! The stages of a count, read from the library's sheet, and told in plain words.
+//! The stages of a count, as a sheet of figures and in plain words.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeSet, fmt};
 
 use parmix_protocol::ballot::Question;
 
-/// What happened to one option. Numbers of votes are for people to read, and decide nothing.
+/// One vote. Votes, weights and keep factors are whole numbers of billionths.
+pub(crate) const ONE: u64 = 1_000_000_000;
+/// Of more tied options than this, a sentence gives only the number.
+const MAX_NAMED: usize = 10;
+
+/// What happened to one option. Votes are in billionths.
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "the fields are what their names say")]
 pub enum Stage {
     /// It reached the quota.
-    Elected { option: usize, votes: f64, quota: f64 },
+    Elected { option: usize, votes: u64, quota: u64 },
     /// `tied_with` is empty unless the lot chose it.
-    Excluded { option: usize, votes: f64, tied_with: Vec<usize> },
+    Excluded { option: usize, votes: u64, tied_with: Vec<usize> },
     /// No more options were left than seats.
-    Remaining { option: usize, votes: f64 },
+    Remaining { option: usize, votes: u64 },
 }
 
-/// The name under which the library knows an option. No title has this character, so none can confuse the reading.
-pub(crate) fn token(option: usize) -> String {
-    format!("\0{option}\0")
+/// The figures at one point of the count, and what was decided from them.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Standing {
+    pub(crate) votes: Vec<u64>,
+    pub(crate) quota: u64,
+    pub(crate) surplus: u64,
+    pub(crate) stages: Vec<Stage>,
 }
 
-fn options_in(line: &str) -> Vec<usize> {
-    line.split('\0').skip(1).step_by(2).filter_map(|number| number.parse().ok()).collect()
-}
+/// Every standing of a count, to all nine decimal places.
+pub(crate) struct Sheet<'a>(pub(crate) &'a Question, pub(crate) &'a [Standing]);
 
-/// The sheet with each option's title in place of its token.
-pub(crate) fn with_titles(sheet: &str, question: &Question) -> String {
-    let mut titled = String::new();
-    for (place, part) in sheet.split('\0').enumerate() {
-        let option = part.parse::<usize>().ok().filter(|_| place % 2 == 1);
-        titled += option.and_then(|at| question.options.get(at)).map_or(part, |it| &it.title);
-    }
-    titled
-}
-
-pub(crate) fn read(sheet: &str) -> Vec<Stage> {
-    let (mut stages, mut tied) = (Vec::new(), Vec::new());
-    for section in sheet.split("\nAction: ").skip(1) {
-        let (action, lines) = section.split_once('\n').unwrap_or((section, ""));
-        let (mut votes_of, mut quota) = (BTreeMap::new(), 0.0);
-        for line in lines.lines() {
-            if let Some(number) = line.strip_prefix("\tQuota: ") {
-                quota = number.parse().unwrap_or(0.0);
-            } else if let Some((_, number)) = line.rsplit_once("\0 (") {
-                let votes = number.trim_end_matches(')').parse().unwrap_or(0.0);
-                votes_of.extend(options_in(line).into_iter().map(|option| (option, votes)));
+impl fmt::Display for Sheet<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let &Self(question, standings) = self;
+        writeln!(f, "Election: {}", &*question.title)?;
+        writeln!(
+            f,
+            "Rule: Meek's method, by the Proportional Representation Foundation's reference rule"
+        )?;
+        writeln!(f, "Seats: {}", question.seats().unwrap_or(0))?;
+        let mut excluded = BTreeSet::new();
+        for (number, standing) in (1..).zip(standings) {
+            writeln!(f, "\nCount {number}")?;
+            for (option, &votes) in standing.votes.iter().enumerate() {
+                if !excluded.contains(&option) {
+                    writeln!(f, "  {:>18}  {}", exact(votes), title(question, option))?;
+                }
+            }
+            writeln!(f, "Quota: {}", exact(standing.quota))?;
+            writeln!(f, "Surplus not passed on: {}", exact(standing.surplus))?;
+            for stage in &standing.stages {
+                if let Stage::Excluded { option, .. } = stage {
+                    excluded.insert(*option);
+                }
+                stage.write(f, question)?;
             }
         }
-        let named = options_in(action);
-        let Some(&option) = named.last() else { continue };
-        let votes = votes_of.get(&option).copied().unwrap_or(0.0);
-        if action.starts_with("Elect:") {
-            stages.push(Stage::Elected { option, votes, quota });
-        } else if action.starts_with("Elect remaining:") {
-            stages.push(Stage::Remaining { option, votes });
-        } else if action.starts_with("Break tie") {
-            tied = named.into_iter().filter(|&other| other != option).collect();
-        } else if action.starts_with("Defeat (") {
-            stages.push(Stage::Excluded { option, votes, tied_with: std::mem::take(&mut tied) });
-        }
+        writeln!(f)
     }
-    stages
 }
 
 impl Stage {
+    pub(crate) fn winner(&self) -> Option<u16> {
+        match *self {
+            Self::Elected { option, .. } | Self::Remaining { option, .. } => Some(option as u16),
+            Self::Excluded { .. } => None,
+        }
+    }
+
     pub(crate) fn used_the_lot(&self) -> bool {
         matches!(self, Self::Excluded { tied_with, .. } if !tied_with.is_empty())
     }
 
+    fn write(&self, f: &mut fmt::Formatter<'_>, question: &Question) -> fmt::Result {
+        match self {
+            Self::Elected { option, .. } => writeln!(f, "Elect: {}", title(question, *option)),
+            Self::Remaining { option, .. } => {
+                writeln!(f, "Elect remaining: {}", title(question, *option))
+            }
+            Self::Excluded { option, tied_with, .. } => {
+                let title = title(question, *option);
+                if self.used_the_lot() {
+                    writeln!(f, "Break tie by lot: {title} and {}", named(question, tied_with))?;
+                }
+                writeln!(f, "Exclude: {title}")
+            }
+        }
+    }
+
     pub(crate) fn in_words(&self, question: &Question, is_last: bool) -> String {
-        let title = |option: &usize| question.options.get(*option).map_or("?", |it| &*it.title);
         let then = |words| if is_last { "" } else { words };
         match self {
             Self::Elected { option, votes, quota } => format!(
                 "{} is elected with {}, having reached the quota of {}.{}",
-                title(option),
+                title(question, *option),
                 as_votes(*votes),
                 rounded(*quota),
                 then(" What is not needed of those passes to the next preferences.")
@@ -83,29 +104,44 @@ impl Stage {
             Self::Excluded { option, votes, tied_with } => {
                 let mut why = "the fewest".to_owned();
                 if !tied_with.is_empty() {
-                    let others = Vec::from_iter(tied_with.iter().map(title)).join(" and ");
+                    let others = named(question, tied_with);
                     why = format!("by lot, being tied for last place with {others}");
                 }
-                let (title, votes) = (title(option), as_votes(*votes));
+                let (title, votes) = (title(question, *option), as_votes(*votes));
                 format!(
                     "{title} is excluded with {votes}, {why}. Those pass to the next preferences."
                 )
             }
             Self::Remaining { option, votes } => format!(
                 "{} is elected with {}, since no more candidates are left than seats.",
-                title(option),
+                title(question, *option),
                 as_votes(*votes)
             ),
         }
     }
 }
 
-fn as_votes(votes: f64) -> String {
+fn title(question: &Question, option: usize) -> &str {
+    question.options.get(option).map_or("?", |it| &it.title)
+}
+
+fn named(question: &Question, options: &[usize]) -> String {
+    if options.len() > MAX_NAMED {
+        return format!("{} others", options.len());
+    }
+    Vec::from_iter(options.iter().map(|&option| title(question, option))).join(" and ")
+}
+
+fn as_votes(votes: u64) -> String {
     let number = rounded(votes);
     format!("{number} {}", if number == "1" { "vote" } else { "votes" })
 }
 
 /// To two decimal places, with none for a whole number.
-fn rounded(number: f64) -> String {
-    format!("{number:.2}").trim_end_matches(".00").to_owned()
+fn rounded(votes: u64) -> String {
+    format!("{:.2}", votes as f64 / ONE as f64).trim_end_matches(".00").to_owned()
+}
+
+fn exact(votes: u64) -> String {
+    format!("{}.{:09}", votes / ONE, votes % ONE)
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, env, fs, path::Path};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Track,
-    ballot::{Ballot, Comments, Form, Kind, Question},
+    ballot::{Ballot, Comments, Form, Kind, MAX_OPTIONS, Question},
     outcome::{Declaration, Finding, Rule},
     result::{Outcome, RoundResult},
     tally::Tally,
@@ -61,6 +61,11 @@ impl Election {
         Self::new(options, rng.random_range(1..options), &piles)
     }
 
+    /// Options 2 and 4 end with exactly two votes each. A count that truncates puts option 4 a hair ahead.
+    fn tied_for_the_last_seat() -> Self {
+        Self::new(6, 4, &[(5, &[0, 1, 2]), (1, &[1, 0, 2]), (4, &[3, 4, 5])])
+    }
+
     /// Counts as nodes and the audit page do, so that the vectors fix their lot too.
     fn count(&self, round: u8) -> Count {
         let (constituency, finding) = (None, Finding::Transferable);
@@ -112,6 +117,49 @@ fn a_tie_is_reported_and_the_lot_favours_no_place_on_the_ballot() {
 }
 
 #[test]
+fn an_exact_tie_for_the_last_seat_goes_to_the_lot() {
+    let election = Election::tied_for_the_last_seat();
+    let (question, tally) = (&election.form.questions[0], &election.tally.questions[0]);
+    for (lot, winners) in [([4, 1, 3, 0, 5, 2], [0, 1, 2, 3]), ([2, 1, 3, 0, 5, 4], [0, 1, 3, 4])] {
+        let mut count = parmix_stv::count(0, question, tally, lot.into()).unwrap();
+        count.winners.sort_unstable();
+        assert_eq!((count.winners, count.tied), (winners.into(), true));
+    }
+}
+
+#[test]
+fn the_count_goes_on_when_rounding_leaves_the_elected_under_the_quota() {
+    let piles: [(u64, &[u16]); 4] = [
+        (5000, &[0, 5, 3, 6, 7, 2, 1, 4]),
+        (5000, &[2, 5, 4, 1, 3, 0, 6]),
+        (7000, &[2, 6, 5, 7, 0, 4, 1, 3]),
+        (3000, &[5, 2, 6, 4, 0, 3, 7, 1]),
+    ];
+    assert_eq!(Election::new(8, 3, &piles).count(0).winners, [2, 5, 0]);
+}
+
+#[test]
+fn rounding_that_brings_one_too_many_up_to_the_quota_fills_no_more_than_the_seats() {
+    let piles: [(u64, &[u16]); 3] = [
+        (240_000, &[0, 1, 2, 3, 4, 5, 6, 7]),
+        (240_000, &[6, 1, 4, 7, 5, 0, 3, 2]),
+        (280_000, &[8]),
+    ];
+    assert_eq!(Election::new(9, 7, &piles).count(0).winners.len(), 7);
+}
+
+#[test]
+fn any_of_the_most_options_can_win_and_a_ballot_may_rank_them_all() {
+    let (options, last) = (MAX_OPTIONS as u16, MAX_OPTIONS as u16 - 1);
+    let all = Vec::from_iter((0..options).rev());
+    let election = Election::new(options, 3, &[(60, &all), (25, &[256]), (15, &[0, 256])]);
+    let count = election.count(0);
+    assert_eq!(count.winners, [last, last - 1, 256]);
+    let words = count.in_words(&election.form.questions[0]);
+    assert!(words.iter().all(|sentence| sentence.len() < 400));
+}
+
+#[test]
 fn nobody_wins_if_every_ballot_is_blank() {
     assert_eq!(Election::new(3, 2, &[(4, &[])]).count(0).winners, [0; 0]);
 }
@@ -134,18 +182,20 @@ fn the_count_is_told_in_plain_words() {
         "Candidate 1 is elected with 39 votes, having reached the quota of 30.",
     ];
     assert_eq!(count.in_words(question), expected);
-    assert!(count.sheet.contains("Elect: Candidate 0") && !count.sheet.contains('\0'));
+    let sheet = count.sheet(question);
+    assert!(sheet.contains("50.000000000  Candidate 0") && sheet.contains("Elect: Candidate 0"));
 }
 
 #[test]
 fn the_stages_elect_just_the_winners() {
-    for count in (0..60).map(|seed| Election::random(seed).count(0)) {
-        let elected = count.stages.iter().filter_map(|stage| match *stage {
+    for election in (0..60).map(Election::random) {
+        let count = election.count(0);
+        let elected = count.stages().filter_map(|stage| match *stage {
             Stage::Elected { option, .. } | Stage::Remaining { option, .. } => Some(option as u16),
             Stage::Excluded { .. } => None,
         });
         assert_eq!(Vec::from_iter(elected), count.winners);
-        assert_eq!(count.tied, count.sheet.contains("Break tie"));
+        assert_eq!(count.tied, count.sheet(&election.form.questions[0]).contains("Break tie"));
     }
 }
 
@@ -153,8 +203,10 @@ fn the_stages_elect_just_the_winners() {
 #[test]
 fn the_vectors_hold_our_winners() {
     let elections = env::var("STV_ELECTIONS").map_or(150, |it| it.parse().unwrap());
-    let lines = (0..elections).map(Election::random).map(|election| {
-        let Count { winners, lot, .. } = election.count(0);
+    let random = (0..elections).map(|seed| (Election::random(seed), 0));
+    let tied = (0..4).map(|round| (Election::tied_for_the_last_seat(), round));
+    let lines = random.chain(tied).map(|(election, round)| {
+        let Count { winners, lot, .. } = election.count(round);
         let blt = export::blt(&election.form, &election.tally, 0, None);
         json!({"blt": blt, "lot": lot, "winners": winners}).to_string()
     });

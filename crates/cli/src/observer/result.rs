@@ -119,8 +119,9 @@ fn show<'a>(
     } else if args.csv {
         export::counts_csv(form, tally, by_track)
     } else if args.count_sheet {
-        let counts = items.iter().filter_map(|item| item.last()?.transfers.as_ref());
-        let sheets = String::from_iter(counts.map(|count| count.sheet.as_str()));
+        let sheet =
+            |item: &declare::Item| Some(item.last()?.transfers.as_ref()?.sheet(item.question));
+        let sheets = String::from_iter(items.iter().filter_map(sheet));
         ensure!(!sheets.is_empty(), "no question was counted by single transferable vote");
         sheets
     } else if args.add.is_some() {
