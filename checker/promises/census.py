@@ -60,10 +60,13 @@ class Census:
         return bisect_right(self._ends, member) % len(self.all)
 
     def pool(self):
-        """The short constituencies and as many of the smallest others as they need. It may still be too small."""
+        """The short constituencies and as many of the largest others as they need. It may still be too small."""
         pool = [one for one in self.all if one.is_short]
-        others = sorted((one for one in self.all if not one.is_short), key=lambda one: (one.count, one.number))
-        while others and not hides_its_members(pool):
+        others = sorted((one for one in self.all if not one.is_short), key=lambda one: (-one.count, one.number))
+        floor = 0
+        if any(one.inputs for one in pool):
+            floor = 2 * sum(one.inputs for one in self.all) // 5 + max(one.need for one in pool)
+        while others and not (hides_its_members(pool) and sum(one.count for one in pool) >= floor):
             pool.append(others.pop(0))
         return sorted(pool, key=lambda one: one.number)
 

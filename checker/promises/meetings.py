@@ -183,7 +183,7 @@ def no_pool_is_enough(random):
 
 @scenario
 def small_regions(_):
-    """The second constituency is short, and is pooled with the fourth. Every node is restarted during the embargo."""
+    """The second constituency is short, and is pooled with the first. Every node is restarted during the embargo."""
 
     def restart(operators):
         operators.wait_until(7000)

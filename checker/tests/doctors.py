@@ -671,7 +671,7 @@ def a_remix_by_the_liars_alone(run):
     run.record.remixes.append(Remix(lost.accepted_at + 1, consents))
 
 
-# In `small-regions`, constituency 1 is short and is pooled with 3. All but 2 have local questions.
+# In `small-regions`, constituency 1 is short and is pooled with 0. All but 2 have local questions.
 
 
 def regional(*checks):
@@ -702,20 +702,20 @@ def a_border_moved(run):
 
 @regional(regions.the_tracks_of_a_column_share_no_input_and_leave_none_out)
 def a_constituency_counted_alone_and_in_the_pool(run):
-    run.record.result["by_track"].append(said(run, "answers", 1, 3) | {"constituencies": [3]})
+    run.record.result["by_track"].append(said(run, "answers", 0, 1) | {"constituencies": [0]})
 
 
 @regional(regions.every_published_track_has_its_crowd)
 @regional(regions.the_result_has_the_tracks_and_the_pool_that_the_seal_calls_for)
 def a_short_constituency_left_alone(run):
-    pool, alone = said(run, "answers", 1, 3), said(run, "answers", 2)
-    pool["constituencies"], alone["constituencies"] = [1], [2, 3]
+    pool, alone = said(run, "answers", 0, 1), said(run, "answers", 2)
+    pool["constituencies"], alone["constituencies"] = [1], [0, 2]
 
 
 @regional(regions.the_result_has_the_tracks_and_the_pool_that_the_seal_calls_for)
-def a_pool_with_a_larger_constituency_than_it_needs(run):
-    pool, alone = said(run, "answers", 1, 3), said(run, "answers", 2)
-    pool["constituencies"], alone["constituencies"] = [1, 2], [3]
+def a_pool_with_the_smallest_constituency_in_place_of_the_largest(run):
+    pool, alone = said(run, "answers", 0, 1), said(run, "answers", 3)
+    pool["constituencies"], alone["constituencies"] = [0], [1, 3]
 
 
 @regional(regions.the_result_tells_each_constituencys_turnout)
@@ -764,19 +764,19 @@ def a_local_answer_changed(run):
 
 @regional(outputs.the_tally_counts_those_ballots)
 def a_sum_that_leaves_out_a_constituency(run):
-    run.record.result["tally"] = said(run, "answers", 0)["tally"]
+    run.record.result["tally"] = said(run, "answers", 0, 1)["tally"]
 
 
 @regional(outputs.batches_are_even_and_hold_no_dummies)
 def an_input_in_another_constituencys_batch(run):
-    own, other = track(run, "answers", 0), track(run, "answers", 2)
+    own, other = track(run, "answers", 0, 1), track(run, "answers", 2)
     one, two = (next(each for each in run.inputs if each["batch"] in it.sizes) for it in (own, other))
     one["batch"], two["batch"] = two["batch"], one["batch"]
 
 
 @regional(outputs.the_result_reports_each_batch_under_five_scenarios)
 def the_largest_tracks_anonymity_given_for_the_round(run):
-    run.record.result["anonymity"] = said(run, "answers", 0)["anonymity"]
+    run.record.result["anonymity"] = said(run, "answers", 0, 1)["anonymity"]
 
 
 @regional(outputs.the_result_reports_each_batch_under_five_scenarios)

@@ -42,17 +42,22 @@ class Track:
 
 
 def pool_of(turnout):
-    """The pool in ascending order, or None if it must grow and no constituency is left."""
+    """The pool in ascending order, or None if not even all constituencies give the crowd that it needs."""
     every = turnout.constituencies
     crowds = [max(0, count - one.assumed_known) for count, one in zip(turnout.counts, every, strict=True)]
     needs = [one.min_inputs - one.assumed_known for one in every]
     pool = [c for c in range(len(every)) if turnout.is_short(c)]
-    outside = sorted((turnout.counts[c], c) for c in range(len(every)) if not turnout.is_short(c))
-    while pool and sum(crowds[c] for c in pool) < max(needs[c] for c in pool):
-        if not outside:
-            return None
+    outside = sorted((-turnout.counts[c], c) for c in range(len(every)) if not turnout.is_short(c))
+    floor = 0
+    if any(turnout.inputs[c] for c in pool):
+        floor = 2 * sum(turnout.inputs) // 5 + max(needs[c] for c in pool)
+
+    def lacks_crowd():
+        return sum(crowds[c] for c in pool) < max((needs[c] for c in pool), default=0)
+
+    while outside and (lacks_crowd() or sum(turnout.counts[c] for c in pool) < floor):
         pool.append(outside.pop(0)[1])
-    return sorted(pool)
+    return None if lacks_crowd() else sorted(pool)
 
 
 def tracks_of(manifest, turnout):

@@ -17,7 +17,7 @@ MOTION = question(rule={"decides": {"motion": {"needs": "at_least", "share": HAL
 SEAT = question(3, rule={"decides": {"seats": 1}, "least_turnout": {"share": HALF}}, random_order=True)
 WIDE = question(240, {"up_to": {"max": 240}})
 
-# Constituency 1 is short in spite of its late member. It is pooled with 2, which has fewer inputs than 0.
+# Constituency 1 is short in spite of its late member. It is pooled with 0, which has more inputs than 2.
 REGIONS = [
     constituency(4, 1, assumed_known=1, min_inputs=2, questions=[SEAT]),  # slots 0 to 3, and 9
     constituency(2, 1, min_inputs=2, questions=[SEAT, WIDE]),  # 4 and 5, and 10
@@ -44,8 +44,8 @@ def blob(counted):
 
 
 TRACKS = [
-    ("answers", [0], tally(3, [2, 1])),
-    ("answers", [1, 2], tally(4, [2, 2])),
+    ("answers", [0, 1], tally(5, [4, 1])),
+    ("answers", [2], tally(2, [0, 2])),
     ("local", [0], tally(3, [0, 2, 1])),
     ("local", [2], tally(2, [2, 0], [1, 0, 1])),
 ]
@@ -102,7 +102,7 @@ class Regions(BothVerifiers):
             "constituencies": TURNOUT,
             "tracks": ["answers", "local"],
             "tally": tally(7, [4, 3]),
-            "anonymity": self.questions[0].anonymity,
+            "anonymity": self.questions[1].anonymity,
             "by_track": [*by_track[:3], ABORTED, by_track[3]],
             "declarations": DECLARATIONS,
             "changes": CHANGES,
@@ -127,7 +127,7 @@ class Constituencies(Regions):
         blocks, by_track = [self.mixing(), self.publishing()], self.result()["by_track"]
         self.assert_both(0, None, self.answers_record(blocks))
         for name, changes in {
-            "the anonymity of the larger track": {"anonymity": self.questions[1].anonymity},
+            "the anonymity of the larger track": {"anonymity": self.questions[0].anonymity},
             "the aborted questions last": {"by_track": [*by_track[:3], by_track[4], ABORTED]},
             "a late input makes it enough": {"constituencies": [one | {"short": False} for one in TURNOUT]},
             "the motion carried": {"declarations": [DECLARATIONS[0] | {"finding": "carried"}, *DECLARATIONS[1:]]},
@@ -149,7 +149,7 @@ class Constituencies(Regions):
         lost, new = old.shuffles[0].blobs[-1], Mixed(self.round, old.track, 6, attempt=1, released=[0])
         remix = self.parties.remix(0, [self.parties.remix_consent(server, 1, lost) for server in range(3)])
         self.questions[1] = new
-        reported = {"track": "answers", "attempt": 1, "constituencies": [1, 2], "blob": digest(lost).hex()}
+        reported = {"track": "answers", "attempt": 1, "constituencies": [2], "blob": digest(lost).hex()}
         reported |= {"task": {"kind": "shuffle", "batch": 1, "step": 0}, "servers": [0, 1, 2], "decrypted": True}
         blocks = [[*mixed, remix, *new.entries], self.publishing()]
         self.assert_both(0, None, self.answers_record(blocks, remixes=[reported]))

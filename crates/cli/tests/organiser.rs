@@ -219,10 +219,12 @@ fn fewest_ballots_in_many_small_constituencies_cannot_abort_a_round_that_has_its
     assert!(refusal.contains("with 400 ballots, the whole round would abort"), "{refusal}");
     let unstated = desk.preview(&by_region.replace("lowest_turnout = \"50%\"", "")).unwrap();
     assert!(unstated.contains("whole round aborts even if 66% take part"), "{unstated}");
+    let cost = "if even one is short, the largest constituencies lose their own results";
+    assert!(unstated.contains(cost), "{unstated}");
 
     // The setting is for those that are counted apart. The others hide among everybody.
     let shown = desk.propose(&plan).unwrap();
-    assert!(!shown.contains("whole round aborts"), "{shown}");
+    assert!(!shown.contains("whole round aborts") && !shown.contains(cost), "{shown}");
     let manifest: Value = desk.read("manifest.json").parse().unwrap();
     let least = |at: usize| &manifest["form"]["constituencies"][at]["min_inputs"];
     assert_eq!([least(0), least(1), &manifest["min_inputs"]], [50, 10, 200]);

@@ -74,14 +74,14 @@ fn the_result_opens_with_the_outcomes_and_says_that_paper_is_missing() {
                 "Region 0: Choose any  Elected: Option 3. Tied for 1 seat: Option 0; Option 1; Option 2.",
                 "Region 1: Choose any  No outcome.",
                 "It needed 6 to take part, and 4 did.",
-                "Region 1 + Region 2.  Option 0: 2; Option 1: 1;",
+                "Region 0 + Region 1.  Option 0: 3; Option 1: 1;",
                 "having reached the quota of",
                 "In local questions the least crowd is 3, in Region 3.",
             ],
         );
     }
     let (_, csv) = desk.run("result record --csv", &[]);
-    assert_says(&csv, &[",all,\r\n", ",region,\"Region 1 + Region 2\"", ",local,\"Region 3\""]);
+    assert_says(&csv, &[",all,\r\n", ",region,\"Region 0 + Region 1\"", ",local,\"Region 3\""]);
 }
 
 #[test]

@@ -101,9 +101,9 @@ impl Plan {
     };
 
     /// Four constituencies with 8, 2, 3 and 4 inputs, and results for each. The second is short, and is pooled with the
-    /// third. The local question of the last takes two points. The late slots are 20 in the first, and 21 in the second.
+    /// first. The local question of the last takes two points. The late slots are 20 in the first, and 21 in the second.
     ///
-    /// | track | answers 0 | answers 1 and 2 | answers 3 | local 0 | local 3 | comments |
+    /// | track | answers 0 and 1 | answers 2 | answers 3 | local 0 | local 3 | comments |
     /// |---|---|---|---|---|---|---|
     /// | batches | 0, 1 | 2 | 3 | 4, 5 | 6 | 7 to 9 |
     pub const REGIONS: Self = Self {

@@ -147,35 +147,78 @@ type Sealed = [u32; 4];
 type Pool = Option<&'static [u16]>;
 
 /// Each case has the pool that the rule gives, worked out by hand, or `None` if the round aborts.
-const POOLS: [(&str, &[Sealed], Pool); 14] = [
+const POOLS: [(&str, &[Sealed], Pool); 21] = [
     ("none is short", &[[0, 5, 5, 0], [2, 9, 700, 0]], Some(&[])),
-    ("the short ones are enough", &[[0, 5, 3, 0], [0, 5, 6, 0], [0, 5, 2, 0]], Some(&[0, 2])),
-    ("the short ones lack one", &[[0, 5, 2, 0], [0, 5, 6, 0], [0, 5, 2, 0]], Some(&[0, 1, 2])),
-    ("the smallest other is added", &[[0, 5, 9, 0], [0, 5, 4, 0], [0, 5, 6, 0]], Some(&[1, 2])),
+    (
+        "the short ones are enough",
+        &[[0, 5, 4, 0], [0, 5, 6, 0], [0, 5, 4, 0], [0, 5, 4, 0]],
+        Some(&[0, 2, 3]),
+    ),
+    (
+        "the short ones lack one",
+        &[[0, 5, 4, 0], [0, 5, 7, 0], [0, 5, 4, 0], [0, 5, 3, 0]],
+        Some(&[0, 1, 2, 3]),
+    ),
+    ("the largest other is added", &[[0, 5, 6, 0], [0, 5, 4, 0], [0, 5, 9, 0]], Some(&[1, 2])),
     (
         "the first of two equals is added",
-        &[[0, 5, 6, 0], [0, 5, 6, 0], [0, 5, 1, 0]],
+        &[[0, 3, 9, 0], [0, 3, 9, 0], [0, 3, 1, 0]],
         Some(&[0, 2]),
     ),
     (
         "two others are added",
-        &[[0, 9, 1, 0], [0, 2, 4, 0], [0, 2, 50, 0], [0, 2, 4, 0]],
+        &[[0, 3, 1, 0], [0, 2, 10, 0], [0, 2, 4, 0], [0, 2, 9, 0], [0, 2, 8, 0]],
         Some(&[0, 1, 3]),
     ),
-    ("nobody voted in one", &[[0, 5, 0, 0], [0, 5, 5, 0], [0, 5, 8, 0]], Some(&[0, 1])),
-    ("known inputs hide nobody", &[[3, 8, 7, 0], [3, 8, 3, 0], [0, 1, 20, 0]], Some(&[0, 1, 2])),
+    (
+        "nobody voted in one",
+        &[[0, 5, 0, 0], [0, 5, 7, 0], [0, 5, 8, 0], [0, 5, 7, 0]],
+        Some(&[0, 2]),
+    ),
+    (
+        "only a late slot voted in one",
+        &[[0, 5, 1, 1], [0, 5, 7, 0], [0, 5, 8, 0], [0, 5, 7, 0]],
+        Some(&[0, 1, 2]),
+    ),
+    (
+        "known inputs hide nobody",
+        &[[0, 5, 0, 0], [6, 7, 9, 0], [0, 1, 2, 0], [0, 1, 1, 0]],
+        Some(&[0, 1, 2]),
+    ),
     (
         "a deficit is not taken off",
-        &[[9, 10, 1, 0], [0, 2, 1, 0], [0, 2, 1, 0], [0, 1, 9, 0]],
+        &[[9, 10, 0, 0], [0, 2, 0, 0], [0, 1, 2, 0], [0, 1, 1, 0]],
         Some(&[0, 1, 2]),
     ),
     (
         "the largest need decides",
-        &[[0, 3, 2, 0], [0, 7, 2, 0], [0, 1, 3, 0], [0, 1, 9, 0]],
-        Some(&[0, 1, 2]),
+        &[[0, 7, 0, 0], [0, 3, 0, 0], [0, 1, 4, 0], [0, 1, 3, 0], [0, 1, 2, 0]],
+        Some(&[0, 1, 2, 3]),
+    ),
+    (
+        "the floor has the largest need of any short one",
+        &[[0, 2, 1, 0], [0, 4, 0, 0], [0, 1, 10, 0], [0, 1, 9, 0]],
+        Some(&[0, 1, 2, 3]),
+    ),
+    (
+        "the floor has no need of the others",
+        &[[0, 2, 1, 0], [0, 9, 10, 0], [0, 1, 9, 0]],
+        Some(&[0, 1]),
+    ),
+    (
+        "known inputs help to reach the floor",
+        &[[0, 2, 1, 0], [5, 6, 10, 0], [0, 1, 9, 0]],
+        Some(&[0, 1]),
     ),
     ("late slots leave it short", &[[0, 5, 9, 5], [0, 5, 5, 0]], Some(&[0, 1])),
-    ("late slots make none larger", &[[0, 5, 4, 0], [0, 5, 6, 0], [0, 5, 14, 9]], Some(&[0, 2])),
+    ("late slots make none larger", &[[0, 2, 1, 0], [0, 2, 12, 0], [0, 2, 14, 9]], Some(&[0, 1])),
+    ("late slots raise the floor", &[[0, 2, 1, 0], [0, 2, 10, 0], [0, 2, 14, 9]], Some(&[0, 1, 2])),
+    (
+        "late slots do not help to reach the floor",
+        &[[0, 2, 1, 0], [0, 2, 14, 5], [0, 2, 8, 0]],
+        Some(&[0, 1, 2]),
+    ),
+    ("all together are under the floor, and enough", &[[0, 9, 3, 0], [0, 2, 6, 0]], Some(&[0, 1])),
     ("all together are too few", &[[0, 9, 3, 0], [0, 2, 5, 0]], None),
     ("late slots fill no pool", &[[0, 9, 9, 6], [0, 2, 5, 0]], None),
 ];

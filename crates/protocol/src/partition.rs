@@ -4,6 +4,8 @@
 //! who are in only one. A constituency that is *short* of inputs gets no track of its own. Its common answers go into
 //! a pool with others', and its local answers are never decrypted.
 
+use std::cmp::Reverse;
+
 use parmix_crypto::BatchId;
 
 use crate::{
@@ -55,7 +57,7 @@ pub fn tracks(round: &Round, turnout: &[Turnout]) -> Option<Vec<TrackPlan>> {
     Some(tracks)
 }
 
-/// The short constituencies, and as many of the smallest others as it takes to hide them, in ascending order. It is
+/// The short constituencies, and as many of the largest others as it takes to hide them, in ascending order. It is
 /// empty if none is short, and `None` if not even all together are enough.
 pub fn pool(constituencies: &Constituencies, turnout: &[Turnout]) -> Option<Vec<ConstituencyId>> {
     let (mut pool, mut others) = (Pool::default(), Vec::new());
@@ -66,11 +68,20 @@ pub fn pool(constituencies: &Constituencies, turnout: &[Turnout]) -> Option<Vec<
             others.push((id, constituency, turnout));
         }
     }
-    others.sort_by_key(|&(id, _, turnout)| (turnout.counted(), id));
-    let mut smallest_first = others.into_iter();
-    while pool.unknown < pool.needed {
-        let (id, constituency, turnout) = smallest_first.next()?;
+    // An attacker may cast two fifths of all inputs, and all of them in the constituencies that join the pool. The
+    // short ones' voters must have their crowd even then.
+    let hostile = turnout.iter().map(|it| u64::from(it.inputs)).sum::<u64>() * 2 / 5;
+    let min_counted = if pool.has_inputs { hostile + u64::from(pool.needed) } else { 0 };
+    others.sort_by_key(|&(id, _, turnout)| (Reverse(turnout.counted()), id));
+    for (id, constituency, turnout) in others {
+        if pool.unknown >= pool.needed && u64::from(pool.counted) >= min_counted {
+            break;
+        }
         pool.add(id, constituency, turnout);
+    }
+    // A pool that falls short only of `min_counted` holds everybody, and so hides as well as an undivided round.
+    if pool.unknown < pool.needed {
+        return None;
     }
     pool.members.sort_unstable();
     Some(pool.members)
@@ -79,6 +90,10 @@ pub fn pool(constituencies: &Constituencies, turnout: &[Turnout]) -> Option<Vec<
 #[derive(Default)]
 struct Pool {
     members: Vec<ConstituencyId>,
+    /// Whether anybody voted in it, if only from a late slot.
+    has_inputs: bool,
+    /// Its inputs that are not from late slots.
+    counted: u32,
     /// The inputs that an attacker is not assumed to know.
     unknown: u32,
     /// The largest crowd that any of its constituencies was promised.
@@ -89,6 +104,8 @@ impl Pool {
     fn add(&mut self, id: ConstituencyId, constituency: &Constituency, turnout: Turnout) {
         let &Constituency { assumed_known, min_inputs, .. } = constituency;
         self.members.push(id);
+        self.has_inputs |= turnout.inputs > 0;
+        self.counted += turnout.counted();
         self.unknown += turnout.counted().saturating_sub(assumed_known);
         self.needed = self.needed.max(min_inputs - assumed_known);
     }

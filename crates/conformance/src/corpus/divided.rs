@@ -124,12 +124,12 @@ fn false_partitions() -> Vec<Case> {
             pooled.clone(),
             Some(needing([3, 2, 2, 3])),
         )
-        .by(3),
+        .by(1),
         case("pool-with-a-larger-constituency", "blamed", pooled, Some(needing([3, 3, 2, 5])))
             .by(3),
         case("results-by-constituency-unasked", "blamed", Play::new(together), Some(Plan::REGIONS))
             .by(1),
-        case("constituency-padded-with-late-slots", "blamed", padded, None).by(3),
+        case("constituency-padded-with-late-slots", "blamed", padded, None).by(1),
         case("round-padded-with-late-slots", "not at the stage", undivided, None).by(1),
         case("coin-with-no-pool", "not at the stage", no_pool, None).by(1),
     ]
@@ -160,7 +160,7 @@ fn edited_files() -> Vec<Case> {
         result("local-abort-not-reported", ".by_track has", "/by_track", |all| {
             all.as_array_mut().unwrap().remove(4);
         }),
-        result("pool-misreported", ".constituencies", "/by_track/1/constituencies/1", more),
+        result("pool-misreported", ".constituencies", "/by_track/0/constituencies/1", more),
         result("electorate-changed", ".electorate", "/constituencies/2/electorate", more),
         result("short-not-reported", ".short", "/constituencies/1/short", |it| *it = json!(false)),
         manifest("slot-in-no-constituency", "add up", "\"members\": 8", "\"members\": 7"),

@@ -1,7 +1,7 @@
 //! Constituencies. [`Plan::REGIONS`] lists the tracks and their batches, and `vectors/tracks.json` has the pools.
 
-use parmix_conformance::{Plan, Play};
-use parmix_crypto::BatchId;
+use parmix_conformance::{Plan, Play, Region};
+use parmix_crypto::{BatchId, MemberId};
 use parmix_protocol::{
     Invalid, Round, Stage, Statement, Track,
     manifest::ManifestError,
@@ -37,8 +37,8 @@ fn a_short_constituency_is_pooled_and_has_no_local_track_however_many_late_slots
     play.post([play.parties.issue(21, 0, 0)]).open();
     play.submit(&[play.submission_at(21, 0, &[1])]).start_mixing();
     let expected = [
-        (Track::Answers, vec![0], 8),
-        (Track::Answers, vec![1, 2], 6),
+        (Track::Answers, vec![0, 1], 11),
+        (Track::Answers, vec![2], 3),
         (Track::Answers, vec![3], 4),
         (Track::Local, vec![0], 8),
         (Track::Local, vec![3], 4),
@@ -129,6 +129,32 @@ fn a_receipts_check_says_whose_local_questions_were_aborted() {
         let mixed = Mixed::find(&state, &play.receipt(&play.submission(member, 0))).unwrap();
         (mixed.batch.0, mixed.local_aborted)
     };
-    // The third constituency is in the pool too, and has no local questions.
-    assert_eq!([9, 10, 13].map(check), [(2, true), (2, false), (3, false)]);
+    // The first constituency is in the pool too, and keeps its local questions. The third has none.
+    assert!(matches!(check(0), (0 | 1, false)));
+    assert_eq!([9, 10, 13].map(check), [(1, true), (2, false), (3, false)]);
+}
+
+/// Member 0 votes alone in a short constituency. The attacker casts 3 of 34 ballots, all in another constituency.
+#[test]
+fn whoever_holds_the_smallest_constituency_cannot_read_the_lone_voter_of_a_short_one() {
+    const fn region(members: u32) -> Region {
+        Region { members, late_members: 0, assumed_known: 1, min_inputs: 3, options: 0 }
+    }
+    const REGIONS: &[Region] =
+        &[region(4), region(3), region(15), Region { late_members: 2, ..region(15) }];
+    let mut play = Play::new(Plan { inputs: 34, constituencies: REGIONS, ..Plan::REGIONS });
+    let (victim, attackers, others) = (0, 4..7, 7..37);
+    let voters = [victim].into_iter().chain(attackers).chain(others);
+    play.open();
+    play.submit(&Vec::from_iter(voters.map(|member| play.submission(member, 0))));
+    let Outcome::Published { by_track, .. } = play.seal().finish().result().outcome else {
+        panic!("the round has no result")
+    };
+
+    let pool = by_track.iter().find(|it| it.constituencies.first().is_some_and(|it| it.0 == 0));
+    let mut counts = pool.unwrap().tally().unwrap().questions[0].counts.clone();
+    let choice = |member| usize::from(play.parties.ballot(MemberId(member)).unwrap().choices[0][0]);
+    // Of the attacker's members, 4 and 6 spoil their answers, and 5 leaves them blank. So it has nothing to take off.
+    counts[choice(victim)] -= 1;
+    assert_ne!(counts, [0, 0, 0], "the pool's count is the victim's answer, and nothing else");
 }

@@ -1,6 +1,6 @@
 //! The tracks that the specification gives for a seal, worked out here without the state machine.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
 use parmix_protocol::{Track, ballot::Comments};
 
@@ -65,17 +65,26 @@ pub(super) fn expected(terms: &Terms, voters: &BTreeSet<u32>) -> (Vec<Expected>,
     (tracks, too_few)
 }
 
-/// The shortest list that has every short constituency, then the smallest others, and hides each as it was promised.
+/// The shortest list that has every short constituency, then the largest others, and hides each as it was promised.
+/// Unless it has all, it also leaves the short ones' voters their crowd when two fifths of all inputs are taken out.
 fn pool(sealed: &[Sealed<'_>]) -> Option<BTreeSet<usize>> {
     let mut ranked = Vec::from_iter(sealed);
-    ranked.sort_by_key(|it| (!it.is_short(), it.on_roll));
-    let short = sealed.iter().filter(|it| it.is_short()).count();
+    ranked.sort_by_key(|it| (!it.is_short(), Reverse(it.on_roll)));
+    let short = Vec::from_iter(sealed.iter().filter(|it| it.is_short()));
+    let hostile = sealed.iter().map(|it| u64::from(it.inputs)).sum::<u64>() * 2 / 5;
+    let resists = |pool: &[&Sealed<'_>]| {
+        let on_roll: u64 = pool.iter().map(|it| u64::from(it.on_roll)).sum();
+        let need = |it: &Sealed<'_>| u64::from(it.region.min_inputs - it.region.assumed_known);
+        short.iter().all(|it| it.inputs == 0)
+            || short.iter().all(|it| on_roll >= hostile + need(it))
+    };
     let is_enough = |pool: &&[&Sealed<'_>]| {
         let crowd: u32 =
             pool.iter().map(|it| it.on_roll.saturating_sub(it.region.assumed_known)).sum();
         pool.iter().all(|it| crowd + it.region.assumed_known >= it.region.min_inputs)
+            && (pool.len() == sealed.len() || resists(pool))
     };
-    let pool = (short..=ranked.len()).filter_map(|len| ranked.get(..len)).find(is_enough)?;
+    let pool = (short.len()..=ranked.len()).filter_map(|len| ranked.get(..len)).find(is_enough)?;
     Some(pool.iter().map(|it| it.number).collect())
 }
 

@@ -28,14 +28,8 @@ fn short_constituencies_are_pooled_and_the_others_counted_though_a_server_lies_a
     ];
     let played = rehearse(&Shape { apart: true, ..divided(55) }, faults).published();
     assert_eq!(played.summary.blamed, [2]);
-    let expected = [
-        "answers [0]",
-        "answers [1]",
-        "answers [2,3,4]",
-        "comments [0,1,2,3,4]",
-        "local [0]",
-        "local [1]",
-    ];
+    let expected =
+        ["answers [0,2,3,4]", "answers [1]", "comments [0,1,2,3,4]", "local [0]", "local [1]"];
     assert_eq!(tracks(&played), expected);
     for line in played.lines("output.jsonl").iter().filter(|line| line["spoiled"] != true) {
         let has = ["choices", "local", "comment"].map(|field| line.get(field).is_some());
