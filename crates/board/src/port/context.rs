@@ -3,7 +3,8 @@
 use std::{
     convert::Infallible,
     net::{IpAddr, SocketAddr},
-    time::{Duration, SystemTime},
+    sync::LazyLock,
+    time::{Duration, Instant, SystemTime},
 };
 
 use commonware_runtime::{
@@ -92,8 +93,13 @@ impl Resolver for PortContext {
 }
 
 impl Clock for PortContext {
+    /// The links use this only for rate limits and timers. If it followed the time of day back, they would pass
+    /// nothing until it had made up the step.
     fn current(&self) -> SystemTime {
-        self.inner.current()
+        static START: LazyLock<(SystemTime, Instant)> =
+            LazyLock::new(|| (SystemTime::now(), Instant::now()));
+        let (time_of_day, instant) = *START;
+        time_of_day + instant.elapsed()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -101,7 +107,7 @@ impl Clock for PortContext {
     }
 
     fn sleep_until(&self, time: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.inner.sleep_until(time)
+        self.inner.sleep(time.duration_since(self.current()).unwrap_or_default())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod answers;
 mod changes;
+mod clocks;
 mod disks;
 mod embargo;
 mod host;
