@@ -335,6 +335,38 @@ fn slips_in_the_names_of_constituencies_are_refused() {
     }
 }
 
+#[test]
+fn titles_that_could_not_be_told_apart_are_refused() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.write("members.csv", &regional_list(&[("North", 3), ("South", 3)]));
+    let titled = |north, south| {
+        format!(
+            "[constituency.North]\ntitle = {north:?}\n[constituency.South]\ntitle = {south:?}\n"
+        )
+    };
+    for (candidates, more, why) in [
+        ("South,Jan Berg\nSouth,jan  berg\n", String::new(), "two options are called"),
+        ("South,A\nSouth,\"B\nSouth,C\nSouth,\"D\n", String::new(), "begins with a quote"),
+        ("South,A\nSouth,B\n", titled("Newport", "Newport"), "two constituencies have the title"),
+        ("South,A\nSouth,B\n", titled("South", "Coast"), "another constituency's name"),
+    ] {
+        desk.write("candidates.csv", &format!("region,name\n{candidates}"));
+        let complaint = desk.preview(&format!("{PLAN}{REGIONS}{more}")).unwrap_err();
+        assert!(complaint.contains(why), "{complaint}");
+    }
+}
+
+#[test]
+fn a_constituencys_settings_hold_with_a_space_after_its_name() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.write("members.csv", &regional_list(&[("North", 3), ("South ", 3)]));
+    desk.write("candidates.csv", "region,name\nSouth,A\nSouth,B\n");
+    let plan = format!("{PLAN}{REGIONS}[constituency.\"South \"]\ntitle = \"The coast\"\n");
+    assert!(desk.preview(&plan).unwrap().contains("The coast"));
+    let complaint = desk.preview(&format!("{plan}[constituency.South]")).unwrap_err();
+    assert!(complaint.contains("two tables of settings"), "{complaint}");
+}
+
 /// The second issuer gets the manifest from the first, who may have moved a member to another constituency in it.
 #[test]
 fn an_issuer_sends_no_letters_if_the_manifest_has_moved_a_border() {
@@ -427,7 +459,7 @@ fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
     let files_before = files();
     let list =
         "\u{feff}Email,name\nada@a.example,\"Ada\nA.\"\n\n,\n ADA@a.example,Ada\nbo@a.example\n";
-    for line_end in ["\n", "\r\n"] {
+    for line_end in ["\n", "\r\n", "\r"] {
         desk.write("members.csv", &list.replace('\n', line_end));
         let complaint = desk.propose(&format!("{PLAN}id_column = 'email'")).unwrap_err();
         let expected = [
@@ -439,6 +471,35 @@ fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
     }
     assert!(desk.propose(PLAN).unwrap_err().contains("as id_column"));
     assert_eq!(files(), files_before, "something was written");
+}
+
+#[test]
+fn a_list_that_would_give_someone_two_votes_or_none_is_refused() {
+    let desk = Desk::with_server_at("https://north.example");
+    let cases: [(&[u8], &str); 11] = [
+        (b"id,name\r1,Ada\r2,Bo\r1,Ada\r", "line 4: it has the same id as line 2"),
+        ("id\njos\u{e9}\njose\u{301}\n".as_bytes(), "line 3: it has the same id as line 2"),
+        ("id\n17\n1\u{200b}7\n".as_bytes(), "line 3: it has the same id as line 2"),
+        (b"id,name\n1,Ada\nID,Name\n2,Bo\n", "line 3: it repeats the headings"),
+        (b"id,name\n1,Ada\nname,id\nBo,2\n", "line 3: it repeats the headings"),
+        ("id,name\n1,Ada\n\u{feff}\"id\",\"name\"\n".as_bytes(), "line 3: it repeats the headings"),
+        (b"id,name\n1,\"Ada\n2,Bo\n3,\"Chen\n4,Dara\n", "line 2: a cell begins with a quote"),
+        (b"id,name\r1,Ada\r2,\"Bo\r3,Chen\r", "line 3: a cell begins with a quote"),
+        (b"id\n\"1\n2\n3\"\n4\n", "line 2: its id has several lines"),
+        (b"id,name\n1,Ada\n2,Bj\xf8rn\n", "line 3: it cannot be read"),
+        (b"id,n\xe5me\n1,Ada\n", "line 1: it cannot be read"),
+    ];
+    for (list, why) in cases {
+        fs::write(desk.0.path().join("members.csv"), list).unwrap();
+        let complaint = desk.preview(PLAN).unwrap_err();
+        assert!(complaint.contains(why), "{why} is not in {complaint}");
+    }
+
+    let quoted =
+        "\u{feff}\"id\",name\n1,\"Ada \"\"A\"\"\"\n2,Bo \"B\" Berg\n3,\"\"\n4,\"Dara,\nD.\"";
+    desk.write("members.csv", quoted);
+    desk.propose(PLAN).unwrap();
+    assert_eq!(desk.read("manifest.json").parse::<Value>().unwrap()["members"], 4);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::{
 
 /// The columns that the mail-merge file adds.
 pub const ADDED_COLUMNS: [&str; 5] = ["link", "code", "voter_number", "checker", "audit"];
+const NOT_TEXT: &str = "it cannot be read; save the list as \"CSV UTF-8\"";
 
 /// A list in which every row is whole, has an id of its own, and holds no formula.
 pub struct List {
@@ -24,7 +25,7 @@ pub struct List {
 
 /// One row.
 pub struct Member {
-    /// Without surrounding spaces, and in lower case: two rows that differ only so are one person.
+    /// [Normalised](normalised): two rows whose ids look alike are one person.
     pub id: Vec<u8>,
     /// Where the row starts, as an editor counts.
     pub line: u64,
@@ -49,7 +50,7 @@ impl List {
         let mut csv = csv::Writer::from_writer(Vec::new());
         csv.write_record([id_column])?;
         ids.into_iter().try_for_each(|id| csv.write_record([id.as_ref()]))?;
-        Self::parse(CsvFile { path: "the list of ids".into(), text: csv.into_inner()? }, id_column)
+        Self::parse(CsvFile::new("the list of ids".into(), csv.into_inner()?)?, id_column)
     }
 
     /// Each member's cell under a heading, if the list has that heading.
@@ -80,13 +81,9 @@ impl List {
                 known.push(row);
             } else if name.is_empty() {
                 problems.push(format!("line {line}: its {column} is empty"));
-            } else if name.contains(char::REPLACEMENT_CHARACTER) {
-                problems.push(format!(
-                    "line {line}: its {column} cannot be read; save the list as UTF-8"
-                ));
             } else {
                 // A slip would make a constituency of one, with nobody to hide among.
-                if let Some(other) = spellings.insert(name.to_lowercase(), name) {
+                if let Some(other) = spellings.insert(normalised(name.as_bytes()), name) {
                     problems.push(format!("line {line}: {name:?} is spelled {other:?} above"));
                 }
                 rows.insert(name.to_owned(), vec![row]);
@@ -110,11 +107,24 @@ impl List {
         let column = find_column(&file.path, &headings, id_column)?;
         let (mut members, mut problems) = (vec![], vec![]);
         let (mut row, delimiter) = (ByteRecord::new(), file.delimiter());
+        if !is_text(&headings) {
+            problems.push((file.line_of(&headings), NOT_TEXT.to_owned()));
+        }
+        let names = Vec::from_iter(headings.iter().map(normalised));
         while reader.read_byte_record(&mut row)? {
             let (line, id) = (file.line_of(&row), normalised(row.get(column).unwrap_or_default()));
             if row.len() != headings.len() {
                 let (found, wanted) = (row.len(), headings.len());
                 problems.push((line, format!("it has {found} cells, under {wanted} headings")));
+            } else if !is_text(&row) {
+                problems.push((line, NOT_TEXT.to_owned()));
+            } else if repeats_headings(&row, &names, column) {
+                problems.push((line, "it repeats the headings; take it out".to_owned()));
+            } else if id.contains(&b'\n') || id.contains(&b'\r') {
+                problems.push((
+                    line,
+                    format!("its {id_column} has several lines; look for a stray quote"),
+                ));
             } else if id.is_empty() {
                 problems.push((line, format!("its {id_column} is empty")));
             } else if let Some(at) = row.iter().position(|cell| could_run(cell, delimiter)) {
@@ -129,9 +139,10 @@ impl List {
         }
         let mut first_lines = HashMap::with_capacity(members.len());
         for Member { id, line } in &members {
-            let first = *first_lines.entry(id).or_insert(line);
-            if first != line {
+            if let Some(first) = first_lines.get(id) {
                 problems.push((*line, format!("it has the same {id_column} as line {first}")));
+            } else {
+                first_lines.insert(id, line);
             }
         }
         problems.sort();
@@ -140,6 +151,21 @@ impl List {
         ensure!(!members.is_empty(), "{} lists no members", file.path.display());
         Ok(Self { file, members })
     }
+}
+
+fn is_text(row: &ByteRecord) -> bool {
+    row.iter().all(|cell| str::from_utf8(cell).is_ok())
+}
+
+/// Whether this row is the first of a second list, which was joined to this one. `names` are the normalised headings.
+fn repeats_headings(row: &ByteRecord, names: &[Vec<u8>], id_column: usize) -> bool {
+    // After a byte order mark, the reader takes a cell's quotes for part of it.
+    let name_in =
+        |cell: &[u8]| Vec::from_iter(normalised(cell).into_iter().filter(|&it| it != b'"'));
+    let id = name_in(row.get(id_column).unwrap_or_default());
+    // The second list may have its columns in another order.
+    names.get(id_column) == Some(&id)
+        || (names.contains(&id) && row.iter().all(|cell| names.contains(&name_in(cell))))
 }
 
 /// Members write their own names and addresses, which end up beside everyone's codes. A spreadsheet may also

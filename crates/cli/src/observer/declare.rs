@@ -126,11 +126,13 @@ fn attach(round: &Round, items: &mut [Item<'_>], totals: &Added) -> Result<()> {
 }
 
 pub fn constituency_called(round: &Round, name: &str) -> Result<ConstituencyId> {
-    let mut all = (0..).zip(&round.manifest().form.constituencies);
-    let found = all.find(|(_, constituency)| &*constituency.name == name);
-    found
-        .map(|(id, _)| ConstituencyId(id))
-        .with_context(|| format!("no constituency is called {name:?}"))
+    let all = (0..).zip(&round.manifest().form.constituencies);
+    let mut called = all.filter(|(_, constituency)| &*constituency.name == name);
+    let (id, _) = called.next().with_context(|| {
+        format!("no constituency is called {name:?}; give its title, as `parmix explain` shows it")
+    })?;
+    ensure!(called.next().is_none(), "several constituencies are called {name:?}");
+    Ok(ConstituencyId(id))
 }
 
 /// "North", or for a pool "North + Isles".

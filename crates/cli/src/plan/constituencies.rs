@@ -1,6 +1,8 @@
 //! A round's constituencies, from the roll and the organiser's settings, and the turnout that each must reach.
 
-use anyhow::{Context, Result, ensure};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
 use parmix_protocol::{
     ballot::Question,
     constituency::{self, Constituencies, Constituency},
@@ -11,9 +13,10 @@ use serde::Deserialize;
 
 use super::{
     LEAST_CHANGES, Part, Plan, RollSummary,
+    questions::namesake,
     turnout::{Limits, Turnout},
 };
-use crate::output::some_of;
+use crate::{csv_file::normalised, output::some_of};
 
 /// A table `[constituency.NAME]`. What it leaves out is as for the round.
 #[derive(Default, Deserialize)]
@@ -41,8 +44,14 @@ impl Plan {
             "say how few members might take part, as in lowest_turnout = \"20%\"; take the lowest that you \
              have seen in a vote like this one"
         );
-        for name in self.constituency.keys() {
-            self.find_constituency(roll, name)?;
+        let mut overrides = BTreeMap::new();
+        for (name, own) in &self.constituency {
+            let earlier = overrides.insert(self.find_constituency(roll, name)?, own);
+            ensure!(
+                earlier.is_none(),
+                "{:?} has two tables of settings; make them one",
+                name.trim()
+            );
         }
         let is_divided = self.constituency_column.is_some();
         ensure!(is_divided || !self.results_by_constituency, "set constituency_column too");
@@ -53,8 +62,8 @@ impl Plan {
 
         let (mut constituencies, mut tiny, mut at_lowest) = (Vec::new(), Vec::new(), Vec::new());
         let (mut expected_in_all, mut late_in_all, none) = (0, 0u32, Overrides::default());
-        for (Part { name, members }, questions) in roll.parts.iter().zip(local) {
-            let own = self.constituency.get(name).unwrap_or(&none);
+        for (at, (Part { name, members }, questions)) in roll.parts.iter().zip(local).enumerate() {
+            let own = overrides.get(&at).copied().unwrap_or(&none);
             let turnout = own.lowest_turnout.as_ref().or(self.lowest_turnout.as_ref());
             let expected = turnout.map_or(Ok(0), |turnout| turnout.of(*members))?;
             // A constituency that gets no count of its own hides among all members, however small it is.
@@ -78,6 +87,8 @@ impl Plan {
                 questions,
             });
         }
+
+        self.check_titles(roll, &constituencies)?;
 
         let limits = Limits::new(expected_in_all, self.fewest_ballots);
         ensure!(
@@ -106,6 +117,23 @@ impl Plan {
             );
         }
         Ok(Division { constituencies, limits, late_members: late_in_all })
+    }
+
+    /// Totals and commands name a constituency by its title, which must therefore mean no other.
+    fn check_titles(&self, roll: &RollSummary, constituencies: &[Constituency]) -> Result<()> {
+        if let Some(title) = namesake(constituencies.iter().map(|it| &it.name), &self.languages) {
+            bail!("two constituencies have the title {title:?}; give each its own");
+        }
+        let names = Vec::from_iter(roll.parts.iter().map(|part| normalised(part.name.as_bytes())));
+        for (at, Constituency { name: title, .. }) in constituencies.iter().enumerate() {
+            let spelling = normalised(title.as_bytes());
+            ensure!(
+                names.iter().position(|name| *name == spelling).is_none_or(|owner| owner == at),
+                "the title {:?} is another constituency's name in the list; choose another",
+                &**title
+            );
+        }
+        Ok(())
     }
 
     /// The position of the constituency that the members' list calls `name`.

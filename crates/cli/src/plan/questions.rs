@@ -1,6 +1,9 @@
 //! The questions as an organiser writes them: common ones, and those that only some constituencies are asked.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_protocol::{
@@ -11,7 +14,7 @@ use parmix_protocol::{
 use serde::Deserialize;
 
 use super::{Plan, RollSummary};
-use crate::csv_file::{CsvFile, position};
+use crate::csv_file::{CsvFile, normalised, position};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -146,6 +149,12 @@ impl Asked {
             options
                 .push(Choice { title: sort(title), description: description.as_ref().map(sort) });
         }
+        if let Some(title) = namesake(options.iter().map(|option| &option.title), languages) {
+            bail!(
+                "two options are called {title:?}, so neither a member nor the result could tell them apart; add \
+                 something to each title, such as a place"
+            );
+        }
         let description = self.description.as_ref().map(sort);
         let rule = self.rule()?;
         let (title, random_order) = (sort(&self.title), self.random_order);
@@ -168,6 +177,25 @@ impl Asked {
         let least_turnout = self.quorum.as_deref().map(str::parse).transpose()?;
         Ok(Some(Rule { decides, least_turnout }))
     }
+}
+
+/// A wording that two of these titles share in one language. Their translations must be [`sorted`].
+pub fn namesake<'a>(
+    titles: impl Iterator<Item = &'a Text>,
+    languages: &[String],
+) -> Option<&'a str> {
+    let mut seen = HashSet::new();
+    for title in titles {
+        // A title that is not translated has its one wording in every language.
+        let wordings = title.wordings().into_iter().cycle().take(languages.len().max(1));
+        for (language, (_, wording)) in wordings.enumerate() {
+            let spaced = Vec::from_iter(wording.split_whitespace()).join(" ");
+            if !seen.insert((language, normalised(spaced.as_bytes()))) {
+                return Some(wording);
+            }
+        }
+    }
+    None
 }
 
 /// A text with its translations in the order of `languages`, as a manifest must have them.
