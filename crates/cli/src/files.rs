@@ -15,6 +15,8 @@ use zeroize::Zeroizing;
 pub const MANIFEST: &str = "manifest.json";
 /// The folder that `parmix finish` writes, once the record has verified.
 pub const RESULT: &str = "result";
+/// Votes that were counted on paper or in a meeting, if there are any.
+pub const TOTALS: &str = "totals.toml";
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))

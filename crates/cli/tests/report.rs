@@ -125,6 +125,24 @@ fn added_totals_change_an_outcome_and_the_online_count_stands_beside_them() {
 }
 
 #[test]
+fn the_count_sheet_and_the_ranked_ballots_have_the_paper_ballots_or_say_that_they_do_not() {
+    let desk = Desk::with_record(&MEETING);
+    assert_says(&desk.run("result record --count-sheet", &[]).1, &["WITHOUT THE PAPER BALLOTS"]);
+    assert_says(&desk.run("result record --blt 3", &[]).1, &["Warning: this leaves out"]);
+
+    let paper = r#"from = "paper", question = 3, ballots = 2, rankings = [{ order = ["Option 4"], ballots = 2 }]"#;
+    let (code, sheet) = desk.run("result record --count-sheet --add totals", &[paper]);
+    assert!(code == 0 && !sheet.contains("PAPER") && !sheet.contains("Warning"), "{sheet}");
+    let ballots = |blt: String| {
+        let piles = blt.lines().skip(1).take_while(|line| *line != "0");
+        piles.map(|pile| pile.split(' ').next().unwrap().parse::<u32>().unwrap()).sum::<u32>()
+    };
+    let (code, with_paper) = desk.run("result record --blt 3 --add totals", &[paper]);
+    assert!(code == 0 && !with_paper.contains("Warning"), "{with_paper}");
+    assert_eq!(ballots(with_paper), ballots(desk.run("result record --blt 3", &[]).1) + 2);
+}
+
+#[test]
 fn totals_that_the_record_rules_out_are_refused() {
     let desk = Desk::with_record(&MEETING);
     let blank = |from, more: &str, ballots| {

@@ -1,10 +1,12 @@
 //! `parmix verify`, as an auditor or a script runs it.
 
-#![allow(clippy::unwrap_used, reason = "this is test code")]
+#![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is test code")]
 
 use std::{fs, process::Command};
 
 use parmix_conformance::{Plan, Play};
+use parmix_crypto::BatchId;
+use parmix_record::{Input, Record};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -20,9 +22,16 @@ impl Desk {
     }
 
     fn words(&self, args: &str) -> (i32, String) {
+        self.run(&format!("verify {args}"))
+    }
+
+    fn write(&self, file: &str, bytes: impl AsRef<[u8]>) {
+        fs::write(self.0.path().join(file), bytes).unwrap();
+    }
+
+    fn run(&self, args: &str) -> (i32, String) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_parmix"));
-        let run =
-            command.current_dir(&self.0).arg("verify").args(args.split(' ')).output().unwrap();
+        let run = command.current_dir(&self.0).args(args.split(' ')).output().unwrap();
         (run.status.code().unwrap(), String::from_utf8([run.stdout, run.stderr].concat()).unwrap())
     }
 
@@ -79,4 +88,60 @@ fn the_exit_code_tells_an_abort_from_a_lie_and_from_a_slip() {
     ] {
         assert_eq!(desk.words(args).0, code, "{args}");
     }
+}
+
+#[test]
+fn the_answers_alone_or_another_rounds_record_never_pass_for_the_whole_round() {
+    let mut play = Play::new(Plan::APART);
+    let desk = Desk(tempfile::tempdir().unwrap());
+    play.finish_track().short_files().write(&desk.0.path().join("record")).unwrap();
+    desk.write("manifest.json", play.round().manifest().to_bytes());
+    assert_eq!(desk.words("--follow record --manifest manifest.json --answers").0, 0);
+    for command in ["finish", "verify --follow record --manifest manifest.json"] {
+        let (code, words) = desk.run(command);
+        assert!(code == 1 && words.contains("holds the answers alone, and not"), "{words}");
+    }
+    assert!(!desk.0.path().join("result").exists());
+
+    let desk = Desk::with_record(Play::new(Plan::SMALL).finish());
+    desk.write("manifest.json", play.round().manifest().to_bytes());
+    let (code, words) = desk.words("--follow record --manifest manifest.json");
+    assert!(code == 1 && words.contains("another round"), "{words}");
+}
+
+#[test]
+fn finish_says_that_a_round_was_aborted_also_beside_a_meetings_totals() {
+    let mut play = Play::new(Plan::SMALL);
+    let desk = Desk::with_record(play.open().intake().abort(0..4));
+    desk.write("manifest.json", play.round().manifest().to_bytes());
+    desk.write("totals.toml", "[[totals]]\nfrom = 'meeting'\nquestion = 1\nballots = 0\n");
+    let (code, words) = desk.run("finish");
+    assert!(code == 5 && words.contains("are left out"), "{words}");
+}
+
+#[test]
+fn a_known_set_gives_the_worst_hidden_sender_of_any_track() {
+    let play = Play::new(Plan { batches: 1, ..Plan::REGIONS }).finish().clone();
+    let desk = Desk::with_record(&play);
+    let inputs = Record::open(&desk.0.path().join("record")).unwrap().inputs().unwrap();
+    // Each track has one batch, so an input comes out where it went in.
+    let known = |lines: &[(&Input, Option<BatchId>)]| {
+        let line = |(input, batch): &(&Input, _)| json!({"submission": input.submission, "output_batch": batch});
+        desk.write("known", String::from_iter(lines.iter().map(|it| format!("{}\n", line(it)))));
+        desk.json("record --known known").1
+    };
+    let bits = |figures: &Value| figures["worst_sender_entropy_bits"].as_f64().unwrap();
+
+    let (first, last) = (inputs.first().unwrap(), inputs.last().unwrap());
+    let largest =
+        inputs.iter().max_by_key(|one| inputs.iter().filter(|it| it.batch == one.batch).count());
+    let one = known(&[(largest.unwrap(), largest.unwrap().batch)]);
+    let tracks = one["known_by_track"].as_array().unwrap();
+    assert!(tracks.len() > 2 && tracks.iter().all(|track| bits(track) >= bits(&one["known"])));
+    assert!(bits(&one["known"]) <= bits(&one["result"]["anonymity"][0]) + 1e-9);
+
+    assert_ne!(first.batch, last.batch);
+    let three = known(&[(first, first.batch), (last, last.batch), (last, last.comment_batch)]);
+    let tracks = three["known_by_track"].as_array().unwrap();
+    assert_eq!(tracks.iter().filter(|track| track["known_inputs"] == 1).count(), 3);
 }

@@ -13,7 +13,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::chain::{Fork, NodeId};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, Error, Failures, NodeError, http::Endpoint};
+use crate::{Client, Error, Failures, NodeError, http::Endpoint, overview::Views};
 
 const ANSWERS_PATH: &str = "/v1/answers";
 const MAX_STATUS_BYTES: usize = 16 << 20;
@@ -48,8 +48,10 @@ impl Client {
         sorted.into_iter().nth_back(self.round().threshold() - 1)
     }
 
-    /// The status of the server that is (T+1)th furthest along, so that liars cannot put it ahead of
-    /// every honest node. When fewer answer, it is that of the last node.
+    /// How the round stands, in a status that T liars cannot falsify. It fails unless T+1 servers confirm one.
+    ///
+    /// What the board has decided is as T+1 servers state it, and what is signed has been checked. The rest is the
+    /// word of the server that the status names: its clock, its batches, its mirror, its load and whom it waits for.
     pub async fn overview(&self) -> Result<Status, Error> {
         self.overview_of(&self.statuses().await)
     }
@@ -62,11 +64,11 @@ impl Client {
                 failures.note(&node.url, fault.clone());
             }
         }
-        let place = |view: &Status| (view.stage, view.inputs, view.height);
-        let places = statuses.iter().map(|status| status.as_ref().ok().map(place));
-        let chosen = self.attested(places.clone()).or(places.flatten().min());
-        let view = statuses.iter().flatten().find(|view| Some(place(view)) == chosen);
-        view.cloned().ok_or_else(|| failures.of("its status"))
+        // T bounds only the servers that lie. Witnesses may lie beside them, so their word adds nothing.
+        let of_servers = statuses.iter().take(self.round().server_count()).flatten();
+        let views = Views { of_servers: of_servers.collect(), needed: self.round().threshold() };
+        let overview = views.confirmed(self.round(), statuses.iter().flatten());
+        overview.ok_or_else(|| failures.of("a status that enough others confirm"))
     }
 
     /// An [`overview`](Self::overview) now, and again after each `pause`, for ever.

@@ -10,7 +10,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::{Error, NodeError, Options, printable};
+use crate::{Error, NodeError, Options, excerpt};
 
 /// Enough for a receipt, a refusal or an error.
 pub(crate) const SMALL: usize = 1 << 18;
@@ -167,7 +167,7 @@ impl Answer {
 
     pub fn declined(&self) -> NodeError {
         let message = match serde_json::from_slice::<Problem>(&self.body) {
-            Ok(problem) => printable(&problem.error),
+            Ok(problem) => excerpt(&problem.error),
             Err(_) => self.status.canonical_reason().unwrap_or_default().to_owned(),
         };
         NodeError::Declined { status: self.status.as_u16(), message }
@@ -191,7 +191,7 @@ pub(crate) async fn by<T>(
 
 fn root_cause(error: &reqwest::Error) -> String {
     let root = std::iter::successors(error.source(), |&cause| cause.source()).last();
-    printable(&root.map_or_else(|| error.to_string(), ToString::to_string))
+    excerpt(&root.map_or_else(|| error.to_string(), ToString::to_string))
 }
 
 #[cfg(test)]

@@ -82,6 +82,26 @@ fn a_streamed_record_verifies_and_leaves_out_the_blocks_after_the_end() {
     assert_eq!(*verified(&dir).result(), play.result());
 }
 
+/// Linux cannot sync a device that keeps nothing.
+#[test]
+fn a_record_is_not_complete_until_every_blob_is_on_the_disk() {
+    let (play, dir) = (finished(Plan::SMALL), tempdir().unwrap());
+    let mut writer = writer(&dir, &play).unwrap();
+    let finality = play.parties.certify(play.blocks.last().unwrap().header());
+    push(&mut writer, &play.blocks, &finality).unwrap();
+    let blobs = writer.progress().record_blobs();
+    for held in &blobs {
+        writer.blobs().add(held.blob, &play.blobs[&held.blob.digest]).unwrap();
+    }
+    let unsynced = dir.path().join(parmix_record::folder::blob_name(blobs[0].blob.digest));
+    std::fs::remove_file(&unsynced).unwrap();
+    std::os::unix::fs::symlink("/dev/null", &unsynced).unwrap();
+
+    assert!(matches!(writer.finish(), Err(Error::Io { .. })));
+    assert!(!parmix_record::is_complete(dir.path()));
+    assert!(!unsynced.is_symlink(), "the next run would trust bytes whose sync has failed");
+}
+
 #[test]
 fn the_answers_record_confirms_a_receipt_but_not_that_of_another_comment() {
     let mut play = Play::new(Plan::APART);
@@ -246,7 +266,9 @@ fn known_inputs_are_followed_by_their_comments() {
         let output = Recognized::Comment(ballot.unwrap().comment);
         known.push(Known { submission: input.submission, output });
     }
-    assert_eq!(record.anonymity(&known).ok(), anonymity::exact(Layout::new(82, 9), paths).ok());
+    let figures =
+        Vec::from_iter(record.anonymity(&known).unwrap().into_iter().map(|it| it.figures));
+    assert_eq!(figures, [anonymity::exact(Layout::new(82, 9), paths).unwrap()]);
 
     let with =
         |submission, output| record.anonymity(&[known[0].clone(), Known { submission, output }]);

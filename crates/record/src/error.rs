@@ -94,6 +94,17 @@ impl Flaw {
         }
     }
 
+    /// Whether a torn or damaged file can cause this flaw in the copy of a right record.
+    pub fn may_be_damage(&self) -> bool {
+        match self {
+            Self::Missing(_) | Self::TooLarge(_) | Self::Blob(_) | Self::Result(_) => true,
+            Self::Manifest(_) | Self::Roll(_) | Self::Uncertified { .. } => true,
+            Self::Unfinished(_) | Self::Overlong(_) => true,
+            Self::Added(_) | Self::OtherRound { .. } => false,
+            Self::Entry { .. } | Self::FalseWork { .. } | Self::FalseBlame { .. } => false,
+        }
+    }
+
     /// Who signed the wrong thing, its author first. Empty if whoever held the copy could have caused the flaw.
     pub fn signers(&self) -> Vec<Signer> {
         match self {

@@ -5,7 +5,7 @@ use parmix_protocol::{
     ballot::{Form, Question},
     constituency::ConstituencyId,
     result::{RoundResult, TrackReport},
-    tally::Tally,
+    tally::{Rankings, Tally},
 };
 
 /// The first line of a file of [`comment_csv`] lines.
@@ -70,7 +70,11 @@ pub fn comment_csv(comment: &str) -> String {
 /// the question's own, or one.
 pub fn blt(form: &Form, tally: &Tally, question: usize, seats: Option<usize>) -> Option<String> {
     let rankings = tally.questions.get(question)?.rankings.as_ref()?;
-    let question = form.questions.get(question)?;
+    Some(blt_of_rankings(form.questions.get(question)?, rankings, seats))
+}
+
+/// [`blt`] for rankings that need not all be in a record.
+pub fn blt_of_rankings(question: &Question, rankings: &Rankings, seats: Option<usize>) -> String {
     let seats = seats.or(question.seats()).unwrap_or(1);
     let mut blt = format!("{} {seats}\n", question.options.len());
     for (ranking, count) in &rankings.0 {
@@ -82,7 +86,7 @@ pub fn blt(form: &Form, tally: &Tally, question: usize, seats: Option<usize>) ->
         // The format has no escapes.
         blt += &format!("\"{}\"\n", name.replace('"', "'").replace(char::is_control, " "));
     }
-    Some(blt)
+    blt
 }
 
 /// Quotes hostile text. A spreadsheet runs a cell that starts like a formula, so such a cell gets

@@ -4,13 +4,14 @@ use std::collections::{HashMap, HashSet};
 
 use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
-    Stage,
+    Stage, Track,
     anonymity::{self, Figures, TooManyKnown},
     chain::Extent,
+    constituency::ConstituencyId,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use crate::{Error, Record};
+use crate::{Error, Output, Record};
 
 /// An input that the attacker can follow through the mix.
 #[derive(Clone, Debug, Deserialize)]
@@ -32,6 +33,18 @@ pub enum Recognized {
     OutputBatch(BatchId),
 }
 
+/// The anonymity that a known set leaves in one track.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct TrackAnonymity {
+    /// The track's kind.
+    pub track: Track,
+    /// Its constituencies, if the manifest lists any.
+    pub constituencies: Vec<ConstituencyId>,
+    /// The figures, for the known inputs of this track.
+    #[serde(flatten)]
+    pub figures: Figures,
+}
+
 /// Why a known set gives no figures.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -49,9 +62,9 @@ pub enum KnownError {
     )]
     NotUnique { submission: Digest, outputs: usize },
     #[error(
-        "the comments are in several tracks; list the known inputs of one, each with its output_batch"
+        "known submission {submission} cannot have come out in batch {batch}, which is in none of its tracks"
     )]
-    SeveralTracks,
+    OtherTrack { submission: Digest, batch: BatchId },
     #[error(transparent)]
     TooMany(#[from] TooManyKnown),
     #[error(transparent)]
@@ -59,64 +72,79 @@ pub enum KnownError {
 }
 
 impl Record {
-    /// The anonymity that is left to the other senders when these inputs are known.
-    /// With comments apart, it is that of the track in which they are recognized.
-    pub fn anonymity(&self, known: &[Known]) -> Result<Figures, KnownError> {
+    /// The anonymity that is left to the other senders when these inputs are known, in every track. The track with the
+    /// worst-hidden sender comes first. A submission may be known once in each of its tracks.
+    pub fn anonymity(&self, known: &[Known]) -> Result<Vec<TrackAnonymity>, KnownError> {
         let progress = self.progress();
         let mix = progress.mix().filter(|_| progress.stage() == Stage::Published);
         let mix = mix.ok_or(KnownError::Aborted)?;
         if self.extent() != Extent::Whole {
             return Err(KnownError::Short);
         }
-        let track = match known.first().map(|known| &known.output) {
-            Some(&Recognized::OutputBatch(batch)) => mix.track_of(batch),
-            _ => {
-                let mut with_comments = mix.tracks().filter(|it| it.form().comment_bytes > 0);
-                match (with_comments.next(), with_comments.next()) {
-                    (Some(track), None) => track,
-                    (None, _) => mix.tracks().next().ok_or(KnownError::Aborted)?,
-                    (Some(_), Some(_)) => return Err(KnownError::SeveralTracks),
-                }
-            }
-        };
-        let layout = track.layout();
+        let submissions = HashSet::<_>::from_iter(known.iter().map(|known| known.submission));
+        let mut inputs = self.inputs()?;
+        inputs.retain(|input| submissions.contains(&input.submission));
+        let inputs =
+            HashMap::<_, _>::from_iter(inputs.iter().map(|input| (input.submission, input)));
 
-        let mut submissions = HashSet::new();
+        let (mut paths, mut seen) = (Vec::new(), HashSet::new());
+        for (&Known { submission, .. }, batch) in known.iter().zip(self.output_batches(known)?) {
+            let input = inputs.get(&submission).ok_or(KnownError::NotAnInput(submission))?;
+            let layout = mix.tracks().map(|track| track.layout()).find(|it| it.contains(batch));
+            let from =
+                layout.and_then(|it| input.batch_in(it.track()).filter(|&from| it.contains(from)));
+            let from = from.ok_or(KnownError::OtherTrack { submission, batch })?;
+            if !seen.insert((submission, from)) {
+                return Err(KnownError::Repeated(submission));
+            }
+            paths.push((from, batch));
+        }
+
+        let mut tracks = Vec::new();
+        for track in mix.tracks() {
+            let layout = track.layout();
+            let own =
+                Vec::from_iter(paths.iter().copied().filter(|&(from, _)| layout.contains(from)));
+            // The record lacks the outputs of replaced attempts, so their leaks are estimated as in the report.
+            let figures = anonymity::exact(layout, own)?
+                .less_leaks_of(&mix.decrypted_before(track), &mix.coin());
+            let constituencies = track.listed_constituencies().to_vec();
+            tracks.push(TrackAnonymity { track: track.name(), constituencies, figures });
+        }
+        let bits = |track: &TrackAnonymity| track.figures.worst_sender_entropy_bits;
+        tracks.sort_by(|one, other| bits(one).total_cmp(&bits(other)));
+        Ok(tracks)
+    }
+
+    /// The batch in which each known input came out.
+    fn output_batches(&self, known: &[Known]) -> Result<Vec<BatchId>, KnownError> {
         let mut batches_with = HashMap::new();
         for Known { submission, output } in known {
-            let same_comment = matches!(output, Recognized::Comment(comment)
-                if batches_with.insert(comment.as_str(), Vec::new()).is_some());
-            if !submissions.insert(*submission) || same_comment {
+            if let Recognized::Comment(comment) = output
+                && batches_with.insert(comment.as_str(), Vec::new()).is_some()
+            {
                 return Err(KnownError::Repeated(*submission));
             }
         }
         for outputs in self.outputs() {
-            for output in outputs?.into_iter().filter(|output| layout.contains(output.batch)) {
-                let found = output.ballot.and_then(|b| batches_with.get_mut(b.comment.as_str()));
-                found.into_iter().for_each(|batches| batches.push(output.batch));
+            for Output { batch, track, ballot, .. } in outputs? {
+                let has_comment = matches!(track, Track::Ballots | Track::Comments);
+                if let Some(ballot) = ballot.filter(|_| has_comment)
+                    && let Some(batches) = batches_with.get_mut(ballot.comment.as_str())
+                {
+                    batches.push(batch);
+                }
             }
         }
-        let inputs =
-            self.inputs()?.into_iter().filter(|input| submissions.contains(&input.submission));
-        let assigned: HashMap<_, _> = inputs
-            .filter_map(|input| Some((input.submission, input.batch_in(layout.track())?)))
-            .collect();
-
-        let path = |&Known { submission, ref output }: &Known| {
-            let from = *assigned.get(&submission).ok_or(KnownError::NotAnInput(submission))?;
-            match output {
-                Recognized::OutputBatch(to) => Ok((from, *to)),
-                Recognized::Comment(comment) => {
-                    match batches_with.get(comment.as_str()).map_or(&[][..], Vec::as_slice) {
-                        [to] => Ok((from, *to)),
-                        all => Err(KnownError::NotUnique { submission, outputs: all.len() }),
-                    }
+        let batch_of = |&Known { submission, ref output }: &Known| match output {
+            Recognized::OutputBatch(batch) => Ok(*batch),
+            Recognized::Comment(comment) => {
+                match batches_with.get(comment.as_str()).map_or(&[][..], Vec::as_slice) {
+                    [batch] => Ok(*batch),
+                    all => Err(KnownError::NotUnique { submission, outputs: all.len() }),
                 }
             }
         };
-        let paths = known.iter().map(path).collect::<Result<Vec<_>, _>>()?;
-        // The record lacks the outputs of replaced attempts, so their leaks are estimated as in the report.
-        Ok(anonymity::exact(layout, paths)?
-            .less_leaks_of(&mix.decrypted_before(track), &mix.coin()))
+        known.iter().map(batch_of).collect()
     }
 }

@@ -24,7 +24,7 @@ mod verify;
 mod writer;
 
 pub use error::{Error, Flaw, Signer};
-pub use known::{Known, KnownError, Recognized};
+pub use known::{Known, KnownError, Recognized, TrackAnonymity};
 pub use page::{Page, Tip};
 pub use record::{Input, Output, Record};
 pub use replay::Replay;
@@ -34,4 +34,4 @@ pub use verify::{
     Verified, Verifier, check_result_file, check_served_result, run_as_blobs_arrive, verify,
     verify_in_memory,
 };
-pub use writer::{Blobs, Writer, is_complete};
+pub use writer::{Blobs, Writer, extent_in, is_complete, reopen};

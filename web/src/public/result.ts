@@ -34,13 +34,15 @@ export function abortNotice(
 ): HTMLElement {
   const request = ({ server, reason }: Aborted["requests"][number]) =>
     h("li", {}, h("strong", {}, foreign(nameOf(manifest, server))), " – ", foreign(reason));
+  const least = manifest.min_inputs;
+  const why = reason === "too-few-inputs" && inputs >= least ? "too-few-counted" : reason;
   return section(
     "result",
     t("aborted.title"),
     h(
       "div",
       { class: "card" },
-      h("p", {}, t(`aborted.${reason}`, { inputs, least: manifest.min_inputs })),
+      h("p", {}, t(`aborted.${why}`, { inputs, least })),
       requests.length > 0 && h("ul", {}, requests.map(request)),
     ),
   );

@@ -116,6 +116,21 @@ test("the grid moves with the round, and says who is waited for", async (t) => {
   await page.getByText("This server is not answering").waitFor();
 });
 
+test("a round that aborts with as many ballots as the rules name says why they were not enough", async (t) => {
+  const summary: Result = {
+    outcome: "aborted",
+    inputs: 120,
+    reason: "too-few-inputs",
+    requests: [],
+  };
+  const page = await visit(
+    t,
+    { status: { ...STATUS, phase: "aborted", inputs: 120 }, summary },
+    "fr",
+  );
+  await page.getByText("ajoutés tardivement ne comptent pas parmi les 100").waitFor();
+});
+
 test("an aborted round gives its reason and its record, and no counts", async (t) => {
   const summary: Result = {
     outcome: "aborted",

@@ -2,6 +2,7 @@
 
 mod receipt;
 mod submit;
+mod waiting;
 
 use std::process::ExitCode;
 

@@ -1,29 +1,36 @@
 //! `parmix submit`.
 
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
     process::ExitCode,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use parmix_client::{Client, Credential, Options, Outcome, printable};
 use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::{
     Receipt, Round, Submission,
-    ballot::{Ballot, Kind, Question},
+    ballot::{Ballot, Choice, Kind, Question},
     constituency::Constituency,
 };
+use parmix_server::unix_ms;
 use serde_json::json;
 use zeroize::Zeroizing;
 
-use super::receipt;
-use crate::{exit::Exit, files, output::Output, source::RoundLocation, terms::Terms};
+use super::{receipt, waiting::Waiting};
+use crate::{
+    exit::Exit,
+    files,
+    output::{Output, utc},
+    source::RoundLocation,
+    terms::Terms,
+};
 
 /// A code has 39 characters as it is printed, and what follows the # of a link has 72.
 const LONGEST_CODE: usize = 63;
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +42,7 @@ pub struct Args {
     #[arg(long, value_name = "LINK", allow_hyphen_values = true)]
     and: Option<String>,
     /// Once for each question, in order: an option's text, or option numbers such as 3,1 (see
-    /// `parmix explain`); "" leaves it blank
+    /// `parmix explain`); "" leaves it blank. Where options are numbers, '#2' is the second and =2 the one called 2
     #[arg(long, value_name = "CHOICES")]
     answer: Vec<String>,
     /// The same for each question that only your constituency is asked
@@ -43,8 +50,11 @@ pub struct Args {
     local: Vec<String>,
     /// Free text: a comment, or the message in a round with no questions. It is published as
     /// written, and can identify you
-    #[arg(long, visible_alias = "message", value_name = "TEXT", default_value = "")]
-    comment: String,
+    #[arg(long, visible_alias = "message", value_name = "TEXT")]
+    comment: Option<String>,
+    /// Send what an earlier run has left waiting, whatever its answers were
+    #[arg(long, conflicts_with_all = ["answer", "local", "comment"])]
+    resend: bool,
     /// Where to save the receipt. Until there is one, what you sent waits beside it
     #[arg(long, value_name = "FILE", default_value = "receipt.bin")]
     receipt: PathBuf,
@@ -60,7 +70,8 @@ pub struct Args {
 pub async fn run(mut args: Args) -> Result<ExitCode> {
     let credential = read_credential(std::mem::take(&mut args.link), &args.source)?;
     let other = args.and.take().map(|text| read_credential(text, &args.source)).transpose()?;
-    let options = Options { patience: Duration::from_secs(args.patience.into()), ..<_>::default() };
+    let patience = Duration::from_secs(args.patience.into());
+    let options = Options { patience, ..<_>::default() };
     let client = args.source.connect(Some(credential.round()), options).await?;
     let round = client.round();
     let Terms { ballot, cast, .. } = Terms::of(round.manifest());
@@ -68,16 +79,17 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     require_whole(round, &credential, other.as_ref())?;
     let is_own = |submission: &Submission| submission.member() == credential.member();
 
-    if args.receipt.exists() {
+    // A second run waits here, and then finds what the first has left.
+    let waiting = if args.receipt.exists() { None } else { Some(Waiting::beside(&args.receipt)?) };
+    let Some(waiting) = waiting.filter(|_| !args.receipt.exists()) else {
         let saved = Receipt::from_bytes(&files::read(&args.receipt)?).ok();
         let saved =
             saved.and_then(|saved| Some((saved.submission(round).ok().filter(is_own)?, saved)));
         let (submission, saved) = saved.with_context(|| in_the_way(&args.receipt))?;
         eprintln!("You have {cast} a {ballot} already, and the first stands. Nothing was sent.");
         return receipt::show(args.output, round, &args.receipt, &saved, &submission);
-    }
+    };
 
-    let pending = args.receipt.with_added_extension("pending");
     let halves = [Some(&credential), other.as_ref()];
     let is_replaced = |saved: Submission| {
         let is_newer = |half: &&Credential| {
@@ -85,24 +97,85 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         };
         is_own(&saved) && halves.iter().flatten().any(is_newer)
     };
-    if fs::read(&pending).is_ok_and(|it| Submission::parse(round, it.into()).is_ok_and(is_replaced))
-    {
-        fs::remove_file(&pending)?;
+    let is_void = |bytes| Submission::parse(round, bytes).is_ok_and(is_replaced);
+    if waiting.submission()?.is_some_and(is_void) {
+        waiting.clear()?;
     }
-    let submission = if pending.exists() {
+    let given =
+        if args.resend { None } else { Some(self::ballot(round, credential.member(), &args)?) };
+    let plaintext = given.as_ref().map(|given| round.encode(credential.member(), given));
+    let plaintext = plaintext.transpose()?.map(Zeroizing::new);
+    let submission = if let Some(saved) = waiting.submission()? {
         let key = client.key().await?;
-        let saved = Submission::parse(round, files::read(&pending)?.into()).ok();
+        let saved = Submission::parse(round, saved).ok();
         let saved = saved.filter(|saved| is_own(saved) && saved.check_proof(round, key).is_ok());
-        let saved = saved.with_context(|| in_the_way(&pending))?;
+        let saved = saved.with_context(|| in_the_way(waiting.path()))?;
+        if let Some(plaintext) = &plaintext {
+            ensure!(
+                waiting.holds(&halves, &saved, plaintext)?,
+                "nothing was sent: an earlier {ballot} of yours waits in {path}, and says something else. It may be on \
+                 the board already. To send it again, give --resend. To try this one in its place, delete {path}: \
+                 whichever reaches the board first then counts",
+                path = waiting.path().display()
+            );
+        }
         eprintln!("Sending your earlier {ballot} again, since it may be on the board already.");
-        eprintln!("What you gave this time is not used.");
         saved
     } else {
-        let bytes = encrypt(&client, &credential, other.as_ref(), &args).await?;
-        files::create(&pending, &bytes)?;
-        Submission::parse(round, bytes)?
+        let plaintext = plaintext
+            .with_context(|| format!("no {ballot} waits in {}", waiting.path().display()))?;
+        if !await_opening(&client, patience).await {
+            let opens = utc(round.manifest().times.open_ms);
+            let words = format!(
+                "Your {ballot} is NOT {cast}, and nothing was signed: the round opens {opens}, and neither this \
+                 machine's clock nor the servers say that it is time. Run this again then."
+            );
+            args.output.print(json!({"outcome": "not-open"}), words)?;
+            return Ok(Exit::Unavailable.into());
+        }
+        let key = client.key().await.context(format!("your {ballot} is NOT {cast}"))?;
+        let bytes =
+            credential.submission_with(other.as_ref(), key, &plaintext, &*files::random_seed()?)?;
+        let submission = Submission::parse(round, bytes)?;
+        waiting.keep(&halves, &submission, &plaintext)?;
+        submission
     };
-    send(&client, &submission, &pending, &args).await
+    if let Some(given) = &given {
+        show_choices(round, credential.member(), given);
+    }
+    send(&client, &submission, &waiting, &args).await
+}
+
+/// Whether the round is open, or opens within `patience`. A server could keep what is signed earlier, and cast it at
+/// the opening.
+async fn await_opening(client: &Client, patience: Duration) -> bool {
+    let (open_ms, give_up) = (client.round().manifest().times.open_ms, Instant::now() + patience);
+    while unix_ms() < open_ms {
+        // This machine's clock may be slow.
+        let clocks = client.statuses().await.into_iter().map(|status| Some(status.ok()?.now_ms));
+        let now_ms = client.attested(clocks).unwrap_or(0).max(unix_ms());
+        let left = Duration::from_millis(open_ms.saturating_sub(now_ms));
+        if left.is_zero() {
+            break;
+        }
+        if left > give_up.saturating_duration_since(Instant::now()) {
+            return false;
+        }
+        tokio::time::sleep(left.min(ASK_EVERY)).await;
+    }
+    true
+}
+
+fn show_choices(round: &Round, member: MemberId, ballot: &Ballot) {
+    let form = &round.manifest().form;
+    let home = round.constituencies().of(member).and_then(|id| round.constituencies().get(id));
+    let questions = form.questions.iter().chain(home.into_iter().flat_map(|it| &it.questions));
+    for (question, chosen) in questions.zip(ballot.choices.iter().chain(&ballot.local)) {
+        let options = chosen.iter().filter_map(|&option| question.options.get(usize::from(option)));
+        let titles = Vec::from_iter(options.map(|option| &*option.title)).join("; ");
+        let answer = if chosen.is_empty() { "(blank)" } else { &titles };
+        eprintln!("{}", printable(&format!("{}  {answer}", &*question.title)));
+    }
 }
 
 fn read_credential(text: String, source: &RoundLocation) -> Result<Credential> {
@@ -136,23 +209,10 @@ fn require_whole(round: &Round, credential: &Credential, other: Option<&Credenti
     }
 }
 
-async fn encrypt(
-    client: &Client,
-    credential: &Credential,
-    other: Option<&Credential>,
-    args: &Args,
-) -> Result<Bytes> {
-    let (round, member) = (client.round(), credential.member());
-    let plaintext = Zeroizing::new(round.encode(member, &ballot(round, member, args)?)?);
-    let Terms { ballot, cast, .. } = Terms::of(client.round().manifest());
-    let key = client.key().await.context(format!("your {ballot} is NOT {cast}"))?;
-    Ok(credential.submission_with(other, key, &plaintext, &*files::random_seed()?)?)
-}
-
 async fn send(
     client: &Client,
     submission: &Submission,
-    pending: &Path,
+    waiting: &Waiting,
     args: &Args,
 ) -> Result<ExitCode> {
     let Terms { ballot, cast, .. } = Terms::of(client.round().manifest());
@@ -161,16 +221,17 @@ async fn send(
         Outcome::Receipt(receipt) => {
             let saved = files::create(&args.receipt, &receipt.to_bytes());
             saved.context(format!("your {ballot} is {cast}; run this again to get its receipt"))?;
-            fs::remove_file(pending)?;
+            waiting.clear()?;
             receipt::show(args.output, client.round(), &args.receipt, &receipt, submission)
         }
         Outcome::Refused(reason) => {
-            fs::remove_file(pending)?;
+            waiting.clear()?;
             let json = json!({"outcome": "refused", "reason": reason});
             args.output.print(json, format!("This {ballot} is NOT {cast}: {reason}."))?;
             Ok(Exit::Wrong.into())
         }
         Outcome::Unknown(failures) => {
+            let pending = waiting.path();
             let words = format!(
                 "There is no receipt yet, so your {ballot} may NOT be {cast}. Run the same command \
                  again: it resends {}.{failures}",
@@ -192,8 +253,16 @@ fn ballot(round: &Round, member: MemberId, args: &Args) -> Result<Ballot> {
         "the ballot has {asked} questions and you answered {given}; give --answer once for \
          each, as listed by `parmix explain`"
     );
+    ensure!(
+        asked > 0 || !local.is_empty() || args.comment.is_some(),
+        "give your text with --message; you can send only one"
+    );
     let choices = form.questions.iter().zip(&args.answer).map(|(to, text)| choices(to, text));
-    Ok(Ballot { choices: choices.collect::<Result<_>>()?, comment: args.comment.clone(), local })
+    Ok(Ballot {
+        choices: choices.collect::<Result<_>>()?,
+        comment: args.comment.clone().unwrap_or_default(),
+        local,
+    })
 }
 
 fn local_answers(round: &Round, member: MemberId, given: &[String]) -> Result<Vec<Vec<u16>>> {
@@ -213,27 +282,52 @@ fn local_answers(round: &Round, member: MemberId, given: &[String]) -> Result<Ve
     questions.iter().zip(given).map(|(question, text)| choices(question, text)).collect()
 }
 
-/// An option's text comes before a number, since options may be numbers themselves.
+/// The options that an answer names. One that can be read in two ways is refused.
 fn choices(question: &Question, answer: &str) -> Result<Vec<u16>> {
-    let titles = Vec::from_iter(question.options.iter().map(|option| &*option.title));
-    let named = |text: &str| (0..).zip(&titles).find(|(_, it)| **it == text).map(|it| it.0);
-    if let Some(option) = named(answer) {
-        return Ok(vec![option]);
-    }
     let parts = answer.split(',').map(str::trim).filter(|part| !part.is_empty());
-    let option = |part: &str| {
-        let numbered = || part.parse::<u16>().ok()?.checked_sub(1);
-        let found = named(part).or_else(numbered);
-        found.with_context(|| {
-            format!("{part:?} is none of the options {titles:?}, which count from 1")
-        })
+    let listed = parts.map(|part| option(question, part)).collect::<Result<Vec<_>>>();
+    // A text may have commas of its own.
+    let mut choices = if readings(question, answer).is_empty() {
+        listed?
+    } else {
+        let whole = vec![option(question, answer)?];
+        ensure!(
+            !listed.is_ok_and(|listed| listed != whole),
+            "{answer:?} is one option's text, and also a list of others; give each option's number after a #"
+        );
+        whole
     };
-    let mut choices = parts.map(option).collect::<Result<Vec<_>>>()?;
     match question.kind {
         Kind::One | Kind::UpTo { .. } => choices.sort_unstable(),
         Kind::Ranked { .. } => {}
     }
     Ok(choices)
+}
+
+fn option(question: &Question, text: &str) -> Result<u16> {
+    let titles = Vec::from_iter(question.options.iter().map(|option| &*option.title));
+    match readings(question, text)[..] {
+        [option] => Ok(option),
+        [] => bail!("{text:?} is none of the options {titles:?}, which count from 1"),
+        [one, other, ..] => bail!(
+            "{text:?} could be option {} or option {} of {titles:?}; write '#{0}' or '#{1}'",
+            one + 1,
+            other + 1
+        ),
+    }
+}
+
+/// Every option that `text` could mean: by its title, by `=` and its title, or by its number with or without `#`.
+fn readings(question: &Question, text: &str) -> Vec<u16> {
+    let number = text.strip_prefix('#').unwrap_or(text).parse::<u16>().ok();
+    let mut options = Vec::new();
+    for (option, Choice { title, .. }) in (0..).zip(&question.options) {
+        let is_named = text == &**title || text.strip_prefix('=') == Some(&**title);
+        if is_named || number == Some(option + 1) {
+            options.push(option);
+        }
+    }
+    options
 }
 
 fn in_the_way(path: &Path) -> String {
@@ -255,5 +349,21 @@ mod tests {
         question.kind = Kind::Ranked { max: 3 };
         assert_eq!(choices(&question, "3,1").unwrap(), [2, 0]);
         assert!(choices(&Question::new("", ["Yes", "No"], Kind::One), "0").is_err());
+    }
+
+    #[test]
+    fn an_answer_that_could_mean_two_options_is_refused_and_can_be_given_in_another_way() {
+        let days = Question::new("", ["0", "1", "2", "3"], Kind::UpTo { max: 2 });
+        let complaint = choices(&days, "2").unwrap_err().to_string();
+        assert!(complaint.contains("'#2' or '#3'"), "{complaint}");
+        assert!(choices(&days, "0,2").is_err());
+        assert_eq!(choices(&days, "#2").unwrap(), [1]);
+        assert_eq!(choices(&days, "=2, 0").unwrap(), [0, 2]);
+
+        let scale = Question::new("", ["1", "2", "3"], Kind::One);
+        assert_eq!(choices(&scale, "2").unwrap(), [1]);
+        let namesakes = Question::new("", ["Jan Berg", "Jan Berg", "1,2"], Kind::UpTo { max: 2 });
+        assert!(choices(&namesakes, "Jan Berg").is_err() && choices(&namesakes, "1,2").is_err());
+        assert_eq!(choices(&namesakes, "#1,#2").unwrap(), [0, 1]);
     }
 }

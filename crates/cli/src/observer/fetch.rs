@@ -5,6 +5,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use parmix_client::Error;
 use parmix_protocol::{Stage, chain::NodeId};
+use parmix_server::durable::move_durably;
 use serde_json::json;
 
 use super::progress::{ProgressDisplay, forecast};
@@ -56,7 +57,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         );
     }
     fetched?;
-    std::fs::rename(folder, &args.record).with_context(|| files::cannot_write(&args.record))?;
+    move_durably(&folder, &args.record).with_context(|| files::cannot_write(&args.record))?;
 
     let (id, path) = (client.round().id(), args.record.display());
     let words = format!(

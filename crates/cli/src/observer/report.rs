@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use jiff::{Timestamp, tz::TimeZone};
 use minijinja::{Environment, UndefinedBehavior};
-use parmix_client::printable;
+use parmix_client::{excerpt, printable};
 use parmix_crypto::{RoundId, ServerId};
 use parmix_protocol::{
     Round, Track,
@@ -67,7 +67,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         Err(flaw) => {
             let words = format!(
                 "The record is WRONG, so there is no report: {}.",
-                printable(&flaw.to_string())
+                excerpt(&flaw.to_string())
             );
             args.output.print(json!({"valid": false, "error": flaw.to_string()}), words)?;
             return Ok(Exit::Wrong.into());

@@ -3,7 +3,7 @@
 use std::{
     io::{self, BufWriter, Write},
     num::NonZeroUsize,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
 };
 
@@ -20,7 +20,7 @@ use super::{
     declare::{self, Item},
     words::Words,
 };
-use crate::{exit::Exit, output::Output, source::NamedRoundLocation};
+use crate::{exit::Exit, files::TOTALS, output::Output, source::NamedRoundLocation};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("format").args(["json", "csv", "comments", "blt", "count_sheet"]))]
@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "record")]
     answers: bool,
     /// Add the totals in this file, which were counted on paper or in a meeting; see `parmix report --help`
-    #[arg(long, value_name = "FILE", requires = "record", conflicts_with_all = ["csv", "comments", "blt"])]
+    #[arg(long, value_name = "FILE", requires = "record", conflicts_with_all = ["csv", "comments"])]
     add: Option<PathBuf>,
     /// Print the counts as CSV
     #[arg(long)]
@@ -105,23 +105,47 @@ fn show<'a>(
     result: &RoundResult,
     items: impl Fn() -> Result<Vec<Item<'a>>>,
 ) -> Result<ExitCode> {
-    let is_export = args.csv || args.blt.is_some();
+    let is_export = args.csv || (args.blt.is_some() && args.add.is_none());
     let items = if is_export { Vec::new() } else { items()? };
     let (form, words) = (&round.manifest().form, Words(round, result, &items));
     let Outcome::Published { tally, by_track, .. } = &result.outcome else {
         args.output.print(result, words)?;
         return Ok(Exit::Aborted.into());
     };
+    let has_paper = result.changes.as_ref().is_some_and(|changes| changes.on_paper > 0);
+    let mut lacks_paper = has_paper;
     let file = if let Some(question) = args.blt {
         let local = args.constituency.as_deref().map(|it| declare::constituency_called(round, it));
-        let blt = export::blt_of(form, result, local.transpose()?, question.get() - 1, args.seats);
+        let place = (local.transpose()?, question.get() - 1);
+        let blt = match items.iter().find(|item| (item.constituency, item.number) == place) {
+            Some(item) => {
+                lacks_paper = item.awaits_paper();
+                let rankings = item.last().and_then(|last| last.counts.tally.rankings.as_ref());
+                rankings
+                    .map(|rankings| export::blt_of_rankings(item.question, rankings, args.seats))
+            }
+            None => export::blt_of(form, result, place.0, place.1, args.seats),
+        };
         blt.with_context(|| format!("question {question} is not ranked, or was aborted"))?
     } else if args.csv {
         export::counts_csv(form, tally, by_track)
     } else if args.count_sheet {
-        let sheet =
-            |item: &declare::Item| Some(item.last()?.transfers.as_ref()?.sheet(item.question));
-        let sheets = String::from_iter(items.iter().filter_map(sheet));
+        let mut sheets = String::new();
+        lacks_paper = false;
+        for item in &items {
+            let Some(count) = item.last().and_then(|last| last.transfers.as_ref()) else {
+                continue;
+            };
+            // The sheet is kept and passed on, and a warning on the terminal is not.
+            if item.awaits_paper() {
+                sheets +=
+                    "THIS COUNT IS WITHOUT THE PAPER BALLOTS, which may change who is elected.\n";
+                lacks_paper = true;
+            } else if item.total.is_none() && has_totals_beside(args) {
+                sheets += "This count is of the online ballots alone.\n";
+            }
+            sheets += &count.sheet(item.question);
+        }
         ensure!(!sheets.is_empty(), "no question was counted by single transferable vote");
         sheets
     } else if args.add.is_some() {
@@ -129,6 +153,22 @@ fn show<'a>(
     } else {
         return args.output.done(result, words);
     };
+    if args.add.is_none() && (lacks_paper || has_totals_beside(args)) {
+        let advice =
+            if args.csv { "" } else { " To include them, give a record and --add totals.toml." };
+        eprintln!(
+            "Warning: this leaves out the votes that were cast on paper or in a meeting.{advice}"
+        );
+    } else if lacks_paper {
+        eprintln!(
+            "Warning: this leaves out the paper ballots, since the file has no totals for them."
+        );
+    }
     io::stdout().write_all(file.as_bytes())?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Whether this folder has totals that `parmix finish` adds, and this command does not.
+fn has_totals_beside(args: &Args) -> bool {
+    args.add.is_none() && Path::new(TOTALS).exists()
 }

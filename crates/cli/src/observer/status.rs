@@ -4,7 +4,7 @@ use std::{fmt, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 use parmix_api::{LOST_SECRET, Mirror, NOT_RUNNING, Status, TaskStatus};
-use parmix_client::{Client, Error, NodeError, printable};
+use parmix_client::{Client, Error, NodeError, excerpt, printable};
 use parmix_protocol::{
     Round, Stage,
     chain::{Fork, NodeId},
@@ -54,7 +54,7 @@ fn not_approved(error: &Error) -> Option<String> {
         !matches!(fault, NodeError::Declined { message, .. } if message.starts_with(NOT_RUNNING))
     });
     (others != *failures).then(|| {
-        format!("The round waits for approvals, unless it was removed: no node that answered runs it.{others}")
+        format!("The round waits for approvals, unless it was removed: too few of the nodes that answered run it.{others}")
     })
 }
 
@@ -84,7 +84,7 @@ async fn show(args: Args) -> Result<ExitCode> {
             }
             view => view?,
         };
-        if status.forked_at.is_some()
+        if statuses.iter().flatten().any(|own| own.forked_at.is_some())
             && let Some((node, fork)) = client.fork().await
         {
             report_fork(client.round(), node, &fork, args.output)?;
@@ -112,7 +112,7 @@ async fn show(args: Args) -> Result<ExitCode> {
 /// What a node says that it has lost. Only that node knows it, so the overview would not show it.
 fn losses(status: &Status) -> impl Iterator<Item = String> {
     let secret = status.lost_secret.then(|| LOST_SECRET.to_owned());
-    secret.into_iter().chain(status.lost_blobs.as_ref().map(|lost| printable(&lost.message)))
+    secret.into_iter().chain(status.lost_blobs.as_ref().map(|lost| excerpt(&lost.message)))
 }
 
 fn report_fork(round: &Round, node: NodeId, fork: &Fork, output: Output) -> Result<()> {
@@ -151,7 +151,7 @@ async fn list_nodes(client: &Client, output: Output) -> Result<ExitCode> {
                     Mirror::AnswersVerified => ", has verified the answers".into(),
                     Mirror::Complete => ", holds the record".into(),
                     Mirror::Verified => ", has verified the record".into(),
-                    Mirror::Refuted(why) => format!(", REFUTES the record: {}", printable(why)),
+                    Mirror::Refuted(why) => format!(", REFUTES the record: {}", excerpt(why)),
                 };
                 let overload = status.turned_away.last().map_or(String::new(), |spell| {
                     let what =
@@ -187,8 +187,7 @@ impl fmt::Display for Words<'_> {
         let Self(round, status) = *self;
         let (manifest, times) = (round.manifest(), round.manifest().times);
         let cast = Terms::of(manifest).cast;
-        let extension = status.extension.as_ref().filter(|it| it.check(round).is_ok());
-        let cutoff_ms = extension.map_or(times.cutoff_ms, |it| it.cutoff_ms);
+        let (cutoff_ms, speaker) = (status.cutoff_ms, node_name(round, status.node));
         write!(f, "{}: {}", printable(&manifest.title), stage_name(status.stage))?;
         match status.stage {
             Stage::KeyGeneration | Stage::Ready => writeln!(f, "; opens {}", utc(times.open_ms))?,
@@ -196,6 +195,7 @@ impl fmt::Display for Words<'_> {
                 let Status { inputs, electorate, .. } = *status;
                 let (turnout, cutoff) = (percent(inputs.into(), electorate.into()), utc(cutoff_ms));
                 writeln!(f, "; {inputs} {cast}, or {turnout} of {electorate}; cutoff {cutoff}")?;
+                write_shortfall(f, round, status)?;
             }
             _ => writeln!(f, "; {} of {} members took part", status.inputs, status.electorate)?,
         }
@@ -203,7 +203,7 @@ impl fmt::Display for Words<'_> {
             let due = utc(times.reveal_ms);
             writeln!(f, "  The result is due {due}. Nothing is decrypted before then.")?;
         }
-        if let Some(extension) = extension {
+        if let Some(extension) = &status.extension {
             let signers = node_names(round, extension.signatures.iter().map(|it| it.server));
             writeln!(f, "  The cutoff was extended to {} by {signers}.", utc(cutoff_ms))?;
         }
@@ -215,7 +215,9 @@ impl fmt::Display for Words<'_> {
                     "  Node {} has verified the answers, and not yet the comments.",
                     status.node
                 )?,
-                Mirror::Refuted(why) => writeln!(f, "  The result is REFUTED: {}", printable(why))?,
+                Mirror::Refuted(why) => {
+                    writeln!(f, "  {speaker} says that the result is REFUTED: {}", excerpt(why))?
+                }
                 _ => writeln!(
                     f,
                     "  The result is provisional: node {} has not verified it yet.",
@@ -224,7 +226,7 @@ impl fmt::Display for Words<'_> {
             }
         }
         if !status.batches.is_empty() {
-            writeln!(f, "  Who did each step (* took it over, ? is under way):")?;
+            writeln!(f, "  Who did each step, says {speaker} (* took it over, ? is under way):")?;
         }
         for batch in &status.batches {
             let number = batch.batch.0;
@@ -232,7 +234,7 @@ impl fmt::Display for Words<'_> {
             writeln!(f, "  batch {number:>3} {steps} output {}", cell(&batch.output).trim_end())?;
         }
         if let Some(stalled) = &status.stalled {
-            writeln!(f, "  NO PROGRESS: {}", printable(&stalled.message))?;
+            writeln!(f, "  NO PROGRESS, says {speaker}: {}", excerpt(&stalled.message))?;
             if status.height == 0 && status.stage == Stage::KeyGeneration && !stalled.for_good {
                 writeln!(f, "  That is normal until enough bodies have approved the round.")?;
             }
@@ -240,7 +242,7 @@ impl fmt::Display for Words<'_> {
         // Do not list the absent nodes again if the message about a stalled board names them.
         let is_named = status.stalled.as_ref().is_some_and(|stalled| !stalled.nodes.is_empty());
         if let Some(waiting) = status.waiting.as_ref().filter(|_| !is_named) {
-            writeln!(f, "  It is {}", printable(&waiting.message))?;
+            writeln!(f, "  {speaker} says that it is {}", excerpt(&waiting.message))?;
         }
         for spell in status.turned_away.iter().filter(|spell| spell.overloaded) {
             let (from, until) = (utc(spell.from_ms), utc(spell.until_ms));
@@ -251,7 +253,11 @@ impl fmt::Display for Words<'_> {
             )?;
         }
         if !status.absent.is_empty() {
-            writeln!(f, "  Not heard from: {}", node_names(round, status.absent.iter().copied()))?;
+            writeln!(
+                f,
+                "  Not heard from, says {speaker}: {}",
+                node_names(round, status.absent.iter().copied())
+            )?;
         }
         for blob in &status.missing {
             writeln!(
@@ -289,12 +295,26 @@ impl fmt::Display for Words<'_> {
             let askers = node_names(round, status.abort_requests.iter().copied());
             writeln!(f, "  Asking to abort: {askers}")?;
         }
-        for notice in status.gave_up.iter().filter(|notice| notice.check(round).is_ok()) {
+        for notice in &status.gave_up {
             let (who, why) = (node_name(round, notice.server), printable(&notice.body.reason));
             writeln!(f, "  {who} has given up: {why}")?;
         }
         Ok(())
     }
+}
+
+/// How far the turnout is from the least with which the round does not abort.
+fn write_shortfall(f: &mut fmt::Formatter<'_>, round: &Round, status: &Status) -> fmt::Result {
+    let counted = status.inputs.saturating_sub(status.late_inputs);
+    let lacking = round.manifest().min_inputs.saturating_sub(counted);
+    if lacking == 0 {
+        return Ok(());
+    }
+    write!(f, "  Without {lacking} more, the round aborts.")?;
+    if status.late_inputs > 0 {
+        write!(f, " The {} of late members do not count towards that.", status.late_inputs)?;
+    }
+    writeln!(f)
 }
 
 fn cell(task: &TaskStatus) -> String {

@@ -9,10 +9,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use parmix_client::{Fetched, Options, printable};
+use parmix_client::{Fetched, Options, excerpt, printable};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Receipt, anonymity::Figures, chain::Extent};
-use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, Verified};
+use parmix_protocol::{Receipt, Round, anonymity::Figures, chain::Extent};
+use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, TrackAnonymity, Verified};
 use parmix_server::memory::Budget;
 use serde_json::{Value, json};
 
@@ -137,9 +137,7 @@ pub fn check(args: &Args) -> Result<Option<Verified>> {
     let is_online =
         args.source.manifest.is_some() || !args.source.url.is_empty() || args.cache.is_some();
     ensure!(args.follow || !is_online, "--manifest, --url and --cache go with --follow");
-    // Left to itself, the allocator would keep half as much again. No blob cache competes with the roots here.
-    Budget::new(Some(MEMORY_MIB)).apply();
-    parmix_crypto::set_root_cache_bytes(ROOT_CACHE_BYTES);
+    limit_memory();
     let verdict = match &args.record {
         Some(dir) if !args.follow => verify_offline(dir, args.round)?,
         _ => block_on(follow(args))?,
@@ -151,13 +149,19 @@ pub fn check(args: &Args) -> Result<Option<Verified>> {
                 "valid": false, "check": flaw.check(), "error": flaw.to_string(),
                 "signers": flaw.signers(),
             });
-            let mut words = format!("The record is WRONG: {}.", printable(&flaw.to_string()));
+            let mut words = format!("The record is WRONG: {}.", excerpt(&flaw.to_string()));
             if args.record.is_none() {
                 words += "\nTo keep the evidence, run this again with a folder for the record.";
             }
             args.output.print(json, words).map(|()| None)
         }
     }
+}
+
+pub fn limit_memory() {
+    // Left to itself, the allocator would keep half as much again. No blob cache competes with the roots here.
+    Budget::new(Some(MEMORY_MIB)).apply();
+    parmix_crypto::set_root_cache_bytes(ROOT_CACHE_BYTES);
 }
 
 fn read_known(path: &Path) -> Result<Vec<Known>> {
@@ -172,8 +176,10 @@ async fn follow(args: &Args) -> Result<Result<Verified, Flaw>> {
     let options =
         Options { patience: Duration::MAX, answers_only: args.answers, ..Options::default() };
     let client = args.source.connect(args.round, options).await?;
-    if let Some(dir) = args.record.as_deref().filter(|dir| parmix_record::is_complete(dir)) {
-        return verify_offline(dir, Some(client.round().id()));
+    if let Some(dir) = args.record.as_deref().filter(|dir| parmix_record::is_complete(dir))
+        && let Some(verdict) = verify_or_reopen(dir, client.round(), args.answers)?
+    {
+        return Ok(verdict);
     }
     eprintln!("{}", forecast(client.round(), args.answers, args.record.is_some()));
     let progress = ProgressDisplay::new(client.round().clone())?;
@@ -204,6 +210,35 @@ async fn follow(args: &Args) -> Result<Result<Verified, Flaw>> {
     }
 }
 
+/// The verdict on a record that an earlier run has completed, or `None` if it is damaged and must be fetched again.
+fn verify_or_reopen(
+    dir: &Path,
+    round: &Round,
+    answers_only: bool,
+) -> Result<Option<Result<Verified, Flaw>>> {
+    let (held, path) = (parmix_record::extent_in(dir, round), dir.display());
+    let wanted = if answers_only { round.answers_extent() } else { Extent::Whole };
+    // Comments are not added to such a folder, since it may have been made so that it holds none.
+    ensure!(
+        held.is_none_or(|held| held == wanted || held == Extent::Whole),
+        "the folder {path} holds the answers alone, and not the whole round; move it away, and run this again"
+    );
+    match verify_offline(dir, Some(round.id()))? {
+        Err(Flaw::OtherRound { found, .. }) => bail!(
+            "the folder {path} holds the record of another round, {found:.12}; move it away, and run this again"
+        ),
+        Err(flaw)
+            if flaw.may_be_damage()
+                && held.is_none_or(|held| held == wanted)
+                && parmix_record::reopen(dir, round)? =>
+        {
+            eprintln!("The copy in {path} is damaged ({}). Fetching it again.", flaw.check());
+            Ok(None)
+        }
+        verdict => Ok(Some(verdict)),
+    }
+}
+
 pub fn verify_offline(dir: &Path, round: Option<RoundId>) -> Result<Result<Verified, Flaw>> {
     let style = ProgressStyle::with_template("{msg:6} {wide_bar} {pos} of {len}")?;
     let bar = ProgressBar::new(0).with_style(style);
@@ -226,7 +261,7 @@ struct Report<'a> {
     items: &'a [Item<'a>],
     id_compared: bool,
     receipt: Option<Result<Mixed, NotMixed>>,
-    known: Option<Figures>,
+    known: Option<Vec<TrackAnonymity>>,
 }
 
 impl Report<'_> {
@@ -241,7 +276,8 @@ impl Report<'_> {
         let winners = self.items.iter().filter_map(|item| item.online.as_ref()?.transfers.as_ref());
         let mut json = json!({
             "valid": true, "result": self.verified.result(), "winners": Vec::from_iter(winners),
-            "receipt": receipt, "known": self.known,
+            "receipt": receipt, "known": self.known.as_ref().and_then(|tracks| tracks.first()),
+            "known_by_track": self.known,
         });
         if self.items.iter().any(|item| item.total.is_some())
             && let Some(fields) = json.as_object_mut()
@@ -256,8 +292,8 @@ impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (record, result) = (self.verified.record(), self.verified.result());
         writeln!(f, "{}", Words(record.round(), result, self.items))?;
-        if let Some(figures) = &self.known {
-            write_known(f, figures)?;
+        if let Some(tracks) = &self.known {
+            write_known(f, record.round(), tracks)?;
         }
         writeln!(
             f,
@@ -299,12 +335,36 @@ impl fmt::Display for Report<'_> {
     }
 }
 
-fn write_known(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
+/// The first track has the worst-hidden sender.
+fn write_known(
+    f: &mut fmt::Formatter<'_>,
+    round: &Round,
+    tracks: &[TrackAnonymity],
+) -> fmt::Result {
+    let Some(TrackAnonymity { figures: least, .. }) = tracks.first() else { return Ok(()) };
     writeln!(
         f,
         "With your {} known inputs, the worst-hidden sender has {:.3} bits of a possible {:.3}.",
-        figures.known_inputs, figures.worst_sender_entropy_bits, figures.ideal_entropy_bits
+        tracks.iter().map(|track| track.figures.known_inputs).sum::<u64>(),
+        least.worst_sender_entropy_bits,
+        least.ideal_entropy_bits
     )?;
+    for TrackAnonymity { track, constituencies, figures } in tracks {
+        if tracks.len() > 1 {
+            let names = printable(&declare::names(round, constituencies));
+            let place = if names.is_empty() { names } else { format!(" of {names}") };
+            writeln!(
+                f,
+                "The {track}{place}: {} known, and at worst {:.3} bits of {:.3}.",
+                figures.known_inputs, figures.worst_sender_entropy_bits, figures.ideal_entropy_bits
+            )?;
+        }
+        write_batches(f, figures)?;
+    }
+    Ok(())
+}
+
+fn write_batches(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
     writeln!(f, "     batch     outputs     unknown     entropy  min-entropy")?;
     for it in &figures.batches {
         writeln!(

@@ -294,4 +294,14 @@ mod tests {
         assert!(words.contains("97   68.3%  For"), "{words}");
         assert!(words.contains("of the 142 who chose. Blank: 11, or 7.2% of all"), "{words}");
     }
+
+    #[test]
+    fn a_long_title_is_not_cut_short() {
+        let title = "That this meeting, ".repeat(40) + "agrees.";
+        let question = Question::new("Motion", [title.as_str(), "Against"], Kind::One);
+        let tally = QuestionTally { blank: 0, counts: vec![1, 0], rankings: None };
+        let counts = Counts { ballots: 1, spoiled: 0, tally };
+        let words = fmt::from_fn(|f| write_counts(f, &question, &counts)).to_string();
+        assert!(words.contains(&title), "{words}");
+    }
 }

@@ -33,21 +33,14 @@ impl NodeRound {
         self.round.is_some()
     }
 
-    /// The round that was named, which must be in one of `states`. If none was, it is the only round in the
-    /// first of `states` that has any.
+    /// The round that was named, which must be in one of `states`. If none was, it is the only round in any of them.
     pub fn find(&self, states: &[RoundState]) -> Result<RoundFolder> {
         let folder = self.node.folder();
         folder.membership()?;
         let begins = self.round.as_deref().unwrap_or_default().to_lowercase();
         let mut named = folder.rounds()?;
         named.retain(|round| round.id().to_string().starts_with(&begins));
-        let within = |states: &[RoundState]| {
-            Vec::from_iter(named.iter().filter(|it| states.contains(&it.state())))
-        };
-        let fitting = match self.round {
-            Some(_) => within(states),
-            None => states.chunks(1).map(within).find(|it| !it.is_empty()).unwrap_or_default(),
-        };
+        let fitting = Vec::from_iter(named.iter().filter(|it| states.contains(&it.state())));
         let list = |rounds: &[&RoundFolder]| {
             String::from_iter(rounds.iter().map(|it| format!("\n  {}", in_one_line(it))))
         };

@@ -156,7 +156,7 @@ async fn journal(folder: &RoundFolder, node: &Joined, client: &Client) -> Result
     let mut stalls = statuses.iter().filter_map(|it| it.stalled.as_ref());
     let open_ms = node.round.manifest().times.open_ms;
     let (grade, advice) = if let Some(stalled) = stalls.find(|it| it.for_good) {
-        (Grade::Fail, format!("a node says that {}", parmix_client::printable(&stalled.message)))
+        (Grade::Fail, format!("a node says that {}", parmix_client::excerpt(&stalled.message)))
     } else if has_started {
         (
             Grade::Warn,

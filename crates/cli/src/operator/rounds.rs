@@ -1,13 +1,17 @@
 //! The commands that take a node through a round: `rounds`, `approve` and `retire`.
 
-use std::{path::PathBuf, process::ExitCode, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use parmix_api::standing;
 use parmix_client::{Client, Options};
-use parmix_protocol::{Round, Stage, federation::Terms};
-use parmix_record::Record;
+use parmix_crypto::RoundId;
+use parmix_protocol::{Round, Stage, chain::Extent, federation::Terms};
 use parmix_server::{
     folder::{Folder, RoundFolder, RoundState},
     unix_ms,
@@ -16,10 +20,11 @@ use serde_json::json;
 
 use super::{
     backup,
-    place::{NodeDir, NodeRound, line_with},
+    place::{NodeDir, NodeRound, in_one_line, line_with},
 };
 use crate::{
     exit::Exit,
+    observer::verify,
     organiser::explain,
     output::{Output, confirm, node_names},
     source,
@@ -45,7 +50,7 @@ pub struct Approve {
 pub struct Retire {
     #[command(flatten)]
     round: NodeRound,
-    /// The round's record, as proof that it has ended
+    /// The round's whole record, as proof that it has ended. It is verified first
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
     /// Destroy the secret without that proof. If the round goes on, it must do without this server
@@ -183,10 +188,14 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> S
 pub fn retire(args: &Retire) -> Result<ExitCode> {
     use RoundState::{Approved, Fetching, Proposed, Retired};
     let round = args.round.find(&[Approved, Retired, Proposed, Fetching])?;
+    // A proposal that was to be declined may not have arrived, which would leave an old round as the only one.
+    ensure!(
+        args.round.is_named() || !(args.remove && round.is_approved()),
+        "to delete a round that this node has approved, name it with --round:\n  {}",
+        in_one_line(&round)
+    );
     if let Some(record) = &args.record {
-        let record =
-            Record::open(record).context("the record does not show that the round ended")?;
-        source::expect(record.round(), Some(round.id()))?;
+        require_the_end(record, round.id())?;
         ensure!(
             args.unfinished || !source::block_on(async { Ok(awaits_remix(&round).await) })?,
             "the nodes have lost part of the record, and a remix needs this secret; wait until `parmix status` \
@@ -215,4 +224,18 @@ pub fn retire(args: &Retire) -> Result<ExitCode> {
         (true, false) => format!("{retired}\nThe node goes on serving its result and its record."),
     };
     args.output.done(json!({"round": round.id(), "destroyed": destroyed}), words)
+}
+
+/// Fails unless `dir` holds a right record, after which nothing of this round is left to decrypt.
+fn require_the_end(dir: &Path, round: RoundId) -> Result<()> {
+    const NO_PROOF: &str = "the record does not show that the round ended";
+    verify::limit_memory();
+    let verified = verify::verify_offline(dir, Some(round)).context(NO_PROOF)?.context(NO_PROOF)?;
+    let record = verified.record();
+    ensure!(
+        record.extent() == Extent::Whole || record.progress().stage() == Stage::Aborted,
+        "this record holds the answers alone, and the comments may still need the secret; give one that \
+         `parmix fetch` has made without --answers"
+    );
+    Ok(())
 }

@@ -32,7 +32,12 @@ pub async fn abort(args: Args) -> Result<ExitCode> {
     let needed = client.round().majority();
     let posted = client.post_statement(&request).await;
     let mut views = pin!(client.follow(PAUSE).take(LOOKS));
-    while let Some(status) = views.next().await.transpose()? {
+    while let Some(status) = views.next().await {
+        let status = match status {
+            Ok(status) => status,
+            Err(_) if posted.is_ok() => continue,
+            Err(_) => break,
+        };
         let (asking, aborted) = (status.abort_requests.len(), status.stage == Stage::Aborted);
         let json = json!({"requests": asking, "needed": needed, "aborted": aborted});
         if aborted {

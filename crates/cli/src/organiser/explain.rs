@@ -212,7 +212,7 @@ impl<'a> Explanation<'a> {
              Start: intake cannot open until {} servers have made the key. The others get their \
              shares whenever they start.\n  \
              Turnout: an attacker is assumed to know {}. With fewer than {} {cast}, the round \
-             aborts undecrypted.\n  \
+             aborts undecrypted. Late members do not count towards that.\n  \
              Abort: {} servers together can end the round, until the last shuffle.\n  \
              Trusted: a member's device and the host of the {page} can read and change that \
              member's {ballot}. The checker's host can read a {ballot} that is tested. No node may host \

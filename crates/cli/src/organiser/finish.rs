@@ -11,7 +11,7 @@ use parmix_server::{durable::create_dir_durably, unix_ms};
 
 use crate::{
     exit::Exit,
-    files::{self, MANIFEST, RESULT},
+    files::{self, MANIFEST, RESULT, TOTALS},
     observer::{
         added::{self, Added},
         declare::{self, Item},
@@ -23,8 +23,6 @@ use crate::{
 
 const RECORD: &str = "record";
 const REPORT: &str = "report.html";
-/// Votes that were counted on paper or in a meeting, if there are any.
-const TOTALS: &str = "totals.toml";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,8 +46,13 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
         return Ok(Exit::Wrong.into());
     };
     // The meeting may have voted while this waited for the end of an embargo.
-    let totals = read_totals()?;
+    let mut totals = read_totals()?;
     let (record, result) = (verified.record(), verified.result());
+    let is_aborted = record.progress().stage() == Stage::Aborted;
+    if is_aborted && !totals.is_empty() {
+        eprintln!("The round was aborted, so the votes in {TOTALS} are left out.");
+        totals.clear();
+    }
     let items = declare::items_with(record.progress(), result, &totals).with_context(|| {
         format!("the record is right, but announce nothing yet. Mend {TOTALS}, and run this again")
     })?;
@@ -75,7 +78,6 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
              When disputes are settled, run `parmix forget`."
         );
     }
-    let is_aborted = verified.record().progress().stage() == Stage::Aborted;
     Ok(if is_aborted { Exit::Aborted.into() } else { ExitCode::SUCCESS })
 }
 

@@ -3,6 +3,8 @@
 
 #![allow(clippy::indexing_slicing, clippy::panic, clippy::unwrap_used, reason = "this is a test")]
 
+mod casting;
+mod ending;
 mod federation;
 mod guide;
 mod issuers;
@@ -181,7 +183,8 @@ fn of_two_votes_at_once_one_is_extended_and_aborted_after_an_outage_and_the_othe
     for node in 2..4 {
         nodes[node] = Some(bodies[node].start("serve"));
     }
-    member.expect(0, &(vote("No") + " --patience 500"));
+    assert!(member.expect(1, &vote("No")).contains("says something else"));
+    member.expect(0, &(vote("Yes") + " --patience 500"));
     let receipt = fs::read(member.dir.join("receipt.bin")).unwrap();
     assert!(receipt.windows(pending.len()).any(|part| part == pending));
     member.expect(

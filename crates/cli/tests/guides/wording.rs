@@ -13,12 +13,12 @@ use crate::{
 fn a_new_round_on_an_old_node_is_not_called_stalled_for_longer_than_it_has_run() {
     let mut federation = Federation::set_up();
     let first = federation.propose("first", "in 1h", "in 2h");
-    federation.approve(&first, [0]);
+    federation.approve(&first, [0, 1]);
     first.wait_for("parmix status | grep 'normal until enough bodies have approved'");
 
     let second = federation.propose("second", "in 1h", "in 2h");
     let before = Instant::now();
-    federation.approve(&second, [0]);
+    federation.approve(&second, [0, 1]);
     second.wait_for("parmix status");
     let status: Value = second.expect(0, "parmix status --json").parse().unwrap();
     let stalled_ms = status["stalled"]["for_ms"].as_u64().unwrap_or(0);
@@ -41,6 +41,7 @@ fn in_a_round_of_messages_the_issuer_and_the_operator_hear_nothing_of_votes() {
     federation.approve(&organiser, 0..5);
     let members = federation.members(&organiser, 0..5);
     said += &organiser.follow("look-up");
+    assert!(members[2].expect(1, r#"parmix submit "$LINK""#).contains("with --message"));
     members[2].expect(0, r#"parmix submit "$LINK" --message Hello"#);
     said += &organiser.follow("look-up");
     said += &organiser.expect(3, block("step=reissue"));

@@ -5,6 +5,7 @@
 mod following;
 mod nodes;
 mod remixes;
+mod status;
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::SeqCst},

@@ -48,6 +48,7 @@ impl Node {
             cutoff_ms: self.ledger.cutoff_ms(),
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
+            late_inputs: progress.turnout().iter().map(|it| it.late_inputs).sum(),
             electorate: parmix_protocol::result::electorate(
                 self.round().manifest().members,
                 progress.credentials().changes().as_ref(),

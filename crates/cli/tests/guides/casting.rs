@@ -1,0 +1,69 @@
+//! `parmix submit` casts what the member gave it, and `parmix status` says how many more are needed.
+
+use crate::federation::{Federation, propose_from, write_plan};
+
+fn vote(answer: &str) -> String {
+    format!(r#"parmix submit "$LINK" --answer {answer} --answer "" --answer """#)
+}
+
+#[test]
+fn answers_that_were_given_before_the_opening_are_never_cast() {
+    let mut federation = Federation::set_up();
+    let organiser = federation.propose("later", "in 50m", "in 2h");
+    federation.approve(&organiser, 0..5);
+    let members = federation.members(&organiser, 0..5);
+    assert!(members[0].expect(4, &(vote("Yes") + " --patience 1")).contains("nothing was signed"));
+    members[0].expect(0, "test -z $(find . -name 'receipt*')");
+
+    // The member's own clock stays behind.
+    federation.skip_an_hour();
+    organiser.wait_for("parmix status | grep intake");
+    assert!(members[0].expect(0, &vote("No")).contains("Do you accept the agreement?  No"));
+    let all_at_once = format!(
+        "for run in 1 2 3 4; do {} & done; for run in 1 2 3 4; do wait -n; done",
+        vote("No")
+    );
+    members[1].expect(0, &all_at_once);
+    assert_eq!(members[1].expect(0, "ls receipt*"), "receipt.bin\n");
+
+    federation.skip_minutes(121);
+    organiser.follow("finish");
+    assert!(organiser.read("result/counts.csv").contains(",2,\"No\",2\r\n"));
+}
+
+#[test]
+fn a_waiting_ballot_is_sent_again_only_for_its_own_answers_or_when_asked_for() {
+    let mut federation = Federation::set_up();
+    let organiser = federation.propose("outage", "in 0s", "in 1h");
+    federation.approve(&organiser, 0..5);
+    let member = &federation.members(&organiser, 0..5)[0];
+    federation.nodes[2..4].fill_with(|| None);
+    member.expect(4, &(vote("Yes") + " --patience 2"));
+    assert!(member.expect(1, &vote("No")).contains("give --resend"));
+
+    for node in 2..4 {
+        federation.nodes[node] = Some(federation.bodies[node].start("serve"));
+    }
+    member.expect(0, r#"parmix submit "$LINK" --resend --patience 500"#);
+    federation.skip_an_hour();
+    organiser.follow("finish");
+    assert!(organiser.read("result/counts.csv").contains(",1,\"Yes\",1\r\n"));
+}
+
+#[test]
+fn the_organiser_is_told_that_a_late_members_ballot_does_not_avert_an_abort() {
+    let mut federation = Federation::set_up();
+    let mut organiser = federation.new_round("few");
+    write_plan(&organiser, toml::toml! { fewest_ballots = 2 });
+    assert!(propose_from(&mut organiser).contains("Late members do not count"));
+    federation.approve(&organiser, 0..5);
+    let mut members = federation.members(&organiser, 0..5);
+    let added: serde_json::Value =
+        organiser.expect(0, "parmix issuer add 9999 --json 2> /dev/null").parse().unwrap();
+    members[1].set("LINK", added["link"].as_str().unwrap());
+    members[0].expect(0, &vote("Yes"));
+    members[1].expect(0, &vote("Yes"));
+    organiser.wait_for("parmix status | grep '2 cast'");
+    organiser
+        .wait_for("parmix status | grep 'Without 1 more, the round aborts. The 1 of late members'");
+}

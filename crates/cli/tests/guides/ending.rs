@@ -1,0 +1,39 @@
+//! Nothing is destroyed, and nothing called wrong, on the evidence of a partial record.
+
+use crate::federation::{Federation, propose_from, write_plan};
+
+#[test]
+fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_again() {
+    let mut federation = Federation::set_up();
+    let mut organiser = federation.new_round("apart");
+    write_plan(&organiser, toml::toml! { comments = "apart" });
+    propose_from(&mut organiser);
+    federation.approve(&organiser, 0..5);
+    federation.members(&organiser, 0..5)[0].follow("vote");
+    federation.skip_an_hour();
+    organiser.follow("finish");
+
+    // What a power cut can leave of files that were not synced.
+    for damaged in ["$(ls record/blobs/* | head -1)", "record/board.log", "record/manifest.json"] {
+        organiser.expect(0, &format!("truncate -s 0 {damaged}"));
+        assert!(organiser.follow("finish").contains("Fetching it again"));
+        organiser.expect(0, "parmix verify record");
+    }
+    assert!(organiser.read("result/comments.csv").contains("pensions"));
+
+    let body = &federation.bodies[0];
+    let fetch = r#"parmix fetch --url "$URL" --round "$ROUND""#;
+    body.expect(0, &format!("{fetch} answers --answers && {fetch} record && cp -r record part"));
+    body.expect(0, "rm $(ls part/blobs/* | head -1)");
+    assert!(body.expect(1, "parmix retire node --record answers").contains("the answers alone"));
+    assert!(body.expect(1, "parmix retire node --record part").contains("is missing"));
+    body.expect(0, "test -e node/rounds/$ROUND/secrets/round.secret");
+    body.wait_for("parmix retire node --record record");
+
+    // An operator who means to decline a proposal, before and after it has arrived.
+    assert!(body.expect(1, "parmix retire node --remove").contains("name it with --round"));
+    federation.propose("unwanted", "in 5h", "in 6h");
+    body.wait_for("parmix rounds node | grep proposed");
+    assert!(body.expect(1, "parmix retire node --remove").contains("say which round"));
+    body.expect(0, "test ! -e node/rounds/$ROUND/removed");
+}
