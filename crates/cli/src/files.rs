@@ -13,13 +13,20 @@ use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
 
 pub const MANIFEST: &str = "manifest.json";
-/// The folder that `parmix finish` writes, once the record has verified.
-pub const RESULT: &str = "result";
+/// The folder to which `parmix finish` fetches the record.
+pub const RECORD: &str = "record";
 /// Votes that were counted on paper or in a meeting, if there are any.
 pub const TOTALS: &str = "totals.toml";
+/// The folder that `parmix finish` writes, once the record has verified.
+pub const RESULT: &str = "result";
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Unlike [`Path::exists`], it does not take a read error for an absence.
+pub fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Hashes a roll, which may be larger than the memory.
@@ -36,7 +43,7 @@ pub fn read_round(path: &Path) -> Result<Round> {
 pub fn own_round() -> Result<Round> {
     let path = Path::new(MANIFEST);
     ensure!(
-        path.exists(),
+        exists(path)?,
         "there is no {MANIFEST} here; go to the round's folder, or run `parmix propose` first"
     );
     read_round(path)
@@ -50,6 +57,11 @@ pub fn lock_folder() -> Result<File> {
     Ok(folder)
 }
 
+/// Makes the names in a folder last through a power cut.
+pub fn sync_folder(path: &Path) -> Result<()> {
+    File::open(path).and_then(|folder| folder.sync_all()).with_context(|| cannot_write(path))
+}
+
 /// Writes a public file durably, in place of any that is there.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     write_durably(path, bytes).with_context(|| cannot_write(path))
@@ -57,7 +69,7 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
 
 /// Overwrites a file and removes it, if it is there.
 pub fn destroy(path: &Path) -> Result<()> {
-    if !path.exists() {
+    if !exists(path)? {
         return Ok(());
     }
     let overwrite = || {
@@ -83,7 +95,7 @@ pub fn create_secret(path: &Path, bytes: &[u8]) -> Result<()> {
 }
 
 pub fn must_be_new(path: &Path) -> Result<()> {
-    ensure!(!path.exists(), "{} exists already; move it away, or name another", path.display());
+    ensure!(!exists(path)?, "{} exists already; move it away, or name another", path.display());
     Ok(())
 }
 

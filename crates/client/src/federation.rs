@@ -56,6 +56,20 @@ impl<'a> FederationClient<'a> {
         join_all(self.nodes.iter().map(ask)).await
     }
 
+    /// Sends a proposal without its manifest and roll. That is enough for a node to learn which round it replaces.
+    pub async fn mention(&self, proposal: &RoundProposal, organiser: &SigningKey) {
+        let (round, head) = (proposal.terms.round, proposal.framed());
+        let path = format!("/v1/proposals/{round}");
+        let uploads =
+            self.federation.nodes.iter().zip(&self.nodes).map(async |(node, endpoint)| {
+                let pass = organiser.sign(&upload_digest(round, node.key).0).to_string();
+                let body = (Body::from(head.clone()), head.len() as u64);
+                // A node stores the proposal, and then complains that the rest is missing.
+                let _ = endpoint.upload(&path, &pass, body, PROBE_TIMEOUT).await;
+            });
+        join_all(uploads).await;
+    }
+
     /// Sends a proposal to every node, and yields each one's answer as it comes.
     pub fn propose(
         &self,

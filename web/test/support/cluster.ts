@@ -104,6 +104,7 @@ export class Cluster {
       this.parmix("propose");
       mkdirSync(this.path("second"));
       this.#hand(["round.toml", "for-second-issuer.secret"], ".", "second");
+      writeFileSync(this.path("second/members.csv"), listOf(plan.members));
       this.secondIssuer("issuer second");
       this.#hand(["roll.bin", "roll.json"], "second", ".");
     }
@@ -286,4 +287,10 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
     comment_bytes = ${FORM.comment_bytes}
     comments = "${comments}"
     ${plan.wording ?? usual.join("\n")}`;
+}
+
+/** The text of members.csv. Members who are only counted have ids from 1. */
+function listOf(members: number | string): string {
+  if (typeof members === "string") return members;
+  return ["id", ...Array.from({ length: members }, (_, at) => at + 1)].join("\n");
 }

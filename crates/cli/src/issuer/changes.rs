@@ -1,17 +1,22 @@
-//! `parmix issuer look-up`, `reissue`, `revoke`, `paper` and `add`.
+//! `parmix issuer look-up`, `reissue`, `revoke`, `paper`, `add` and `drop`.
 //!
-//! A credential is shown only once its change is on the board. Each command can be run again after a crash.
+//! Each command that changes the roll takes the lock, asks the board, notes on the disk what it is about to do, and
+//! only then does it. A credential is shown only once its change is on the board, and is noted as delivered only
+//! once it has been shown or its letter is on the disk. So each command can be run again after a crash.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
+    fs::File,
+    io,
     ops::Range,
-    path::{Path, PathBuf},
+    os::fd::AsFd,
+    path::PathBuf,
     process::ExitCode,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use parmix_api::Voting;
+use parmix_api::{HalfState, Voting};
 use parmix_client::{Credential, Slot, printable};
 use parmix_crypto::MemberId;
 use parmix_pages::Hosts;
@@ -19,17 +24,25 @@ use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 use serde_json::{Value, json};
 
 use super::{
-    desk::{self, Desk, Setback},
-    letters,
-    map::Pseudonym,
+    desk::{self, Desk, Found, Setback, changeable_halves},
+    history::Change,
+    map::{Pseudonym, Reissue, SlotNote},
     merge,
+    out::Out,
 };
-use crate::{exit::Exit, files, output::Output, terms::Terms};
+use crate::{
+    exit::Exit,
+    files,
+    output::{Output, count},
+    terms::Terms,
+};
 
 /// How many members are worked on at once. A server takes 256 changes from one address.
 const AT_ONCE: usize = 64;
 /// The column in which the second issuer's list has the voter numbers that the first gave.
 const NUMBER_COLUMN: &str = "late_number";
+/// The salt of a key whose credential is never shown.
+const NOBODY: &[u8] = b"nobody";
 
 #[derive(clap::Args)]
 pub struct IssueArgs {
@@ -38,6 +51,15 @@ pub struct IssueArgs {
     /// Write letters to a new folder of this name, and do not print the links and codes
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    #[command(flatten)]
+    desk: desk::Args,
+    /// To move members: revoke nobody unless this constituency has a place left for each. Then add them there
+    #[arg(long, value_name = "NAME")]
+    to: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -55,11 +77,20 @@ pub struct AddArgs {
 /// What became of one member, for a script and for a person.
 type Report = Result<(Value, String), Setback>;
 
+/// A credential whose change is on the board.
+struct Issued {
+    credential: Credential,
+    /// Whether an earlier command made it, and was cut short.
+    is_left_over: bool,
+}
+
 pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
     let desk = Desk::open(args)?;
     let Terms { vote, voted, .. } = desk.terms();
     let reports = each(desk.people(), async |who| {
-        let (slot, found) = desk.find(&who).await?;
+        let Found { slot, unfinished } = desk.find(&who).await?;
+        let unfinished = unfinished.map(|slot| Setback::Unfinished(desk.place(slot)));
+        let (slot, found) = unfinished.map_or(slot.ok_or(Setback::Stranger), Err)?;
         let (state, words) = match found {
             Slot::Used(_) => ("voted", format!("has {voted}")),
             Slot::Unused { halves, .. } if halves.iter().any(|it| it.paper) => {
@@ -79,17 +110,20 @@ pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
     show(&desk, args.output, reports.await)
 }
 
-pub async fn revoke(args: &desk::Args) -> Result<ExitCode> {
-    let desk = Desk::open(args)?;
+pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCode> {
+    let mut desk = Desk::open(args)?;
+    if let Some(name) = to {
+        refuse_without_places(&desk, name).await?;
+    }
     let vote = desk.terms().vote;
-    let reports = each(desk.people(), async |who| {
-        let (slot, halves) = desk.changeable(&who).await?;
-        let own = desk.own(&halves);
-        if !own.revoked {
-            desk.send(&desk.map.issuer.revoke(desk.client.round().id(), slot, own.version)).await?;
-        }
+    let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
+    let slots = found.iter().map(|found| found.as_ref().ok().map(|&(slot, _)| slot));
+    desk.announce(slots.map(|slot| Some(Change::Revoke { from: desk.home_of(slot?) })).collect())?;
+    let reports = each(found, async |found| {
+        let (slot, halves) = found?;
+        let is_void = revoke_half(&desk, slot, &halves).await?;
         let mut others = halves.iter().enumerate().filter(|&(at, _)| at != desk.map.id.index());
-        let (state, words) = if others.all(|(_, half)| half.revoked) {
+        let (state, words) = if is_void || others.all(|(_, half)| half.revoked) {
             ("revoked", "is revoked".to_owned())
         } else {
             (
@@ -99,46 +133,180 @@ pub async fn revoke(args: &desk::Args) -> Result<ExitCode> {
         };
         Ok((json!({"state": state, "voter_number": slot}), words))
     });
-    show(&desk, args.output, reports.await)
+    let reports = reports.await;
+    desk.note_answers(&reports);
+    conclude(&mut desk, args.output, reports)
+}
+
+/// A revocation cannot be undone, so a move must know beforehand that each member can be added.
+async fn refuse_without_places(desk: &Desk, name: &str) -> Result<()> {
+    let late = desk.client.round().constituencies().late_slots(constituency_called(desk, name)?);
+    let (wanted, mut from) = (desk.list.members().len(), late.start);
+    for left in 0..wanted {
+        match next_free(desk, &late, &mut from).await {
+            Ok(_) => {}
+            Err(Setback::Full) => bail!(
+                "{name} has {} left for late members, and this move needs {wanted}; nobody was revoked",
+                count(left, "place")
+            ),
+            Err(setback) => bail!("{}; nobody was revoked", setback.in_words(desk.terms())),
+        }
+    }
+    Ok(())
+}
+
+fn constituency_called(desk: &Desk, name: &str) -> Result<ConstituencyId> {
+    desk.map.people.constituency(name).with_context(|| {
+        format!("there is no constituency {name:?}; spell it as the members' list does")
+    })
+}
+
+/// Returns whether the half is void, as [`is_void`] means it.
+async fn revoke_half(desk: &Desk, slot: MemberId, halves: &[HalfState]) -> Result<bool, Setback> {
+    let own = desk.own(halves);
+    if own.revoked {
+        return is_void(desk, slot, own).await;
+    }
+    let mut version = own.version;
+    // The second issuer cannot revoke a late slot that it has not filled, and may yet fill it. A key that nobody
+    // has keeps that slot from ever voting.
+    let is_late = slot.0 >= desk.client.round().manifest().members;
+    if is_late && halves.iter().any(|half| half.version == 0) {
+        match desk.issue(slot, version, NOBODY).await {
+            Ok(_) => version += 1,
+            // There is no reissue left.
+            Err(Setback::Refused(_)) => {}
+            Err(setback) => return Err(setback),
+        }
+    }
+    desk.send(&desk.map.issuer.revoke(desk.client.round().id(), slot, version)).await?;
+    Ok(version > own.version)
+}
+
+/// Whether this issuer has revoked its half of a late slot after giving it a key that nobody has.
+async fn is_void(desk: &Desk, slot: MemberId, own: HalfState) -> Result<bool, Setback> {
+    if !own.revoked || own.version < 2 || slot.0 < desk.client.round().manifest().members {
+        return Ok(false);
+    }
+    // A revoked half takes no new key, so this only asks for the receipt of its last one.
+    match desk.issue(slot, own.version - 1, NOBODY).await {
+        Err(unknown @ Setback::Unknown(_)) => Err(unknown),
+        outcome => Ok(outcome.is_ok()),
+    }
 }
 
 pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
-    let desk = Desk::open(args)?;
+    let mut desk = Desk::open(args)?;
     let allowed = desk.client.round().manifest().issuing.paper;
     ensure!(allowed > 0, "this round's manifest allows no paper ballots");
     // The servers may show a marked member as unmarked. If this mark had the bytes of the last, it would get that
     // one's receipt, and the member a second paper.
     let noise = files::random_seed()?;
-    let reports = each(desk.people(), async |who| {
-        let (slot, halves) = desk.changeable(&who).await?;
+    let owed = desk.map.owed(desk.client.round()).into_iter();
+    let owed =
+        HashSet::<_>::from_iter(owed.filter(|it| it.change == Change::Paper).map(|it| it.id));
+    let had_paper = Vec::from_iter(desk.list.members().iter().map(|it| owed.contains(&it.id)));
+
+    let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
+    let found = Vec::from_iter(found.into_iter().zip(had_paper));
+    let changes = found.iter().map(|(found, had_paper)| {
+        // The other issuer, or a run that was cut short, may have made an earlier round's mark again.
+        let is_made_again = *had_paper && matches!(found, Err(Setback::OnPaper));
+        (found.is_ok() || is_made_again).then_some(Change::Paper)
+    });
+    desk.announce(changes.collect())?;
+    let reports = each(found, async |(found, had_paper)| {
+        let again = "is marked again, and the code is void. They were marked in the replaced round too, so \
+                     give them a paper ballot only in exchange for that one";
+        if had_paper && matches!(found, Err(Setback::OnPaper)) {
+            return Ok((json!({"state": "on-paper"}), again.to_owned()));
+        }
+        let (slot, halves) = found?;
         let (round, version) = (desk.client.round().id(), desk.own(&halves).version);
         // Until the mark has its receipt, the member's code could still cast a ballot.
         desk.send(&desk.map.issuer.mark(round, slot, version, &noise)).await?;
-        let words = "is marked for good, and the code is void. HAND OUT one paper ballot now";
-        Ok((json!({"state": "hand-out", "voter_number": slot}), words.to_owned()))
+        let first = "is marked for good, and the code is void. HAND OUT one paper ballot now";
+        let (state, words) = if had_paper { ("on-paper", again) } else { ("hand-out", first) };
+        Ok((json!({"state": state, "voter_number": slot}), words.to_owned()))
     });
     let reports = reports.await;
     if reports.iter().any(Result::is_err) {
         eprintln!("Hand out paper only where a line below says HAND OUT.");
     }
+    desk.note_answers(&reports);
+    conclude(&mut desk, args.output, reports)
+}
+
+pub fn drop_earlier(args: &desk::Args) -> Result<ExitCode> {
+    let mut desk = Desk::open(args)?;
+    let mut owed = HashMap::<_, Vec<_>>::new();
+    for change in desk.map.owed(desk.client.round()) {
+        owed.entry(change.id.clone()).or_default().push(change.to_string());
+    }
+    let mut reports = Vec::new();
+    for member in desk.list.members() {
+        reports.push(owed.get(&member.id).ok_or(Setback::NothingOwed).map(|changes| {
+            let words = format!("stays as in this round's list. Given up: {}", changes.join("; "));
+            (json!({"state": "dropped"}), words)
+        }));
+    }
+    desk.announce(reports.iter().map(|report| report.is_ok().then_some(Change::Drop)).collect())?;
+    desk.note_answers(&reports);
+    desk.map.save()?;
     show(&desk, args.output, reports)
 }
 
 pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
-    let (desk, hosts) = args.open()?;
+    let (mut desk, hosts, out) = args.open()?;
     // The servers may show an old version. With the same key as last time, the change would be the same too, and
     // its old receipt would make a lost credential pass for a new one.
-    let salt = files::random_seed()?;
-    let issued = each(desk.people(), async |who| {
-        let (slot, halves) = desk.changeable(&who).await?;
-        issue(&desk, salt.as_slice(), slot, desk.own(&halves).version).await
+    let salt = *files::random_seed()?;
+    let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
+    let mut plans = Vec::new();
+    for found in found {
+        plans.push(found.map(|(slot, halves)| {
+            let (own, earlier) = (desk.own(&halves), desk.map.undelivered(slot).to_vec());
+            let new = Reissue { version: own.version, salt };
+            desk.map.note(slot, SlotNote::Reissuing(new));
+            // The receipt of an earlier reissue would not show that the half has been revoked since.
+            (slot, new, if own.revoked { Vec::new() } else { earlier })
+        }));
+    }
+    desk.announce(Vec::new())?;
+    let issued = each(plans, async |plan| {
+        let (slot, new, earlier) = plan?;
+        reissue_once(&desk, slot, new, &earlier).await
     });
+    let issued = issued.await;
     let news = "has a new credential, and the old one no longer works";
-    args.deliver(&desk, &hosts, issued.await, news)
+    args.deliver(&mut desk, &hosts, out, issued, news)
+}
+
+/// Makes the reissue `new`, unless one of the `earlier` ones that were never delivered is the half's latest. A
+/// second run then spends no more of the allowance.
+async fn reissue_once(
+    desk: &Desk,
+    slot: MemberId,
+    new: Reissue,
+    earlier: &[Reissue],
+) -> Result<Issued, Setback> {
+    // An earlier reissue may have led to the version that the board shows, or may still overtake the new one.
+    let before = earlier.iter().filter(|it| it.version.checked_add(1) == Some(new.version));
+    let rivals = earlier.iter().filter(|it| it.version == new.version);
+    for reissue in before.chain([&new]).chain(rivals) {
+        match desk.issue(slot, reissue.version, &reissue.salt).await {
+            Ok(credential) => {
+                return Ok(Issued { credential, is_left_over: reissue.salt != new.salt });
+            }
+            Err(Setback::Overtaken) => {}
+            Err(setback) => return Err(setback),
+        }
+    }
+    Err(Setback::Overtaken)
 }
 
 pub async fn add(args: &AddArgs) -> Result<ExitCode> {
-    let (mut desk, hosts) = args.issue.open()?;
+    let (mut desk, hosts, out) = args.issue.open()?;
     let (people, numbers) = (desk.people(), args.numbers(&desk)?);
     let (mut slots, mut untried) = (Vec::new(), HashMap::new());
     for ((who, number), home) in people.iter().zip(numbers).zip(args.constituencies(&desk)?) {
@@ -146,16 +314,22 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
         let from = untried.entry(home).or_insert(late.start);
         let slot = late_slot(&desk, who, number, late, from).await;
         if let Ok(slot) = slot {
-            desk.map.set_aside(*who, slot)?;
+            desk.map.note(slot, SlotNote::Late(*who));
         }
         slots.push((who, slot));
     }
-    let issued = each(slots, async |(who, slot)| issue(&desk, who, slot?, 0).await).await;
+    let taken = slots.iter().map(|(_, slot)| slot.as_ref().ok());
+    desk.announce(taken.map(|slot| Some(Change::Add { to: desk.home_of(*slot?) })).collect())?;
+    let issued = each(slots, async |(who, slot)| {
+        Ok(Issued { credential: desk.add(who, slot?).await?, is_left_over: false })
+    });
+    let issued = issued.await;
+    desk.note_answers(&issued);
     let news = match (desk.client.round().issuer_count(), desk.map.id) {
         (2, IssuerId(0)) => "has your half; tell the second issuer the id and this number",
         _ => "is added",
     };
-    args.issue.deliver(&desk, &hosts, issued, news)
+    args.issue.deliver(&mut desk, &hosts, out, issued, news)
 }
 
 /// The slot for a late member, among the `late` ones of their constituency: the one that they have, or `number`,
@@ -167,25 +341,30 @@ async fn late_slot(
     late: Range<u32>,
     from: &mut u32,
 ) -> Result<MemberId, Setback> {
-    match desk.changeable(who).await {
-        Ok((slot, halves)) => {
-            let own = desk.own(&halves);
-            let is_as_added = late.contains(&slot.0) && own.version == 1 && !own.revoked;
-            // Only revoking by every issuer frees a person to be added again.
-            if !halves.iter().all(|half| half.revoked) {
-                return if is_as_added { Ok(slot) } else { Err(Setback::OnRoll) };
-            }
+    let number = number.filter(|_| desk.map.id != IssuerId(0));
+    let is_as_asked =
+        |slot: MemberId| late.contains(&slot.0) && number.is_none_or(|it| it == slot.0);
+    let found = desk.find(who).await?;
+    // The person must not get a second slot while the board may yet give them this one.
+    if let Some(slot) = found.unfinished {
+        return is_as_asked(slot)
+            .then_some(slot)
+            .ok_or_else(|| Setback::Unfinished(desk.place(slot)));
+    }
+    if let Some((slot, state)) = found.slot {
+        let halves = changeable_halves(state)?;
+        let own = desk.own(&halves);
+        if !own.revoked {
+            return match desk.map.is_set_aside(slot) {
+                true if !is_as_asked(slot) => Err(Setback::Elsewhere(desk.place(slot))),
+                true if own.version == 1 => Ok(slot),
+                _ => Err(Setback::OnRoll),
+            };
         }
-        Err(Setback::Stranger) => {
-            // The person must not get two slots, and only the board can say whether they have this one.
-            if let Some(slot) = desk.map.late(who) {
-                match issue(desk, who, slot, 0).await {
-                    Err(Setback::Overtaken | Setback::Voted | Setback::Refused(_)) => {}
-                    outcome => return outcome.map(|_| slot),
-                }
-            }
+        // Only a slot that can never vote frees a person to be added again.
+        if !halves.iter().all(|half| half.revoked) && !is_void(desk, slot, own).await? {
+            return Err(Setback::HalfRevoked(desk.place(slot)));
         }
-        Err(setback) => return Err(setback),
     }
     if desk.map.id != IssuerId(0) {
         let slot = MemberId(number.filter(|it| late.contains(it)).ok_or(Setback::Number)?);
@@ -194,6 +373,11 @@ async fn late_slot(
         }
         return await_first_issuer(desk, slot).await.map(|()| slot);
     }
+    next_free(desk, &late, from).await
+}
+
+/// The first of the `late` slots `from` on that this issuer has given to nobody.
+async fn next_free(desk: &Desk, late: &Range<u32>, from: &mut u32) -> Result<MemberId, Setback> {
     while *from < late.end {
         let slot = MemberId(*from);
         *from += 1;
@@ -215,22 +399,14 @@ async fn await_first_issuer(desk: &Desk, slot: MemberId) -> Result<(), Setback> 
     for pause_ms in [0, 100, 200, 400, 800, 1600] {
         tokio::time::sleep(std::time::Duration::from_millis(pause_ms)).await;
         if let Slot::Unused { halves, .. } = desk.look_up(slot).await?
-            && halves.first().is_some_and(|half| half.version > 0)
+            && let Some(first) = halves.first().filter(|half| half.version > 0)
         {
-            return Ok(());
+            // This is how `revoke_half` leaves a slot that nobody can ever use.
+            let is_void = first.revoked && first.version > 1;
+            return if is_void { Err(Setback::Number) } else { Ok(()) };
         }
     }
     Err(Setback::Early)
-}
-
-async fn issue(
-    desk: &Desk,
-    salt: &[u8],
-    slot: MemberId,
-    version: u8,
-) -> Result<Credential, Setback> {
-    let (credential, change) = desk.map.issuer.issue(desk.client.round().id(), slot, version, salt);
-    desk.send(&change).await.map(|()| credential)
 }
 
 async fn each<I, T>(items: Vec<I>, work: impl AsyncFn(I) -> T) -> Vec<T> {
@@ -239,38 +415,45 @@ async fn each<I, T>(items: Vec<I>, work: impl AsyncFn(I) -> T) -> Vec<T> {
 
 impl IssueArgs {
     /// Fails before anything is changed, if the letters could not be written afterwards.
-    fn open(&self) -> Result<(Desk, Hosts)> {
-        if let Some(out) = &self.out {
-            // `parmix forget` looks no further than the round's folder.
-            ensure!(
-                out.parent() == Some(Path::new("")),
-                "--out takes the name of a new folder, which is made in this one"
-            );
-            files::create_secret(out, &[])?;
-            std::fs::remove_file(out)?;
-        }
+    fn open(&self) -> Result<(Desk, Hosts, Option<Out>)> {
         let desk = Desk::open(&self.desk)?;
         let hosts = desk.plan.hosts(desk.client.round().manifest())?;
-        Ok((desk, hosts))
+        let out = self.out.as_ref().map(|name| Out::try_out(name, &desk, &hosts)).transpose()?;
+        Ok((desk, hosts, out))
     }
 
     fn deliver(
         &self,
-        desk: &Desk,
+        desk: &mut Desk,
         hosts: &Hosts,
-        issued: Vec<Result<Credential, Setback>>,
+        out: Option<Out>,
+        issued: Vec<Result<Issued, Setback>>,
         news: &str,
     ) -> Result<ExitCode> {
-        if let Some(out) = self.out.as_ref().filter(|_| issued.iter().any(Result::is_ok)) {
-            let credential = |row: usize| issued.get(row)?.as_ref().ok().cloned();
-            letters::write(out, &desk.plan, desk.client.round(), hosts, &desk.list, credential)?;
+        if let Some(out) = out.filter(|_| issued.iter().any(Result::is_ok)) {
+            let credential = |row: usize| Some(issued.get(row)?.as_ref().ok()?.credential.clone());
+            if let Err(error) = out.write(desk, hosts, credential) {
+                let reports = issued.into_iter().map(|it| it.and(Err(Setback::Unwritten)));
+                show(desk, self.desk.output, reports.collect())?;
+                return Err(error.context(
+                    "the changes are made, but their letters are not written. Mend this and run the same \
+                     command again, which gives the same new codes",
+                ));
+            }
         }
-        let report = |credential: Credential| {
+        for Issued { credential, .. } in issued.iter().flatten() {
+            desk.map.note(credential.member(), SlotNote::Delivered(credential.version()));
+        }
+        let report = |Issued { credential, is_left_over }| {
             let slot = credential.member();
             let (mut json, mut words) = (
                 json!({"state": "issued", "voter_number": slot}),
                 format!("{news} ({})", desk.place(slot)),
             );
+            if let (true, Some(fields)) = (is_left_over, json.as_object_mut()) {
+                words += ". An earlier run made it and was cut short: if anyone may have seen it, reissue again";
+                fields.insert("left_over".into(), json!(true));
+            }
             if let (None, Some(fields)) = (&self.out, json.as_object_mut()) {
                 let [link, code, ..] = merge::cells(&credential, hosts);
                 words += &format!("\n  Link  {}\n  Code  {}", *link, *code);
@@ -278,7 +461,8 @@ impl IssueArgs {
             }
             (json, words)
         };
-        show(desk, self.desk.output, issued.into_iter().map(|it| it.map(report)).collect())
+        let reports = issued.into_iter().map(|it| it.map(report)).collect();
+        conclude(desk, self.desk.output, reports)
     }
 }
 
@@ -297,13 +481,7 @@ impl AddArgs {
                 )
             })?,
         };
-        let find = |name: &String| {
-            let found = desk.map.people.constituency(name);
-            found.with_context(|| {
-                format!("there is no constituency {name:?}; spell it as the members' list does")
-            })
-        };
-        names.iter().map(find).collect()
+        names.iter().map(|name| constituency_called(desk, name)).collect()
     }
 
     /// The voter number that was given for each member, if any.
@@ -320,14 +498,29 @@ impl AddArgs {
     }
 }
 
+/// Shows the reports, and only then saves the notes that call the command's work done.
+fn conclude(desk: &mut Desk, output: Output, reports: Vec<Report>) -> Result<ExitCode> {
+    let exit = show(desk, output, reports)?;
+    // If the output goes to a file, that holds the only copy of the new codes.
+    let shown = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if shown.metadata()?.is_file() {
+        shown.sync_all().context("cannot write the output; run this again")?;
+    }
+    desk.map.save().context("the lines above are true, but could not be noted as done")?;
+    Ok(exit)
+}
+
 fn show(desk: &Desk, output: Output, reports: Vec<Report>) -> Result<ExitCode> {
     let mut exit = None;
     for (member, report) in desk.list.members().iter().zip(reports) {
         let id = printable(&String::from_utf8_lossy(&member.id));
         let (mut json, words) = report.unwrap_or_else(|setback| {
             let (state, verdict, code) = match setback {
-                Setback::Unknown(_) => ("unknown", "is UNCERTAIN", Exit::Unavailable),
+                Setback::Unknown(_) | Setback::Unfinished(_) => {
+                    ("unknown", "is UNCERTAIN", Exit::Unavailable)
+                }
                 Setback::Early => ("unknown", "is NOT added yet", Exit::Unavailable),
+                Setback::Unwritten => ("unwritten", "has NO letter yet", Exit::Unavailable),
                 _ => ("refused", "FAILED", exit.unwrap_or(Exit::Wrong)),
             };
             exit = Some(code);

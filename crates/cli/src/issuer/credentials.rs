@@ -27,7 +27,7 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn checked(plan: &Plan, round: &Round, map: &Map) -> Result<Self> {
-        let list = List::of_plan(plan)?;
+        let list = List::of_issuer(plan, map.id)?;
         let slots = slots(map, &list, plan, round)?;
         Ok(Self { list, slots, issuer: checked_issuer(round, map)? })
     }

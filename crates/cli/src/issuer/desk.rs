@@ -1,14 +1,19 @@
 //! What the commands for single members share: finding a person's slot, and sending a change.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parmix_api::{HalfState, Voting};
-use parmix_client::{Client, Options, Outcome, Slot, printable};
-use parmix_crypto::MemberId;
+use parmix_client::{Client, Credential, Options, Outcome, Slot, printable};
+use parmix_crypto::{Digest, MemberId};
 use parmix_protocol::{Reason, SignedChange};
 
 use super::{
+    history::{Change, Event},
     list::List,
     map::{Map, Pseudonym},
 };
@@ -41,6 +46,14 @@ pub enum Setback {
     Number,
     Early,
     Overtaken,
+    /// The member has this place, as [`Desk::place`] gives it, and another was asked for.
+    Elsewhere(String),
+    /// An addition to this place had no certain answer.
+    Unfinished(String),
+    /// The member is revoked here by this issuer alone.
+    HalfRevoked(String),
+    NothingOwed,
+    Unwritten,
     Refused(Reason),
     Unknown(String),
 }
@@ -71,6 +84,24 @@ impl Setback {
             Self::Overtaken => {
                 "another change to this member got there first; run this again".into()
             }
+            Self::Elsewhere(place) => format!(
+                "this member was added as {place}, which is not what you ask for now. If that was a slip, revoke \
+                 them and add them again. With two issuers, each must revoke whoever it gave that {number}"
+            ),
+            Self::Unfinished(place) => format!(
+                "an earlier `parmix issuer add` of this member, as {place}, may yet take effect; first run that \
+                 again as it was"
+            ),
+            Self::HalfRevoked(place) => format!(
+                "you have revoked this member, and the other issuer has not revoked {place}. It must do so first, \
+                 and if it has nobody under that {number}, add this member there and then revoke them"
+            ),
+            Self::NothingOwed => {
+                "this round lacks no change of this member's; check the id".into()
+            }
+            Self::Unwritten => {
+                "the new code is kept, but is in no letter, and any old one is void; run this again".into()
+            }
             Self::Refused(reason) => reason.to_string(),
             Self::Unknown(failures) => format!(
                 "the servers gave no certain answer, and a change may yet be made; run this again{failures}"
@@ -85,6 +116,18 @@ pub struct Desk {
     pub map: Map,
     pub list: List,
     pub plan: Plan,
+    /// Names this command in the notes.
+    run: Digest,
+    /// The rows of the list for which [`Self::announce`] has noted a change.
+    announced: Vec<usize>,
+}
+
+/// Where a person stands on the board.
+pub struct Found {
+    /// Their latest slot, and what the board says of it.
+    pub slot: Option<(MemberId, Slot)>,
+    /// A later one that was set aside for them, and that the board may yet give them.
+    pub unfinished: Option<MemberId>,
 }
 
 impl Desk {
@@ -97,7 +140,38 @@ impl Desk {
         let options =
             Options { patience: Duration::from_secs(args.patience.into()), ..<_>::default() };
         let map = Map::open(&round)?;
-        Ok(Self { client: Client::new(round, vec![], options)?, map, list, plan })
+        ensure!(
+            files::own_round()?.id() == round.id(),
+            "the round was corrected while this command waited for its turn; run it again"
+        );
+        let (client, run) = (Client::new(round, vec![], options)?, Digest(*files::random_seed()?));
+        Ok(Self { client, map, list, plan, run, announced: Vec::new() })
+    }
+
+    /// Notes each member's change, if any, and saves all notes. No change may be sent before this has succeeded.
+    pub fn announce(&mut self, changes: Vec<Option<Change>>) -> Result<()> {
+        let (round, run) = (self.client.round().id(), self.run);
+        for (row, (member, change)) in self.list.members().iter().zip(changes).enumerate() {
+            if let Some(change) = change {
+                self.map.take_over([Event::Asked { round, run, id: member.id.clone(), change }]);
+                self.announced.push(row);
+            }
+        }
+        // An earlier command may have failed to sync the names of the secret and the manifest.
+        files::sync_folder(Path::new("."))?;
+        self.map.save()
+    }
+
+    /// Notes what became of the announced changes, where that is certain.
+    pub fn note_answers<T>(&mut self, outcomes: &[Result<T, Setback>]) {
+        for &row in &self.announced {
+            if let (Some(member), Some(outcome)) = (self.list.members().get(row), outcomes.get(row))
+                && !matches!(outcome, Err(Setback::Unknown(_)))
+            {
+                let (run, id, is_made) = (self.run, member.id.clone(), outcome.is_ok());
+                self.map.take_over([Event::Answered { run, id, is_made }]);
+            }
+        }
     }
 
     pub fn terms(&self) -> Terms {
@@ -123,36 +197,63 @@ impl Desk {
         self.client.look_up(slot).await.map_err(|error| Setback::Unknown(format!(" ({error})")))
     }
 
-    /// A person's slot, and what the board says of it.
-    pub async fn find(&self, who: &Pseudonym) -> Result<(MemberId, Slot), Setback> {
-        // A member who was revoked and then added again has both, and the late slot is the one that counts.
-        let Some(slot) = self.map.late(who) else {
-            let slot = self.map.people.slot(self.client.round(), who).ok_or(Setback::Stranger)?;
-            return Ok((slot, self.look_up(slot).await?));
+    pub async fn find(&self, who: &Pseudonym) -> Result<Found, Setback> {
+        let mut unfinished = None;
+        // A member who was revoked and then added again has several slots, and the latest is the one that counts.
+        for &slot in self.map.late(who).iter().rev() {
+            let found = self.look_up(slot).await?;
+            if let Slot::Unused { halves, voting } = &found
+                && self.own(halves).version == 0
+            {
+                unfinished = unfinished.or((*voting != Voting::Closed).then_some(slot));
+                continue;
+            }
+            // A copy of the secret may have given this slot to someone else. Only the change that added this very
+            // person has a receipt.
+            match self.add(who, slot).await {
+                Ok(_) => return Ok(Found { slot: Some((slot, found)), unfinished }),
+                Err(unknown @ Setback::Unknown(_)) => return Err(unknown),
+                Err(_) => {}
+            }
+        }
+        let slot = match self.map.people.slot(self.client.round(), who) {
+            Some(slot) => Some((slot, self.look_up(slot).await?)),
+            None => None,
         };
-        let found = self.look_up(slot).await?;
-        if matches!(&found, Slot::Unused { halves, .. } if self.own(halves).version == 0) {
-            return Err(Setback::Stranger);
-        }
-        // A copy of the secret may have given this slot to someone else. Only the change that added this very
-        // person has a receipt.
-        match self.send(&self.map.issuer.issue(self.client.round().id(), slot, 0, who).1).await {
-            Ok(()) => Ok((slot, found)),
-            Err(unknown @ Setback::Unknown(_)) => Err(unknown),
-            Err(_) => Err(Setback::Stranger),
-        }
+        Ok(Found { slot, unfinished })
     }
 
     /// A person's slot and its halves, if it can still be changed.
     pub async fn changeable(&self, who: &Pseudonym) -> Result<(MemberId, Vec<HalfState>), Setback> {
-        match self.find(who).await? {
-            (_, Slot::Used(_)) => Err(Setback::Voted),
-            (_, Slot::Unused { halves, .. }) if halves.iter().any(|it| it.paper) => {
-                Err(Setback::OnPaper)
-            }
-            (_, Slot::Unused { voting: Voting::Closed, .. }) => Err(Setback::Closed),
-            (slot, Slot::Unused { halves, .. }) => Ok((slot, halves)),
+        let found = self.find(who).await?;
+        if let Some(slot) = found.unfinished {
+            return Err(Setback::Unfinished(self.place(slot)));
         }
+        let (slot, state) = found.slot.ok_or(Setback::Stranger)?;
+        Ok((slot, changeable_halves(state)?))
+    }
+
+    /// Gives a late slot to a person. That is the same change and the same credential each time, in one round.
+    pub async fn add(&self, who: &Pseudonym, slot: MemberId) -> Result<Credential, Setback> {
+        // With the round in the salt, a code that was lost in a replaced round does not work again in this one.
+        self.issue(slot, 0, &[&self.client.round().id().0.0[..], who].concat()).await
+    }
+
+    /// Gives a new key to this issuer's half of a slot, if that is at `version`.
+    pub async fn issue(
+        &self,
+        slot: MemberId,
+        version: u8,
+        salt: &[u8],
+    ) -> Result<Credential, Setback> {
+        let (credential, change) =
+            self.map.issuer.issue(self.client.round().id(), slot, version, salt);
+        self.send(&change).await.map(|()| credential)
+    }
+
+    /// What the members' list calls the constituency of a slot.
+    pub fn home_of(&self, slot: MemberId) -> String {
+        self.map.people.home_of(self.client.round(), slot).to_owned()
     }
 
     /// This issuer's half.
@@ -171,5 +272,15 @@ impl Desk {
             Outcome::Refused(reason) => Err(Setback::Refused(reason)),
             Outcome::Unknown(failures) => Err(Setback::Unknown(failures.to_string())),
         }
+    }
+}
+
+/// A slot's halves, if it can still be changed.
+pub fn changeable_halves(slot: Slot) -> Result<Vec<HalfState>, Setback> {
+    match slot {
+        Slot::Used(_) => Err(Setback::Voted),
+        Slot::Unused { halves, .. } if halves.iter().any(|it| it.paper) => Err(Setback::OnPaper),
+        Slot::Unused { voting: Voting::Closed, .. } => Err(Setback::Closed),
+        Slot::Unused { halves, .. } => Ok(halves),
     }
 }

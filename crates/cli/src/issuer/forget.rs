@@ -4,14 +4,14 @@
 //! record is public for ever and shows which slots were used, so the map would show for ever who abstained.
 
 use std::{
-    fs,
+    fs::{self, File},
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parmix_api::Voting;
 use parmix_client::{Client, Options, Slot};
 use parmix_crypto::MemberId;
@@ -44,6 +44,7 @@ pub struct Args {
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let _lock = files::lock_folder()?;
+    let _no_changes = lock_map()?;
     let is_over = args.everything || is_over(files::own_round()?).await?;
     ensure!(
         is_over || roll::has_given_letters()?,
@@ -54,11 +55,12 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         ensure!(path.is_file(), "there is no file {}", path.display());
     }
     paths.extend([LETTERS_SECRET, HANDOVER_FILE].map(PathBuf::from));
-    paths.extend(folders_of_letters()?);
+    paths.extend(letters_and_drafts()?);
     if is_over {
         paths.push(map::FILE.into());
     }
-    paths.retain(|path| path.exists());
+    // A file that cannot be looked at stays on the list, and destroying it gives the error.
+    paths.retain(|path| path.try_exists().unwrap_or(true));
 
     let names = Vec::from_iter(paths.iter().map(|path| path.display().to_string())).join(", ");
     let mut words = "There is nothing left to destroy for now.".to_owned();
@@ -103,17 +105,31 @@ async fn is_over(round: Round) -> Result<bool> {
     Ok(matches!(found, Ok(Slot::Unused { voting: Voting::Closed, .. })))
 }
 
-/// Those from `parmix invite`, and from `parmix issuer` with `--out`.
-fn folders_of_letters() -> Result<Vec<PathBuf>> {
-    let mut folders = Vec::new();
+/// Waits for any `parmix issuer` command, which may be writing letters or noting a change.
+fn lock_map() -> Result<Option<File>> {
+    if !files::exists(Path::new(map::FILE))? {
+        return Ok(None);
+    }
+    let file = File::open(map::FILE).and_then(|file| file.lock().map(|()| Some(file)));
+    file.with_context(|| format!("cannot read {}", map::FILE))
+}
+
+/// The folders from `parmix invite` and from `parmix issuer` with `--out`, and any secret that was never finished.
+fn letters_and_drafts() -> Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
     for entry in fs::read_dir(".")? {
         let path = PathBuf::from(entry?.file_name());
-        if path.is_dir() && letters::is_folder_of_letters(&path) {
-            folders.push(path);
+        let is_secret = if path.is_dir() {
+            letters::is_folder_of_letters(&path)
+        } else {
+            letters::is_unfinished(&path)
+        };
+        if is_secret {
+            found.push(path);
         }
     }
-    folders.sort();
-    Ok(folders)
+    found.sort();
+    Ok(found)
 }
 
 fn destroy(path: &Path) -> Result<()> {

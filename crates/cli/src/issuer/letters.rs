@@ -6,6 +6,7 @@ use std::{
     io::{BufRead, BufReader},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    sync::Once,
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -17,7 +18,7 @@ use minijinja::{Environment, UndefinedBehavior, Value, context};
 use parmix_client::Credential;
 use parmix_pages::Hosts;
 use parmix_protocol::Round;
-use parmix_server::durable::UNFINISHED;
+use parmix_server::durable::{UNFINISHED, move_durably};
 use rayon::prelude::*;
 
 use super::{list::List, merge};
@@ -28,6 +29,8 @@ use crate::{
 };
 
 pub const FOLDER: &str = "letters";
+/// Where the letters of `parmix issuer` are written, until they are whole. Only the holder of the map's lock may use it.
+pub const DRAFT: &str = ".unfinished-letters";
 pub const MERGE_FILE: &str = "credentials.csv";
 /// The round's own template, if it has one. `parmix new` writes [`TEMPLATE`] there.
 pub const TEMPLATE_FILE: &str = "letter.html";
@@ -51,11 +54,31 @@ pub fn write(
     made.with_context(|| files::cannot_write(dir))?;
     destroy(dir)?;
     merge::write(&dir.join(MERGE_FILE), list, hosts, credential)?;
-    if plan.printed_letters { print(dir, plan, round) } else { Ok(()) }
+    if plan.printed_letters {
+        print(dir, plan, round)?;
+    }
+    files::sync_folder(dir)?;
+    files::sync_folder(Path::new("."))
+}
+
+/// Makes [`DRAFT`] the new folder `out`, whole and durably.
+pub fn publish_draft(out: &Path) -> Result<()> {
+    files::must_be_new(out)?;
+    move_durably(Path::new(DRAFT), out).with_context(|| files::cannot_write(out))
+}
+
+pub fn destroy_draft() -> Result<()> {
+    let draft = Path::new(DRAFT);
+    if files::exists(draft)? {
+        destroy(draft)?;
+        fs::remove_dir(draft).with_context(|| format!("cannot remove {DRAFT}"))?;
+    }
+    Ok(())
 }
 
 pub fn is_folder_of_letters(dir: &Path) -> bool {
-    own_files(dir).is_ok_and(|files| files.iter().any(|file| !is_unfinished(file) || dir == FOLDER))
+    let is_own = dir == FOLDER || dir == DRAFT;
+    own_files(dir).is_ok_and(|files| files.iter().any(|file| !is_unfinished(file) || is_own))
 }
 
 /// Destroys what [`write`] has put in a folder, and nothing else.
@@ -77,7 +100,7 @@ fn own_files(dir: &Path) -> Result<Vec<PathBuf>> {
 }
 
 /// Whether an interrupted command left this file.
-fn is_unfinished(file: &Path) -> bool {
+pub fn is_unfinished(file: &Path) -> bool {
     file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(UNFINISHED))
 }
 
@@ -97,10 +120,12 @@ fn print(dir: &Path, plan: &Plan, round: &Round) -> Result<()> {
     let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(file);
     let headings = reader.headers().with_context(cannot_use)?.clone();
     if prints_name && position(headings.as_byte_record(), "name").is_none() {
-        eprintln!(
+        // A trial run comes before the real one.
+        static WARNED: Once = Once::new();
+        WARNED.call_once(|| eprintln!(
             "Warning: the list has no column \"name\", so the printed letters show only each member's id. \
              They take names and addresses from the columns \"name\" and \"address\"."
-        );
+        ));
     }
     let id_at = position(headings.as_byte_record(), &plan.id_column);
     let printer = Printer { headings, id_at, round, zone: plan.zone(), templates };

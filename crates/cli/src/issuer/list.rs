@@ -7,10 +7,11 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
+use parmix_protocol::IssuerId;
 
 use crate::{
     csv_file::{CsvFile, list_headings, normalised, position},
-    plan::{Members, Plan},
+    plan::{MEMBERS_FILE, Members, Plan},
 };
 
 /// The columns that the mail-merge file adds.
@@ -36,8 +37,11 @@ impl List {
         Self::parse(CsvFile::read(path)?, id_column)
     }
 
-    /// The members that `round.toml` names.
-    pub fn of_plan(plan: &Plan) -> Result<Self> {
+    /// The members that `round.toml` names. The first issuer wrote that file, so it has no say in the second's list.
+    pub fn of_issuer(plan: &Plan, issuer: IssuerId) -> Result<Self> {
+        if issuer != IssuerId(0) {
+            return Self::read(Path::new(MEMBERS_FILE), &plan.id_column);
+        }
         match &plan.members {
             Members::List(path) => Self::read(path, &plan.id_column),
             &Members::Numbered(count) => {

@@ -1,42 +1,44 @@
 //! `issuer.secret`: the issuer's key, and the map from people to their slots on the roll.
 //!
 //! The board shows which slots were used, and must not show which people those are. So within each constituency
-//! the roll is in the order of *pseudonyms*, which are members' ids hashed with a secret. The file is
+//! the roll is in the order of *pseudonyms*, which are members' ids hashed with a secret.
 //!
-//! `seed ‖ order secret ‖ People, in borsh ‖ for each late member: pseudonym ‖ u32(slot)`
-//!
-//! It is changed only in place, so that no old copy is left on the disk for `parmix forget` to miss.
+//! The file is a [`Notebook`], whose head is the seed and the order's secret. A folder can see several rounds, one
+//! correcting the other, so every [`Note`] names the roll or the round that it belongs to. [`Map::open`] is the one
+//! place that reads them for a round.
 
 use std::{
     collections::{HashMap, HashSet},
-    fs::File,
-    io::Read,
-    os::unix::fs::FileExt,
     path::Path,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_client::Issuer;
-use parmix_crypto::{Digest, MemberId};
+use parmix_crypto::{Digest, MemberId, RoundId, sign::VerifyingKey};
 use parmix_protocol::{IssuerId, Round, constituency::ConstituencyId, manifest::IssuerInfo};
 use rayon::prelude::*;
-use zeroize::Zeroizing;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use super::list::List;
+use super::{
+    history::{Event, History, Owed},
+    list::List,
+    notebook::{self, Contents, Notebook},
+};
 use crate::{
     files,
     plan::{Part, Plan, RollSummary},
 };
 
 pub const FILE: &str = "issuer.secret";
+const HEAD_LEN: usize = 64;
 const PSEUDONYM_LEN: usize = 16;
-const LATE_LEN: usize = PSEUDONYM_LEN + 4;
 
 pub type Pseudonym = [u8; PSEUDONYM_LEN];
 
 /// The secret that orders the roll. Two issuers share it, so that each gives a person the same slot.
-pub struct Order(pub Zeroizing<[u8; 32]>);
+#[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub struct Order(pub [u8; 32]);
 
 impl Order {
     pub fn pseudonym(&self, id: &[u8]) -> Pseudonym {
@@ -74,7 +76,12 @@ impl People {
     }
 
     pub fn summary(&self, issuers: Vec<IssuerInfo>) -> Result<RollSummary> {
-        Ok(RollSummary { issuers, parts: self.parts.clone(), people: self.digest()? })
+        Ok(RollSummary {
+            issuers,
+            parts: self.parts.clone(),
+            people: self.digest()?,
+            replaces: None,
+        })
     }
 
     /// The constituency that the members' list calls `name`.
@@ -95,6 +102,12 @@ impl People {
         round.constituencies().iter().find_map(|(id, _)| self.slot_in(round, id, who))
     }
 
+    /// What the members' list calls the constituency of a slot.
+    pub fn home_of(&self, round: &Round, slot: MemberId) -> &str {
+        let part = round.constituencies().of(slot).and_then(|id| self.parts.get(id.index()));
+        part.map_or("", |part| &part.name)
+    }
+
     /// An organiser who moved a border in the manifest could leave a member in a constituency of its own voters.
     fn are_divided_as_in(&self, round: &Round) -> bool {
         let listed = round.constituencies().iter().map(|(_, constituency)| constituency.members);
@@ -102,111 +115,207 @@ impl People {
     }
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Note {
+    /// Who has which slot on the roll with this digest.
+    Roll {
+        roll: Digest,
+        order: Order,
+        people: People,
+    },
+    Slot(RoundId, MemberId, SlotNote),
+    Event(Event),
+}
+
+/// What an issuer must remember about one slot of one round.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum SlotNote {
+    /// It is set aside for this late member. The board may not have agreed.
+    Late(Pseudonym),
+    /// This reissue is about to be sent.
+    Reissuing(Reissue),
+    /// The credential of this version has been handed over.
+    Delivered(u8),
+}
+
+/// All that is needed to make a reissue, and its credential, again.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Reissue {
+    /// The version that it replaces.
+    pub version: u8,
+    pub salt: [u8; 32],
+}
+
+type Secrets = Contents<HEAD_LEN, Note>;
+
+fn split_head(secrets: &Secrets) -> (Zeroizing<[u8; 32]>, Order) {
+    let seed = secrets.head.first_chunk().expect("the head holds a seed");
+    let order = secrets.head.last_chunk().expect("the head holds an order");
+    (Zeroizing::new(*seed), Order(*order))
+}
+
 /// The issuer's seed and the order of the roll. They are drawn if the file is not there yet.
 pub fn secrets() -> Result<(Zeroizing<[u8; 32]>, Order)> {
     let path = Path::new(FILE);
-    if !path.exists() {
+    if !files::exists(path)? {
         let drawn = Zeroizing::new([*files::random_seed()?, *files::random_seed()?]);
         files::create_secret(path, drawn.as_flattened())?;
     }
-    let bytes = Zeroizing::new(files::read(path)?);
-    let &[seed, order, ..] = bytes.as_chunks::<32>().0 else { bail!("{FILE} is damaged") };
-    Ok((seed.into(), Order(order.into())))
+    Ok(split_head(&notebook::read(path)?))
 }
 
-/// Makes the file hold these people, unless it does already. If a crash cuts that short, the seed is still
-/// there, and the next call mends the rest.
-pub fn write(seed: &[u8; 32], order: &Order, people: &People) -> Result<()> {
-    let (path, people) = (Path::new(FILE), borsh::to_vec(people)?);
-    let parts = [seed.as_slice(), order.0.as_slice(), &people];
-    let bytes = Zeroizing::new(parts.concat());
-    // Late members follow, and stay as long as the roll does.
-    if Zeroizing::new(files::read(path)?).starts_with(&bytes) {
-        return Ok(());
+/// Notes who is on the roll with this digest. No other roll's map changes.
+pub fn note_roll(roll: Digest, order: Order, people: People) -> Result<()> {
+    let (mut notebook, secrets): (_, Secrets) = Notebook::open(Path::new(FILE))?;
+    for note in &secrets.notes {
+        if let Note::Roll { roll: noted, people: others, .. } = note
+            && *noted == roll
+        {
+            ensure!(
+                others.digest()? == people.digest()?,
+                "roll.bin was made from another list of members; get it from the second issuer again"
+            );
+            return notebook.append::<Note>(&[]);
+        }
     }
-    let overwrite = |file: File| {
-        file.set_len(bytes.len() as u64)?;
-        file.write_all_at(&bytes, 0)?;
-        file.sync_all()
-    };
-    File::options()
-        .write(true)
-        .open(path)
-        .and_then(overwrite)
-        .with_context(|| files::cannot_write(path))
+    notebook.append(&[Note::Roll { roll, order, people }])
 }
 
-/// The file, read and locked: one command at a time may use it.
+/// Notes events from another folder.
+pub fn note_events(events: Vec<Event>) -> Result<()> {
+    let (mut notebook, _): (_, Secrets) = Notebook::open(Path::new(FILE))?;
+    notebook.append(&Vec::from_iter(events.into_iter().map(Note::Event)))
+}
+
+/// The key of the issuer who works in a folder, and its changes in all rounds.
+pub fn history_in(folder: &Path) -> Result<(VerifyingKey, History)> {
+    let secrets: Secrets = notebook::read(&folder.join(FILE))?;
+    let key = Issuer::new(&split_head(&secrets).0).key().public();
+    let mut history = History::default();
+    for note in secrets.notes {
+        if let Note::Event(event) = note {
+            history.insert(event);
+        }
+    }
+    Ok((key, history))
+}
+
+/// What the file says of one round. It is locked: one command at a time may use it.
 pub struct Map {
     /// Signs changes, and is the source of the credentials that they issue.
     pub issuer: Issuer,
     pub id: IssuerId,
     pub order: Order,
     pub people: People,
-    late: HashMap<Pseudonym, MemberId>,
+    round: RoundId,
+    late: HashMap<Pseudonym, Vec<MemberId>>,
     set_aside: HashSet<MemberId>,
-    file: File,
-    /// Where the next late member goes. A crash may have left part of one there.
-    end: u64,
+    undelivered: HashMap<MemberId, Vec<Reissue>>,
+    history: History,
+    notebook: Notebook,
+    unsaved: Vec<Note>,
 }
 
 impl Map {
-    /// Fails unless the file is that of one of the round's issuers.
+    /// Fails unless the file is that of one of the round's issuers, and knows the round's very roll.
     pub fn open(round: &Round) -> Result<Self> {
-        let mut bytes = Zeroizing::new(Vec::new());
-        let read = File::options().read(true).write(true).open(FILE).and_then(|mut file| {
-            file.lock()?;
-            file.read_to_end(&mut bytes).map(|_| file)
-        });
-        let file = read.with_context(|| format!("cannot read {FILE}"))?;
-        Self::parse(file, &bytes, round).with_context(|| {
+        let (notebook, secrets) = Notebook::open(Path::new(FILE))?;
+        Self::of(round, notebook, secrets).with_context(|| {
             format!(
-                "{FILE} does not fit this manifest; they have other issuers, members or constituencies"
+                "{FILE} does not fit this manifest; they have other issuers, members or constituencies. If this \
+                 is the right folder, someone has changed your keys: send no letters, and tell the bodies"
             )
         })
     }
 
-    fn parse(file: File, bytes: &[u8], round: &Round) -> Option<Self> {
-        let (seed, rest) = bytes.split_first_chunk()?;
-        let (&order, mut late) = rest.split_first_chunk()?;
-        let people =
-            People::deserialize(&mut late).ok().filter(|it| it.are_divided_as_in(round))?;
-        let (late, torn) = late.as_chunks::<LATE_LEN>();
-        let late = late.iter().map(|&[pseudonym @ .., a, b, c, d]| {
-            (pseudonym, MemberId(u32::from_le_bytes([a, b, c, d])))
-        });
-        let key = Issuer::new(seed).key().public();
+    fn of(round: &Round, notebook: Notebook, secrets: Secrets) -> Option<Self> {
+        let (seed, _) = split_head(&secrets);
+        let key = Issuer::new(&seed).key().public();
         let issuers = (0..).map(IssuerId).zip(&round.manifest().issuing.issuers);
         let (id, _) = issuers.into_iter().find(|(_, issuer)| issuer.key == key)?;
-        Some(Self {
-            issuer: Issuer::at(id, seed),
+
+        let (mut own_roll, mut slot_notes, mut history) = (None, Vec::new(), History::default());
+        for note in secrets.notes {
+            match note {
+                Note::Roll { roll, order, people } if roll == round.manifest().roll => {
+                    own_roll = Some((order, people));
+                }
+                Note::Slot(of, slot, note) if of == round.id() => slot_notes.push((slot, note)),
+                Note::Event(event) => _ = history.insert(event),
+                Note::Roll { .. } | Note::Slot(..) => {}
+            }
+        }
+        let (order, people) = own_roll.filter(|(_, people)| people.are_divided_as_in(round))?;
+        let mut map = Self {
+            issuer: Issuer::at(id, &seed),
             id,
-            order: Order(order.into()),
+            order,
             people,
-            set_aside: late.clone().map(|(_, slot)| slot).collect(),
-            late: late.collect(),
-            file,
-            end: (bytes.len() - torn.len()) as u64,
-        })
+            round: round.id(),
+            late: HashMap::new(),
+            set_aside: HashSet::new(),
+            undelivered: HashMap::new(),
+            history,
+            notebook,
+            unsaved: Vec::new(),
+        };
+        slot_notes.into_iter().for_each(|(slot, note)| map.apply(slot, note));
+        Some(map)
     }
 
-    /// The slot that was last set aside for a late member. The board may not have agreed.
-    pub fn late(&self, who: &Pseudonym) -> Option<MemberId> {
-        self.late.get(who).copied()
+    /// The slots that were set aside for a late member, oldest first. The board may not have agreed.
+    pub fn late(&self, who: &Pseudonym) -> &[MemberId] {
+        self.late.get(who).map_or(&[], Vec::as_slice)
     }
 
     pub fn is_set_aside(&self, slot: MemberId) -> bool {
         self.set_aside.contains(&slot)
     }
 
-    /// Notes a late member's slot durably, before the board is asked for it.
-    pub fn set_aside(&mut self, who: Pseudonym, slot: MemberId) -> Result<()> {
-        let record = [&who[..], &slot.0.to_le_bytes()].concat();
-        let written = self.file.write_all_at(&record, self.end).and_then(|()| self.file.sync_all());
-        written.context("cannot add to the issuer's secret")?;
-        self.end += LATE_LEN as u64;
-        self.late.insert(who, slot);
-        self.set_aside.insert(slot);
-        Ok(())
+    /// The reissues of a slot that may be on the board, and whose credentials nobody was given.
+    pub fn undelivered(&self, slot: MemberId) -> &[Reissue] {
+        self.undelivered.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
+    /// The changes of earlier rounds that this one lacks.
+    pub fn owed(&self, round: &Round) -> Vec<Owed> {
+        self.history.owed(self.round, |id| {
+            let slot = self.people.slot(round, &self.order.pseudonym(id))?;
+            Some(self.people.home_of(round, slot))
+        })
+    }
+
+    /// Nothing may be done that relies on the note until [`Self::save`] has succeeded.
+    pub fn note(&mut self, slot: MemberId, note: SlotNote) {
+        self.apply(slot, note);
+        self.unsaved.push(Note::Slot(self.round, slot, note));
+    }
+
+    /// As [`Self::note`], for those of the events that are new.
+    pub fn take_over(&mut self, events: impl IntoIterator<Item = Event>) {
+        for event in events {
+            if self.history.insert(event.clone()) {
+                self.unsaved.push(Note::Event(event));
+            }
+        }
+    }
+
+    /// When this returns, every note is on the disk, also those that earlier commands failed to sync.
+    pub fn save(&mut self) -> Result<()> {
+        self.notebook.append(&std::mem::take(&mut self.unsaved))
+    }
+
+    fn apply(&mut self, slot: MemberId, note: SlotNote) {
+        match note {
+            SlotNote::Late(who) => {
+                if self.set_aside.insert(slot) {
+                    self.late.entry(who).or_default().push(slot);
+                }
+            }
+            SlotNote::Reissuing(reissue) => self.undelivered.entry(slot).or_default().push(reissue),
+            SlotNote::Delivered(version) => {
+                self.undelivered.entry(slot).or_default().retain(|it| it.version >= version);
+            }
+        }
     }
 }

@@ -3,16 +3,20 @@
 mod changes;
 pub mod credentials;
 mod desk;
+pub mod earlier;
 pub mod forget;
+pub mod history;
 pub mod letters;
 mod list;
 pub mod map;
 mod merge;
+mod notebook;
+mod out;
 pub mod roll;
 
 use std::process::ExitCode;
 
-use crate::{output::Output, source::block_on};
+use crate::source::block_on;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -28,13 +32,15 @@ pub enum Later {
     /// Replace the credentials of members who have not voted, as after a lost letter
     Reissue(changes::IssueArgs),
     /// Take away for good the vote of members who have not voted
-    Revoke(desk::Args),
+    Revoke(changes::RevokeArgs),
     /// Void the codes of members who have not voted, so that they can be handed a paper ballot
     Paper(desk::Args),
     /// Give a vote to members who were not on the roll
     Add(changes::AddArgs),
+    /// After a correction: give up members' changes from the replaced round, in place of making them again
+    Drop(desk::Args),
     /// As the second issuer: check the first's members against your own list, and make the roll
-    Second(Output),
+    Second(roll::SecondArgs),
 }
 
 impl Command {
@@ -45,7 +51,8 @@ impl Command {
             Self::Issuer(Later::Revoke(args)) => block_on(changes::revoke(&args)),
             Self::Issuer(Later::Paper(args)) => block_on(changes::paper(&args)),
             Self::Issuer(Later::Add(args)) => block_on(changes::add(&args)),
-            Self::Issuer(Later::Second(output)) => roll::make_as_second(output),
+            Self::Issuer(Later::Drop(args)) => block_on(async { changes::drop_earlier(&args) }),
+            Self::Issuer(Later::Second(args)) => roll::make_as_second(&args),
         }
     }
 }

@@ -7,25 +7,22 @@
 //! An issuer's secrets are drawn once for a folder. The roll follows from them and from the list, so making it
 //! again changes nothing unless the list has changed. Once there are letters, it is never made again.
 
-use std::{
-    fs::{self, File},
-    io::Write,
-    path::Path,
-    process::ExitCode,
-};
+use std::{path::Path, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_client::Issuer;
+use parmix_client::{Issuer, printable};
 use parmix_crypto::{Digest, RoundId, sign::VerifyingKey};
-use parmix_protocol::{IssuerId, manifest::IssuerInfo};
+use parmix_protocol::{IssuerId, manifest::IssuerInfo, store::RollStore};
 use parmix_server::durable::write_secret;
 use serde_json::json;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::{
+    earlier,
     list::List,
     map::{self, Order},
+    notebook::{self, Contents, Notebook},
 };
 use crate::{
     files::{self, MANIFEST},
@@ -36,9 +33,11 @@ use crate::{
 pub const ROLL_FILE: &str = "roll.bin";
 pub const SUMMARY_FILE: &str = "roll.json";
 pub const HANDOVER_FILE: &str = "for-second-issuer.secret";
-/// The seed of the letters' codes, and after it the id of the round for which it gave letters.
+/// A [`Notebook`] with the seed of the letters' codes, and the id of the round for which it gave letters.
 pub const LETTERS_SECRET: &str = "letters.secret";
 const SEED_LEN: usize = 32;
+
+type LettersSecret = Contents<SEED_LEN, RoundId>;
 
 /// What the first issuer gives the second. It holds nothing with which to vote.
 #[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -47,18 +46,47 @@ struct Handover {
     people: [u8; 32],
     key: [u8; 32],
     keys: Vec<u8>,
+    /// As in [`RollSummary`].
+    replaces: Option<[u8; 32]>,
+}
+
+impl Handover {
+    fn read() -> Result<Self> {
+        borsh::from_slice(&Zeroizing::new(files::read(Path::new(HANDOVER_FILE))?))
+            .with_context(|| format!("{HANDOVER_FILE} is not from `parmix propose`"))
+    }
+
+    fn replaces(&self) -> Option<RoundId> {
+        self.replaces.map(|round| RoundId(Digest(round)))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SecondArgs {
+    #[command(flatten)]
+    earlier: earlier::Args,
+    #[command(flatten)]
+    output: Output,
 }
 
 /// Whether this folder's codes may be in members' hands.
 pub fn has_given_letters() -> Result<bool> {
-    if letters_are_forgotten() {
-        return Ok(Path::new(map::FILE).exists() || Path::new(MANIFEST).exists());
+    if letters_are_forgotten()? {
+        return Ok(files::exists(Path::new(map::FILE))? || files::exists(Path::new(MANIFEST))?);
     }
-    Ok(fs::metadata(LETTERS_SECRET)?.len() > SEED_LEN as u64)
+    let secret: LettersSecret = notebook::read(Path::new(LETTERS_SECRET))?;
+    Ok(!secret.notes.is_empty())
 }
 
-pub fn letters_are_forgotten() -> bool {
-    !Path::new(LETTERS_SECRET).exists()
+pub fn letters_are_forgotten() -> Result<bool> {
+    let path = Path::new(LETTERS_SECRET);
+    // `parmix forget` overwrites the file before it removes it.
+    Ok(!files::exists(path)? || Zeroizing::new(files::read(path)?).starts_with(&[0; SEED_LEN]))
+}
+
+/// The round that the last handover said is being replaced.
+pub fn replaces_in_handover() -> Option<RoundId> {
+    Handover::read().ok()?.replaces()
 }
 
 pub fn summary() -> Result<RollSummary> {
@@ -66,12 +94,12 @@ pub fn summary() -> Result<RollSummary> {
         .with_context(|| format!("{SUMMARY_FILE} is damaged"))
 }
 
-/// Brings the roll up to date with the list. Returns false if it waits for the second issuer.
-pub fn make_as_first(plan: &Plan) -> Result<bool> {
-    let list = List::of_plan(plan)?;
+/// Brings the roll up to date with the list. Returns false if it waits for the second issuer, who must first have
+/// heard of a round from another folder that this one `replaces`.
+pub fn make_as_first(plan: &Plan, replaces: Option<RoundId>) -> Result<bool> {
+    let list = List::of_issuer(plan, IssuerId(0))?;
     let (seed, order) = secrets()?;
     let people = order.sort(&list, plan)?;
-    map::write(&seed, &order, &people)?;
     let own = IssuerInfo { name: plan.issuer.clone(), key: Issuer::new(&seed).key().public() };
     let mut wanted = people.summary(vec![own.clone()])?;
 
@@ -82,16 +110,20 @@ pub fn make_as_first(plan: &Plan) -> Result<bool> {
         let second = found.as_ref().and_then(|found| found.issuers.get(1));
         let key = second.map_or(own.key, |second| second.key);
         wanted.issuers.push(IssuerInfo { name: name.clone(), key });
+        wanted.replaces = replaces;
     }
     if found.as_ref() == Some(&wanted) {
-        return Ok(true);
+        return map::note_roll(roll_digest()?, order, people).map(|()| true);
     }
 
     let keys = letters_issuer(IssuerId(0), wanted.people)?.roll(wanted.members());
     if plan.second_issuer.is_none() {
-        return write_roll(&keys, &wanted).map(|()| true);
+        write_roll(&keys, &wanted)?;
+        return map::note_roll(roll_digest()?, order, people).map(|()| true);
     }
-    let handover = Handover { order: *order.0, people: wanted.people.0, key: own.key.0, keys };
+    let replaces = replaces.map(|round| round.0.0);
+    let handover =
+        Handover { order: order.0, people: wanted.people.0, key: own.key.0, keys, replaces };
     let path = Path::new(HANDOVER_FILE);
     // The old file holds the order too, so its blocks must not be left on the disk.
     files::destroy(path)?;
@@ -101,7 +133,7 @@ pub fn make_as_first(plan: &Plan) -> Result<bool> {
 }
 
 /// `parmix issuer second`.
-pub fn make_as_second(output: Output) -> Result<ExitCode> {
+pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     let plan = Plan::read()?;
     let _lock = files::lock_folder()?;
     let name = plan.second_issuer.clone().context("round.toml names no second_issuer")?;
@@ -109,11 +141,9 @@ pub fn make_as_second(output: Output) -> Result<ExitCode> {
         !has_given_letters()?,
         "this folder has given letters already; for another round, work in a new folder"
     );
-    let first: Handover =
-        borsh::from_slice(&Zeroizing::new(files::read(Path::new(HANDOVER_FILE))?))
-            .with_context(|| format!("{HANDOVER_FILE} is not from `parmix propose`"))?;
-    let order = Order(first.order.into());
-    let people = order.sort(&List::of_plan(&plan)?, &plan)?;
+    let first = Handover::read()?;
+    let order = Order(first.order);
+    let people = order.sort(&List::of_issuer(&plan, IssuerId(1))?, &plan)?;
     let mut summary = people.summary(Vec::new())?;
     ensure!(
         first.people == summary.people.0 && first.keys.len() == 32 * summary.members() as usize,
@@ -126,55 +156,77 @@ pub fn make_as_second(output: Output) -> Result<ExitCode> {
     let (seed, _) = secrets()?;
     let key = Issuer::new(&seed).key().public();
     ensure!(key.0 != first.key, "this is the first issuer's folder; the second must use its own");
-    map::write(&seed, &order, &people)?;
+    summary.replaces = first.replaces();
+    if let Some(old) = summary.replaces {
+        take_over_changes(old, &args.earlier).with_context(|| earlier::advice(old))?;
+    }
     summary.issuers = vec![
         IssuerInfo { name: plan.issuer.clone(), key: VerifyingKey(first.key) },
         IssuerInfo { name, key },
     ];
     let keys = letters_issuer(IssuerId(1), summary.people)?.roll(summary.members());
-    write_roll(&[&first.keys[..], &keys].concat(), &summary)?;
+    let roll = [&first.keys[..], &keys].concat();
+    // The note comes first, so that no roll can be handed on that this folder could not use.
+    map::note_roll(Digest::of(&roll), order, people)?;
+    write_roll(&roll, &summary)?;
     let words = format!(
         "Both lists hold the same {} members. Keep the files that end in .secret to yourself.\n\
+         Your letters will lead to {}. Check that neither issuer controls that page.\n\
          Next: give {ROLL_FILE} and {SUMMARY_FILE} to the first issuer. When it gives you {MANIFEST}, save \
          that here, and run `parmix invite`.",
-        summary.members()
+        summary.members(),
+        printable(&plan.ballot_page),
     );
-    output.done(json!({"members": summary.members()}), words)
+    args.output.done(json!({"members": summary.members()}), words)
+}
+
+/// Copies the second issuer's changes from its folder of the round `old`.
+fn take_over_changes(old: RoundId, args: &earlier::Args) -> Result<()> {
+    if args.without_changes || (args.changes_from.is_none() && earlier::is_copied(old)?) {
+        return Ok(());
+    }
+    let folder = args.changes_from.as_deref().unwrap_or(Path::new("."));
+    let round = files::read_round(&folder.join(MANIFEST))?;
+    ensure!(round.id() == old, "{} is the folder of another round", folder.display());
+    let second = round.manifest().issuing.issuers.get(1).context("it had no second issuer")?;
+    map::note_events(earlier::read(old, folder, second.key)?)
+}
+
+fn roll_digest() -> Result<Digest> {
+    Ok(files::open_roll(Path::new(ROLL_FILE))?.name().0)
 }
 
 /// The source of the letters' codes. They depend on who is on the roll, so a roll that was made from one list
 /// fails the check in `parmix invite` against any other.
 pub fn letters_issuer(id: IssuerId, people: Digest) -> Result<Issuer> {
-    let bytes = Zeroizing::new(files::read(Path::new(LETTERS_SECRET))?);
-    let seed = bytes.get(..SEED_LEN).with_context(|| format!("{LETTERS_SECRET} is damaged"))?;
+    let secret: LettersSecret = notebook::read(Path::new(LETTERS_SECRET))?;
+    let seed = secret.head.as_slice();
     let seed = Zeroizing::new(Digest::tagged("parmix v3 issuer letters", &[seed, &people.0]).0);
     Ok(Issuer::at(id, &seed))
 }
 
 /// A roll's keys are the same in every round, so its secret notes the one round for which it gives letters.
 pub fn note_letters_for(round: RoundId) -> Result<()> {
-    let path = Path::new(LETTERS_SECRET);
-    let bytes = Zeroizing::new(files::read(path)?);
-    let noted = bytes.get(SEED_LEN..).unwrap_or_default();
-    let unwritten = round.0.0.strip_prefix(noted).context(
+    let (mut notebook, secret): (_, LettersSecret) = Notebook::open(Path::new(LETTERS_SECRET))?;
+    ensure!(
+        secret.notes.iter().all(|&noted| noted == round),
         "this roll has given letters for another round, and their codes would work in this one too; begin \
-         again in a new folder",
-    )?;
-    let append = |mut file: File| file.write_all(unwritten).and_then(|()| file.sync_all());
-    File::options()
-        .append(true)
-        .open(path)
-        .and_then(append)
-        .with_context(|| files::cannot_write(path))
+         again in a new folder"
+    );
+    notebook.append(secret.notes.is_empty().then_some(round).as_slice())
 }
 
 /// The issuer's seed and the order of the roll. They are drawn only if the folder has none.
 fn secrets() -> Result<(Zeroizing<[u8; 32]>, Order)> {
     // The letters' secret comes first: an issuer's secret without it means that letters were made and forgotten.
-    if letters_are_forgotten() {
+    if letters_are_forgotten()? {
+        files::destroy(Path::new(LETTERS_SECRET))?;
         files::create_secret(Path::new(LETTERS_SECRET), files::random_seed()?.as_slice())?;
     }
-    map::secrets()
+    let secrets = map::secrets()?;
+    // An earlier run may have made the files, and then failed to sync their names.
+    files::sync_folder(Path::new("."))?;
+    Ok(secrets)
 }
 
 /// The summary vouches for the roll, so it is absent while the roll is being replaced.

@@ -126,7 +126,7 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
     round.check_witnesses().context("do not approve it, and tell the organiser")?;
     let terms = proposed.proposal().context("its proposal is missing; let the node run")?.terms;
     let lacks_secret = !folder.identity()?.witness && !proposed.has_secret();
-    explain::show(&round, args.output, &notes(&folder, &round, &terms, lacks_secret))?;
+    explain::show(&round, args.output, &notes(&folder, &round, &terms, lacks_secret)?)?;
     if is_over(&proposed, source::block_on(async { Ok(stage(&proposed).await) })?).is_some() {
         eprintln!(
             "\nTHIS ROUND IS OVER, the other nodes say. It needs no approval: drop it with \
@@ -148,7 +148,7 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         Ok(_) => "The node is NOT running: start it.",
         Err(_) => "The node starts it now.",
     };
-    if let Some(old) = removed {
+    for old in &removed {
         words += &format!("\nRound {old:.12} is removed. Destroy the paper with its key.");
     }
     args.output.done(
@@ -158,7 +158,7 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
 }
 
 /// What the manifest does not show.
-fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> String {
+fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> Result<String> {
     let mut notes =
         "\nThe proposal\n  Your federation's organiser signed it. Its nodes are the federation's, \
                      each with a one-time key that it signed itself.\n"
@@ -174,7 +174,7 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> S
         notes += "  This node lacks its secret for the round, so it could neither mix nor decrypt.\n  If you have a backup of this round, restore that instead. If the round has not \
                   opened, ask for a new proposal.\n";
     }
-    if let Some(old) = terms.replaces.map(|old| folder.round(old)) {
+    for old in folder.replaced_by(terms)? {
         notes += &format!("  It replaces round {:.12}", old.id());
         notes += match old.manifest().map(|it| unix_ms() < it.manifest().times.open_ms) {
             Ok(true) => ", which approving this one removes.\n",
@@ -182,7 +182,7 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> S
             Err(_) => ".\n",
         };
     }
-    notes
+    Ok(notes)
 }
 
 pub fn retire(args: &Retire) -> Result<ExitCode> {

@@ -240,9 +240,10 @@ impl fmt::Display for Explanation<'_> {
             writeln!(f, "  Issuer          {name}, key {key:.16}, with up to {reissues} reissues")?;
         }
         if *paper > 0 {
+            let total = u64::from(*paper) * issuers.len() as u64;
             writeln!(
                 f,
-                "  Paper           each issuer may void up to {paper} codes, for paper ballots"
+                "  Paper           each issuer may void up to {paper} codes, for {total} paper ballots in all"
             )?;
         }
         writeln!(f, "  Approve by      {}", utc(times.deal_by_ms))?;

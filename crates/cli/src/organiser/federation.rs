@@ -22,7 +22,7 @@ use parmix_crypto::{
     sign::{SigningKey, VerifyingKey},
 };
 use parmix_protocol::{
-    federation::{Federation, OneTimeKey, RoundKeys},
+    federation::{Federation, OneTimeKey, RoundKeys, Terms},
     manifest::{VERSION, witnesses_fit},
 };
 use parmix_server::{
@@ -131,6 +131,26 @@ pub struct Proposed {
     /// The first issuer's key, which names the secrets of the round's folder and of every copy of it.
     pub issuer: VerifyingKey,
     pub has_letters: bool,
+    /// Where the round's folder was. A correction from another folder reads its changes to the roll there.
+    #[serde(default)]
+    pub folder: String,
+    /// What the nodes are sent.
+    #[serde(default)]
+    pub terms: Option<Terms>,
+    #[serde(default)]
+    pub reception: Reception,
+}
+
+/// What is known of a proposal's way to the nodes.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reception {
+    #[default]
+    Unknown,
+    /// No node holds it, and an honest one has refused it.
+    Refused,
+    /// An honest node holds it, and passes it on.
+    Spread,
 }
 
 /// The organiser's folder.
@@ -198,10 +218,52 @@ impl Office {
         write_json(&self.dir.join(PROPOSED).join(round.to_string()), proposed)
     }
 
+    pub fn note_reception(&self, round: RoundId, reception: Reception) -> Result<()> {
+        let proposed = self.proposed(round)?;
+        if [reception, Reception::Spread].contains(&proposed.reception) {
+            return Ok(());
+        }
+        let path = self.dir.join(PROPOSED).join(round.to_string());
+        write_json(&path, &Proposed { reception, ..proposed })
+    }
+
+    /// The round that the nodes are told to replace in place of `old`. They could not follow a chain of corrections
+    /// through one that they have refused.
+    pub fn last_not_refused(&self, old: RoundId) -> Result<RoundId> {
+        for round in [vec![old], self.replaced_by(old)?].concat() {
+            if self.proposed(round)?.reception != Reception::Refused {
+                return Ok(round);
+            }
+        }
+        Ok(old)
+    }
+
     /// The round that was proposed last with this issuer's secrets.
     pub fn last_with(&self, issuer: VerifyingKey) -> Result<Option<RoundId>> {
         let own = self.all_proposed()?.into_iter().filter(|(_, it)| it.issuer == issuer);
         Ok(own.max_by_key(|(_, proposed)| proposed.at_ms).map(|(round, _)| round))
+    }
+
+    /// The rounds that `round` replaces, directly or through others, the newest first.
+    pub fn replaced_by(&self, round: RoundId) -> Result<Vec<RoundId>> {
+        let mut chain = Vec::new();
+        let mut next = self.proposed(round)?.replaces;
+        while let Some(old) = next.filter(|old| !chain.contains(old)) {
+            chain.push(old);
+            next = self.proposed(old)?.replaces;
+        }
+        Ok(chain)
+    }
+
+    /// The last correction of `round`, or else that round itself.
+    pub fn latest_of(&self, round: RoundId) -> Result<RoundId> {
+        let mut all = self.all_proposed()?;
+        all.sort_by_key(|(_, proposed)| proposed.at_ms);
+        let mut latest = round;
+        while let Some(at) = all.iter().rposition(|(_, it)| it.replaces == Some(latest)) {
+            latest = all.remove(at).0;
+        }
+        Ok(latest)
     }
 
     /// A copy or a backup of a round's folder has its secrets, and may not know that they have given letters.
@@ -211,7 +273,8 @@ impl Office {
             ensure!(
                 proposed.issuer != issuer || !proposed.has_letters || Some(round) == own,
                 "this folder's secrets gave the letters of round {round:.12}, whose codes would work in this one \
-                 too; copy only round.toml and your CSV files to a new folder, and propose from there"
+                 too; copy only round.toml and your CSV files to a new folder, and propose from there. For a correction, add \
+                 --replaces {round}"
             );
         }
         Ok(())

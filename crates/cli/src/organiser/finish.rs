@@ -11,7 +11,7 @@ use parmix_server::{durable::create_dir_durably, unix_ms};
 
 use crate::{
     exit::Exit,
-    files::{self, MANIFEST, RESULT, TOTALS},
+    files::{self, MANIFEST, RECORD, RESULT, TOTALS},
     observer::{
         added::{self, Added},
         declare::{self, Item},
@@ -21,7 +21,6 @@ use crate::{
     output::{Output, utc},
 };
 
-const RECORD: &str = "record";
 const REPORT: &str = "report.html";
 
 #[derive(clap::Args)]

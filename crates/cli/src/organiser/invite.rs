@@ -14,12 +14,15 @@ use parmix_protocol::{IssuerId, Round};
 use parmix_server::unix_ms;
 use serde_json::json;
 
-use super::{federation::Office, pages, propose};
+use super::{
+    federation::{Office, Proposed},
+    pages, propose,
+};
 use crate::{
     exit::Exit,
     files,
-    issuer::{credentials::Credentials, letters, map::Map, roll},
-    output::{Output, count, utc},
+    issuer::{credentials::Credentials, earlier, letters, map::Map, roll},
+    output::{Output, confirm, count, utc},
     plan::{self, Plan},
     source::block_on,
     terms::Terms,
@@ -43,15 +46,27 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
     let plan = Plan::read()?;
     let _lock = files::lock_folder()?;
     let round = Arc::new(files::own_round()?);
-    let (map, hosts) = (Map::open(&round)?, plan.hosts(round.manifest())?);
+    let has_given_letters = roll::has_given_letters()?;
+    let earlier_changes = if has_given_letters { Vec::new() } else { earlier::read_again()? };
+    let (mut map, hosts) = (Map::open(&round)?, plan.hosts(round.manifest())?);
     let is_organiser = map.id == IssuerId(0);
-    let is_first_time = is_organiser && !roll::has_given_letters()?;
+    let is_first_time = is_organiser && !has_given_letters;
     if is_first_time {
         ensure!(
             propose::is_unchanged(&plan, &Office::open(&plan.federation)?, &round)?,
             "{} or the members have changed since you proposed the round; run `parmix propose`",
             plan::FILE
         );
+    }
+
+    if is_organiser && !roll::letters_are_forgotten()? && !is_still_wanted(&plan, &round)? {
+        eprintln!("\nNothing was written.");
+        return Ok(Exit::Unavailable.into());
+    }
+    if !has_given_letters {
+        map.take_over(earlier_changes);
+        map.save()?;
+        earlier::refuse_owed(&map, &round)?;
     }
 
     // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.
@@ -71,7 +86,7 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
         listing = Some(built);
     }
 
-    if roll::letters_are_forgotten() {
+    if roll::letters_are_forgotten()? {
         words += "The letters were made, and their secret is destroyed. To replace one, run `parmix issuer reissue`.";
     } else {
         let credentials = Credentials::checked(&plan, &round, &map)?;
@@ -82,6 +97,24 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
         words += &about_letters(&plan, &round, is_organiser);
     }
     output.done(json!({"round": round.id(), "pages": listing}), words)
+}
+
+/// No letter of a round works once the bodies have approved its replacement. They may never do so, and only the
+/// organiser can know that.
+fn is_still_wanted(plan: &Plan, round: &Round) -> Result<bool> {
+    let office = Office::open(&plan.federation)?;
+    let latest = office.latest_of(round.id())?;
+    if latest == round.id() {
+        return Ok(true);
+    }
+    let Proposed { folder, has_letters, .. } = office.proposed(latest)?;
+    let replaced =
+        format!("round {latest:.12}, which was proposed from {folder}, replaces this one");
+    ensure!(!has_letters, "{replaced}, and has its own letters");
+    confirm(&format!(
+        "WARNING: {replaced}. Once the bodies approve that, none of this round's letters works.\n\
+         Have the bodies turned that round down for good?"
+    ))
 }
 
 async fn fetch_key_receipt(round: &Arc<Round>) -> Result<Option<Vec<u8>>> {

@@ -1,7 +1,7 @@
 //! A round's pages, the file that lists them, and `parmix pages`, with which anyone checks that file.
 
 use std::{
-    fmt, fs,
+    fmt,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -13,7 +13,7 @@ use parmix_pages::{
     Extras, Hosts, Page, Translations, check_translation, english, sha256, untranslated,
 };
 use parmix_protocol::Round;
-use parmix_server::gzip;
+use parmix_server::{durable::create_dir_durably, gzip};
 use serde::{Deserialize, Serialize};
 
 use crate::{files, output::Output, plan::Plan};
@@ -154,7 +154,7 @@ impl Listing {
     }
 
     fn write(&self, dir: &Path, round: &Round) -> Result<()> {
-        fs::create_dir_all(dir).with_context(|| files::cannot_write(dir))?;
+        create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
         for (page, name, _) in self.pages() {
             let html = page.build(round, &self.extras);
             files::replace(&dir.join(name), html.as_bytes())?;

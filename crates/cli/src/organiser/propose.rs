@@ -8,8 +8,8 @@ use std::{path::Path, pin::pin, process::ExitCode};
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use parmix_api::RoundState;
-use parmix_client::{FederationClient, printable};
-use parmix_crypto::RoundId;
+use parmix_client::{FederationClient, NodeError, printable};
+use parmix_crypto::{RoundId, sign::VerifyingKey};
 use parmix_protocol::{
     Roll, Round,
     federation::{RoundProposal, Terms},
@@ -20,17 +20,25 @@ use serde_json::json;
 
 use super::{
     explain,
-    federation::{Office, Proposed},
+    federation::{Office, Proposed, Reception},
     pages,
 };
 use crate::{
     exit::Exit,
-    files::{self, MANIFEST},
-    issuer::roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
+    files::{self, MANIFEST, RECORD, RESULT, TOTALS},
+    issuer::{
+        earlier,
+        history::Event,
+        map,
+        roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
+    },
     output::{Output, confirm, node_name, node_names, utc},
     plan::{self, Ingredients, Plan},
     source::block_on,
 };
+
+/// The HTTP status with which a node refuses to store a proposal.
+const REFUSED: u16 = 422;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,10 +46,13 @@ pub struct Args {
     #[arg(long, value_name = "ID")]
     replaces: Option<RoundId>,
     #[command(flatten)]
+    earlier: earlier::Args,
+    #[command(flatten)]
     output: Output,
 }
 
-pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let &Args { replaces, output, .. } = args;
     let plan = Plan::read()?;
     let _lock = files::lock_folder()?;
     let office = Office::open(&plan.federation)?;
@@ -50,7 +61,13 @@ pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
         "--replaces names no round that was proposed from here"
     );
     let letters_are_made = roll::has_given_letters()?;
-    if !letters_are_made && !roll::make_as_first(&plan)? {
+    // With two issuers it takes two runs to propose, and the option is easily left off the second.
+    let replaces = replaces.or_else(roll::replaces_in_handover);
+    let earlier = files::exists(Path::new(MANIFEST))?.then(files::own_round).transpose()?;
+    if let (Some(round), Some(old)) = (&earlier, replaces) {
+        refuse_unless_replaced(&office, round.id(), old)?;
+    }
+    if !letters_are_made && !roll::make_as_first(&plan, replaces)? {
         let words = format!(
             "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
              Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
@@ -60,9 +77,12 @@ pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
 
-    let earlier = Path::new(MANIFEST).exists().then(files::own_round).transpose()?;
     let round = match earlier {
-        Some(round) if is_unchanged(&plan, &office, &round)? => {
+        // The nodes drop a replaced round, so only a new proposal can bring its vote back.
+        Some(round)
+            if is_unchanged(&plan, &office, &round)?
+                && (letters_are_made || office.latest_of(round.id())? == round.id()) =>
+        {
             let (title, id) = (printable(&round.manifest().title), round.id());
             let words = format!("{title}\nRound {id}\n\nIt is unchanged since you proposed it.");
             output.print(json!({"unchanged": id}), words)?;
@@ -79,8 +99,8 @@ pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
             bail!("this folder has had its round; begin the next with `parmix new FOLDER`")
         }
         earlier => {
-            let replaces = earlier.map(|round| round.id()).or(replaces);
-            let Some(round) = ask_about_new_round(&plan, &office, replaces, output)? else {
+            let replaces = to_replace(&office, earlier.map(|round| round.id()), replaces)?;
+            let Some(round) = ask_about_new_round(&plan, &office, replaces, args)? else {
                 eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
                 return Ok(Exit::Unavailable.into());
             };
@@ -90,11 +110,66 @@ pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
     block_on(send(&office, &round, output))
 }
 
+/// A proposal names only one round to replace, and a folder that has proposed must name its own.
+fn refuse_unless_replaced(office: &Office, own: RoundId, old: RoundId) -> Result<()> {
+    ensure!(
+        office.replaced_by(own)?.contains(&old),
+        "this folder has proposed round {own:.12}, which does not replace round {old:.12}. To correct this \
+         folder's own round, leave --replaces out. To be rid of the other, ask every body to remove it with \
+         `parmix retire --round {old:.12} --remove`, or to abort it if it has opened"
+    );
+    Ok(())
+}
+
+/// The round that a new proposal replaces: the last correction of this folder's `own`, or else of the one `named`.
+fn to_replace(
+    office: &Office,
+    own: Option<RoundId>,
+    named: Option<RoundId>,
+) -> Result<Option<RoundId>> {
+    // Deleting manifest.json must not leave its round running beside this one.
+    let own = own.or(office.last_with(first_issuer()?)?);
+    if let (Some(own), Some(old)) = (own, named)
+        && own != old
+    {
+        refuse_unless_replaced(office, own, old)?;
+    }
+    own.or(named).map(|old| office.latest_of(old)).transpose()
+}
+
+fn first_issuer() -> Result<VerifyingKey> {
+    Ok(roll::summary()?.issuers.first().context("the roll has no issuer")?.key)
+}
+
+/// The changes to the roll in the folder of the round `old`, unless that is this folder.
+fn earlier_changes(office: &Office, old: RoundId, args: &earlier::Args) -> Result<Vec<Event>> {
+    let Proposed { issuer, folder, .. } = office.proposed(old)?;
+    let has_same_secret = args.changes_from.is_none() && issuer == first_issuer()?;
+    if args.without_changes || (has_same_secret && folder == this_folder()?) {
+        return Ok(Vec::new());
+    }
+    let folder = args.changes_from.as_deref().unwrap_or(Path::new(&folder));
+    match earlier::read(old, folder, issuer) {
+        // The folder has been moved here.
+        Err(_) if has_same_secret && !files::exists(&folder.join(map::FILE))? => Ok(Vec::new()),
+        events => events.with_context(|| earlier::advice(old)),
+    }
+}
+
+fn this_folder() -> Result<String> {
+    Ok(Path::new(".").canonicalize()?.to_string_lossy().into_owned())
+}
+
 /// Whether the plan and the roll in this folder still give `round`.
 pub fn is_unchanged(plan: &Plan, office: &Office, round: &Round) -> Result<bool> {
     let proposed = office.proposed(round.id())?;
+    // The manifest takes its issuers from the roll's summary, which may be older than the plan.
+    let named = [&plan.issuer].into_iter().chain(&plan.second_issuer);
+    let has_issuers = named.eq(round.manifest().issuing.issuers.iter().map(|issuer| &issuer.name));
     // A plan whose cutoff lies before the proposal cannot be the one that was proposed.
-    Ok(plan.times(proposed.at_ms).is_ok() && build(plan, office, &proposed)?.id() == round.id())
+    Ok(has_issuers
+        && plan.times(proposed.at_ms).is_ok()
+        && build(plan, office, &proposed)?.id() == round.id())
 }
 
 fn build(plan: &Plan, office: &Office, proposed: &Proposed) -> Result<Round> {
@@ -116,25 +191,38 @@ fn ask_about_new_round(
     plan: &Plan,
     office: &Office,
     replaces: Option<RoundId>,
-    output: Output,
+    args: &Args,
 ) -> Result<Option<Round>> {
-    let issuer = roll::summary()?.issuers.first().context("the roll has no issuer")?.key;
+    let issuer = first_issuer()?;
     office.refuse_other_letters(issuer, None)?;
-    // Deleting manifest.json must not leave its round running beside this one.
-    let replaces = replaces.or(office.last_with(issuer)?);
+    for name in [RECORD, RESULT, TOTALS] {
+        ensure!(
+            !files::exists(Path::new(name))?,
+            "{name} is from before this round, and `parmix finish` would take it for this round's. Move it out \
+             of this folder, or begin with `parmix new FOLDER`"
+        );
+    }
+    let changes = replaces.map(|old| earlier_changes(office, old, &args.earlier)).transpose()?;
+    let changes = changes.unwrap_or_default();
     let at_ms = unix_ms();
     let until_ms = plan.times(at_ms).with_context(plan::cannot_use)?.latest_cutoff_ms;
-    let proposed = Proposed {
+    let mut proposed = Proposed {
         keys: office.choose_keys(until_ms)?,
         at_ms,
         replaces,
         issuer,
         has_letters: false,
+        folder: this_folder()?,
+        terms: None,
+        reception: Reception::Unknown,
     };
     let round = build(plan, office, &proposed)?;
     // Mistakes in these would otherwise show only after every body has approved.
     Roll::new(&round, files::open_roll(Path::new(ROLL_FILE))?)?;
-    Terms::of(&office.federation, proposed.keys.clone(), &round).check(&office.federation)?;
+    let mut terms = Terms::of(&office.federation, proposed.keys.clone(), &round);
+    terms.replaces = replaces.map(|old| office.last_not_refused(old)).transpose()?;
+    terms.check(&office.federation)?;
+    proposed.terms = Some(terms);
     plan.hosts(round.manifest())?;
     let mut notes = pages::warnings(&pages::read_translations(plan, &round)?, &round);
 
@@ -149,10 +237,13 @@ fn ask_about_new_round(
     if let Some(old) = replaces {
         notes += &format!("\nThis replaces round {old:.12}. Every body must approve again.\n");
     }
-    explain::show(&round, output, &notes)?;
+    notes += &earlier::warning(&round, &changes)?;
+    explain::show(&round, args.output, &notes)?;
     if !confirm("Is all this right, and shall it go to the bodies?")? {
         return Ok(None);
     }
+    // The bodies' approval removes the old board, and the old folder may go at any time.
+    map::note_events(changes)?;
     // The office comes first, so that a manifest in this folder can always be sent.
     office.note_proposed(round.id(), &proposed)?;
     files::replace(Path::new(MANIFEST), &round.manifest().to_bytes())?;
@@ -161,19 +252,27 @@ fn ask_about_new_round(
 
 async fn send(office: &Office, round: &Round, output: Output) -> Result<ExitCode> {
     let (id, federation, key) = (round.id(), &office.federation, office.key()?);
-    let Proposed { keys, replaces, .. } = office.proposed(id)?;
+    let terms = office.proposed(id)?.terms.context("an older version proposed this round")?;
     let roll = Roll::new(round, files::open_roll(Path::new(ROLL_FILE))?)?;
-    let proposal =
-        RoundProposal::new(Terms { replaces, ..Terms::of(federation, keys, round) }, &key);
+    let proposal = RoundProposal::new(terms, &key);
     proposal.check(federation)?;
     proposal.terms.check_manifest(federation, round)?;
 
     let (client, manifest) = (FederationClient::new(federation)?, round.manifest().to_bytes());
+    // Nodes find the rounds to drop by following the corrections back, so they must have heard of each one.
+    for old in office.replaced_by(id)? {
+        if let Proposed { reception: Reception::Unknown, terms: Some(terms), .. } =
+            office.proposed(old)?
+        {
+            client.mention(&RoundProposal::new(terms, &key), &key).await;
+        }
+    }
     let mut answers = pin!(client.propose(&proposal, &manifest, &roll, &key));
-    let (mut holders, mut approvals) = (0, 0);
+    let (mut holders, mut approvals, mut refusals) = (0, 0, 0);
     while let Some((node, answer)) = answers.next().await {
         holders += usize::from(matches!(answer, Ok(RoundState::Proposed | RoundState::Approved)));
         approvals += usize::from(matches!(answer, Ok(RoundState::Approved)));
+        refusals += usize::from(matches!(answer, Err(NodeError::Declined { status: REFUSED, .. })));
         let said = match &answer {
             Ok(RoundState::Fetching) => "has yet to get the roll".into(),
             Ok(RoundState::Proposed) => "has it, and waits for its operator".into(),
@@ -186,6 +285,13 @@ async fn send(office: &Office, round: &Round, output: Output) -> Result<ExitCode
     }
     // An honest node passes it on to the rest.
     let is_spread = holders >= round.threshold();
+    if is_spread {
+        office.note_reception(id, Reception::Spread)?;
+    } else {
+        let is_refused = holders == 0 && refusals >= round.threshold();
+        office
+            .note_reception(id, if is_refused { Reception::Refused } else { Reception::Unknown })?;
+    }
     let words = if approvals == round.manifest().node_count() {
         "Every body has approved.\nNext: `parmix invite`.".to_owned()
     } else if is_spread {

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::tz::TimeZone;
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, RoundId};
 use parmix_pages::Hosts;
 use parmix_protocol::{
     ballot::{Comments, Form},
@@ -31,6 +31,7 @@ use self::{
 use crate::files;
 
 pub const FILE: &str = "round.toml";
+pub const MEMBERS_FILE: &str = "members.csv";
 /// What `parmix new` writes.
 pub const TEMPLATE: &str = include_str!("round.toml");
 
@@ -67,7 +68,7 @@ pub struct Plan {
     reissues: Option<u32>,
     #[serde(default)]
     paper_ballots: u32,
-    ballot_page: String,
+    pub ballot_page: String,
     checker_page: String,
     #[serde(default = "yes")]
     pub printed_letters: bool,
@@ -110,6 +111,9 @@ pub struct RollSummary {
     pub parts: Vec<Part>,
     /// A digest of who is on the roll. Only an issuer can compute it.
     pub people: Digest,
+    /// With two issuers: the round from another folder whose changes the second has taken over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<RoundId>,
 }
 
 /// A constituency's stretch of the roll. A roll without constituencies is one part, with an empty name.
@@ -172,7 +176,7 @@ impl Plan {
             issuers: roll.issuers.clone(),
             late_members,
             reissues: self.reissues.unwrap_or((members / 10).max(LEAST_CHANGES)),
-            paper: self.paper_ballots,
+            paper: self.paper_share(roll)?,
         };
         let mut form = Form {
             questions,
@@ -210,6 +214,16 @@ impl Plan {
         })
     }
 
+    /// The manifest limits each issuer's marks, so that neither can use up the other's. `paper_ballots` is their sum.
+    fn paper_share(&self, roll: &RollSummary) -> Result<u32> {
+        let share = self.paper_ballots / u32::try_from(roll.issuers.len())?.max(1);
+        ensure!(
+            share > 0 || self.paper_ballots == 0,
+            "two issuers share paper_ballots equally, so it must be at least 2"
+        );
+        Ok(share)
+    }
+
     /// Where the two pages will be, if they may be there.
     pub fn hosts(&self, manifest: &Manifest) -> Result<Hosts> {
         Hosts::new(manifest, &self.ballot_page, &self.checker_page).with_context(cannot_use)
@@ -231,7 +245,7 @@ fn usual_federation() -> PathBuf {
 }
 
 fn usual_members() -> Members {
-    Members::List("members.csv".into())
+    Members::List(MEMBERS_FILE.into())
 }
 
 fn usual_id_column() -> String {

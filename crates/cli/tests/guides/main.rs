@@ -4,11 +4,15 @@
 #![allow(clippy::indexing_slicing, clippy::panic, clippy::unwrap_used, reason = "this is a test")]
 
 mod casting;
+mod corrections;
 mod ending;
 mod federation;
 mod guide;
+mod interruptions;
 mod issuers;
 mod meeting;
+mod model;
+mod office;
 mod wording;
 
 use std::fs;

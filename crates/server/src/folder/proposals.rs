@@ -93,9 +93,9 @@ impl Folder {
         Ok(())
     }
 
-    /// Has the node take part in a proposed round. If that replaces one which was approved and has not opened,
-    /// that one is removed, and its id returned.
-    pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Option<RoundId>, FolderError> {
+    /// Has the node take part in a proposed round. The rounds that it replaces are removed unless they have opened,
+    /// and their ids returned.
+    pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
         let terms = self.check_proposed(&round, &round.manifest()?)?;
@@ -103,12 +103,31 @@ impl Folder {
         if round.is_retired() {
             return Err(FolderError::Stale);
         }
+        // The removals come first, since nobody runs `approve` again once the mark is there.
+        let mut removed = Vec::new();
+        for old in self.replaced_by(&terms)? {
+            if old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms) {
+                old.remove_locked()?;
+                removed.push(old.id());
+            }
+        }
         round.mark(APPROVED)?;
-        let is_unopened =
-            |old: &RoundFolder| old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms);
-        let replaced = terms.replaces.filter(|&old| old != id).map(|old| self.round(old));
-        let replaced = replaced.filter(is_unopened);
-        replaced.map(|old| old.remove_locked().map(|()| old.id())).transpose()
+        Ok(removed)
+    }
+
+    /// The rounds that a proposal replaces, the newest first. A correction may itself be corrected before anyone
+    /// has approved it, so this follows the chain to its end.
+    pub fn replaced_by(&self, terms: &Terms) -> Result<Vec<RoundFolder>, FolderError> {
+        let (mut chain, mut next) = (Vec::<RoundFolder>::new(), terms.replaces);
+        while let Some(id) = next {
+            if id == terms.round || chain.iter().any(|old| old.id() == id) {
+                break;
+            }
+            let old = self.round(id);
+            next = old.read_proposal()?.and_then(|proposal| proposal.terms.replaces);
+            chain.push(old);
+        }
+        Ok(chain)
     }
 
     /// The proposals that peers may still need to hear of. Older ones name only keys that have expired.

@@ -160,6 +160,21 @@ fn a_replacement_removes_an_approved_round_only_with_approval_and_before_it_open
 }
 
 #[test]
+fn approving_the_last_of_several_corrections_removes_the_first_round() {
+    let mut bodies = Bodies::new();
+    let first = bodies.propose();
+    let approved = bodies.approve(&first, 0);
+    let second = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
+    bodies.deliver(&second, &bodies.folders[0]).unwrap();
+    let third = bodies.propose_with(bodies.new_keys(), Some(second.id()), |_| ());
+    bodies.approve(&third, 0);
+    assert!(approved.state() == RoundState::Removed && !approved.has_secret());
+    bodies.now_ms += DAY_MS;
+    bodies.folders[0].tidy(bodies.now_ms).unwrap();
+    assert_eq!(bodies.folders[0].round(third.id()).state(), RoundState::Approved);
+}
+
+#[test]
 fn even_the_organiser_can_store_only_a_few_proposals_that_nobody_approves() {
     let bodies = Bodies::new();
     let folder = &bodies.folders[0];

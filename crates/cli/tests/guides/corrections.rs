@@ -1,0 +1,282 @@
+//! What a round's folder keeps must belong to that very round, through corrections, copies and second thoughts.
+
+use serde_json::Value;
+
+use crate::{
+    federation::Federation,
+    guide::Desk,
+    office::{
+        await_all_servers, correct, issuer, links, list_of, make_roll_with, new_vote, open,
+        propose, start, usual_members, votes,
+    },
+};
+
+fn link(said: &Value) -> &str {
+    said["link"].as_str().unwrap()
+}
+
+fn started_vote(settings: toml::Table) -> (Federation, Desk) {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", settings);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    (federation, organiser)
+}
+
+fn started_vote_with_two_issuers(mut settings: toml::Table) -> (Federation, Desk, Desk) {
+    let mut federation = Federation::set_up();
+    settings.extend(toml::toml! { second_issuer = "The scrutineers" });
+    let (mut first, second) = (new_vote(&federation, "vote", settings), federation.desk("second"));
+    propose(&mut first, 0, "");
+    make_roll_with(&first, &second, "");
+    propose(&mut first, 0, "");
+    start(&mut federation, &first);
+    first.send("manifest.json", &second, "manifest.json");
+    (federation, first, second)
+}
+
+/// The folder in which `propose` says to begin again, once there are letters.
+fn begin_again(federation: &Federation, old: &Desk, name: &str) -> Desk {
+    let new = federation.desk(&format!("organiser/{name}"));
+    ["round.toml", "members.csv"].into_iter().for_each(|file| old.send(file, &new, file));
+    correct(&new);
+    new
+}
+
+#[test]
+fn a_declined_correction_moves_no_member_and_forgets_no_late_one() {
+    let (federation, organiser) = started_vote(toml::Table::new());
+    let added = issuer(&organiser, 0, "add eve --constituency North");
+    await_all_servers(&federation);
+    let look_up = || organiser.expect(0, "parmix issuer look-up 1 2 3 4 5 6 7 8 9 10 eve");
+    let (before, list) = (look_up(), organiser.read("members.csv"));
+
+    organiser.write("members.csv", &list.replace("\n1,", "\nada,").replace("\n6,", "\nbo,"));
+    organiser.answer(4, "propose", "no");
+    organiser.write("members.csv", &list);
+    assert_eq!(look_up(), before);
+    assert_eq!(issuer(&organiser, 0, "add eve --constituency North"), added);
+}
+
+#[test]
+fn a_corrected_round_gets_no_letters_until_each_change_is_made_again_listed_or_dropped() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    assert_eq!(issuer(&organiser, 0, "paper 2")["state"], "hand-out");
+    organiser.expect(0, "parmix issuer revoke 3 4 5 6");
+    await_all_servers(&federation);
+    let first_move = issuer(&organiser, 0, "add 3 --constituency Isles");
+    organiser.expect(0, "parmix issuer add eve fay --constituency North");
+
+    let mut members = usual_members();
+    members.remove("4");
+    members.insert("fay".into(), "North");
+    organiser.write("members.csv", &list_of(&members));
+    assert!(propose(&mut organiser, 0, "").contains("lacks 5 changes"));
+    start(&mut federation, &organiser);
+    for (lacking, command) in [
+        ("2 was marked for paper", "paper 2"),
+        ("3 was added or moved to Isles", "revoke 3"),
+        ("3 was added or moved to Isles", "add 3 --constituency Isles --out moved"),
+        ("5 was revoked", "revoke 5"),
+        ("6 was revoked", "drop 6"),
+        ("eve was added or moved to North", "add eve --constituency North --out late"),
+    ] {
+        assert!(organiser.expect(1, "parmix invite").contains(lacking));
+        organiser.expect(0, "test ! -e letters");
+        assert_ne!(issuer(&organiser, 0, command)["state"], "hand-out", "a second paper");
+        await_all_servers(&federation);
+    }
+    organiser.follow("invite");
+
+    open(&federation);
+    let letters = links(&organiser, "letters");
+    for (id, may_vote) in [("2", false), ("3", false), ("5", false), ("6", true), ("fay", true)] {
+        assert_eq!(votes(&organiser, &[&letters[id]]), may_vote, "member {id}");
+    }
+    let moved = &links(&organiser, "moved")["3"];
+    assert!(votes(&organiser, &[moved]) && votes(&organiser, &[&links(&organiser, "late")["eve"]]));
+    assert_ne!(moved, link(&first_move));
+}
+
+#[test]
+fn a_late_slot_of_a_replaced_round_gives_no_second_vote_and_no_other_constituency() {
+    let (mut federation, mut organiser) = started_vote(toml::toml! { late_members = 2 });
+    issuer(&organiser, 0, "revoke 3");
+    await_all_servers(&federation);
+    issuer(&organiser, 0, "add 3 --constituency Isles");
+    issuer(&organiser, 0, "add eve --constituency North");
+
+    let plan = organiser.read("round.toml").replace("late_members = 2", "late_members = 20");
+    organiser.write("round.toml", &plan);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    assert_eq!(issuer(&organiser, 0, "look-up 3")["state"], "not-voted");
+    assert!(
+        organiser.expect(3, "parmix issuer add 3 --constituency Isles").contains("on the roll")
+    );
+    assert!(organiser.expect(0, "parmix issuer add eve --constituency North").contains("in North"));
+}
+
+#[test]
+fn a_correction_from_a_new_folder_takes_over_both_issuers_changes() {
+    let (mut federation, first, second) = started_vote_with_two_issuers(toml::Table::new());
+    first.follow("invite");
+    second.follow("invite");
+    issuer(&second, 0, "paper 2");
+
+    let (mut new_first, new_second) =
+        (begin_again(&federation, &first, "again"), federation.desk("second-again"));
+    propose(&mut new_first, 0, &format!("--replaces {}", first.get("ROUND")));
+    for file in ["for-second-issuer.secret", "round.toml", "members.csv"] {
+        new_first.send(file, &new_second, file);
+    }
+    assert!(new_second.expect(1, "parmix issuer second").contains("--changes-from FOLDER"));
+    make_roll_with(&new_first, &new_second, "--changes-from ../second");
+    assert!(propose(&mut new_first, 0, "").contains("This replaces round"));
+    // The old round goes on until the bodies approve.
+    issuer(&first, 0, "paper 3");
+    start(&mut federation, &new_first);
+    new_first.send("manifest.json", &new_second, "manifest.json");
+
+    for (desk, id) in [(&new_first, 3), (&new_second, 2)] {
+        assert!(desk.expect(1, "parmix invite").contains(&format!("{id} was marked for paper")));
+        assert_eq!(issuer(desk, 0, &format!("paper {id}"))["state"], "on-paper");
+        desk.follow("invite");
+    }
+}
+
+#[test]
+fn a_correction_is_refused_until_the_old_folder_is_found() {
+    let (federation, old) = started_vote(toml::Table::new());
+    old.follow("invite");
+    issuer(&old, 0, "revoke 3");
+    let mut new = begin_again(&federation, &old, "again");
+    new.expect(0, "mv ../vote ../moved");
+    let replaces = format!("--replaces {}", old.get("ROUND"));
+    assert!(propose(&mut new, 1, &replaces).contains("--changes-from FOLDER"));
+    let said = propose(&mut new, 0, &format!("{replaces} --changes-from ../moved"));
+    assert!(said.contains("3 was revoked"));
+    new.expect(0, "rm -r ../moved");
+    assert!(new.expect(1, "parmix invite --unapproved").contains("3 was revoked"));
+}
+
+#[test]
+fn the_last_correction_removes_the_first_round_though_no_node_heard_of_one_between() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    let first = organiser.get("ROUND").to_owned();
+    federation.nodes.fill_with(|| None);
+    correct(&organiser);
+    propose(&mut organiser, 4, "");
+    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
+        *node = Some(body.start("serve"));
+        body.wait_for(r#"curl -f "$URL/healthz""#);
+    }
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    federation.approve(&organiser, 0..5);
+    for body in &federation.bodies {
+        body.expect(0, &format!("test -e node/rounds/{first}/removed"));
+    }
+}
+
+#[test]
+fn replaces_is_never_ignored_and_a_replaced_round_gets_no_letters() {
+    let (federation, old) = started_vote(toml::Table::new());
+    let replaces = format!("--replaces {}", old.get("ROUND"));
+    let mut forgetful = begin_again(&federation, &old, "forgetful");
+    propose(&mut forgetful, 0, "");
+    assert!(propose(&mut forgetful, 1, &replaces).contains("does not replace round"));
+
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &replaces);
+    assert!(propose(&mut new, 0, &replaces).contains("unchanged"));
+    assert!(old.expect(4, "parmix invite").contains("replaces this one"));
+    new.expect(0, "parmix invite --unapproved");
+    assert!(old.expect(1, "echo yes | parmix invite").contains("has its own letters"));
+    old.expect(0, "test ! -e letters");
+}
+
+#[test]
+fn a_second_issuer_who_was_named_after_the_proposal_stops_the_letters() {
+    let (_federation, organiser) = started_vote(toml::Table::new());
+    organiser
+        .write("round.toml", &format!("second_issuer = 'B'\n{}", organiser.read("round.toml")));
+    assert!(organiser.expect(1, "parmix invite").contains("changed since you proposed"));
+}
+
+#[test]
+fn no_round_is_proposed_beside_an_earlier_one_s_totals_record_or_result() {
+    let federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
+    for name in ["totals.toml", "record", "result"] {
+        organiser.expect(0, &format!("touch {name}"));
+        assert!(propose(&mut organiser, 1, "").contains(&format!("{name} is from before")));
+        organiser.expect(0, &format!("rm {name} && test ! -e manifest.json"));
+    }
+}
+
+#[test]
+fn the_second_issuer_reads_its_own_list_whatever_the_first_names() {
+    let federation = Federation::set_up();
+    let settings = toml::toml! { second_issuer = "The scrutineers" members = "theirs.csv" };
+    let (mut first, second) = (new_vote(&federation, "vote", settings), federation.desk("second"));
+    first.write("theirs.csv", &(first.read("members.csv") + "made-up,Nobody,North\n"));
+    propose(&mut first, 0, "");
+    for file in ["for-second-issuer.secret", "round.toml", "members.csv", "theirs.csv"] {
+        first.send(file, &second, file);
+    }
+    assert!(second.expect(1, "parmix issuer second").contains("you have 10, and it has 11"));
+}
+
+#[test]
+fn two_issuers_share_the_paper_ballots() {
+    let (_federation, first, second) =
+        started_vote_with_two_issuers(toml::toml! { paper_ballots = 3 });
+    issuer(&first, 0, "paper 1");
+    issuer(&second, 0, "paper 2");
+    issuer(&first, 3, "paper 3");
+    issuer(&second, 3, "paper 4");
+    assert!(
+        first.expect(0, "parmix explain").contains("up to 1 codes, for 2 paper ballots in all")
+    );
+}
+
+#[test]
+fn two_issuers_can_mend_a_wrong_number_and_a_wrong_constituency() {
+    let (federation, first, second) = started_vote_with_two_issuers(toml::Table::new());
+    let run = |desk: &Desk, code, command: &str| {
+        let said = issuer(desk, code, command);
+        await_all_servers(&federation);
+        said
+    };
+    let add = |desk: &Desk, code, id: &str, beside: &Value| {
+        let number = beside.get("voter_number").map(|number| format!("--number {number}"));
+        run(desk, code, &format!("add {id} --constituency Isles {}", number.unwrap_or_default()))
+    };
+    let (eve, fay) = (add(&first, 0, "eve", &Value::Null), add(&first, 0, "fay", &Value::Null));
+    add(&second, 0, "eve", &fay);
+    add(&second, 3, "eve", &eve);
+    run(&second, 0, "revoke eve");
+    run(&first, 0, "revoke fay");
+    let eve_too = add(&second, 0, "eve", &eve);
+
+    let mistaken = run(&first, 0, "add gus --constituency North");
+    assert_eq!(run(&first, 0, "revoke gus")["state"], "revoked");
+    run(&second, 3, &format!("add gus --constituency North --number {}", mistaken["voter_number"]));
+    let gus = add(&first, 0, "gus", &Value::Null);
+    let gus_too = add(&second, 0, "gus", &gus);
+
+    open(&federation);
+    assert!(votes(&first, &[link(&eve), link(&eve_too)]));
+    assert!(votes(&first, &[link(&gus), link(&gus_too)]));
+}
+
+#[test]
+fn a_move_revokes_nobody_unless_all_have_a_place() {
+    let (_federation, organiser) = started_vote(toml::toml! { late_members = 2 });
+    assert!(
+        organiser.expect(1, "parmix issuer revoke 1 2 3 --to Isles").contains("has 2 places left")
+    );
+    assert!(!organiser.expect(0, "parmix issuer look-up 1 2 3").contains("revoked"));
+    organiser.expect(0, "parmix issuer revoke 1 2 --to Isles");
+}

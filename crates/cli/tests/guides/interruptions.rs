@@ -1,0 +1,188 @@
+//! An issuer's command that fails, is cut short or meets another must leave every member with a code.
+
+use std::fs;
+
+use parmix_client::Credential;
+
+use crate::{
+    federation::Federation,
+    guide::Desk,
+    office::{await_all_servers, issuer, links, new_vote, open, propose, start, votes},
+};
+
+fn invited_vote(settings: toml::Table) -> (Federation, Desk) {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", settings);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    organiser.follow("invite");
+    (federation, organiser)
+}
+
+#[test]
+fn a_reissue_whose_codes_were_not_delivered_gives_them_again_and_spends_no_more() {
+    let (federation, organiser) = invited_vote(toml::toml! { reissues = 3 });
+    organiser.expect(1, "parmix issuer reissue 1 2 > /dev/full");
+    organiser.expect(0, "parmix issuer reissue 1 2 --out again");
+    await_all_servers(&federation);
+    let again = links(&organiser, "again");
+    let newest = issuer(&organiser, 0, "reissue 1");
+    open(&federation);
+    assert!(!votes(&organiser, &[&again["1"]]), "a code that was delivered is never given again");
+    assert!(
+        votes(&organiser, &[&again["2"]]) && votes(&organiser, &[newest["link"].as_str().unwrap()])
+    );
+}
+
+#[test]
+fn a_reissue_that_could_not_write_its_letters_voids_no_code() {
+    let (federation, organiser) = invited_vote(toml::Table::new());
+    organiser.expect(1, "trap '' XFSZ; ulimit -f 0; parmix issuer reissue 1 --out again");
+    organiser.write("letter.html", "{% for letter in letters %}Dear {{ letter.name }}{% endfor %}");
+    organiser.expect(1, "parmix issuer reissue 2 --out again");
+    organiser.expect(0, "test ! -e again -a ! -e .unfinished-letters");
+    open(&federation);
+    let letters = links(&organiser, "letters");
+    assert!(votes(&organiser, &[&letters["1"]]) && votes(&organiser, &[&letters["2"]]));
+}
+
+#[test]
+fn of_two_commands_with_one_folder_of_letters_the_second_changes_nothing() {
+    let (federation, organiser) = invited_vote(toml::Table::new());
+    // Both wait for the lock, which is let go once they have opened its file.
+    let said = organiser.expect(
+        0,
+        r#"exec 9< issuer.secret; flock 9
+           for id in 1 2; do
+               parmix issuer reissue $id --out today 9<&- &
+               until [[ $(readlink /proc/$!/exe) = */parmix ]]; do sleep 0.1; done
+               until readlink /proc/$!/fd/* | grep issuer.secret; do sleep 0.1; done
+           done
+           flock -u 9; wait"#,
+    );
+    assert!(said.contains("today exists already"));
+    let mut letters = links(&organiser, "letters");
+    letters.extend(links(&organiser, "today"));
+    open(&federation);
+    assert!(votes(&organiser, &[&letters["1"]]) && votes(&organiser, &[&letters["2"]]));
+}
+
+/// Builds `syncs.c`, and returns what to put before a command to load it.
+fn watch_syncs(desk: &Desk) -> &'static str {
+    desk.write("syncs.c", include_str!("syncs.c"));
+    desk.expect(0, "cc -shared -fPIC -o syncs.so syncs.c");
+    "LD_PRELOAD=./syncs.so"
+}
+
+#[test]
+fn letters_and_their_folder_are_synced_before_a_reissue_is_confirmed() {
+    let (_federation, organiser) = invited_vote(toml::toml! { printed_letters = false });
+    let watch = watch_syncs(&organiser);
+    let said = organiser.expect(0, &format!("{watch} parmix issuer reissue 1 --out again"));
+    let mut lines = said.lines();
+    for step in [
+        "/issuer.secret without again",
+        "/.unfinished-letters/.unfinished-",
+        "/.unfinished-letters without again",
+        "/vote with again",
+        "has a new credential",
+        "/issuer.secret with again",
+    ] {
+        assert!(lines.any(|line| line.contains(step)), "{step} is missing, or too early");
+    }
+}
+
+#[test]
+fn whichever_sync_fails_a_second_reissue_gives_a_code_and_spends_no_more() {
+    let (federation, organiser) =
+        invited_vote(toml::toml! { printed_letters = false reissues = 100 });
+    let watch = watch_syncs(&organiser);
+    let mut version = 0;
+    for failing in 1.. {
+        let reissue = format!("parmix issuer reissue 1 --out again-{failing}");
+        let first = format!("FAILING_SYNC={failing} {watch} {reissue} || echo FAILED with $?");
+        let said = organiser.expect(0, &first);
+        await_all_servers(&federation);
+        let was_confirmed = said.contains("has a new credential");
+        let folder =
+            if was_confirmed { format!("again-{failing}") } else { format!("more-{failing}") };
+        if !was_confirmed {
+            organiser.expect(0, &format!("parmix issuer reissue 1 --out {folder}"));
+            await_all_servers(&federation);
+        }
+        let credential: Credential = links(&organiser, &folder)["1"].parse().unwrap();
+        assert!(credential.version() <= version + 1, "a reissue was lost with sync {failing}");
+        version = credential.version();
+        if !said.contains("FAILED with 1") {
+            open(&federation);
+            assert!(failing > 1 && votes(&organiser, &[&links(&organiser, &folder)["1"]]));
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_torn_note_of_a_late_member_takes_nobody_s_vote() {
+    let (federation, organiser) = invited_vote(toml::Table::new());
+    // The pseudonym has reached the disk, and the slot has not.
+    organiser.expect(0, "cp issuer.secret before");
+    issuer(&organiser, 0, "add eve --constituency North");
+    await_all_servers(&federation);
+    let [before, mut torn] =
+        ["before", "issuer.secret"].map(|file| fs::read(organiser.dir.join(file)).unwrap());
+    torn.truncate(before.len() + 20);
+    torn[before.len() + 16..].fill(0);
+    fs::write(organiser.dir.join("issuer.secret"), torn).unwrap();
+
+    let added = issuer(&organiser, 0, "add eve --constituency North");
+    assert!(added["voter_number"].as_u64().unwrap() >= 10, "{added}");
+}
+
+#[test]
+fn an_addition_that_may_yet_take_effect_is_finished_before_any_other_change() {
+    let (mut federation, organiser) = invited_vote(toml::Table::new());
+    // Two servers still answer look-ups, and cannot put anything on the board.
+    federation.nodes[2..].fill_with(|| None);
+    // The command is stopped once it has noted the member's slot.
+    organiser.expect(
+        0,
+        r#"before=$(stat -c %s issuer.secret)
+           parmix issuer add eve --constituency North --patience 500 &
+           until test "$(stat -c %s issuer.secret)" != "$before"; do sleep 0.1; done
+           kill $!; wait"#,
+    );
+    for node in 2..5 {
+        federation.nodes[node] = Some(federation.bodies[node].start("serve"));
+    }
+    let elsewhere =
+        organiser.expect(0, "! parmix issuer add eve --constituency Isles --patience 500");
+    assert!(elsewhere.contains("in North"));
+    organiser.wait_for("parmix issuer add eve --constituency North");
+}
+
+#[test]
+fn invite_goes_on_after_a_power_cut_has_torn_its_note() {
+    let federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
+    propose(&mut organiser, 0, "");
+    // The file's new length has reached the disk, and its new bytes have not.
+    organiser.expect(0, "truncate -s +32 letters.secret && parmix invite --unapproved");
+    let letters = links(&organiser, "letters");
+    organiser.expect(0, "parmix invite --unapproved");
+    assert_eq!(links(&organiser, "letters"), letters);
+
+    // This is how `forget` leaves the secret, just before it removes it.
+    organiser.expect(0, "head -c 64 /dev/zero > letters.secret");
+    assert!(organiser.expect(0, "parmix invite --unapproved").contains("secret is destroyed"));
+}
+
+#[test]
+fn forget_destroys_the_drafts_that_a_killed_command_left() {
+    let (_federation, organiser) = invited_vote(toml::Table::new());
+    organiser.expect(
+        0,
+        "mkdir .unfinished-letters && touch .unfinished-letters/.unfinished-1 .unfinished-2",
+    );
+    organiser.answer(0, "forget", "yes");
+    organiser.expect(0, r#"test -z "$(find . -name '.unfinished*')""#);
+}

@@ -1,0 +1,116 @@
+//! A vote of ten members in two regions, and short ways to run its organiser's and issuers' commands.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+
+use crate::{
+    federation::{Federation, write_plan},
+    guide::{Desk, block},
+};
+
+pub const REGIONS: [&str; 2] = ["North", "Isles"];
+
+/// Members 1 to 5 are in the North, and 6 to 10 in the Isles.
+pub fn usual_members() -> BTreeMap<String, &'static str> {
+    (1..=10).map(|id| (id.to_string(), REGIONS[usize::from(id > 5)])).collect()
+}
+
+pub fn list_of(members: &BTreeMap<String, &str>) -> String {
+    let rows = members.iter().map(|(id, region)| format!("{id},Member {id},{region}\n"));
+    "id,name,region\n".to_owned() + &rows.collect::<String>()
+}
+
+/// A new folder with that vote. It opens in ten minutes, so that the bodies' approval of a correction removes it.
+pub fn new_vote(federation: &Federation, name: &str, mut settings: toml::Table) -> Desk {
+    let organiser = federation.new_round(name);
+    organiser.write("members.csv", &list_of(&usual_members()));
+    let usual = toml::toml! {
+        open = "in 10m" constituency_column = "region" paper_ballots = 20 comment_bytes = 0
+        question = [{ title = "Do you accept?", options = ["Yes", "No"] }]
+    };
+    for (name, value) in usual {
+        settings.entry(name).or_insert(value);
+    }
+    write_plan(&organiser, settings);
+    organiser
+}
+
+/// A slip that is mended in `round.toml`.
+pub fn correct(organiser: &Desk) {
+    organiser.write("round.toml", &organiser.read("round.toml").replacen("Annual", "Annual,", 1));
+}
+
+/// Runs `propose` with these options and a yes, and returns what it printed.
+#[track_caller]
+pub fn propose(organiser: &mut Desk, code: i32, options: &str) -> String {
+    let said = organiser.expect(code, &format!("echo yes | parmix propose {options}"));
+    if let Some(round) = said.lines().find_map(|line| line.strip_prefix("Round ")) {
+        organiser.set("ROUND", round);
+    }
+    said
+}
+
+/// Has every body approve the proposed round, and waits until each runs it.
+pub fn start(federation: &mut Federation, organiser: &Desk) {
+    federation.approve(organiser, 0..5);
+    federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
+}
+
+/// Takes the roll to the second issuer and back.
+#[track_caller]
+pub fn make_roll_with(first: &Desk, second: &Desk, options: &str) {
+    for file in ["for-second-issuer.secret", "round.toml", "members.csv"] {
+        first.send(file, second, file);
+    }
+    second.expect(0, &format!("{} {options}", block("step=second-issuer").trim()));
+    ["roll.bin", "roll.json"].into_iter().for_each(|file| second.send(file, first, file));
+}
+
+/// An issuer's command for one member.
+#[track_caller]
+pub fn issuer(desk: &Desk, code: i32, command: &str) -> Value {
+    desk.expect(code, &format!("parmix issuer {command} --json 2> /dev/null")).parse().unwrap()
+}
+
+/// Waits until every server shows what the receipts so far have proved. A look-up may hear from those that lag.
+pub fn await_all_servers(federation: &Federation) {
+    let heights = || {
+        federation.bodies[..4].iter().map(|body| {
+            let status = body
+                .expect(0, r#"curl -fsS "$AT/v1/status" | grep -o '"height":[0-9]*' | sed -n 1p"#);
+            status.trim().rsplit(':').next().unwrap().parse::<u64>().unwrap()
+        })
+    };
+    let (highest, start) = (heights().max().unwrap(), std::time::Instant::now());
+    while heights().any(|height| height < highest) {
+        assert!(start.elapsed().as_secs() < 600, "a server never reached block {highest}");
+    }
+}
+
+/// The links in a folder of letters, by id.
+pub fn links(desk: &Desk, folder: &str) -> BTreeMap<String, String> {
+    let letters = desk.read(&format!("{folder}/credentials.csv"));
+    let rows = csv::Reader::from_reader(letters.as_bytes()).into_deserialize();
+    let link = |mut row: BTreeMap<String, String>| {
+        (row.remove("id").unwrap(), row.remove("link").unwrap())
+    };
+    rows.map(|row| link(row.unwrap())).collect()
+}
+
+/// Moves the nodes' clocks past the opening, and waits for it.
+pub fn open(federation: &Federation) {
+    federation.skip_minutes(30);
+    for body in &federation.bodies[..4] {
+        body.wait_for(r#"curl "$AT/v1/members/4294967295" | grep '"open"'"#);
+    }
+}
+
+/// Casts a ballot with one link, or one of each issuer. Returns whether it got a receipt, and was not refused.
+#[track_caller]
+pub fn votes(desk: &Desk, links: &[&str]) -> bool {
+    let submit = format!("parmix submit {} --answer Yes --patience 500", links.join(" --and "));
+    let receipt = r#"--receipt "$(mktemp -u -p .)""#;
+    desk.expect(0, &format!("{submit} {receipt} && echo COUNTED || test $? = 3"))
+        .contains("COUNTED")
+}
