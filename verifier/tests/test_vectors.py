@@ -136,6 +136,11 @@ class Vectors(unittest.TestCase):
                 self.assertEqual(mul(scalar(case["r"]), G), x(case["bytes"])[:32])
             for case in v["invalid"]:
                 self.assertEqual(encryption_failure(*context, x(case["bytes"])), case["error"], case["name"])
+            for column, case in enumerate(v["not_least"]):
+                self.assertIsNone(encryption_failure(*context, x(case["bytes"])))
+                masks = [mul(scalar(case["r"]), y) for y in pieces(x(v["key"]), 32)]
+                message = map(group.sub, pieces(x(case["bytes"]), 32)[1:], masks)
+                self.assertEqual([j for j, point in enumerate(message) if not group.is_least(point)], [column])
 
     def test_keygen(self):
         v, (_, keys) = vectors("keygen"), generated_keys()

@@ -124,6 +124,8 @@ pub fn check_all<'a>(
 }
 
 /// Checks a submission as [`check`] does, and that `r` is its randomizer. Returns its plaintext.
+///
+/// The error is [`Error::Point`] if the plaintext is carried by other points than [`encrypt`] would choose.
 pub fn check_opening(
     round: RoundId,
     key: &PublicKey,
@@ -136,6 +138,10 @@ pub fn check_opening(
     let unmasked = key.mask(ciphertext.iter().map(|c| *c.point()), &-group::scalar(r)?);
     let (first, message) = unmasked.as_chunks().0.split_first().ok_or(Error::Length)?;
     require(*first == [0; 32])?;
+    // A tally spoils answers whose points are not least, and `encrypt` makes no such point.
+    if encoding::are_least(message).contains(&false) {
+        return Err(Error::Point);
+    }
     Ok(message.iter().flat_map(encoding::decode).collect())
 }
 

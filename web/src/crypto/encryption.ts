@@ -9,6 +9,7 @@ import {
   decodePiece,
   drawScalar,
   encodePiece,
+  isLeast,
   readPoint,
   readScalar,
   scalars,
@@ -89,7 +90,10 @@ export function open(context: Context, { body, r }: Encrypted): Uint8Array {
   const scalar = readScalar(r);
   ensure(G.multiplyUnsafe(scalar).equals(first), "proof");
   const mask = (j: number) => context.key.points[j]!.multiplyUnsafe(scalar);
-  return concat(...others.map((point, j) => decodePiece(point.subtract(mask(j)))));
+  const message = others.map((point, j) => point.subtract(mask(j)));
+  // The tally spoils answers whose points are not least, and an honest page makes no such point.
+  ensure(message.every(isLeast), "point");
+  return concat(...message.map(decodePiece));
 }
 
 const prefix = ({ round, key, member }: Context) => concat(round, key.digest, u32(member));

@@ -42,3 +42,6 @@ export function encodePiece(piece: Uint8Array): Point {
 }
 
 export const decodePiece = (point: Point) => point.toBytes().subarray(1, 1 + BYTES_PER_POINT);
+
+/** Whether encoding gives this very point. Thousands of others carry the same bytes. */
+export const isLeast = (point: Point) => encodePiece(decodePiece(point)).equals(point);

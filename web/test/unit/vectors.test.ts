@@ -64,7 +64,7 @@ test("signatures are judged by ZIP-215, low-order and non-canonical points inclu
   }
 });
 
-for (const { round, key, member, valid, invalid } of submissions) {
+for (const { round, key, member, valid, invalid, not_least } of submissions) {
   const context = { round: fromHex(round), key: readKey(fromHex(key)), member };
   const width = context.key.points.length;
 
@@ -74,6 +74,15 @@ for (const { round, key, member, valid, invalid } of submissions) {
       assert.deepEqual([toHex(encrypted.body), toHex(encrypted.r)], [bytes, r]);
       assert.equal(toHex(open(context, encrypted)), plaintext);
       assert.throws(() => open(context, { ...encrypted, r: scalars.toBytes(7n) }));
+    }
+  });
+
+  test(`a ciphertext of width ${width} does not open if any of its points is not least`, () => {
+    assert.equal(not_least.length, width);
+    for (const { bytes, r } of not_least) {
+      const encrypted = { body: fromHex(bytes), r: fromHex(r) };
+      check(context, encrypted.body);
+      assert.throws(() => open(context, encrypted), { message: "point" });
     }
   });
 

@@ -25,7 +25,29 @@ fn with_proof(world: &World, ciphertext: &[u8], r: Scalar) -> Vec<u8> {
 }
 
 fn encrypt(world: &World, r: Scalar) -> Vec<u8> {
-    let message = encoding::encode(&world.plaintext(1)).unwrap();
+    encrypt_points(world, encoding::encode(&world.plaintext(1)).unwrap(), r)
+}
+
+/// For each point of a plaintext, a valid submission in which that point has a later counter, and its `r`.
+pub fn with_later_counters(world: &World) -> Vec<(Vec<u8>, Scalar)> {
+    let r = arbitrary("r", 1)[0];
+    let least = encoding::encode(&world.plaintext(1)).unwrap();
+    let mut submissions = Vec::new();
+    for column in 0..least.len() {
+        let mut word = least[column].compress();
+        let mut message = least.clone();
+        message[column] = loop {
+            word.0[0] += 2;
+            if let Some(point) = word.decompress() {
+                break point;
+            }
+        };
+        submissions.push((with_proof(world, &encrypt_points(world, message, r), r), r));
+    }
+    submissions
+}
+
+fn encrypt_points(world: &World, message: Vec<Point>, r: Scalar) -> Vec<u8> {
     let masked = message.into_iter().zip(decode(&world.key().to_bytes())).map(|(m, y)| m + y * r);
     encode(&Vec::from_iter([G * r].into_iter().chain(masked)))
 }
@@ -196,6 +218,16 @@ fn a_false_opening_is_refused() {
     assert_eq!(open(&bytes, r), Ok(world.plaintext(1)));
     assert_eq!(open(&bytes, r + Scalar::ONE), Err(Error::Proof));
     assert_eq!(open(&shifted(&bytes, 1, G), r), Err(Error::Proof));
+}
+
+#[test]
+fn an_opening_is_refused_if_any_of_its_points_is_not_least() {
+    let world = World::small();
+    for (bytes, r) in with_later_counters(&world) {
+        assert_eq!(check(&world, &bytes), Ok(()));
+        let opened = submission::check_opening(ROUND, world.key(), MEMBER, &bytes, r.as_bytes());
+        assert_eq!(opened, Err(Error::Point));
+    }
 }
 
 #[test]

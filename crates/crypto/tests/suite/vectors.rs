@@ -104,7 +104,7 @@ fn permutations() {
 
 #[test]
 fn submissions() {
-    use crate::submission::{MEMBER, SEED, forgeries};
+    use crate::submission::{MEMBER, SEED, forgeries, with_later_counters};
     let groups = [1, 5].map(World::of_width).map(|world| {
         let key = world.key();
         let made = [0, 1].map(|row| world.plaintext(row)).map(|plaintext| {
@@ -117,9 +117,12 @@ fn submissions() {
             assert_eq!(submission::check(ROUND, key, MEMBER, &bytes), Err(error));
             json!({"name": name, "bytes": hex(bytes), "error": format!("{error:?}").to_lowercase()})
         });
+        let not_least = with_later_counters(&world)
+            .into_iter()
+            .map(|(bytes, r)| json!({"bytes": hex(bytes), "r": hex(r.to_bytes())}));
         json!({
             "round": ROUND, "key": hex(key.to_bytes()), "member": MEMBER,
-            "valid": made, "invalid": Vec::from_iter(refused),
+            "valid": made, "invalid": Vec::from_iter(refused), "not_least": Vec::from_iter(not_least),
         })
     });
     pin("submissions", &json!(groups));
