@@ -1,5 +1,6 @@
 // Which node to download from, and when to try another. The verifier judges the bytes, so a node can cost only time.
 
+import { OK, fetchUncompressed } from "../net/request.ts";
 import type { Download, Progress } from "./messages.ts";
 
 export const TIMING = {
@@ -55,12 +56,10 @@ class Transfer {
   }
 
   async #receive(url: string): Promise<void> {
-    const { signal } = this.#stop;
-    const manner = { credentials: "omit", cache: "no-store", redirect: "error" } as const;
-    const response = await fetch(url, { signal, ...manner });
-    if (response.status !== 200) return this.stop();
-    const reader = response.body!.getReader();
-    for (let chunk; (chunk = (await reader.read()).value); this.chunks.push(chunk)) {
+    const response = await fetchUncompressed(url, { signal: this.#stop.signal });
+    if (response.status !== OK) return this.stop();
+    const reader = response.body?.getReader();
+    for (let chunk; (chunk = (await reader?.read())?.value); this.chunks.push(chunk)) {
       this.length += chunk.length;
       if (this.length > this.limit) return this.stop();
     }

@@ -87,9 +87,11 @@ async function agreedCounts(servers: Servers, member?: number): Promise<Child> {
   const { manifest } = servers.round;
   const questions = allQuestions(manifest.form);
   if (questions.length === 0) return;
+  // These come uncompressed, and grow with the constituencies, so a slow phone needs time for them.
+  const { timeoutMs } = servers.timing;
   const [{ agreed: summary }, winners] = await Promise.all([
-    servers.survey("/v1/summary", (said: Summary) => JSON.stringify(shown(said))),
-    questions.some(isTransferable) && servers.survey<Count[]>("/v1/winners", JSON.stringify),
+    servers.survey("/v1/summary", (said: Summary) => JSON.stringify(shown(said)), timeoutMs),
+    questions.some(isTransferable) && servers.survey<Count[]>("/v1/winners", JSON.stringify, timeoutMs),
   ]);
   const elected = winners ? winners.agreed : [];
   if (!summary || !elected) return note("warn", t("news.unclear"));

@@ -14,6 +14,31 @@ export interface Answer {
   bytes: Uint8Array;
 }
 
+export const OK = 200;
+const [PARTIAL, NO_SUCH_RANGE] = [206, 416];
+
+/**
+ * The only way in which the members' pages reach a node. A browser that asks for a range refuses a
+ * compressed answer. Otherwise a liar could send one that unpacks for hours and yields no byte, which
+ * stops all of Chromium's networking, even after the request is cancelled.
+ */
+export async function fetchUncompressed(url: string, options: RequestInit) {
+  // With no content type, and a range of this form, a request to another origin needs no preflight.
+  const { status, body } = await fetch(url, {
+    ...options,
+    headers: { range: "bytes=0-" },
+    credentials: "omit",
+    cache: "no-store",
+    redirect: "error",
+  });
+  // That range is the whole of any file but an empty one.
+  if (status === NO_SUCH_RANGE) {
+    await body?.cancel();
+    return { status: OK, body: null };
+  }
+  return { status: status === PARTIAL ? OK : status, body };
+}
+
 export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().decode(bytes));
 
 export async function request(
@@ -27,13 +52,9 @@ export async function request(
   const timer = setTimeout(drop, timeoutMs);
   cancelled?.addEventListener("abort", drop);
   try {
-    // With no content type, a POST to another origin needs no preflight.
-    const response = await fetch(url, {
+    const response = await fetchUncompressed(url, {
       ...(body && { method: "POST", body: body.slice() }),
       signal: dropped.signal,
-      credentials: "omit",
-      cache: "no-store",
-      redirect: "error",
     });
     const parts: Uint8Array[] = [];
     const reader = response.body?.getReader();

@@ -11,7 +11,7 @@ import { Clock } from "./clock.ts";
 import { Cutoff } from "./cutoff.ts";
 import { Delivery, type Errand } from "./delivery.ts";
 import { Inquiry, type Lookup } from "./lookup.ts";
-import { type Answer, json, request } from "./request.ts";
+import { type Answer, OK, json, request } from "./request.ts";
 import { TIMING } from "./timing.ts";
 import { type Reply, Walk, orderOf } from "./walk.ts";
 
@@ -19,7 +19,7 @@ export const MOST_RECEIPT_BYTES = 1 << 20;
 /** A summary takes about a kilobyte for each constituency. */
 const MOST_SUMMARY_BYTES = 4 << 20;
 const MOST_STATUS_BYTES = 4 << 20;
-const [OK, REFUSED] = [200, 422];
+const REFUSED = 422;
 
 export type Outcome = { kind: "receipt"; receipt: Receipt } | { kind: "refused"; reason: Reason };
 
@@ -119,11 +119,11 @@ export class Servers {
    * Reads `path` from T+1 servers, and from all if those fail, differ or are slow. It stops when T+1
    * answers have the same `gist`, and one of those is then `agreed`.
    */
-  async survey<T>(path: string, gist: (answer: T) => string) {
+  async survey<T>(path: string, gist: (answer: T) => string, withinMs = this.timing.lookUpMs) {
     const { round, timing } = this;
     const walk = this.#walk(path, undefined, MOST_SUMMARY_BYTES);
     const heard: { answer: T; gist: string }[] = [];
-    const endMs = performance.now() + timing.lookUpMs;
+    const endMs = performance.now() + withinMs;
     let agreed: T | undefined;
     walk.askNew(round.threshold);
     while (agreed === undefined && walk.open > 0 && performance.now() < endMs) {
