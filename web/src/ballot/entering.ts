@@ -21,6 +21,8 @@ import { confirmOwner, showOwner } from "./whose.ts";
 /** Anything longer is taken for what follows the # of a link, which has 72 characters. */
 const LONGEST_CODE = 48;
 
+const LEAVING = ["blur", "visibilitychange", "pagehide"];
+
 /** A half, with the text that the browser keeps of it. */
 type Entered = Half & { link: string };
 
@@ -43,8 +45,12 @@ export async function obtainCredential(round: Round): Promise<Credential> {
     (it): it is Entered => typeof it === "object" && !mismatch(round, one, it),
   );
   if (!other) {
-    waiting.write(one.link);
+    // What is stored stays on the disk, so a typed code is stored only once the member leaves this tab.
+    const share = () => waiting.write(one.link);
+    if (opened) share();
+    for (const event of LEAVING) addEventListener(event, share);
     other = await ask(round, one);
+    for (const event of LEAVING) removeEventListener(event, share);
   }
   waiting.clear();
   keepLinks([one.link, other.link]);

@@ -4,6 +4,7 @@ import { attempt, concat, fromBase64Url, toBase64Url, toHex } from "../crypto/by
 import { hash } from "../crypto/hash.ts";
 import { type Half, readCredential } from "../protocol/credential.ts";
 import type { Ballot } from "../protocol/form.ts";
+import { eraseTab, keepInTab, keptInTab } from "./tab.ts";
 
 /** One stored value. A browser may refuse to store anything, and the page must work all the same. */
 class Stored {
@@ -39,9 +40,16 @@ export function waitingLink({ round, member }: Half) {
   };
 }
 
-const [LINKS, DRAFT] = ["parmix/link", "parmix/draft"];
+interface Kept {
+  links: string[];
+  /** Names the code whose answers the draft holds. */
+  owner?: string;
+  draft?: Draft;
+}
 
-export const keptLinks = () => attempt(() => sessionStorage.getItem(LINKS)?.match(/\S+/g)) ?? [];
+const kept = () => keptInTab<Kept>() ?? { links: [] };
+
+export const keptLinks = () => kept().links;
 
 /**
  * Erases what the tab's last visit left, as far as this visit may be someone else's. Only a reload
@@ -63,10 +71,9 @@ export function forgetLastVisit(): void {
 export function takeLink(): string {
   const given = withoutPunctuation(location.hash.slice(1));
   if (!given) return "";
-  attempt(() => {
-    sessionStorage.setItem(LINKS, given);
-    history.replaceState(null, "", location.pathname + location.search);
-  });
+  if (keepLinks([given])) {
+    attempt(() => history.replaceState(null, "", location.pathname + location.search));
+  }
   return given;
 }
 
@@ -75,18 +82,14 @@ export function withoutPunctuation(fragment: string): string {
   return (attempt(() => decodeURIComponent(fragment)) ?? fragment).replace(/[^\w-]+$/, "");
 }
 
-export function keepLinks(links: string[]): void {
-  attempt(() => sessionStorage.setItem(LINKS, links.join(" ")));
-}
+/** Returns whether they were kept. */
+export const keepLinks = (links: string[]) => keepInTab({ ...kept(), links });
 
 export function keepOnlyLinkOf(issuer: number | undefined): void {
   keepLinks(keptLinks().filter((link) => readCredential(link).issuer === issuer));
 }
 
-export function forgetMember(): void {
-  attempt(() => sessionStorage.removeItem(LINKS));
-  forgetDraft();
-}
+export const forgetMember = eraseTab;
 
 const ownerOf = ({ round, signingSeed }: Half) => toHex(hash(concat(round, signingSeed)));
 
@@ -94,16 +97,19 @@ const ownerOf = ({ round, signingSeed }: Half) => toHex(hash(concat(round, signi
 export type Draft = Ballot & { orderSeed: string };
 
 export function keepDraft(credential: Half, draft: Draft): void {
-  attempt(() => sessionStorage.setItem(DRAFT, JSON.stringify([ownerOf(credential), draft])));
+  keepInTab({ links: keptLinks(), owner: ownerOf(credential), draft });
 }
 
 /** The answers that this tab has kept for this very code. Anyone else's are erased. */
 export function keptDraft(credential: Half): Draft | undefined {
-  const [owner, draft] = attempt(() => JSON.parse(sessionStorage.getItem(DRAFT)!)) ?? [];
+  const { owner, draft } = kept();
   if (owner === ownerOf(credential)) return draft;
   forgetDraft();
 }
 
 export function forgetDraft(): void {
-  attempt(() => sessionStorage.removeItem(DRAFT));
+  const { links, draft } = kept();
+  if (!draft) return;
+  eraseTab();
+  keepLinks(links);
 }

@@ -91,7 +91,8 @@ async function agreedCounts(servers: Servers, member?: number): Promise<Child> {
   const { timeoutMs } = servers.timing;
   const [{ agreed: summary }, winners] = await Promise.all([
     servers.survey("/v1/summary", (said: Summary) => JSON.stringify(shown(said)), timeoutMs),
-    questions.some(isTransferable) && servers.survey<Count[]>("/v1/winners", JSON.stringify, timeoutMs),
+    questions.some(isTransferable) &&
+      servers.survey<Count[]>("/v1/winners", JSON.stringify, timeoutMs),
   ]);
   const elected = winners ? winners.agreed : [];
   if (!summary || !elected) return note("warn", t("news.unclear"));

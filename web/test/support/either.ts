@@ -4,11 +4,23 @@ import { type Browser, type ElementHandle, type Page, launch } from "puppeteer-c
 import { installed } from "./browser.ts";
 import { PATIENCE_MS } from "./cluster.ts";
 
-export function launchEither(name: "chromium" | "firefox"): Promise<Browser> {
-  const both = { timeout: PATIENCE_MS, protocolTimeout: PATIENCE_MS };
+export const BROWSERS = ["chromium", "firefox"] as const;
+
+export type BrowserName = (typeof BROWSERS)[number];
+
+/** A browser that is given a `profile` leaves it behind, with its saved session. */
+export function launchEither(name: BrowserName, profile?: string): Promise<Browser> {
+  const both = {
+    timeout: PATIENCE_MS,
+    protocolTimeout: PATIENCE_MS,
+    ...(profile && { userDataDir: profile }),
+  };
   if (name === "firefox") {
     const executablePath = installed("FIREFOX", ["firefox-esr", "firefox"]);
-    const extraPrefsFirefox = { "intl.accept_languages": "en-GB" };
+    const extraPrefsFirefox = {
+      "intl.accept_languages": "en-GB",
+      ...(profile && { "browser.sessionstore.interval": 500 }),
+    };
     return launch({ ...both, browser: "firefox", executablePath, extraPrefsFirefox });
   }
   const executablePath = installed("CHROMIUM", ["chromium", "chromium-browser", "google-chrome"]);
