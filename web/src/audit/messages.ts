@@ -22,7 +22,6 @@ export interface Briefing {
   module: WebAssembly.Module;
   order: Order;
   manifest: Uint8Array;
-  urls: string[];
   helpers: number;
 }
 
@@ -42,6 +41,17 @@ export interface Download {
   nodes: number[];
   holders: number[];
   is_needed: boolean;
+}
+
+/** The page's answer to the download with this number. `got` is absent if no node gave the file. */
+export interface Downloaded {
+  download: number;
+  got: Got | undefined;
+}
+
+export interface Got {
+  node: number;
+  chunks: Uint8Array<ArrayBuffer>[];
 }
 
 export interface Estimate {
@@ -69,6 +79,7 @@ export type Progress =
 export type Report =
   | Progress
   | Parcel
+  | { news: "download"; download: number; wanted: Download }
   | { news: "estimates"; estimates: [Estimate, Estimate]; sampleMs: number }
   | { news: "verdict"; verdict: Verdict }
   | { news: "winners"; winners: Count[] | undefined }

@@ -1,7 +1,7 @@
 // Which node to download from, and when to try another. The verifier judges the bytes, so a node can cost only time.
 
 import { OK, fetchUncompressed } from "../net/request.ts";
-import type { Download, Progress } from "./messages.ts";
+import type { Download, Got, Progress } from "./messages.ts";
 
 export const TIMING = {
   /** How often a download is looked at. It doubles each time that every node has been tried. */
@@ -18,15 +18,10 @@ export const TIMING = {
 /** A node that did not sign for a blob may have to fetch it first. */
 const NON_HOLDER_HANDICAP = 4;
 
-export interface Got {
-  node: number;
-  chunks: Uint8Array[];
-}
-
 class Transfer {
   readonly startMs = performance.now();
   readonly #stop = new AbortController();
-  readonly chunks: Uint8Array[] = [];
+  readonly chunks: Got["chunks"] = [];
   readonly ended: Promise<this>;
   isWhole = false;
   length = 0;
@@ -71,6 +66,8 @@ export class Sources {
   /** For each node, its downloads under way, and the time and bytes of its recent ones. */
   readonly #records: { open: number; ms: number; bytes: number }[];
   readonly #stuck = new Set<Download>();
+  readonly #transfers = new Set<Transfer>();
+  #isStopped = false;
 
   constructor(
     readonly urls: string[],
@@ -84,6 +81,12 @@ export class Sources {
   /** Has a node asked after all those that have not failed. */
   passOver(node: number): void {
     Object.assign(this.#records[node]!, { ms: this.timing.penaltyMs, bytes: 1 });
+  }
+
+  /** Ends every download. */
+  stop(): void {
+    this.#isStopped = true;
+    for (const transfer of this.#transfers) transfer.stop();
   }
 
   async download(wanted: Download): Promise<Got | undefined> {
@@ -104,9 +107,9 @@ export class Sources {
   }
 
   /** Never gives up: a connection may come back, and the reader can stop at any time. */
-  async #insist(wanted: Download, open: Set<Transfer>): Promise<Got> {
+  async #insist(wanted: Download, open: Set<Transfer>): Promise<Got | undefined> {
     let [untried, tickMs] = [[...wanted.nodes], this.timing.tickMs];
-    for (let needsAnother = true; ;) {
+    for (let needsAnother = true; !this.#isStopped;) {
       if (needsAnother && untried.length > 0) {
         this.#begin(wanted, untried, open);
       } else if (needsAnother) {
@@ -153,12 +156,15 @@ export class Sources {
     );
     const node = untried.shift()!;
     this.#records[node]!.open++;
-    open.add(new Transfer(node, this.urls[node] + path, limit));
+    const transfer = new Transfer(node, this.urls[node] + path, limit);
+    open.add(transfer);
+    this.#transfers.add(transfer);
   }
 
   #close(transfer: Transfer, open: Set<Transfer>): void {
     transfer.stop();
     open.delete(transfer);
+    this.#transfers.delete(transfer);
     const record = this.#records[transfer.node]!;
     const tookMs = performance.now() - transfer.startMs;
     record.open--;

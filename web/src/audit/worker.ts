@@ -2,6 +2,8 @@
 
 import {
   type Briefing,
+  type Downloaded,
+  type Got,
   type Parcel,
   type Question,
   type Report,
@@ -9,7 +11,6 @@ import {
   moving,
 } from "./messages.ts";
 import { type Host, type Part, Verifier, fromJson, release, toJson } from "./module.ts";
-import { Sources } from "./sources.ts";
 
 declare class FileReaderSync {
   readAsArrayBuffer(blob: Blob): ArrayBuffer;
@@ -62,14 +63,18 @@ function fileReader(files: SavedFiles): Host["readFile"] {
   };
 }
 
-async function work({ module, order, manifest, urls, helpers }: Briefing): Promise<void> {
+async function work({ module, order, manifest, helpers }: Briefing): Promise<void> {
   const files = order.order === "saved" ? order.files : [];
   // A helper hears everything as number 0.
   const inboxes = Array.from({ length: helpers || 1 }, () => new Inbox<Bulk>());
   const questions = new Inbox<Question>();
-  onmessage = ({ data }: MessageEvent<Parcel | Question>) =>
-    "parts" in data ? inboxes[data.helper]!.put(data.parts) : questions.put(data);
-  const sources = new Sources(urls, report);
+  /** Who waits for each download, by its number. */
+  const receivers: ((got: Got | undefined) => void)[] = [];
+  onmessage = ({ data }: MessageEvent<Parcel | Downloaded | Question>) => {
+    if ("parts" in data) inboxes[data.helper]!.put(data.parts);
+    else if ("download" in data) receivers[data.download]!(data.got);
+    else questions.put(data);
+  };
   let hasWorked = false;
 
   async function handle(request: string, details: any, bulk: Bulk): Promise<Part[]> {
@@ -79,7 +84,8 @@ async function work({ module, order, manifest, urls, helpers }: Briefing): Promi
         return [toJson({ ...order, helpers, files: sizes }), manifest];
       }
       case "download": {
-        const got = await sources.download(details);
+        report({ news: "download", download: receivers.length, wanted: details });
+        const got = await new Promise<Got | undefined>((receive) => receivers.push(receive));
         return got ? [toJson(got.node), got.chunks.splice(0)] : [];
       }
       case "call":
@@ -90,7 +96,6 @@ async function work({ module, order, manifest, urls, helpers }: Briefing): Promi
         hasWorked = true;
         return inboxes[0]!.next();
       case "tell":
-        if (details.news === "passed-over") sources.passOver(details.node);
         report(details);
         return [];
       case "estimates":

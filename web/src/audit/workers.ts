@@ -4,6 +4,8 @@ import { type Count, nodesOf } from "../protocol/api.ts";
 import type { Round } from "../protocol/round.ts";
 import {
   type Briefing,
+  type Download,
+  type Downloaded,
   type Estimate,
   type Found,
   type Order,
@@ -14,6 +16,7 @@ import {
   type Verdict,
   moving,
 } from "./messages.ts";
+import { Sources } from "./sources.ts";
 
 /** The build fills this in from `worker.ts`. */
 declare const WORKER_SCRIPT: string;
@@ -58,6 +61,7 @@ export interface Needs {
 export class Workers {
   readonly #all: Worker[] = [];
   readonly #answerers: ((answer: any) => void)[] = [];
+  #sources: Sources | undefined;
 
   constructor(
     readonly module: WebAssembly.Module,
@@ -81,8 +85,21 @@ export class Workers {
     let [conclude, nameWinners] = [(_: Verdict) => {}, (_?: Count[]) => {}];
     const verdict = new Promise<Verdict>((resolve) => (conclude = resolve));
     const winners = new Promise<Count[] | undefined>((resolve) => (nameWinners = resolve));
+    // The page downloads for its workers. Firefox unpacks a worker's download on the thread that
+    // the whole browser needs, so one liar's compressed answer would freeze it.
+    const urls = nodesOf(this.round.manifest).map(({ url }) => url);
+    const sources = (this.#sources = new Sources(urls, progressed));
+    const download = async (number: number, wanted: Download) => {
+      const got = await sources.download(wanted);
+      const chunks = got?.chunks.splice(0) ?? [];
+      const downloaded: Downloaded = { download: number, got: got && { node: got.node, chunks } };
+      lead.postMessage(downloaded, [...new Set(chunks.map(({ buffer }) => buffer))]);
+    };
     const hear = (report: Exclude<Report, Parcel>) => {
-      if (report.news === "verdict") {
+      if (report.news === "passed-over") sources.passOver(report.node);
+      if (report.news === "download") {
+        void download(report.download, report.wanted);
+      } else if (report.news === "verdict") {
         conclude(report.verdict);
       } else if (report.news === "winners") {
         nameWinners(report.winners);
@@ -115,6 +132,7 @@ export class Workers {
   hasBallotOf = (member: number) => this.#ask<boolean>({ member });
 
   stop(): void {
+    this.#sources?.stop();
     for (const worker of this.#all.splice(0)) worker.terminate();
   }
 
@@ -131,8 +149,7 @@ export class Workers {
       hear({ news: "crash", error: event.message ?? "a worker could not start" });
     };
     const { module, round } = this;
-    const urls = nodesOf(round.manifest).map(({ url }) => url);
-    const briefing: Briefing = { module, order, manifest: round.bytes, urls, helpers };
+    const briefing: Briefing = { module, order, manifest: round.bytes, helpers };
     worker.postMessage(briefing);
     this.#all.push(worker);
     return worker;

@@ -18,9 +18,9 @@ export const OK = 200;
 const [PARTIAL, NO_SUCH_RANGE] = [206, 416];
 
 /**
- * The only way in which the members' pages reach a node. A browser that asks for a range refuses a
+ * The only way in which the members' pages reach a node. When it asks for a range, Chromium refuses a
  * compressed answer. Otherwise a liar could send one that unpacks for hours and yields no byte, which
- * stops all of Chromium's networking, even after the request is cancelled.
+ * stops all of that browser's networking, even after the request is cancelled.
  */
 export async function fetchUncompressed(url: string, options: RequestInit) {
   // With no content type, and a range of this form, a request to another origin needs no preflight.
@@ -41,21 +41,30 @@ export async function fetchUncompressed(url: string, options: RequestInit) {
 
 export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().decode(bytes));
 
+/** How many of one server's answers have begun, and are unfinished or were cancelled. */
+export interface Unfinished {
+  count: number;
+}
+
 export async function request(
   url: string,
   { body, mostBytes }: Request,
   timeoutMs: number,
   cancelled?: AbortSignal,
+  unfinished: Unfinished = { count: 0 },
 ): Promise<Answer> {
   const dropped = new AbortController();
   const drop = () => dropped.abort();
   const timer = setTimeout(drop, timeoutMs);
   cancelled?.addEventListener("abort", drop);
+  let hasBegun = false;
   try {
     const response = await fetchUncompressed(url, {
       ...(body && { method: "POST", body: body.slice() }),
       signal: dropped.signal,
     });
+    hasBegun = true;
+    unfinished.count++;
     const parts: Uint8Array[] = [];
     const reader = response.body?.getReader();
     for (let part, length = 0; (part = (await reader?.read())?.value); parts.push(part)) {
@@ -65,6 +74,7 @@ export async function request(
     }
     return { status: response.status, bytes: concat(...parts) };
   } finally {
+    if (hasBegun && !dropped.signal.aborted) unfinished.count--;
     clearTimeout(timer);
     cancelled?.removeEventListener("abort", drop);
   }

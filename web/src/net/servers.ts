@@ -11,7 +11,7 @@ import { Clock } from "./clock.ts";
 import { Cutoff } from "./cutoff.ts";
 import { Delivery, type Errand } from "./delivery.ts";
 import { Inquiry, type Lookup } from "./lookup.ts";
-import { type Answer, OK, json, request } from "./request.ts";
+import { type Answer, OK, type Unfinished, json, request } from "./request.ts";
 import { TIMING } from "./timing.ts";
 import { type Reply, Walk, orderOf } from "./walk.ts";
 
@@ -34,6 +34,7 @@ export class Servers {
   /** How long the last look-up's answer took, if it got one. */
   #answerMs: number | undefined;
   #failedLookUps = 0;
+  readonly #unfinished: Unfinished[] = [];
 
   constructor(
     readonly round: Round,
@@ -121,7 +122,9 @@ export class Servers {
    */
   async survey<T>(path: string, gist: (answer: T) => string, withinMs = this.timing.lookUpMs) {
     const { round, timing } = this;
-    const walk = this.#walk(path, undefined, MOST_SUMMARY_BYTES);
+    // A survey often cancels a long answer of an honest server, which must not count against it.
+    const question = { mostBytes: MOST_SUMMARY_BYTES };
+    const walk = new Walk(this.#order, this.#urlsOf(path), question, timing.timeoutMs);
     const heard: { answer: T; gist: string }[] = [];
     const endMs = performance.now() + withinMs;
     let agreed: T | undefined;
@@ -142,10 +145,12 @@ export class Servers {
     return { agreed, said: heard.map(({ answer }) => answer) };
   }
 
-  #walk(path: string, body?: Uint8Array, mostBytes = MOST_RECEIPT_BYTES): Walk {
-    const urlOf = (server: number) => this.round.manifest.servers[server]!.url + path;
-    const question = { ...(body && { body }), mostBytes };
-    return new Walk(this.#order, urlOf, question, this.timing.timeoutMs);
+  #urlsOf = (path: string) => (server: number) => this.round.manifest.servers[server]!.url + path;
+
+  #walk(path: string, body?: Uint8Array): Walk {
+    const question = { ...(body && { body }), mostBytes: MOST_RECEIPT_BYTES };
+    const { timeoutMs } = this.timing;
+    return new Walk(this.#order, this.#urlsOf(path), question, timeoutMs, this.#unfinished);
   }
 
   #errand(): Omit<Errand<unknown>, "judge"> {

@@ -1,8 +1,13 @@
 // Going round the servers with one question. When to ask the next is for the caller to decide.
 
-import { type Answer, type Request, request } from "./request.ts";
+import { type Answer, type Request, type Unfinished, request } from "./request.ts";
 
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
+/**
+ * Firefox unpacks a compressed answer even if it asked for none, and goes on after the request is
+ * cancelled. With about 25 that never end, it reads no other answer.
+ */
+const MAX_UNFINISHED = 5;
 
 /** A request that has ended. */
 export interface Reply {
@@ -38,6 +43,8 @@ export class Walk {
     private readonly urlOf: (server: number) => string,
     private readonly question: Request,
     private readonly timeoutMs: number,
+    /** For each server, what it has left unfinished in the walks that share this list. */
+    private readonly unfinished: Unfinished[] = [],
   ) {
     this.#queue = [...order];
   }
@@ -108,8 +115,12 @@ export class Walk {
 
   async #ask(server: number): Promise<void> {
     const sentMs = performance.now();
-    const asked = request(this.urlOf(server), this.question, this.timeoutMs, this.#over.signal);
-    const answer = await asked.catch(() => undefined);
+    const unfinished = (this.unfinished[server] ??= { count: 0 });
+    const asked =
+      unfinished.count < MAX_UNFINISHED
+        ? request(this.urlOf(server), this.question, this.timeoutMs, this.#over.signal, unfinished)
+        : undefined;
+    const answer = await asked?.catch(() => undefined);
     this.#replies.push({ server, answer, tookMs: performance.now() - sentMs });
     this.#wake();
   }

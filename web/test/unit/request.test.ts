@@ -1,10 +1,16 @@
-// What the pages make of the answers to a request for the range that is a whole file.
+// How the pages keep clear of compressed answers that never end.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Sources } from "../../src/audit/sources.ts";
 import { concat, utf8 } from "../../src/crypto/bytes.ts";
 import { request } from "../../src/net/request.ts";
+import { Servers } from "../../src/net/servers.ts";
+import { TIMING } from "../../src/net/timing.ts";
+import { blankBallot } from "../../src/protocol/form.ts";
+import { SealedBallot } from "../../src/protocol/sealed.ts";
+import { FORM, certify, credential, key, round } from "../support/pretend.ts";
+import { busy, ok } from "../support/serve.ts";
 
 for (const [status, sent, file] of [
   [200, "file", "file"],
@@ -24,3 +30,21 @@ for (const [status, sent, file] of [
     assert.deepEqual(got && concat(...got.chunks), utf8(file));
   });
 }
+
+test("in a long outage, a server whose answers never end is asked five times, and others for ever", async (t) => {
+  const [LIARS, LAPS] = [3, 20];
+  const submission = new SealedBallot(round, key, credential, blankBallot(FORM)).cast();
+  const asked = Array<number>(round.manifest.servers.length).fill(0);
+  t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
+    const server = Number(/node(\d+)/.exec(url)![1]);
+    const lap = asked[server]!++;
+    if (server >= LIARS) return lap < LAPS ? busy() : ok(certify(submission));
+    const start = (body: ReadableStreamDefaultController) =>
+      signal!.addEventListener("abort", () => body.error());
+    return new Response(new ReadableStream({ start }));
+  });
+  const pauses = { shortestPauseMs: 1, longestPauseMs: 1, waitingPauseMs: 1 };
+  const timing = { ...TIMING, ...pauses, hedgeMs: 1, latestHedgeMs: 1, timeoutMs: 1 };
+  assert.equal((await new Servers(round, 0, timing).submit(submission)).kind, "receipt");
+  assert.deepEqual(asked.slice(0, LIARS), [5, 5, 5]);
+});

@@ -1,0 +1,25 @@
+# Bug 26: one liar kept a member in Chromium from voting
+
+2027-01-06. In force. Fixed.
+
+A reviewer of the casting had a member's first server answer the look-up with 169 KB of gzip, three deep, around empty blocks. No byte ever came out, so the page's
+limit on length never applied. Chromium's networking stopped, to every host, and cancelling the request did not free it. The ballot was unconfirmed 45 s after Cast.
+
+**Cause.** The pages let the browser accept compressed answers from servers that may lie.
+
+**Fix.** Every request of the ballot page, the checker and the audit page carries `Range: bytes=0-`, with which Chromium refuses a compressed answer. That includes the result
+and the record, or the liar could stop the browser there. The pages take 206 for 200, as nodes and caches then answer so, and 416 for an empty file.
+
+Firefox 153 unpacks the answer all the same, and a page cannot prevent that. Two things followed, and both were measured:
+
+- A worker's download is unpacked where it freezes the page. One such answer stopped the audit page, so the page now downloads for its workers.
+- The page's own downloads are unpacked on other threads, which go on after a cancellation. After about 25, no further answer was read. In a long outage three liars
+  could send that many, so look-ups and ballots pass over a server once five of its answers were cancelled unfinished.
+
+**Tests.** `web/test/browser/liars.test.ts` casts, reads the result and audits past such a server, in both browsers. `web/test/unit/request.test.ts` has the statuses and the
+limit of five. The reviewer's case, with 9 + 2 nodes, now casts. The client library is built without decompression.
+
+**Cost.** The summary and the winners come uncompressed, about a kilobyte for each constituency, so a page waits 30 s for them in place of 5. A browser too old to know
+that `Range` is safe makes a preflight. In Firefox each such answer still keeps a core busy until the browser is closed.
+
+**Not bounded.** The audit page only asks a node that has stalled after the others. In a long audit in Firefox, a liar that serves well in between might get its 25 turns.
