@@ -7,13 +7,13 @@ use std::{fs, sync::Arc};
 use parmix_conformance::{Plan, Play};
 use parmix_crypto::{BatchId, Digest, MemberId};
 use parmix_protocol::{
-    Blob, State, anonymity,
+    Blob, State, Statement, anonymity,
     chain::{Block, Finality},
     layout::Layout,
 };
 use parmix_record::{
-    Error, Flaw, Known, KnownError, NotMixed, Page, Recognized, Record, Verified, Writer, verify,
-    verify_in_memory,
+    Check, Error, Flaw, Known, KnownError, NotMixed, Page, Recognized, Record, Verified, Verifier,
+    Writer, verify, verify_in_memory,
 };
 use tempfile::{TempDir, tempdir};
 
@@ -279,4 +279,41 @@ fn known_inputs_are_followed_by_their_comments() {
     assert!(matches!(with(Digest::default(), anywhere), Err(KnownError::NotAnInput(_))));
     let unseen = Recognized::Comment("unseen".into());
     assert!(matches!(with(second, unseen), Err(KnownError::NotUnique { outputs: 0, .. })));
+}
+
+/// A node's mirror judges the answers early, and withdraws the result for good if they fail.
+#[test]
+fn answers_that_are_remixed_in_the_block_that_publishes_them_are_not_called_wrong() {
+    let verdict = |play: &Play| {
+        let state = State::new(play.round().clone()).record_from(u64::MAX);
+        let mut verifier = Verifier::with_state(state, play.parties.roll.clone());
+        verifier.extend(play.blocks.iter().map(Ok), |_| ()).unwrap();
+        let read = |blob: Blob| Ok(play.blobs[&blob.digest].clone().into());
+        let run = |check: Check| check.run(read).unwrap();
+        let checked = Vec::from_iter(verifier.new_checks_for(true).into_iter().map(run));
+        verifier.answers().map(|answers| answers.conclude(&checked))
+    };
+    let mut play = Play::new(Plan::APART);
+    assert_eq!(verdict(play.finish_track()), Some(Ok(())));
+    let remix = play.remix(0).blocks.pop().unwrap().entries()[0].clone();
+    assert_eq!(verdict(play.add_to_last_block(remix)), None);
+    assert_eq!(verdict(play.finish_track()), Some(Ok(())));
+}
+
+/// Three liars and one lost disk can take all four copies of a shuffle.
+#[test]
+#[should_panic(expected = "bug 61: an aborted round has lost a blob, and no record of it verifies")]
+fn known_issue_61_an_aborted_round_can_be_verified_after_a_blob_is_lost() {
+    let mut play = Play::new(Plan::SMALL);
+    let loss = play.mix_until(1).abort(0..4).loss(0);
+    let dir = written(&play);
+    verified(&dir);
+    fs::remove_file(dir.path().join("blobs").join(loss.blob.digest.to_string())).unwrap();
+    let does_without = verify(dir.path(), None, |_, _, _| ()).is_ok();
+    let remix = Statement::Remix(play.parties.remix(0..4, loss, play.now_ms));
+    let is_replaced = play.judge(play.says(0, remix)).is_ok();
+    assert!(
+        does_without || is_replaced,
+        "bug 61: an aborted round has lost a blob, and no record of it verifies"
+    );
 }

@@ -133,9 +133,16 @@ impl Verifier {
     }
 
     /// With comments apart, the answers' part of the round, once the board has all of it.
+    ///
+    /// There is none if a remix has replaced some of its offers before their checks were handed out, as when both are
+    /// in one block. Such answers may well be right, but no check will ever show it.
     pub fn answers(&self) -> Option<Answers> {
         let is_authentic = self.forgery.is_none() && self.with_helpers.is_empty();
-        self.state.progress().answers().filter(|_| is_authentic).cloned().map(Answers)
+        let progress = self.state.progress();
+        let (answers, mix) = (progress.answers()?, progress.mix()?);
+        let has_check = |id| self.handed_out.contains(&id) || mix.offer(id).is_some();
+        let can_be_judged = answers.recorded().into_iter().map(Offered::id).all(has_check);
+        (is_authentic && can_be_judged).then(|| Answers(answers.clone()))
     }
 }
 
