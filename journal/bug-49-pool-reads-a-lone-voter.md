@@ -16,4 +16,4 @@ again by hand, with a case for each clause. Tests that named the old pool of a f
 **The cost.** Whenever one constituency is short, the largest ones lose their own results for the common questions: 4 of 10 others in the reviewer's model, where it was 1. Whoever can keep one small
 constituency short can bring that about. `propose` and the ballot page say so. Records that were made with the old rule and have a pool may no longer verify; version 3 is not released.
 
-It does nothing for a constituency that is counted alone, or for local questions. That is bug 60.
+It does nothing for a constituency that is counted alone, or for local questions. That is [bug 60](bug-60-all-but-one-of-a-track.md).

@@ -66,11 +66,15 @@ impl Election {
         Self::new(6, 4, &[(5, &[0, 1, 2]), (1, &[1, 0, 2]), (4, &[3, 4, 5])])
     }
 
-    /// Counts as nodes and the audit page do, so that the vectors fix their lot too.
     fn count(&self, round: u8) -> Count {
+        self.count_in(RoundId(Digest([round; 32])))
+    }
+
+    /// Counts as nodes and the audit page do, so that the vectors fix their lot too.
+    fn count_in(&self, round: RoundId) -> Count {
         let (constituency, finding) = (None, Finding::Transferable);
         let result = RoundResult {
-            round: RoundId(Digest([round; 32])),
+            round,
             inputs: 0,
             constituencies: vec![],
             outcome: Outcome::Published {
@@ -197,6 +201,24 @@ fn the_stages_elect_just_the_winners() {
         assert_eq!(Vec::from_iter(elected), count.winners);
         assert_eq!(count.tied, count.sheet(&election.form.questions[0]).contains("Break tie"));
     }
+}
+
+/// The organiser picks the nonce that the round's id follows from, and two candidates can tie in only a few ways.
+/// Once the lot takes in the coin, the search must guess one coin, and the count must have another.
+#[test]
+#[should_panic(expected = "bug 53: the organiser has chosen who wins every likely tie")]
+fn known_issue_53_the_organiser_cannot_choose_a_round_id_that_wins_every_likely_tie() {
+    let ties = 10..=25;
+    let favours_the_first = |&round: &RoundId| {
+        ties.clone().all(|each| parmix_stv::draw_lot(round, 0, &[each, each]) == [1, 0])
+    };
+    let mut ids = (0..u32::MAX).map(|nonce| RoundId(Digest::of(&nonce.to_le_bytes())));
+    let round = ids.find(favours_the_first).unwrap();
+    let winners = |each| Election::new(2, 1, &[(each, &[0]), (each, &[1])]).count_in(round).winners;
+    assert!(
+        ties.clone().any(|each| winners(each) != [0]),
+        "bug 53: the organiser has chosen who wins every likely tie"
+    );
 }
 
 /// `UPDATE_VECTORS=1` writes the file anew, with `STV_ELECTIONS` elections if that is set.

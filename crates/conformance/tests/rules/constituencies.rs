@@ -158,3 +158,33 @@ fn whoever_holds_the_smallest_constituency_cannot_read_the_lone_voter_of_a_short
     counts[choice(victim)] -= 1;
     assert_ne!(counts, [0, 0, 0], "the pool's count is the victim's answer, and nothing else");
 }
+
+/// The attacker casts 2 of 33 ballots. With member 0's, they are just enough for a constituency to be counted alone.
+#[test]
+#[should_panic(
+    expected = "bug 60: a track's count less the attacker's ballots is the victim's answer"
+)]
+fn known_issue_60_whoever_casts_all_but_one_of_a_tracks_ballots_cannot_read_that_one() {
+    const fn region(members: u32) -> Region {
+        Region { members, late_members: 0, assumed_known: 1, min_inputs: 3, options: 0 }
+    }
+    const REGIONS: &[Region] = &[region(7), region(15), Region { late_members: 2, ..region(15) }];
+    let mut play = Play::new(Plan { inputs: 34, constituencies: REGIONS, ..Plan::REGIONS });
+    let (victim, attackers, others) = (0, 4..6, 7..37);
+    let voters = [victim].into_iter().chain(attackers).chain(others);
+    play.open();
+    play.submit(&Vec::from_iter(voters.map(|member| play.submission(member, 0))));
+    let Outcome::Published { by_track, .. } = play.seal().finish().result().outcome else {
+        panic!("the round has no result")
+    };
+
+    let track = by_track.iter().find(|it| it.constituencies.first().is_some_and(|it| it.0 == 0));
+    let mut counts = track.unwrap().tally().unwrap().questions[0].counts.clone();
+    // Member 4 spoils the answers and 5 leaves them blank, so the attacker has nothing to take off.
+    counts[usize::from(play.parties.ballot(MemberId(victim)).unwrap().choices[0][0])] -= 1;
+    assert_ne!(
+        counts,
+        [0, 0, 0],
+        "bug 60: a track's count less the attacker's ballots is the victim's answer"
+    );
+}

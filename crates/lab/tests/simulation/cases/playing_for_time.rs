@@ -3,7 +3,7 @@
 use super::publish_all;
 use crate::{
     random::Dice,
-    scenario::{Cue, Harm, Scenario, Strike, Work},
+    scenario::{Cue, Harm, Region, Scenario, Strike, Work},
 };
 
 /// Longer than any run.
@@ -67,4 +67,26 @@ fn the_mix_ends_under_random_faults_of_liars_who_play_for_time() {
     for report in publish_all(&Vec::from_iter((0..seeds).map(time_wasters))) {
         assert!(report.blamed.is_empty() && report.remixes.is_empty());
     }
+}
+
+/// Six large batches of common answers, and 41 small ones of local answers. A large shuffle takes 5 s. Each small
+/// delivery gives the liar a new timeout, which is that of a large batch.
+#[test]
+#[should_panic(
+    expected = "bug 38: one liar who is just in time triples the time of a divided round"
+)]
+fn known_issue_38_one_server_that_is_just_in_time_with_each_share_costs_under_three_times_the_time()
+{
+    let regions = vec![Region { members: 1, min_inputs: 1 }; 40];
+    let calm = Scenario::calm(0, 9, 2, 3);
+    let mut healthy =
+        Scenario { regions, members: 42, batches: 6, extra_patience_ms: 7_200_000, ..calm };
+    healthy.machines.iter_mut().for_each(|machine| machine.shuffle_ms = 5000);
+    let dawdle = Strike::for_good(4, Cue::Decrypt, 0, Harm::Dawdle(Work::Decrypting, 32_000));
+    let reports = publish_all(&[healthy.clone(), healthy.with_strikes([dawdle])]);
+    let took = Vec::from_iter(reports.iter().map(|report| report.took_ms));
+    assert!(
+        took[1] < 3 * took[0],
+        "bug 38: one liar who is just in time triples the time of a divided round: {took:?} ms"
+    );
 }
