@@ -2,7 +2,7 @@
 
 use std::{
     any::Any,
-    fs,
+    fs, io,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
     sync::{Arc, Weak},
@@ -20,13 +20,14 @@ use tokio::sync::{oneshot, watch};
 use crate::{
     app::App,
     config::Config,
+    engine::PARTITION,
     error::Error,
     guard::Mark,
     health::Health,
     links::{Channel, Transport},
     mesh,
     replica::{Parts, Replica},
-    store::{File, OsFile, Store},
+    store::{File, OsFile, Store, replace, sync_folder},
     tasks::Tasks,
     votes::Keys,
 };
@@ -38,18 +39,60 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// Never call it for a key restored from a backup: without the mark, the node takes care not to
 /// contradict votes that it has forgotten. An existing journal is left as it is.
 pub fn init_journal(journal_dir: &Path) -> Result<(), Error> {
-    let path = mark_path(journal_dir);
-    if path.exists() { Ok(()) } else { Mark(Box::new(OsFile::open(&path)?)).set(Some(0)) }
+    let (folder, path) = (journal_dir.join("board"), mark_path(journal_dir));
+    if !path.try_exists().map_err(Error::disk(&path))? {
+        fs::create_dir_all(&folder).map_err(Error::disk(&folder))?;
+        // The mark appears whole or not at all, since an empty one says that the journal is lost.
+        replace(&path, &draft_path(journal_dir), &Mark::encode(0))?;
+    }
+    sync_folder(&folder).and_then(|()| sync_folder(journal_dir))
 }
 
 /// Whether `journal_dir` says that it holds all the node's votes that still matter.
 pub fn has_journal(journal_dir: &Path) -> Result<bool, Error> {
     let path = mark_path(journal_dir);
-    Ok(path.exists() && Mark(Box::new(OsFile::open(&path)?)).bound()?.is_some())
+    let is_there = path.try_exists().map_err(Error::disk(&path))?;
+    Ok(is_there && Mark(Box::new(OsFile::open(&path)?)).bound()?.is_some())
 }
 
 fn mark_path(journal_dir: &Path) -> PathBuf {
     journal_dir.join("board/mark")
+}
+
+fn draft_path(journal_dir: &Path) -> PathBuf {
+    journal_dir.join("board/draft")
+}
+
+/// Copies the mark and each file of votes into a new file, so that what the node reads there is on the disk.
+///
+/// An earlier run may have ended at a failed sync. Its bytes can still be read, and no further sync of the old
+/// file would store them. The files hold only the last few views.
+fn renew_journal(journal_dir: &Path) -> Result<(), Error> {
+    let (folder, draft) = (journal_dir.join("board"), draft_path(journal_dir));
+    let renew = |path: &Path| replace(path, &draft, &fs::read(path).map_err(Error::disk(path))?);
+    renew(&mark_path(journal_dir))?;
+    let votes = folder.join(PARTITION);
+    let sections = files_in(&votes).map_err(Error::disk(&votes))?;
+    for section in &sections {
+        renew(section)?;
+    }
+    if !sections.is_empty() {
+        sync_folder(&votes)?;
+    }
+    sync_folder(&folder)
+}
+
+fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    if folder.try_exists()? {
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                files.push(entry.path());
+            }
+        }
+    }
+    Ok(files)
 }
 
 /// A node's board. It runs until it fails, is stopped, or the last clone is dropped.
@@ -146,7 +189,7 @@ struct Launch {
     keys: Arc<Keys>,
     addresses: Vec<Address>,
     blocks: OsFile,
-    mark: OsFile,
+    synced: OsFile,
     probe: OsFile,
 }
 
@@ -159,9 +202,11 @@ impl Launch {
         let addresses = config.peers.iter().map(|peer| mesh::parse_address(peer));
         let addresses = addresses.collect::<Result<_, _>>()?;
         let blocks = OsFile::open(&config.data_dir.join("board/blocks"))?;
-        let mark = OsFile::open(&mark_path(&config.journal_dir))?;
+        let synced = OsFile::open(&config.data_dir.join("board/synced"))?;
+        // A missing mark becomes an empty one, which means the same.
+        OsFile::open(&mark_path(&config.journal_dir))?;
         let probe = OsFile::open(&config.journal_dir.join("board/probe"))?;
-        Ok(Self { config, app, keys, addresses, blocks, mark, probe })
+        Ok(Self { config, app, keys, addresses, blocks, synced, probe })
     }
 
     fn run(
@@ -170,15 +215,21 @@ impl Launch {
         slot: &RwLock<Weak<Replica>>,
         stopped: oneshot::Receiver<()>,
     ) -> Error {
-        let Self { config, app, keys, addresses, blocks, mark, probe } = self;
+        let Self { config, app, keys, addresses, blocks, synced, probe } = self;
         // The runtime locks this folder, so a second process waits here and touches nothing.
         let settings = real::Config::new()
             .with_storage_directory(config.journal_dir.join("board"))
             .with_worker_threads(2)
             .with_max_blocking_threads(16);
         real::Runner::new(settings).start(|context| async move {
-            let store = match Store::open(Box::new(blocks), config.committee.genesis()) {
-                Ok(store) => store,
+            let open = || {
+                renew_journal(&config.journal_dir)?;
+                let mark = OsFile::open(&mark_path(&config.journal_dir))?;
+                let genesis = config.committee.genesis();
+                Ok((mark, Store::open(Box::new(blocks), Box::new(synced), genesis)?))
+            };
+            let (mark, store) = match open() {
+                Ok(opened) => opened,
                 Err(error) => return error,
             };
             let (transport, feed) =

@@ -125,7 +125,7 @@ impl Mark {
             .map_err(Error::disk(self.0.path()))
     }
 
-    fn encode(bound: u64) -> Vec<u8> {
+    pub fn encode(bound: u64) -> Vec<u8> {
         let bound = bound.to_le_bytes();
         [bound.as_slice(), &Digest::tagged("parmix v3 journal mark", &[&bound]).0].concat()
     }

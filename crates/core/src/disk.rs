@@ -51,7 +51,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Stores `bytes`, whose name the caller has computed.
     fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()>;
 
-    /// The digest of what this server has released of a shuffle.
+    /// The digest of what this server has released of a shuffle. One that is returned survives a power cut.
     fn released(&self, release: Release) -> io::Result<Option<Digest>>;
 
     /// Records the digest of what is about to be released.

@@ -2,7 +2,7 @@
 //! undecided submissions.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -22,6 +22,8 @@ pub struct Files {
     /// Where blobs with a wrong hash go. Nothing reads them there.
     damaged: PathBuf,
     releases: PathBuf,
+    /// The releases that this process has written and synced.
+    synced_releases: Mutex<BTreeSet<Release>>,
     journal: PathBuf,
     /// The file of undecided submissions.
     pool: PathBuf,
@@ -67,6 +69,7 @@ impl Files {
             blobs,
             damaged: data_dir.join("damaged"),
             releases,
+            synced_releases: Mutex::default(),
             journal,
             pool: data_dir.join("submissions"),
             held_at_start: held.keys().copied().collect(),
@@ -223,16 +226,23 @@ impl Disk for Files {
     }
 
     fn released(&self, release: Release) -> io::Result<Option<Digest>> {
-        match patiently(|| fs::read_to_string(self.release_path(release))) {
-            Ok(text) => text.parse().map(Some).map_err(io::Error::other),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error),
+        let digest = match patiently(|| fs::read_to_string(self.release_path(release))) {
+            Ok(text) => text.parse().map_err(io::Error::other)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        // A write whose last sync failed leaves an entry that a power cut would take away.
+        if !self.synced_releases.lock().contains(&release) {
+            self.note_release(release, digest)?;
         }
+        Ok(Some(digest))
     }
 
     fn note_release(&self, release: Release, digest: Digest) -> io::Result<()> {
         write_durably(&self.release_path(release), digest.to_string().as_bytes())
-            .map_err(within(&self.releases))
+            .map_err(within(&self.releases))?;
+        self.synced_releases.lock().insert(release);
+        Ok(())
     }
 
     fn note(&self, note: Note) -> Option<Bytes> {
@@ -299,6 +309,8 @@ fn within(folder: &Path) -> impl FnOnce(io::Error) -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use parmix_crypto::{BatchId, Step};
+
     use super::*;
 
     fn store_with(content: &[u8]) -> (tempfile::TempDir, Files, Blob) {
@@ -316,6 +328,18 @@ mod tests {
         assert!(!files.holds(blob));
         let aside = dir.path().join("damaged").join(blob.digest.to_string());
         assert_eq!(fs::read(aside).unwrap(), b"a wh0le blob");
+    }
+
+    #[test]
+    fn a_release_that_is_only_found_in_the_journal_is_written_again_before_it_counts() {
+        let (_dir, files, blob) = store_with(b"");
+        let release = Release::Offer(BatchId(1), Step(1));
+        let path = files.release_path(release);
+        fs::write(&path, blob.digest.to_string()).unwrap();
+        let mut unsynced = fs::File::options().write(true).open(&path).unwrap();
+        assert_eq!(files.released(release).unwrap(), Some(blob.digest));
+        unsynced.write_all(&[0; 64]).unwrap();
+        assert_eq!(files.released(release).unwrap(), Some(blob.digest));
     }
 
     #[test]

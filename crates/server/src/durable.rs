@@ -27,7 +27,13 @@ pub fn write_secret(path: &Path, bytes: &[u8]) -> io::Result<()> {
 /// Makes a folder and its missing parents, each durably.
 pub fn create_dir_durably(path: &Path) -> io::Result<()> {
     if path.is_dir() {
-        return Ok(());
+        // An earlier call may have made it, and then failed to sync. No call made one in a parent that is closed to
+        // this user, or that cannot be synced at all.
+        use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        return sync_parent(path).or_else(|error| match error.kind() {
+            PermissionDenied | InvalidInput | ReadOnlyFilesystem => Ok(()),
+            _ => Err(error),
+        });
     }
     create_dir_durably(parent(path))?;
     fs::create_dir_all(path)?;
@@ -85,7 +91,8 @@ fn write_with_mode(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     draft.persist(path)
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+/// Makes the name of a file or a folder last. One that is found in place may be from a call whose sync failed.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
     patiently(|| File::open(parent(path)))?.sync_all()
 }
 

@@ -17,7 +17,7 @@ use futures::future::{FutureExt, pending, select};
 use parmix_api::shortage::Shortage;
 use rand_core::{CryptoRng, TryCryptoRng, TryRng};
 
-use super::NEVER;
+use super::{NEVER, section::Section};
 use crate::{backoff::Backoff, pacemaker::Pacemaker};
 
 /// The label of the engine's task that votes. It sleeps only to wait for a view's timeout.
@@ -83,18 +83,20 @@ impl<E: Environment, S: Storage> governor::clock::Clock for Context<E, S> {
 impl<E: Environment, S: Storage> governor::clock::ReasonablyRealtime for Context<E, S> {}
 
 impl<E: Environment, S: Storage> Storage for Context<E, S> {
-    type Blob = S::Blob;
+    type Blob = Section<S::Blob>;
 
     async fn open_versioned(
         &self,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(S::Blob, u64, BlobVersion), Error> {
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         loop {
             match self.storage.open_versioned(partition, name, versions.clone()).await {
                 Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
-                outcome => return outcome,
+                outcome => {
+                    return outcome.map(|(blob, len, version)| (Section(blob), len, version));
+                }
             }
         }
     }

@@ -16,7 +16,7 @@ use crate::{
     votes::{AnyCertificate, Certificates, Keys, Payload, Scheme, Vote, VoteId},
 };
 
-pub(super) const PARTITION: &str = "votes";
+pub(crate) const PARTITION: &str = "votes";
 pub(super) const BUFFER: NonZeroUsize = NZUsize!(1 << 15);
 
 pub(super) fn page_cache() -> CacheRef {

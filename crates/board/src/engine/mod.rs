@@ -5,6 +5,7 @@ mod automaton;
 mod context;
 mod journal;
 mod network;
+mod section;
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,7 +22,7 @@ pub(crate) use self::{
     app_calls::AppCalls,
     automaton::Automaton,
     context::{Context, Environment},
-    journal::Journal,
+    journal::{Journal, PARTITION},
     network::Network,
 };
 use crate::{

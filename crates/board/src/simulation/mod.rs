@@ -21,7 +21,11 @@ use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 
 use self::world::{World, simulate};
-use crate::{Mode, links::Channel, store::simulated::Folder};
+use crate::{
+    Mode,
+    links::Channel,
+    store::simulated::{Cache, Folder},
+};
 
 const SEEDS_PER_CORE: u64 = 16;
 const A_WHILE: Duration = Duration::from_secs(60);
@@ -57,6 +61,27 @@ fn random_faults_never_fork_lose_or_stop_the_board() {
     assert!(failed.is_empty(), "set BOARD_SEED to replay one of {failed:?}");
     for what in ["equivocation", "power cut", "lost data", "lost journal", "old journal"] {
         assert!(happened.get(what) > Some(&0), "no seed had any {what}");
+    }
+}
+
+#[test]
+fn a_failed_sync_on_each_node_in_turn_and_then_a_power_cut_of_all_lose_no_block() {
+    for (seed, cache) in (0..8).zip(Cache::ALL.into_iter().cycle()) {
+        simulate(seed, 5, async |world| {
+            world.machines.iter_mut().for_each(|it| it.data = Folder::killed_at_failure(cache));
+            world.start_all();
+            for node in 0..5 {
+                // One of so many steps in a row is a sync.
+                for successes in 0..3 {
+                    world.finalize(1, A_WHILE).await;
+                    world.restart_at_failure(node, successes).await;
+                }
+            }
+            world.finalize(1, A_WHILE).await;
+            (0..5).for_each(|node| world.crash(node));
+            world.start_all();
+            world.finalize(1, A_WHILE).await;
+        });
     }
 }
 

@@ -159,6 +159,23 @@ impl World {
         machine.data = machine.data.after_power_cut(&mut self.rng);
     }
 
+    /// Waits until a write or a sync of a machine's blocks fails, after so many more have succeeded. Its process is
+    /// then killed and started again, and the machine keeps its cache.
+    pub async fn restart_at_failure(&mut self, index: usize, successes: i64) {
+        let machine = &self.machines[index];
+        let (data, deadline) = (machine.data.clone(), self.now() + Duration::from_secs(60));
+        data.fail_after(successes);
+        while !data.has_failed() {
+            assert!(self.now() < deadline, "node {index} wrote nothing");
+            self.offer(1);
+            self.tick().await;
+        }
+        // The tick cut the power, which left the machine with a copy of the folder.
+        data.fail_after(i64::MAX);
+        self.machines[index].data = data;
+        self.start(index);
+    }
+
     /// Crashes a machine and puts other folders in the place of its own.
     pub fn replace(&mut self, index: usize, data: Option<Folder>, journal: Option<Folder>) {
         self.crash(index);
@@ -267,6 +284,6 @@ impl World {
 
 impl Machine {
     fn open_store(&self, data: &Folder) -> Store {
-        Store::open(Box::new(data.file("blocks")), self.config.committee.genesis()).unwrap()
+        data.open_store(self.config.committee.genesis()).unwrap()
     }
 }

@@ -52,15 +52,21 @@ struct Index {
 }
 
 impl Store {
-    pub fn open(file: Box<dyn File>, genesis: Digest) -> Result<Self, Error> {
+    /// `synced` is a small file of its own, in which the store notes how much of `file` is on the disk.
+    pub fn open(
+        file: Box<dyn File>,
+        synced: Box<dyn File>,
+        genesis: Digest,
+    ) -> Result<Self, Error> {
         let mut index = Index {
             tip: Tip { height: 0, view: 0, digest: genesis },
             finals: Vec::new(),
             named: BTreeMap::new(),
             cache: VecDeque::new(),
         };
-        let log =
-            Log::open(file, |place, record| index.replay(place, record).ok_or(Error::OtherRound))?;
+        let log = Log::open(file, synced, |place, record| {
+            index.replay(place, record).ok_or(Error::OtherRound)
+        })?;
         Ok(Self { log, index: Mutex::new(index) })
     }
 
@@ -200,10 +206,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::store::simulated::Folder;
+    use crate::store::simulated::{Cache, Folder};
 
     fn open(folder: &Folder) -> Store {
-        Store::open(Box::new(folder.file("blocks")), Digest::default()).unwrap()
+        folder.open_store(Digest::default()).unwrap()
     }
 
     fn chain(len: u64) -> Vec<(Arc<Block>, Finality)> {
@@ -244,6 +250,49 @@ mod tests {
             assert!(matches!(store.commit(&chain), Err(Error::Disk { .. })));
             assert_eq!(store.tip().height, 0);
         }
+    }
+
+    #[test]
+    fn blocks_stored_after_a_failed_sync_and_a_restart_outlast_a_power_cut() {
+        for cache in Cache::ALL {
+            // The start after the failure may fail too, at any of its steps.
+            for successes in 0..12 {
+                let (folder, chain) = (Folder::killed_at_failure(cache), chain(6));
+                let store = open(&folder);
+                store.commit(&chain[..1]).unwrap();
+                folder.fail_after(1);
+                store.commit(&chain[1..4]).unwrap_err();
+                folder.fail_after(successes);
+                let _ = folder.open_store(Digest::default());
+                folder.fail_after(i64::MAX);
+                let store = open(&folder);
+                store.commit(&chain[store.tip().height as usize..]).unwrap();
+                assert!(stored(&open(&folder.synced())) == chain, "{cache:?}, {successes}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_bytes_of_a_failed_sync_are_cut_off_at_once() {
+        let (folder, chain) = (Folder::empty(), chain(2));
+        let store = open(&folder);
+        store.commit(&chain[..1]).unwrap();
+        let len = folder.file("blocks").len().unwrap();
+        folder.fail_after(1);
+        store.commit(&chain[1..]).unwrap_err();
+        assert_eq!(folder.file("blocks").len().unwrap(), len);
+    }
+
+    #[test]
+    fn a_note_from_before_the_file_was_cut_short_vouches_for_nothing() {
+        let (folder, chain) = (Folder::killed_at_failure(Cache::Kept), chain(4));
+        open(&folder).commit(&chain).unwrap();
+        folder.file("blocks").truncate(1500).unwrap();
+        let store = open(&folder);
+        folder.fail_after(1);
+        store.commit(&chain[1..]).unwrap_err();
+        folder.fail_after(i64::MAX);
+        assert_eq!(stored(&open(&folder)), stored(&open(&folder.synced())));
     }
 
     #[test]

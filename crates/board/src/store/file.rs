@@ -1,14 +1,20 @@
 //! A file that a simulation can stand in for.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
+use rustix::fs::{Advice, fadvise};
+
 use crate::Error;
 
 /// Bytes on a disk. What was written is safe from a power cut only after [`File::sync`].
+///
+/// When a sync fails, Linux keeps the bytes readable and stops trying to store them. A later sync then succeeds
+/// without them, also in another process.
 pub(crate) trait File: Send + Sync {
     fn path(&self) -> &Path;
     fn len(&self) -> io::Result<u64>;
@@ -16,6 +22,8 @@ pub(crate) trait File: Send + Sync {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&self, len: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Asks that later reads come from the disk. It skips what has yet to be synced, and a system may ignore it.
+    fn drop_cache(&self) -> io::Result<()>;
 }
 
 /// A real file.
@@ -72,4 +80,25 @@ impl File for OsFile {
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+}
+
+/// Puts a new, synced file at `path`, all or nothing. It is written at `draft`, which nobody else may be using.
+/// The caller syncs the folder.
+pub(crate) fn replace(path: &Path, draft: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let replace = || {
+        let mut file = fs::File::create(draft)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(draft, path)
+    };
+    replace().map_err(Error::disk(path))
+}
+
+/// Makes the names in `folder` last.
+pub(crate) fn sync_folder(folder: &Path) -> Result<(), Error> {
+    fs::File::open(folder).and_then(|folder| folder.sync_all()).map_err(Error::disk(folder))
 }

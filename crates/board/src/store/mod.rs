@@ -7,4 +7,4 @@ mod log;
 pub(crate) mod simulated;
 
 pub(crate) use blocks::{Store, Tip};
-pub(crate) use file::{File, OsFile};
+pub(crate) use file::{File, OsFile, replace, sync_folder};

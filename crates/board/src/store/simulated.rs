@@ -1,9 +1,11 @@
 //! Folders in memory that lose or tear whatever was not synced when the power goes.
+//!
+//! A failed sync is as in Linux: its bytes stay readable, and no later sync stores them.
 
 use std::{
     collections::BTreeMap,
     io,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     path::Path,
     sync::{
         Arc,
@@ -15,14 +17,31 @@ use commonware_runtime::{
     Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
 };
 use parking_lot::Mutex;
+use parmix_crypto::Digest;
 use rand::{Rng, RngExt};
 
-use super::file::File;
+use super::{Store, file::File};
 
 type Name = (String, Vec<u8>);
 
+/// What it takes to be rid of a failed sync's bytes, or to store them after all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cache {
+    /// The cache can be dropped. Until it is, not even a new write of those bytes reaches the disk.
+    Misleading,
+    /// The cache cannot be dropped, but a new write reaches the disk.
+    Kept,
+}
+
+impl Cache {
+    pub const ALL: [Self; 2] = [Self::Misleading, Self::Kept];
+}
+
 #[derive(Clone)]
 pub struct Folder {
+    cache: Cache,
+    /// Whether nothing more is done to a file after the first failure.
+    kills: bool,
     files: Arc<Mutex<BTreeMap<Name, MemoryFile>>>,
     /// How many more writes and syncs succeed.
     fuse: Arc<AtomicI64>,
@@ -30,6 +49,8 @@ pub struct Folder {
 
 #[derive(Clone)]
 pub struct MemoryFile {
+    cache: Cache,
+    kills: bool,
     content: Arc<Mutex<Content>>,
     fuse: Arc<AtomicI64>,
 }
@@ -39,6 +60,8 @@ struct Content {
     readable: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<Change>,
+    /// Where the failed writes are, in a [`Cache::Misleading`].
+    misplaced: Vec<Range<usize>>,
 }
 
 #[derive(Clone)]
@@ -62,7 +85,17 @@ impl Change {
 
 impl Folder {
     pub fn empty() -> Self {
-        Self { files: Arc::default(), fuse: Arc::new(AtomicI64::new(i64::MAX)) }
+        let fuse = Arc::new(AtomicI64::new(i64::MAX));
+        Self { cache: Cache::Misleading, kills: false, files: Arc::default(), fuse }
+    }
+
+    /// An empty folder, whose process is killed at a failure before it can clean up.
+    pub fn killed_at_failure(cache: Cache) -> Self {
+        Self { cache, kills: true, ..Self::empty() }
+    }
+
+    pub fn open_store(&self, genesis: Digest) -> Result<Store, crate::Error> {
+        Store::open(Box::new(self.file("blocks")), Box::new(self.file("synced")), genesis)
     }
 
     pub fn file(&self, name: &str) -> MemoryFile {
@@ -100,19 +133,20 @@ impl Folder {
     }
 
     fn copy(&self, mut survives: impl FnMut(&Change) -> Option<Change>) -> Self {
-        let copy = Self::empty();
+        let copy = Self { cache: self.cache, kills: self.kills, ..Self::empty() };
         for (name, file) in self.files.lock().iter() {
             let content = file.content.lock();
             let mut synced = content.synced.clone();
             content.unsynced.iter().filter_map(&mut survives).for_each(|c| c.apply(&mut synced));
             *copy.open_or_create(name.clone()).content.lock() =
-                Content { readable: synced.clone(), synced, unsynced: Vec::new() };
+                Content { readable: synced.clone(), synced, ..Content::default() };
         }
         copy
     }
 
     fn open_or_create(&self, name: Name) -> MemoryFile {
-        let new = || MemoryFile { content: Arc::default(), fuse: self.fuse.clone() };
+        let (cache, kills, fuse) = (self.cache, self.kills, self.fuse.clone());
+        let new = || MemoryFile { cache, kills, content: Arc::default(), fuse };
         self.files.lock().entry(name).or_insert_with(new).clone()
     }
 }
@@ -120,6 +154,9 @@ impl Folder {
 impl MemoryFile {
     /// A change that reports failure may take effect all the same.
     fn change(&self, change: Change) -> io::Result<()> {
+        if self.kills && self.fuse.load(SeqCst) < 0 {
+            return self.burn();
+        }
         let mut content = self.content.lock();
         change.apply(&mut content.readable);
         content.unsynced.push(change);
@@ -159,9 +196,36 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.burn()?;
-        let Content { synced, unsynced, .. } = &mut *self.content.lock();
-        unsynced.drain(..).for_each(|change| change.apply(synced));
+        let outcome = self.burn();
+        let Content { synced, unsynced, misplaced, .. } = &mut *self.content.lock();
+        for change in unsynced.drain(..) {
+            if let Change::Write(offset, bytes) = &change {
+                let range = *offset..offset + bytes.len();
+                if outcome.is_err() && self.cache == Cache::Misleading {
+                    misplaced.push(range.clone());
+                }
+                synced.resize(synced.len().max(range.end), 0);
+                if outcome.is_ok() && misplaced.is_empty() {
+                    change.apply(synced);
+                } else if outcome.is_ok() {
+                    for at in range.filter(|at| !misplaced.iter().any(|it| it.contains(at))) {
+                        synced[at] = bytes[at - offset];
+                    }
+                }
+            } else {
+                change.apply(synced);
+            }
+        }
+        outcome
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        if self.cache == Cache::Misleading {
+            let Content { readable, synced, unsynced, misplaced } = &mut *self.content.lock();
+            readable.clone_from(synced);
+            unsynced.iter().for_each(|change| change.apply(readable));
+            misplaced.clear();
+        }
         Ok(())
     }
 }

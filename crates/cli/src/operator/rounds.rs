@@ -115,6 +115,7 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         && let Ok(approved) = args.round.find(&[RoundState::Approved])
         && args.round.find(&[RoundState::Proposed]).is_err()
     {
+        approved.sync()?;
         let id = approved.id();
         let words = format!(
             "Round {id:.12} is approved already. If you lack its backup's key, run `parmix backup --round {id:.12}`."

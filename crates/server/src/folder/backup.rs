@@ -14,7 +14,7 @@ use super::{
     files::{read_if_there, read_seed, unless_missing, write, write_json},
     round::APPROVED,
 };
-use crate::durable::{create_dir_durably, write_secret};
+use crate::durable::{create_dir_durably, sync_parent, write_secret};
 
 /// A new backup, and the only copy of its key.
 pub struct WrittenBackup {
@@ -94,6 +94,10 @@ impl Folder {
         {
             write(&self.federation_file(), bytes)?;
         }
+        // An earlier try may have written these, and then failed to sync them.
+        for path in [self.key_file(), self.federation_file()] {
+            sync_parent(&path).at(&path)?;
+        }
         let Some(round) = backup.label.round.map(|id| self.round(id)) else { return Ok(()) };
         if round.is_retired() {
             return Err(FolderError::RetiredBackup);
@@ -107,6 +111,7 @@ impl Folder {
         if let Some(secret) = contents.round_secret.as_ref().filter(|_| !round.has_secret()) {
             write_secret(&round.secret_file(), secret).at(round.path())?;
         }
+        round.sync()?;
         round.mark(APPROVED)
     }
 }

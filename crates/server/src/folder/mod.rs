@@ -50,7 +50,7 @@ use self::{
     error::At,
     files::{Seed, random_seed, read_if_there, read_seed, write, write_json},
 };
-use crate::durable::{create_dir_durably, write_secret};
+use crate::durable::{create_dir_durably, sync_parent, write_secret};
 
 /// Where a node keeps everything.
 #[derive(Clone, Debug)]
@@ -200,7 +200,9 @@ impl Folder {
     /// the operator's commands both do.
     fn lock_rounds(&self) -> Result<Lock, FolderError> {
         let dir = self.rounds_dir();
-        create_dir_durably(&dir).at(&dir)?;
+        if !dir.is_dir() {
+            create_dir_durably(&dir).at(&dir)?;
+        }
         Lock::wait_for(&dir)
     }
 
@@ -256,8 +258,9 @@ impl Folder {
 
 /// Makes a folder that only its owner can enter, durably.
 fn create_private_dir(dir: &Path) -> Result<(), FolderError> {
-    let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
-    create_dir_durably(parent).at(parent)?;
-    DirBuilder::new().mode(0o700).create(dir).at(dir)?;
-    fs::File::open(parent).and_then(|parent| parent.sync_all()).at(parent)
+    if let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) {
+        create_dir_durably(parent).at(parent)?;
+        DirBuilder::new().mode(0o700).create(dir).at(dir)?;
+    }
+    sync_parent(dir).at(dir)
 }

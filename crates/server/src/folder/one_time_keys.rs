@@ -3,7 +3,7 @@
 //! An own key is a file of 32 random bytes, named `EXPIRY-PUBLICKEY`. The round that takes it moves that very
 //! file into its folder, as its round secret, so there is never a second copy to erase.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, fs::File, path::PathBuf};
 
 use parmix_crypto::{
     BoxKey, Digest, RoundSecret,
@@ -14,7 +14,9 @@ use parmix_protocol::federation::{KEY_LIFE_MS, OneTimeKey};
 use super::{
     Folder, create_private_dir,
     error::{At, FolderError},
-    files::{destroy_seed, list, random_seed, read_if_there, read_seed, write_json},
+    files::{
+        destroy_seed, list, random_seed, read_if_there, read_seed, unless_missing, write_json,
+    },
 };
 use crate::durable::write_secret;
 
@@ -50,6 +52,9 @@ impl Folder {
                 _ => _ = destroy_seed(&path)?,
             }
         }
+        // An earlier call may have made a key, and then failed to sync its name.
+        let keys = self.keys_dir();
+        unless_missing(File::open(&keys).and_then(|keys| keys.sync_all())).at(&keys)?;
         (fresh..FRESH_KEYS)
             .try_for_each(|_| self.add_key(&random_seed(), now_ms + KEY_LIFE_MS).map(drop))
     }

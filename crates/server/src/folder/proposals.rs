@@ -100,6 +100,7 @@ impl Folder {
         let _lock = self.lock_rounds()?;
         let terms = self.check_proposed(&round, &round.manifest()?)?;
         self.settle(&membership, &round, &terms, &self.proposals()?, now_ms)?;
+        round.sync()?;
         if round.is_retired() {
             return Err(FolderError::Stale);
         }
@@ -217,7 +218,7 @@ impl Folder {
         if round.is_approved() {
             return Ok(());
         }
-        if is_obsolete(terms, known, now_ms) {
+        if is_obsolete(terms, known, now_ms) && round.state() != RoundState::Removed {
             round.remove_locked()?;
         }
         let Some(unused) = self.own_unused_key(node, terms) else { return Ok(()) };

@@ -17,10 +17,12 @@ use zeroize::Zeroizing;
 use super::{
     Folder,
     error::{At, FolderError},
-    files::{Lock, destroy_seed, list, read_if_there, read_seed, write, write_json},
+    files::{
+        Lock, destroy_seed, list, read_if_there, read_seed, unless_missing, write, write_json,
+    },
     settings::Settings,
 };
-use crate::durable::{create_dir_durably, move_durably};
+use crate::durable::{create_dir_durably, move_durably, sync_parent};
 
 pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";
@@ -281,7 +283,19 @@ impl RoundFolder {
     }
 
     pub(super) fn mark(&self, step: &str) -> Result<(), FolderError> {
-        if self.has(step) { Ok(()) } else { write(&self.dir.join(step), b"") }
+        let path = self.dir.join(step);
+        if self.has(step) { sync_parent(&path).at(&path) } else { write(&path, b"") }
+    }
+
+    /// Makes the round's folder, its marks and its secret last. A step that failed at its last sync leaves them
+    /// readable, and not yet safe from a power cut.
+    pub fn sync(&self) -> Result<(), FolderError> {
+        let secret = self.secret_file();
+        unless_missing(sync_parent(&secret)).at(&secret)?;
+        for path in [self.dir.join(APPROVED), self.dir.clone(), self.node.rounds_dir()] {
+            sync_parent(&path).at(&path)?;
+        }
+        Ok(())
     }
 
     pub(super) fn secrets_dir(&self) -> PathBuf {

@@ -1,7 +1,9 @@
 //! A library for `LD_PRELOAD`, which makes one chosen read, write or sync fail. `disks.rs` compiles it.
 //!
 //! The order is the file `order` in the working folder: a harm, a line end, part of a path, a line
-//! end, and bytes that the write must hold, or else `any sync` or `any read`.
+//! end, and bytes that the write must hold, or else `any sync`, `any read` or `any pread`.
+//!
+//! A write that asks to leave the cache while an order waits makes the file `not-cached`.
 //!
 //! The first process to rename it carries it out, once, so a
 //! node that tried again or carried on would meet a healthy disk and be found out.
@@ -17,6 +19,7 @@ const ENOSPC: c_int = 28;
 const SIGKILL: c_int = 9;
 /// `RWF_DSYNC | RWF_SYNC`.
 const SYNCED_WRITE: c_int = 2 | 4;
+const RWF_DONTCACHE: c_int = 0x80;
 const RTLD_NEXT: isize = -1;
 
 /// The files whose next sync fails.
@@ -112,7 +115,14 @@ unsafe extern "C" fn pwritev2(
         let bytes: Vec<u8> =
             parts.flat_map(|it| slice::from_raw_parts(it.0, it.1)).copied().collect();
         let write = |it: &[u8]| real(file, &Part(it.as_ptr(), it.len()), 1, at, flags);
-        harmed(file, &bytes, flags & SYNCED_WRITE != 0, write)
+        let was_ordered = fs::exists("order").unwrap_or(false);
+        let written = harmed(file, &bytes, flags & SYNCED_WRITE != 0, write);
+        if was_ordered && flags & RWF_DONTCACHE != 0 {
+            let errno = *__errno_location();
+            let _ = fs::File::create("not-cached");
+            *__errno_location() = errno;
+        }
+        written
     }
 }
 
@@ -133,19 +143,20 @@ extern "C" fn fdatasync(file: c_int) -> c_int {
 }
 
 /// Reading the order comes through here too, so that file is passed over first.
-fn is_unreadable(file: c_int) -> bool {
+fn is_unreadable(file: c_int, order: &[u8]) -> bool {
     let is_stored = |path: String| path.starts_with('/') && !path.contains("/order");
-    path_of(file).is_some_and(is_stored) && take_order(file, b"any read", true).is_some()
+    path_of(file).is_some_and(is_stored) && take_order(file, order, true).is_some()
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn read(file: c_int, to: *mut u8, len: usize) -> isize {
     let real: extern "C" fn(c_int, *mut u8, usize) -> isize = unsafe { real(c"read") };
-    if is_unreadable(file) { fail(EIO) } else { real(file, to, len) }
+    if is_unreadable(file, b"any read") { fail(EIO) } else { real(file, to, len) }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pread64(file: c_int, to: *mut u8, len: usize, at: i64) -> isize {
     let real: extern "C" fn(c_int, *mut u8, usize, i64) -> isize = unsafe { real(c"pread64") };
-    if is_unreadable(file) { fail(EIO) } else { real(file, to, len, at) }
+    let fails = is_unreadable(file, b"any read") || is_unreadable(file, b"any pread");
+    if fails { fail(EIO) } else { real(file, to, len, at) }
 }

@@ -121,20 +121,50 @@ fn a_sync_that_fails_as_a_node_starts_does_not_cost_it_its_votes() {
 }
 
 #[test]
+fn a_node_relies_on_no_file_of_its_journal_whose_sync_may_have_failed() {
+    let mut nodes = on_bad_disks();
+    let place = &format!("0/rounds/{}{VOTES}", nodes.stage.round.id());
+    nodes.vote(4);
+    order(&nodes, Harm::FailedSync, place, &[]);
+    let (client, ballot) = (nodes.client.clone(), nodes.ballot());
+    let waiting = nodes.runtime.spawn(async move { client.submit(ballot, ServerId(1)).await });
+    assert_eq!(victim(&mut nodes, Harm::FailedSync, place), 0);
+    assert!(!nodes.path("not-cached").exists(), "ext4 could not read the failed page again");
+    let mut paths = files_in(&nodes.in_round(0, VOTES));
+    paths.push(nodes.in_round(0, "/journal/board/mark"));
+    let open = |path| fs::File::options().write(true).open(path).unwrap();
+    let doubtful = Vec::from_iter(paths.iter().map(open));
+
+    nodes.start(0);
+    nodes.keep(nodes.runtime.block_on(waiting).unwrap());
+    nodes.kill(0);
+    // The power goes, and the disk turns out never to have stored the start of those files.
+    doubtful.iter().for_each(|file| file.write_all_at(&[0; 16], 0).unwrap());
+    assert!(nodes.round_folder(0).has_journal().unwrap());
+    nodes.start(0);
+    nodes.until_status(0, |_| true);
+    assert!(!nodes.log(0).contains("starting a new one"), "{}", nodes.log(0));
+    nodes.vote(4);
+}
+
+#[test]
 fn a_read_that_fails_as_a_node_starts_costs_it_neither_its_votes_nor_a_one_time_key() {
     let mut nodes = on_bad_disks();
     let place = &format!("0/rounds/{}{VOTES}", nodes.stage.round.id());
     nodes.vote(4);
     nodes.kill(0);
-    order(&nodes, Harm::FailedRead, place, b"any read");
-    nodes.start(0);
-    eventually("the journal was read", || (!nodes.path("order").exists()).then_some(()));
-    let is_discarded = |nodes: &Nodes| nodes.log(0).contains("starting a new one");
-    eventually("the node dealt with it", || {
-        (nodes.has_ended(0) || is_discarded(&nodes)).then_some(())
-    });
-    assert!(!is_discarded(&nodes), "{}", nodes.log(0));
-    assert_eq!(victim(&mut nodes, Harm::FailedRead, place), 0);
+    // The first read copies the journal, and the first `pread` replays it.
+    for read in ["any read", "any pread"] {
+        order(&nodes, Harm::FailedRead, place, read.as_bytes());
+        nodes.start(0);
+        eventually("the journal was read", || (!nodes.path("order").exists()).then_some(()));
+        let is_discarded = |nodes: &Nodes| nodes.log(0).contains("starting a new one");
+        eventually("the node dealt with it", || {
+            (nodes.has_ended(0) || is_discarded(&nodes)).then_some(())
+        });
+        assert!(!is_discarded(&nodes), "{}", nodes.log(0));
+        assert_eq!(victim(&mut nodes, Harm::FailedRead, place), 0);
+    }
 
     let keys = files_in(&nodes.path("0/secrets/box-keys"));
     order(&nodes, Harm::FailedRead, "0/secrets/box-keys/", b"any read");

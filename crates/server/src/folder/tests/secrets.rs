@@ -65,6 +65,17 @@ fn a_server_that_never_takes_part_erases_its_key_whenever_it_hears_of_the_round_
 }
 
 #[test]
+fn a_first_mark_that_cannot_be_written_does_not_count_as_a_lost_journal() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let (journal, draft) = (folder.round(sent.id()).journal_dir(), "board/draft");
+    fs::create_dir_all(journal.join(draft)).unwrap();
+    assert!(bodies.deliver(&sent, folder).is_err() && !journal.join("board/mark").exists());
+    fs::remove_dir(journal.join(draft)).unwrap();
+    assert!(bodies.approve(&sent, 0).has_journal().unwrap());
+}
+
+#[test]
 fn a_restored_node_has_its_rounds_secrets_no_journal_and_none_of_its_unused_keys() {
     let bodies = Bodies::new();
     let (folder, sent) = (&bodies.folders[0], bodies.propose());
