@@ -89,9 +89,8 @@ impl Folder {
             self.write_key(&contents.key_seed)?;
         }
         let _lock = self.lock_rounds()?;
-        if let Some(bytes) =
-            contents.federation.as_ref().filter(|_| !self.federation_file().exists())
-        {
+        let has_joined = self.federation_file().try_exists().at(&self.federation_file())?;
+        if let Some(bytes) = contents.federation.as_ref().filter(|_| !has_joined) {
             write(&self.federation_file(), bytes)?;
         }
         // An earlier try may have written these, and then failed to sync them.
@@ -99,12 +98,11 @@ impl Folder {
             sync_parent(&path).at(&path)?;
         }
         let Some(round) = backup.label.round.map(|id| self.round(id)) else { return Ok(()) };
-        if round.is_retired() {
-            return Err(FolderError::RetiredBackup);
-        }
+        // A node that is restored without this backup drops the round as a stale proposal, though it may be live.
+        round.reinstate()?;
         // The backup shows that the round was approved. If this disk says otherwise it is an old one, and its
         // empty journal is false.
-        if !round.path().join(APPROVED).try_exists().at(round.path())? {
+        if !round.try_has(APPROVED)? {
             unless_missing(fs::remove_dir_all(round.journal_dir())).at(round.path())?;
         }
         create_private_dir(&round.secrets_dir())?;

@@ -153,11 +153,15 @@ impl Folder {
         let _lock = self.lock()?;
         let earlier = read_if_there(&self.federation_file())?;
         if earlier.is_some_and(|bytes| bytes != federation.to_bytes()) {
-            let rounds = self.rounds()?;
-            if let Some(live) = rounds.iter().find(|it| it.is_approved() && !it.is_retired()) {
-                return Err(FolderError::Unretired(live.id()));
+            let mut proposals = Vec::new();
+            for round in self.rounds()? {
+                if !round.was_approved()? {
+                    proposals.push(round);
+                } else if !round.is_retired() {
+                    return Err(FolderError::Unretired(round.id()));
+                }
             }
-            rounds.iter().filter(|it| !it.is_approved()).try_for_each(RoundFolder::remove)?;
+            proposals.iter().try_for_each(RoundFolder::remove)?;
         }
         write(&self.federation_file(), &federation.to_bytes()).map(|()| me)
     }

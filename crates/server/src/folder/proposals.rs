@@ -21,7 +21,7 @@ use super::{
     Folder, Membership, create_private_dir,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    round::{APPROVED, PROPOSAL, RoundFolder},
+    round::{APPROVED, PROPOSAL, REMOVED, RoundFolder},
 };
 use crate::durable::{Draft, create_dir_durably, move_durably};
 
@@ -44,13 +44,13 @@ impl Folder {
         proposal.check(&membership.federation)?;
         let _lock = self.lock_rounds()?;
         let round = self.round(terms.round);
-        if round.proposal().is_none() {
+        if round.read_proposal()?.is_none() {
             // A restored round is approved before its proposal is here.
-            if !round.is_approved() {
+            if !round.was_approved()? {
                 let room = self.check_room(&membership, terms, now_ms);
                 // The organiser will not take this key again, so it must make way for a new one.
                 if let (Err(FolderError::KeyTaken(..)), Some(unused)) =
-                    (&room, self.own_unused_key(&membership, terms))
+                    (&room, self.own_unused_key(&membership, terms)?)
                 {
                     destroy_seed(&unused)?;
                 }
@@ -145,7 +145,8 @@ impl Folder {
         let (known, mut outcome) = (self.proposals()?, Ok(()));
         for (round, terms) in &known {
             outcome = outcome.and(self.settle(&membership, round, terms, &known, now_ms));
-            if round.is_retired() && !round.is_approved() && is_old(terms, now_ms) {
+            let never_approved = round.was_approved().is_ok_and(|was| !was);
+            if round.is_retired() && never_approved && is_old(terms, now_ms) {
                 outcome = outcome.and(fs::remove_dir_all(round.path()).at(round.path()));
             }
         }
@@ -215,13 +216,17 @@ impl Folder {
         known: &[(RoundFolder, Terms)],
         now_ms: u64,
     ) -> Result<(), FolderError> {
-        if round.is_approved() {
+        if round.was_approved()? {
             return Ok(());
         }
-        if is_obsolete(terms, known, now_ms) && round.state() != RoundState::Removed {
+        // Under an embargo the round may still need this node, so the week counts from the embargo's end.
+        if is_obsolete(terms, known, now_ms)
+            && !round.try_has(REMOVED)?
+            && is_obsolete(terms, known, now_ms.saturating_sub(round.embargo_ms()?))
+        {
             round.remove_locked()?;
         }
-        let Some(unused) = self.own_unused_key(node, terms) else { return Ok(()) };
+        let Some(unused) = self.own_unused_key(node, terms)? else { return Ok(()) };
         if round.is_retired() {
             return destroy_seed(&unused).map(drop);
         }
@@ -238,9 +243,14 @@ impl Folder {
     }
 
     /// The file of this node's key in a proposal, if no round has taken it yet.
-    fn own_unused_key(&self, node: &Membership, terms: &Terms) -> Option<PathBuf> {
-        let own = terms.keys.of_nodes.get(node.me.index())?.as_ref()?;
-        Some(self.unused_key_file(own)).filter(|it| it.exists())
+    fn own_unused_key(
+        &self,
+        node: &Membership,
+        terms: &Terms,
+    ) -> Result<Option<PathBuf>, FolderError> {
+        let Some(Some(own)) = terms.keys.of_nodes.get(node.me.index()) else { return Ok(None) };
+        let file = self.unused_key_file(own);
+        Ok(file.try_exists().at(&file)?.then_some(file))
     }
 }
 

@@ -22,12 +22,12 @@ use super::{
     },
     settings::Settings,
 };
-use crate::durable::{create_dir_durably, move_durably, sync_parent};
+use crate::durable::{create_dir_durably, move_durably, remove_durably, sync_parent};
 
 pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";
 const RETIRED: &str = "retired";
-const REMOVED: &str = "removed";
+pub(super) const REMOVED: &str = "removed";
 const ENDED: &str = "ended.json";
 const CONSENT: &str = "consent.json";
 
@@ -148,6 +148,12 @@ impl RoundFolder {
         self.has(APPROVED)
     }
 
+    /// As [`is_approved`](Self::is_approved), for a decision to delete. A read error is passed on, and a round that
+    /// has run counts as approved even if its mark is lost.
+    pub fn was_approved(&self) -> Result<bool, FolderError> {
+        Ok(self.try_has(APPROVED)? || self.try_has("data/board")?)
+    }
+
     /// Whether it is retired or removed.
     pub fn is_retired(&self) -> bool {
         self.has(RETIRED) || self.has(REMOVED)
@@ -259,6 +265,30 @@ impl RoundFolder {
         self.clear()
     }
 
+    /// Undoes the removal of a round that was never approved in this folder. Any other retirement stays.
+    pub(super) fn reinstate(&self) -> Result<(), FolderError> {
+        if self.was_approved()? && (self.try_has(REMOVED)? || self.try_has(RETIRED)?) {
+            return Err(FolderError::RetiredBackup);
+        }
+        for path in [RETIRED, REMOVED].map(|step| self.dir.join(step)) {
+            unless_missing(remove_durably(&path)).at(&path)?;
+        }
+        Ok(())
+    }
+
+    /// How long after the latest cutoff its embargo ends. Without a manifest that is unknown, and counts as 0.
+    pub(super) fn embargo_ms(&self) -> Result<u64, FolderError> {
+        let Some(round) = self.manifest_if_sound()? else { return Ok(0) };
+        let times = round.manifest().times;
+        Ok(times.reveal_ms.saturating_sub(times.latest_cutoff_ms))
+    }
+
+    /// The manifest, unless it is missing or damaged.
+    pub(super) fn manifest_if_sound(&self) -> Result<Option<Round>, FolderError> {
+        let bytes = read_if_there(&self.manifest_file())?;
+        Ok(bytes.and_then(|it| Round::parse(&it).ok()).filter(|round| round.id() == self.id))
+    }
+
     /// Finishes a retirement or a removal. The files of a round that still runs are left for a later call.
     pub(super) fn clear(&self) -> Result<(), FolderError> {
         if self.is_retired() {
@@ -278,8 +308,14 @@ impl RoundFolder {
 
     /// The node's own copy of the backup goes too, in case its key outlives the round.
     fn destroy_secret(&self) -> Result<bool, FolderError> {
+        // A restored node drops proposals that it never approved. Their backups are from its lost disk, and may be
+        // about to be restored.
+        let is_own_backup = self.try_has(APPROVED)? || self.try_has(RETIRED)?;
         let destroyed = destroy_seed(&self.secret_file())?;
-        destroy_seed(&self.node.backup_file(Some(self.id))).map(|_| destroyed)
+        if is_own_backup || destroyed {
+            destroy_seed(&self.node.backup_file(Some(self.id)))?;
+        }
+        Ok(destroyed)
     }
 
     pub(super) fn mark(&self, step: &str) -> Result<(), FolderError> {
@@ -308,5 +344,11 @@ impl RoundFolder {
 
     fn has(&self, step: &str) -> bool {
         self.dir.join(step).exists()
+    }
+
+    /// As `has`, which takes a read error for an absence.
+    pub(super) fn try_has(&self, name: &str) -> Result<bool, FolderError> {
+        let path = self.dir.join(name);
+        path.try_exists().at(&path)
     }
 }

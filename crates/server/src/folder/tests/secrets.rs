@@ -1,6 +1,9 @@
 //! Where a round's secret is, until when, and what a node may assume after a loss.
 
-use std::{collections::BTreeSet, os::unix::fs::PermissionsExt};
+use std::{
+    collections::BTreeSet,
+    os::unix::fs::{PermissionsExt, symlink},
+};
 
 use parmix_protocol::federation::KEY_LIFE_MS;
 
@@ -179,4 +182,65 @@ fn a_node_that_is_proposed_a_round_again_after_a_loss_gets_no_new_journal() {
         let round = restored.round(sent.id());
         assert!(!(round.open().is_ok() && round.has_journal().unwrap()));
     }
+}
+
+/// A round whose embargo ends a month after its cutoff.
+fn embargoed(bodies: &Bodies) -> Sent {
+    let hold = |it: &mut Manifest| it.times.reveal_ms = it.times.cutoff_ms + 30 * DAY_MS;
+    bodies.propose_with(bodies.new_keys(), None, hold)
+}
+
+#[test]
+fn a_round_whose_approval_cannot_be_read_or_is_lost_is_not_removed() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let (round, late_ms) = (bodies.approve(&sent, 0), bodies.now_ms + 20 * DAY_MS);
+    let other = Federation { name: "Renamed".into(), ..bodies.federation.clone() };
+    let mark = round.path().join("approved");
+    fs::remove_file(&mark).unwrap();
+    // A link to itself fails each look at it, with another error than "not found".
+    symlink(&mark, &mark).unwrap();
+    assert!(folder.tidy(late_ms).is_err() && folder.join(&other).is_err());
+    assert!(round.has_secret());
+
+    fs::remove_file(&mark).unwrap();
+    fs::create_dir_all(round.data_dir().join("board")).unwrap();
+    folder.tidy(late_ms).unwrap();
+    assert!(matches!(folder.join(&other), Err(FolderError::Unretired(_))));
+    folder.approve(sent.id(), late_ms).unwrap();
+    assert!(round.has_secret() && round.has_journal().unwrap());
+}
+
+#[test]
+fn a_proposal_is_kept_until_a_week_after_its_embargo() {
+    let bodies = Bodies::new();
+    let folder = &bodies.folders[0];
+    let round = bodies.deliver(&embargoed(&bodies), folder).unwrap();
+    folder.tidy(bodies.now_ms + 38 * DAY_MS).unwrap();
+    assert!(round.has_secret());
+    folder.tidy(bodies.now_ms + 40 * DAY_MS).unwrap();
+    assert!(!round.has_secret());
+}
+
+#[test]
+fn a_round_that_a_restored_node_has_dropped_as_a_stale_proposal_can_be_restored() {
+    let mut bodies = Bodies::new();
+    let (folder, sent) = (bodies.folders[0].clone(), embargoed(&bodies));
+    bodies.approve(&sent, 0);
+    let [identity, whole] = [None, Some(sent.id())].map(|round| back_up(&folder, round));
+    let restored = Folder::new(bodies.temp.path().join("restored"));
+    restored.restore(&identity.0, &identity.1).unwrap();
+    fs::rename(folder.backups_dir(), restored.backups_dir()).unwrap();
+    bodies.now_ms += 20 * DAY_MS;
+    assert_eq!(bodies.deliver(&sent, &restored).unwrap().state(), RoundState::Removed);
+    restored.tidy(bodies.now_ms).unwrap();
+    assert!(restored.backup_file(Some(sent.id())).exists());
+
+    restored.restore(&whole.0, &whole.1).unwrap();
+    restored.tidy(bodies.now_ms).unwrap();
+    let round = bodies.deliver(&sent, &restored).unwrap();
+    assert!(round.open().unwrap().joined.round_secret.is_some() && !round.has_journal().unwrap());
+    round.remove().unwrap();
+    assert!(matches!(restored.restore(&whole.0, &whole.1), Err(FolderError::RetiredBackup)));
+    assert!(!round.has_secret() && !restored.backup_file(Some(sent.id())).exists());
 }
