@@ -48,10 +48,6 @@ pub fn backup(args: &Args) -> Result<ExitCode> {
     }
     let round = args.place.is_named().then(|| args.place.find(&[RoundState::Approved]));
     let round = round.transpose()?;
-    ensure!(
-        folder.identity()?.witness || round.as_ref().is_none_or(|it| it.has_secret()),
-        "this node has lost that round's secret; keep the old backup and its key, and restore it"
-    );
     let (json, words) = describe(&folder.back_up(round.map(|it| it.id()))?);
     let words = format!(
         "{words}\nAn earlier paper with that heading still opens earlier copies. Destroy it now."

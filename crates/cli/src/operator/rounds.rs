@@ -13,10 +13,10 @@ use parmix_client::{Client, Options};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Stage, chain::Extent, federation::Terms};
 use parmix_server::{
-    folder::{Folder, RoundFolder, RoundState},
+    folder::{Folder, FolderError, RoundFolder, RoundState},
     unix_ms,
 };
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{
     backup,
@@ -29,6 +29,9 @@ use crate::{
     output::{Output, confirm, node_names},
     source,
 };
+
+const NO_BACKUP: &str = "No backup was made, since this node lacks the round's secret. If you have an earlier one, \
+                         keep it and its key, and restore it.";
 
 #[derive(clap::Args)]
 pub struct List {
@@ -142,7 +145,10 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         return Ok(Exit::Unavailable.into());
     }
     // The backup comes first, so that no round runs on a secret that has none.
-    let (backup, keep) = backup::describe(&folder.back_up(Some(id))?);
+    let (backup, keep) = match folder.back_up(Some(id)) {
+        Err(FolderError::NoSecret) => (Value::Null, NO_BACKUP.to_owned()),
+        written => backup::describe(&written?),
+    };
     let removed = folder.approve(id, unix_ms())?;
     let mut words = format!("\nApproved round {id:.12}. ");
     words += match folder.lock() {

@@ -4,15 +4,23 @@
 use std::{fs, path::PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_crypto::RoundId;
+use parmix_crypto::{
+    BoxKey, RoundId,
+    sign::{SigningKey, VerifyingKey},
+};
+use parmix_protocol::{
+    Round,
+    federation::{Federation, Identity},
+};
 use zeroize::{Zeroize, Zeroizing};
 
 use super::{
     Folder, PublicFile, create_private_dir,
     encrypted::{Backup, BackupKey, Label},
     error::{At, FolderError},
-    files::{read_if_there, read_seed, unless_missing, write, write_json},
-    round::APPROVED,
+    files::{Seed, destroy_seed, read_if_there, read_seed, unless_missing, write, write_json},
+    one_time_keys::box_key,
+    round::{APPROVED, RoundFolder},
 };
 use crate::durable::{create_dir_durably, sync_parent, write_secret};
 
@@ -38,15 +46,25 @@ struct Contents {
 
 impl Folder {
     /// Writes the node's identity and settings into `backups/`, with what it needs to go on with `round`.
+    ///
+    /// That replaces the last backup, which may be the only good copy. So all that goes in is checked first.
     pub fn back_up(&self, round: Option<RoundId>) -> Result<WrittenBackup, FolderError> {
         let _lock = self.lock_rounds()?;
-        let identity = self.identity()?;
-        let secret = round.map(|id| read_seed(&self.round(id).secret_file())).transpose()?;
+        let (identity, key_seed) = (self.identity()?, self.key_seed()?);
+        if public_key(&key_seed) != identity.key {
+            return Err(FolderError::Damaged(self.key_file()));
+        }
+        self.settings()?;
+        let federation = read_if_there(&self.federation_file())?;
+        if let Some(bytes) = &federation {
+            self.check_federation(&Federation::parse(bytes)?, &identity, round)?;
+        }
+        let secret = round.map(|id| self.round(id).checked_secret(identity.key)).transpose()?;
         let contents = Zeroizing::new(Contents {
-            key_seed: *self.key_seed()?,
+            key_seed: *key_seed,
             identity: serde_json::json!(identity).to_string(),
             settings: fs::read(self.settings_file()).at(&self.settings_file())?,
-            federation: read_if_there(&self.federation_file())?,
+            federation,
             round_secret: secret.flatten().as_deref().copied(),
         });
         let len = borsh::object_length(&*contents).at(&self.0)?;
@@ -60,26 +78,26 @@ impl Folder {
         Ok(WrittenBackup { file, label: backup.label, key })
     }
 
-    /// Checks that `backup` and `key` give this folder's secrets. It changes nothing.
+    /// Checks that `backup` and `key` would restore this node, and that the node's own secrets are the same. It
+    /// changes nothing.
     pub fn check_backup(&self, backup: &Backup, key: &BackupKey) -> Result<(), FolderError> {
         let contents = Contents::open(backup, key)?;
-        let mut is_own = *self.key_seed()? == contents.key_seed;
-        if let Some(id) = backup.label.round {
-            let held = read_seed(&self.round(id).secret_file())?;
-            is_own &= held.is_none() || held.as_deref() == contents.round_secret.as_ref();
+        match self.damaged_secrets(backup, &contents)?.pop() {
+            Some(path) => Err(FolderError::DamagedSecret(path)),
+            None => Ok(()),
         }
-        if is_own { Ok(()) } else { Err(FolderError::OtherBackup) }
     }
 
     /// Puts a backup into a new folder, or adds its round to a folder that was restored from another backup
-    /// of the same node.
+    /// of the same node. There it also replaces a secret that is damaged.
     ///
     /// The round gets no journal, so the node knows that it may have voted in it. Once it runs, it fetches the
     /// manifest and the roll from its peers, and makes new one-time keys.
     pub fn restore(&self, backup: &Backup, key: &BackupKey) -> Result<(), FolderError> {
         let contents = Contents::open(backup, key)?;
-        if self.key_file().exists() {
-            self.check_backup(backup, key)?;
+        let mut damaged = Vec::new();
+        if self.key_file().try_exists().at(&self.key_file())? {
+            damaged = self.damaged_secrets(backup, &contents)?;
         } else {
             let _lock = self.create()?;
             let node = serde_json::from_str(&contents.identity);
@@ -89,6 +107,9 @@ impl Folder {
             self.write_key(&contents.key_seed)?;
         }
         let _lock = self.lock_rounds()?;
+        if damaged.contains(&self.key_file()) {
+            self.write_key(&contents.key_seed)?;
+        }
         let has_joined = self.federation_file().try_exists().at(&self.federation_file())?;
         if let Some(bytes) = contents.federation.as_ref().filter(|_| !has_joined) {
             write(&self.federation_file(), bytes)?;
@@ -106,12 +127,88 @@ impl Folder {
             unless_missing(fs::remove_dir_all(round.journal_dir())).at(round.path())?;
         }
         create_private_dir(&round.secrets_dir())?;
+        if damaged.contains(&round.secret_file()) {
+            destroy_seed(&round.secret_file())?;
+        }
         if let Some(secret) = contents.round_secret.as_ref().filter(|_| !round.has_secret()) {
             write_secret(&round.secret_file(), secret).at(round.path())?;
         }
         round.sync()?;
         round.mark(APPROVED)
     }
+
+    /// Checks that `federation` lists the node as it describes itself, and is the one that `round` was proposed to.
+    fn check_federation(
+        &self,
+        federation: &Federation,
+        own: &Identity,
+        round: Option<RoundId>,
+    ) -> Result<(), FolderError> {
+        let proposal = round.map(|id| self.round(id).read_proposal()).transpose()?.flatten();
+        if proposal.is_some_and(|it| it.terms.federation != federation.id()) {
+            return Err(FolderError::Damaged(self.federation_file()));
+        }
+        if !federation.nodes.contains(own) {
+            return Err(FolderError::Damaged(self.public_file()));
+        }
+        Ok(())
+    }
+
+    /// Judges a backup by the public keys, since the node's own secrets may be the ones that are wrong. If it is
+    /// good, returns the files of those that are.
+    fn damaged_secrets(
+        &self,
+        backup: &Backup,
+        contents: &Contents,
+    ) -> Result<Vec<PathBuf>, FolderError> {
+        let (own_key, mut damaged) = (public_key(&contents.key_seed), Vec::new());
+        let held = read_if_there(&self.key_file())?.map(Zeroizing::new);
+        if held.ok_or_else(|| FolderError::NoKeys(self.0.clone()))?.as_slice() != contents.key_seed
+        {
+            if self.read_identity()?.key != own_key {
+                return Err(FolderError::OtherBackup);
+            }
+            damaged.push(self.key_file());
+        }
+        let Some(round) = backup.label.round.map(|id| self.round(id)) else { return Ok(damaged) };
+        let held = read_if_there(&round.secret_file())?.map(Zeroizing::new);
+        let kept = contents.round_secret.as_ref().map(|secret| secret.as_slice());
+        // A retirement that was cut short leaves zeros in the secret's place.
+        let differs = !round.is_retired() && held.is_some_and(|held| kept != Some(held.as_slice()));
+        if let Some(manifest) = round.manifest_if_sound()? {
+            if contents.round_secret.as_ref().map(box_key) != listed(&manifest, own_key)? {
+                return Err(FolderError::UselessBackup);
+            }
+        } else if differs {
+            return Err(FolderError::UndecidedBackup);
+        }
+        if differs {
+            damaged.push(round.secret_file());
+        }
+        Ok(damaged)
+    }
+}
+
+impl RoundFolder {
+    /// The round's secret, which must be the one that the manifest lists for the node `own_key`. A witness has none.
+    fn checked_secret(&self, own_key: VerifyingKey) -> Result<Option<Seed>, FolderError> {
+        let Some(listed) = listed(&self.manifest()?, own_key)? else { return Ok(None) };
+        let secret = read_seed(&self.secret_file())?.ok_or(FolderError::NoSecret)?;
+        if box_key(&secret) != listed {
+            return Err(FolderError::Damaged(self.secret_file()));
+        }
+        Ok(Some(secret))
+    }
+}
+
+/// The box key that `round` lists for the node `own_key`.
+fn listed(round: &Round, own_key: VerifyingKey) -> Result<Option<BoxKey>, FolderError> {
+    let own = round.manifest().nodes().find(|node| node.key == own_key);
+    own.map(|node| node.box_key).ok_or(FolderError::NotListed)
+}
+
+fn public_key(seed: &[u8; 32]) -> VerifyingKey {
+    SigningKey::from_seed(seed).public()
 }
 
 impl Contents {

@@ -44,6 +44,21 @@ pub enum FolderError {
     RetiredBackup,
     #[error("this backup holds other secrets than this node has; make a new one")]
     OtherBackup,
+    #[error(
+        "this backup is good, but {0} is damaged; keep the backup and its key, and give them to `parmix restore`"
+    )]
+    DamagedSecret(PathBuf),
+    #[error("this backup does not hold the round's secret; try an earlier copy, with its own key")]
+    UselessBackup,
+    #[error(
+        "this backup and this node hold different secrets, and only the round's manifest can tell which is right; \
+         keep both, let the node fetch it, and try again"
+    )]
+    UndecidedBackup,
+    #[error(
+        "this node has lost that round's secret; keep the old backup and its key, and restore it"
+    )]
+    NoSecret,
     #[error("{0} is damaged; delete it, and the node fetches it again from its peers")]
     Corrupt(PathBuf),
     #[error("this node's key is not listed; do not join, and tell the organiser")]

@@ -169,6 +169,10 @@ impl Folder {
     /// What the node has published about itself.
     pub fn identity(&self) -> Result<Identity, FolderError> {
         self.key_seed()?;
+        self.read_identity()
+    }
+
+    fn read_identity(&self) -> Result<Identity, FolderError> {
         let path = self.public_file();
         let public = serde_json::from_slice::<PublicFile>(&fs::read(&path).at(&path)?);
         public.map(|public| public.node).map_err(|_| FolderError::Damaged(path))

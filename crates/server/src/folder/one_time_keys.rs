@@ -104,7 +104,7 @@ impl Folder {
     }
 }
 
-fn box_key(seed: &[u8; 32]) -> BoxKey {
+pub(super) fn box_key(seed: &[u8; 32]) -> BoxKey {
     RoundSecret::from_bytes(*seed).box_key()
 }
 

@@ -244,3 +244,70 @@ fn a_round_that_a_restored_node_has_dropped_as_a_stale_proposal_can_be_restored(
     assert!(matches!(restored.restore(&whole.0, &whole.1), Err(FolderError::RetiredBackup)));
     assert!(!round.has_secret() && !restored.backup_file(Some(sent.id())).exists());
 }
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[0] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_damaged_secret_replaces_no_backup_and_the_backup_mends_it() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let round = bodies.approve(&sent, 0);
+    let (backup, key) = back_up(folder, Some(sent.id()));
+    let stored = || fs::read(folder.backup_file(Some(sent.id()))).unwrap();
+    let good = stored();
+    for secret in [round.secret_file(), folder.key_file()] {
+        flip_a_bit(&secret);
+        assert!(folder.back_up(Some(sent.id())).is_err() && stored() == good);
+        let checked = folder.check_backup(&backup, &key);
+        assert!(matches!(checked, Err(FolderError::DamagedSecret(path)) if path == secret));
+        folder.restore(&backup, &key).unwrap();
+        folder.check_backup(&backup, &key).unwrap();
+        assert!(round.read().unwrap().round_secret.is_some() && round.has_journal().unwrap());
+    }
+
+    flip_a_bit(&round.secret_file());
+    fs::remove_file(round.manifest_file()).unwrap();
+    assert!(matches!(folder.check_backup(&backup, &key), Err(FolderError::UndecidedBackup)));
+    assert!(folder.back_up(Some(sent.id())).is_err() && stored() == good);
+}
+
+#[test]
+fn a_missing_secret_or_a_damaged_identity_replaces_no_backup() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let round = bodies.approve(&sent, 0);
+    for (file, good, bad) in [
+        (folder.public_file(), "Body 0", "Body 8"),
+        (folder.federation_file(), "Body 1", "Body 9"),
+        (folder.settings_file(), "listen", "lister"),
+    ] {
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(&file, text.replace(good, bad)).unwrap();
+        assert!(folder.back_up(Some(sent.id())).is_err(), "{file:?}");
+        fs::write(&file, text).unwrap();
+    }
+    fs::remove_file(round.secret_file()).unwrap();
+    assert!(matches!(folder.back_up(Some(sent.id())), Err(FolderError::NoSecret)));
+    assert!(!folder.backup_file(Some(sent.id())).exists());
+}
+
+#[test]
+fn a_backup_with_a_wrong_secret_or_none_passes_no_check() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let round = bodies.approve(&sent, 0);
+    let (backup, key) = back_up(folder, Some(sent.id()));
+    let (identity, its_key) = back_up(folder, None);
+    let mut wrong = backup.decrypt(&key).unwrap();
+    *wrong.last_mut().unwrap() ^= 1;
+    fs::remove_file(round.secret_file()).unwrap();
+    for contents in [wrong, identity.decrypt(&its_key).unwrap()] {
+        let (useless, key) = Backup::encrypt(backup.label.clone(), &contents);
+        assert!(matches!(folder.check_backup(&useless, &key), Err(FolderError::UselessBackup)));
+        assert!(folder.restore(&useless, &key).is_err() && !round.has_secret());
+    }
+}
