@@ -28,6 +28,7 @@
 //! |---|---|
 //! | `board`, `mesh` | the public handle, threads and TCP connections. All else also runs in a simulation |
 //! | `port` | shares one TCP port between the boards of several rounds |
+//! | `names` | looks up peers' host names, on threads that no board needs |
 //! | `replica` | puts the parts together, and routes messages to them |
 //! | `join` | decides when a node that has just started may vote |
 //! | `demand` | decides when this node has work for a block |
@@ -66,6 +67,7 @@ pub mod lab;
 mod links;
 mod mesh;
 mod message;
+mod names;
 mod pacemaker;
 mod port;
 mod replica;
@@ -88,4 +90,5 @@ pub use config::{Config, Timeouts};
 pub use error::Error;
 pub use health::{Health, Mode};
 pub use links::MAX_GOSSIP_BYTES;
+pub use names::resolve;
 pub use port::{Listening, Port};

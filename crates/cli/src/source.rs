@@ -67,5 +67,9 @@ pub fn expect(round: &Round, id: Option<RoundId>) -> Result<()> {
 }
 
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Runtime::new()?.block_on(work)
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(work);
+    // A look-up of a dead node's name cannot be cancelled, and dropping the runtime would wait for it.
+    runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+    outcome
 }

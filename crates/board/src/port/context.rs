@@ -22,6 +22,7 @@ use super::{
     Call, Port,
     socket::{Sink, Stream, split},
 };
+use crate::names::resolve;
 
 pub(crate) struct PortContext {
     inner: Context,
@@ -88,7 +89,7 @@ impl commonware_runtime::Listener for Listener {
 
 impl Resolver for PortContext {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        self.inner.resolve(host).await
+        resolve(host).await.map_err(|error| Error::ResolveFailed(error.to_string()))
     }
 }
 

@@ -29,7 +29,10 @@ use parmix_server::{
 };
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::{TcpStream, lookup_host},
+    time::timeout,
+};
 
 use super::place::{NodeDir, in_one_line};
 use crate::{
@@ -38,6 +41,8 @@ use crate::{
 };
 
 const WAIT: Duration = Duration::from_secs(3);
+/// Long enough for the system to give up on two resolvers, and ask a third.
+const LOOK_UP_WAIT: Duration = Duration::from_secs(20);
 const SAMPLE_ROWS: usize = 4096;
 const SLOW_SYNC: Duration = Duration::from_millis(50);
 const SLOW_MIX_S: f64 = 600.0;
@@ -224,21 +229,56 @@ fn certificate(validity: Option<Validity>, now_ms: u64) -> Finding {
     grade(now_ms < validity.renew_at_ms(), Grade::Warn, fact, "it should have been renewed by now")
 }
 
+/// What came of calling one of another node's ports, from the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Call {
+    Answered,
+    SlowName,
+    Unanswered,
+    NoName,
+}
+
 async fn peers(node: &Membership, settings: &Settings) -> Finding {
     let others = node.federation.numbered().filter(|&(id, _)| id != node.me);
     let probes = others.map(|(id, peer)| async move {
         let moved = settings.peers.get(&id).map(|moved| (&moved.board, &moved.blobs));
         let (board, blobs) = moved.unwrap_or((&peer.board, &peer.blobs));
-        let both = futures::future::try_join(TcpStream::connect(board), TcpStream::connect(blobs));
-        let is_absent = timeout(WAIT, both).await.map_or(true, |both| both.is_err());
-        is_absent.then(|| format!("{} (node {id})", printable(&peer.name)))
+        let (board, blobs) = tokio::join!(call(board), call(blobs));
+        (board.max(blobs), format!("{} (node {id})", printable(&peer.name)))
     });
-    let absent: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
-    if absent.is_empty() {
+    let (calls, mut troubles) = (join_all(probes).await, Vec::new());
+    for (outcome, trouble, advice) in [
+        (Call::Unanswered, "cannot reach", "if they are running, check both firewalls"),
+        (
+            Call::NoName,
+            "cannot look up the name of",
+            "check /etc/resolv.conf, and their name servers",
+        ),
+        (Call::SlowName, "it takes seconds to look up the name of", "check /etc/resolv.conf"),
+    ] {
+        let names = Vec::from_iter(calls.iter().filter(|it| it.0 == outcome).map(|it| &*it.1));
+        if !names.is_empty() {
+            troubles.push(format!("{trouble} {}; {advice}", names.join(", ")));
+        }
+    }
+    if troubles.is_empty() {
         return (Grade::Ok, "every other node takes connections on both ports".into());
     }
-    let names = absent.join(", ");
-    (Grade::Warn, format!("cannot reach {names}; if they are running, check both firewalls"))
+    (Grade::Warn, troubles.join(". Also, "))
+}
+
+/// The look-up has a time limit of its own, so that a slow resolver is not taken for a firewall.
+async fn call(address: &str) -> Call {
+    let began = Instant::now();
+    let Ok(Ok(found)) = timeout(LOOK_UP_WAIT, lookup_host(address)).await else {
+        return Call::NoName;
+    };
+    let (is_slow, found) = (began.elapsed() > WAIT, Vec::from_iter(found));
+    match timeout(WAIT, TcpStream::connect(&found[..])).await {
+        Ok(Ok(_)) if is_slow => Call::SlowName,
+        Ok(Ok(_)) => Call::Answered,
+        _ => Call::Unanswered,
+    }
 }
 
 /// Compares with the median of the other nodes' clocks, which a minority cannot move far.

@@ -65,7 +65,7 @@ pub(crate) struct Fetcher {
 pub(crate) fn client() -> io::Result<reqwest::Client> {
     reqwest::Client::builder()
         .no_proxy()
-        .dns_resolver(Names::new())
+        .dns_resolver(Names)
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(CONNECT_TIMEOUT)
         .build()
