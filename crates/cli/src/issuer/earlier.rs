@@ -22,7 +22,7 @@ pub struct Args {
     /// In a correction from a new folder: where your folder of the replaced round is now
     #[arg(long, value_name = "FOLDER")]
     pub changes_from: Option<PathBuf>,
-    /// Go on without that folder, if it is lost or you had none. Make its changes to the roll again yourself
+    /// Go on though such a folder is lost, or was another issuer's. Make its changes to the roll again yourself
     #[arg(long, conflicts_with = "changes_from")]
     pub without_changes: bool,
 }

@@ -46,18 +46,22 @@ struct Handover {
     people: [u8; 32],
     key: [u8; 32],
     keys: Vec<u8>,
-    /// As in [`RollSummary`].
-    replaces: Option<[u8; 32]>,
+    #[zeroize(skip)]
+    replaces: Option<Replaced>,
+}
+
+/// A round that is being corrected from another folder of either issuer's.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Replaced {
+    pub round: RoundId,
+    /// The key of its second issuer, if it had one.
+    pub second: Option<VerifyingKey>,
 }
 
 impl Handover {
     fn read() -> Result<Self> {
         borsh::from_slice(&Zeroizing::new(files::read(Path::new(HANDOVER_FILE))?))
             .with_context(|| format!("{HANDOVER_FILE} is not from `parmix propose`"))
-    }
-
-    fn replaces(&self) -> Option<RoundId> {
-        self.replaces.map(|round| RoundId(Digest(round)))
     }
 }
 
@@ -86,7 +90,7 @@ pub fn letters_are_forgotten() -> Result<bool> {
 
 /// The round that the last handover said is being replaced.
 pub fn replaces_in_handover() -> Option<RoundId> {
-    Handover::read().ok()?.replaces()
+    Some(Handover::read().ok()?.replaces?.round)
 }
 
 pub fn summary() -> Result<RollSummary> {
@@ -96,7 +100,7 @@ pub fn summary() -> Result<RollSummary> {
 
 /// Brings the roll up to date with the list. Returns false if it waits for the second issuer, who must first have
 /// heard of a round from another folder that this one `replaces`.
-pub fn make_as_first(plan: &Plan, replaces: Option<RoundId>) -> Result<bool> {
+pub fn make_as_first(plan: &Plan, replaces: Option<Replaced>) -> Result<bool> {
     let list = List::of_issuer(plan, IssuerId(0))?;
     let (seed, order) = secrets()?;
     let people = order.sort(&list, plan)?;
@@ -110,7 +114,7 @@ pub fn make_as_first(plan: &Plan, replaces: Option<RoundId>) -> Result<bool> {
         let second = found.as_ref().and_then(|found| found.issuers.get(1));
         let key = second.map_or(own.key, |second| second.key);
         wanted.issuers.push(IssuerInfo { name: name.clone(), key });
-        wanted.replaces = replaces;
+        wanted.replaces = replaces.map(|old| old.round);
     }
     if found.as_ref() == Some(&wanted) {
         return map::note_roll(roll_digest()?, order, people).map(|()| true);
@@ -121,7 +125,6 @@ pub fn make_as_first(plan: &Plan, replaces: Option<RoundId>) -> Result<bool> {
         write_roll(&keys, &wanted)?;
         return map::note_roll(roll_digest()?, order, people).map(|()| true);
     }
-    let replaces = replaces.map(|round| round.0.0);
     let handover =
         Handover { order: order.0, people: wanted.people.0, key: own.key.0, keys, replaces };
     let path = Path::new(HANDOVER_FILE);
@@ -156,9 +159,11 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     let (seed, _) = secrets()?;
     let key = Issuer::new(&seed).key().public();
     ensure!(key.0 != first.key, "this is the first issuer's folder; the second must use its own");
-    summary.replaces = first.replaces();
-    if let Some(old) = summary.replaces {
-        take_over_changes(old, &args.earlier).with_context(|| earlier::advice(old))?;
+    summary.replaces = first.replaces.map(|old| old.round);
+    if let Some(Replaced { round, second: Some(old_key) }) = first.replaces
+        && old_key != key
+    {
+        take_over_changes(round, old_key, &args.earlier).with_context(|| earlier::advice(round))?;
     }
     summary.issuers = vec![
         IssuerInfo { name: plan.issuer.clone(), key: VerifyingKey(first.key) },
@@ -180,16 +185,13 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     args.output.done(json!({"members": summary.members()}), words)
 }
 
-/// Copies the second issuer's changes from its folder of the round `old`.
-fn take_over_changes(old: RoundId, args: &earlier::Args) -> Result<()> {
-    if args.without_changes || (args.changes_from.is_none() && earlier::is_copied(old)?) {
+/// Copies the changes from the second issuer's folder of the round `old`, in which it had this key.
+fn take_over_changes(old: RoundId, key: VerifyingKey, args: &earlier::Args) -> Result<()> {
+    let Some(folder) = &args.changes_from else {
+        ensure!(args.without_changes || earlier::is_copied(old)?, "this folder lacks them");
         return Ok(());
-    }
-    let folder = args.changes_from.as_deref().unwrap_or(Path::new("."));
-    let round = files::read_round(&folder.join(MANIFEST))?;
-    ensure!(round.id() == old, "{} is the folder of another round", folder.display());
-    let second = round.manifest().issuing.issuers.get(1).context("it had no second issuer")?;
-    map::note_events(earlier::read(old, folder, second.key)?)
+    };
+    map::note_events(earlier::read(old, folder, key)?)
 }
 
 fn roll_digest() -> Result<Digest> {

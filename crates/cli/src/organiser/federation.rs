@@ -130,6 +130,8 @@ pub struct Proposed {
     pub replaces: Option<RoundId>,
     /// The first issuer's key, which names the secrets of the round's folder and of every copy of it.
     pub issuer: VerifyingKey,
+    #[serde(default)]
+    pub second_issuer: Option<VerifyingKey>,
     pub has_letters: bool,
     /// Where the round's folder was. A correction from another folder reads its changes to the roll there.
     #[serde(default)]

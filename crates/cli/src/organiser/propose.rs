@@ -13,6 +13,7 @@ use parmix_crypto::{RoundId, sign::VerifyingKey};
 use parmix_protocol::{
     Roll, Round,
     federation::{RoundProposal, Terms},
+    manifest::IssuerInfo,
     store::RollStore,
 };
 use parmix_server::unix_ms;
@@ -30,7 +31,7 @@ use crate::{
         earlier,
         history::Event,
         map,
-        roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
+        roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
     },
     output::{Output, confirm, node_name, node_names, utc},
     plan::{self, Ingredients, Plan},
@@ -61,13 +62,14 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         "--replaces names no round that was proposed from here"
     );
     let letters_are_made = roll::has_given_letters()?;
-    // With two issuers it takes two runs to propose, and the option is easily left off the second.
-    let replaces = replaces.or_else(roll::replaces_in_handover);
     let earlier = files::exists(Path::new(MANIFEST))?.then(files::own_round).transpose()?;
     if let (Some(round), Some(old)) = (&earlier, replaces) {
         refuse_unless_replaced(&office, round.id(), old)?;
     }
-    if !letters_are_made && !roll::make_as_first(&plan, replaces)? {
+    // With two issuers it takes two runs to propose, and the option is easily left off the second.
+    let replaces = replaces.or_else(roll::replaces_in_handover);
+    let for_second = replaced_for_second(&office, earlier.as_ref(), replaces)?;
+    if !letters_are_made && !roll::make_as_first(&plan, for_second)? {
         let words = format!(
             "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
              Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
@@ -83,6 +85,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             if is_unchanged(&plan, &office, &round)?
                 && (letters_are_made || office.latest_of(round.id())? == round.id()) =>
         {
+            if args.earlier.changes_from.is_some() {
+                let old =
+                    office.proposed(round.id())?.replaces.context("this round replaces none")?;
+                map::note_events(earlier_changes(&office, old, &args.earlier)?)?;
+            }
             let (title, id) = (printable(&round.manifest().title), round.id());
             let words = format!("{title}\nRound {id}\n\nIt is unchanged since you proposed it.");
             output.print(json!({"unchanged": id}), words)?;
@@ -137,19 +144,42 @@ fn to_replace(
     own.or(named).map(|old| office.latest_of(old)).transpose()
 }
 
+/// The round whose changes the second issuer must bring to a new folder. It begins again in one when the first
+/// does, and also when only its own letters were made before a correction.
+fn replaced_for_second(
+    office: &Office,
+    own: Option<&Round>,
+    named: Option<RoundId>,
+) -> Result<Option<Replaced>> {
+    let second_key = |issuers: &[IssuerInfo]| Some(issuers.get(1)?.key);
+    let on_roll = roll::summary().ok().and_then(|summary| second_key(&summary.issuers));
+    let has_moved = |round: &&Round| {
+        on_roll.is_some() && second_key(&round.manifest().issuing.issuers) != on_roll
+    };
+    let own = own.filter(|round| round.issuer_count() == 2).filter(has_moved);
+    let Some(round) = own.map(Round::id).or(named) else { return Ok(None) };
+    Ok(Some(Replaced { round, second: office.proposed(round)?.second_issuer }))
+}
+
 fn first_issuer() -> Result<VerifyingKey> {
     Ok(roll::summary()?.issuers.first().context("the roll has no issuer")?.key)
 }
 
 /// The changes to the roll in the folder of the round `old`, unless that is this folder.
 fn earlier_changes(office: &Office, old: RoundId, args: &earlier::Args) -> Result<Vec<Event>> {
-    let Proposed { issuer, folder, .. } = office.proposed(old)?;
+    let Proposed { issuer, second_issuer, folder, .. } = office.proposed(old)?;
+    ensure!(
+        second_issuer.is_none() || roll::summary()?.issuers.len() == 2 || args.without_changes,
+        "round {old:.12} had a second issuer, whose paper marks are known only to it. Ask it for them, give \
+         --without-changes, and make them again before you send letters"
+    );
     let has_same_secret = args.changes_from.is_none() && issuer == first_issuer()?;
-    if args.without_changes || (has_same_secret && folder == this_folder()?) {
+    if has_same_secret && folder == this_folder()? {
         return Ok(Vec::new());
     }
     let folder = args.changes_from.as_deref().unwrap_or(Path::new(&folder));
     match earlier::read(old, folder, issuer) {
+        Err(_) if args.without_changes => Ok(Vec::new()),
         // The folder has been moved here.
         Err(_) if has_same_secret && !files::exists(&folder.join(map::FILE))? => Ok(Vec::new()),
         events => events.with_context(|| earlier::advice(old)),
@@ -211,6 +241,7 @@ fn ask_about_new_round(
         at_ms,
         replaces,
         issuer,
+        second_issuer: roll::summary()?.issuers.get(1).map(|second| second.key),
         has_letters: false,
         folder: this_folder()?,
         terms: None,

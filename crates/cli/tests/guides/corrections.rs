@@ -146,6 +146,47 @@ fn a_correction_from_a_new_folder_takes_over_both_issuers_changes() {
 }
 
 #[test]
+fn a_second_issuer_who_alone_begins_again_or_is_left_out_loses_no_paper_mark() {
+    let (mut federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
+    second.follow("invite");
+    issuer(&second, 0, "paper 2");
+    correct(&first);
+    let plan = first.read("round.toml");
+    first.write("round.toml", &plan.replace("second_issuer", "#"));
+    first.expect(0, "cp roll.bin roll.json ..");
+    assert!(propose(&mut first, 1, "").contains("had a second issuer"));
+    first.expect(0, "cp ../roll.bin ../roll.json .");
+    first.write("round.toml", &plan);
+
+    let new_second = federation.desk("second-again");
+    make_roll_with(&first, &new_second, "");
+    assert!(propose(&mut first, 0, "").contains("to the second issuer"));
+    make_roll_with(&first, &new_second, "--changes-from ../second");
+    propose(&mut first, 0, "");
+    start(&mut federation, &first);
+    first.send("manifest.json", &new_second, "manifest.json");
+    assert!(new_second.expect(1, "parmix invite").contains("2 was marked for paper"));
+}
+
+/// The nodes cannot tell this from a round that never began, and no issuer compares the board with its notes.
+#[test]
+#[should_panic(expected = "bug 61: a confirmed revocation is still on the board")]
+fn known_issue_61_a_revocation_outlasts_the_loss_of_every_journal_before_the_opening() {
+    let (mut federation, organiser) = started_vote(toml::Table::new());
+    organiser.follow("invite");
+    assert_eq!(issuer(&organiser, 0, "revoke 3")["state"], "revoked");
+
+    federation.nodes.fill_with(|| None);
+    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
+        body.expect(0, r#"cd "node/rounds/$ROUND" && rm -r journal data"#);
+        *node = Some(body.start("serve"));
+    }
+    federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
+    let state = &issuer(&organiser, 0, "look-up 3 --patience 500")["state"];
+    assert!(state == "revoked", "bug 61: a confirmed revocation is still on the board");
+}
+
+#[test]
 fn a_correction_is_refused_until_the_old_folder_is_found() {
     let (federation, old) = started_vote(toml::Table::new());
     old.follow("invite");
