@@ -108,7 +108,7 @@ test-audit: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && EVERY=$(EVERY) $(YIELDING) npm run test:corpus
 
 # Expected failures: this fails once one of their bugs is gone.
-test-known-issues: bins $(addprefix need-,python curl nginx namespaces)
+test-known-issues: bins $(addprefix need-,python curl nginx namespaces bindfs)
 	tests/known-issues/run $(TARGET)/debug
 
 # Rehearsals judged by the checker: small ones that attack the deadlines or mix faults, a federation, and four with 200,000 submissions.

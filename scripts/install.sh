@@ -18,6 +18,7 @@ has_debhelper() { has dh && has dpkg-buildpackage && has git && has man; }
 has_debootstrap() { has debootstrap && has systemd-nspawn; }
 has_nginx() { has nginx || [ -x /usr/sbin/nginx ]; }
 has_namespaces() { has unshare && has setpriv && has openssl && PATH=$PATH:/usr/sbin:/sbin has ip; }
+has_bindfs() { has bindfs; }
 has_lintian() { has lintian; }
 has_z3() { has z3; }
 has_valgrind() { has valgrind; }
@@ -141,6 +142,7 @@ case $1 in
     debootstrap) need debootstrap "debootstrap and systemd-nspawn" packages debootstrap systemd-container ;;
     nginx) need nginx "nginx" packages nginx ;;
     namespaces) need namespaces "util-linux, iproute2 and openssl" packages util-linux iproute2 openssl ;;
+    bindfs) need bindfs "bindfs" packages bindfs ;;
     lintian) need lintian "lintian" packages lintian ;;
     z3) need z3 "the z3 prover" packages z3 ;;
     valgrind) need valgrind "valgrind" packages valgrind ;;

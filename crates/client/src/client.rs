@@ -74,7 +74,7 @@ impl Client {
     ) -> Result<Self, Error> {
         let nodes = Endpoint::all(urls, &options)?;
         let ask = |node| manifest_from(node, id);
-        let round = first_good(&nodes, options.hedge, ask).await;
+        let round = first_good(&nodes, options.hedge, [1, 1], ask).await;
         Self::new(Arc::new(round.map_err(|failures| failures.of("the manifest"))?), vec![], options)
     }
 
@@ -91,7 +91,11 @@ impl Client {
 
     /// Fetches the encryption key, with the receipt that proves it.
     pub async fn certified_key(&self) -> Result<(PublicKey, Receipt), Error> {
-        let found = first_good(&self.0.nodes, self.0.options.hedge, |node| self.key_from(node));
+        // A ballot waits for this. As with a submission, T+1 are asked once one is slow, and at once near the cutoff.
+        let threshold = self.round().threshold();
+        let at_first = if self.until_closing(self.now_ms()).is_zero() { threshold } else { 1 };
+        let ask = |node| self.key_from(node);
+        let found = first_good(&self.0.nodes, self.0.options.hedge, [at_first, threshold], ask);
         found.await.map_err(|failures| failures.of("a certified key"))
     }
 
@@ -122,16 +126,19 @@ async fn manifest_from(node: &Endpoint, id: Option<RoundId>) -> Result<Round, No
     Ok(round)
 }
 
-/// Asks each node once, in order, moving on after a fault or after `hedge` without an answer.
+/// Asks each node once, in order, moving on after a fault or after `hedge` without an answer. It keeps
+/// `at_first` requests open, and at least `when_slow` once it has waited that long.
 async fn first_good<'a, T, F: Future<Output = Result<T, NodeError>>>(
     nodes: &'a [Endpoint],
     hedge: Duration,
+    [at_first, when_slow]: [usize; 2],
     ask: impl Fn(&'a Endpoint) -> F,
 ) -> Result<T, Failures> {
     let (mut nodes, mut asked) = (nodes.iter(), FuturesUnordered::new());
     let mut failures = Failures::default();
+    let mut width = at_first;
     loop {
-        if let Some(node) = nodes.next() {
+        for node in nodes.by_ref().take(width.saturating_sub(asked.len()).max(1)) {
             let answer = ask(node);
             asked.push(async move { (node, answer.await) });
         }
@@ -139,7 +146,7 @@ async fn first_good<'a, T, F: Future<Output = Result<T, NodeError>>>(
             Ok(Some((_, Ok(good)))) => return Ok(good),
             Ok(Some((node, Err(fault)))) => failures.note(&node.url, fault),
             Ok(None) => return Err(failures),
-            Err(_) => {}
+            Err(_) => width = when_slow,
         }
     }
 }

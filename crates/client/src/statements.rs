@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parmix_api::{Consents, Extending};
-use parmix_protocol::{Consent, ExtensionState, GiveUp, Signed, Statement};
+use parmix_protocol::{Consent, ExtensionState, GiveUp, Signed, Statement, chain::NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, Error, Failures, http::Endpoint};
@@ -28,7 +28,7 @@ impl Client {
     pub async fn extend(
         &self,
         own: Signed<Consent>,
-    ) -> (Vec<Signed<Consent>>, Vec<ExtensionState>) {
+    ) -> (Vec<Signed<Consent>>, Vec<(NodeId, ExtensionState)>) {
         let (wanted, mut consents) = (own.body, vec![own]);
         // Nodes may be just starting, and any T that answer may keep the consent to themselves.
         let give_up = Instant::now() + self.0.options.timeout;
@@ -37,7 +37,7 @@ impl Client {
             sleep(RETRY).await;
             first = self.post_consents(wanted, &consents).await;
         }
-        for consent in first.into_iter().flat_map(|it| it.consents) {
+        for consent in first.into_iter().flat_map(|(_, answer)| answer.consents) {
             let is_new = consents.iter().all(|known| known.server != consent.server);
             if is_new && consent.body == wanted && consent.check(self.round()).is_ok() {
                 consents.push(consent);
@@ -47,18 +47,27 @@ impl Client {
         for some in consents.chunks(CONSENTS_A_REQUEST) {
             answers = self.post_consents(wanted, some).await;
         }
-        (consents, answers.into_iter().map(|answer| answer.state).collect())
+        (consents, answers.into_iter().map(|(node, answer)| (node, answer.state)).collect())
     }
 
-    async fn post_consents(&self, to: Consent, consents: &[Signed<Consent>]) -> Vec<Extending> {
+    async fn post_consents(
+        &self,
+        to: Consent,
+        consents: &[Signed<Consent>],
+    ) -> Vec<(NodeId, Extending)> {
         let path = format!("/v1/extensions/{}", to.cutoff_ms);
         let body =
             Bytes::from(serde_json::json!(Consents { consents: consents.to_vec() }).to_string());
-        let ask = async |node: &Endpoint| {
-            let answer = node.post(&path, "application/json", body.clone()).await.ok()?;
-            serde_json::from_slice(&answer.accepted().ok()?).ok()
+        let ask = async |node: NodeId| {
+            let answer = self
+                .endpoint(node)
+                .ok()?
+                .post(&path, "application/json", body.clone())
+                .await
+                .ok()?;
+            Some((node, serde_json::from_slice(&answer.accepted().ok()?).ok()?))
         };
-        join_all(self.0.nodes.iter().map(ask)).await.into_iter().flatten().collect()
+        join_all(self.round().nodes().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Hands a server's notice of giving up to every node. Returns how many took it.

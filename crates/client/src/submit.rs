@@ -100,12 +100,12 @@ impl Client {
         outcome.unwrap_or(Outcome::Unknown(delivery.failures))
     }
 
-    fn now_ms(&self) -> u64 {
+    pub(crate) fn now_ms(&self) -> u64 {
         let now = (self.0.options.clock)().duration_since(SystemTime::UNIX_EPOCH);
         now.unwrap_or_default().as_millis() as u64
     }
 
-    fn until_closing(&self, now_ms: u64) -> Duration {
+    pub(crate) fn until_closing(&self, now_ms: u64) -> Duration {
         let left_ms = self.round().manifest().times.cutoff_ms.saturating_sub(now_ms);
         let closing = self.0.options.closing / if self.0.clock.is_confirmed() { 3 } else { 1 };
         Duration::from_millis(left_ms).saturating_sub(closing)

@@ -71,10 +71,11 @@ impl Folder {
     }
 
     /// A state before the first block. It keeps the inputs in nameless files beside the record, or among the
-    /// system's temporary files if the record's folder cannot be written.
+    /// system's temporary files if the record's folder cannot have such files.
     pub(crate) fn new_state(&self, round: &Arc<Round>) -> Result<State, Error> {
-        let inputs = DiskInputs::scratch(&self.0, round, INDEX_CACHE_BYTES)
-            .or_else(|_| DiskInputs::scratch(&std::env::temp_dir(), round, INDEX_CACHE_BYTES))?;
+        let scratch_in = |dir: &Path| DiskInputs::scratch(dir, round, INDEX_CACHE_BYTES);
+        let beside = can_have_nameless_files(&self.0).then(|| scratch_in(&self.0).ok()).flatten();
+        let inputs = beside.map_or_else(|| scratch_in(&std::env::temp_dir()), Ok)?;
         Ok(State::with_store(round.clone(), inputs))
     }
 }
@@ -181,6 +182,19 @@ impl Files for PathBuf {
 /// does no harm.
 pub(crate) fn named<B: AsRef<[u8]>>(blob: Blob, bytes: B) -> Result<B, Flaw> {
     if Blob::of(bytes.as_ref()) == blob { Ok(bytes) } else { Err(Flaw::Blob(blob.digest)) }
+}
+
+/// NFS and many a FUSE file system have none. They give an open file a hidden name when it is removed, and the check of
+/// the record's names would find that.
+#[cfg(target_os = "linux")]
+fn can_have_nameless_files(dir: &Path) -> bool {
+    use std::os::unix::fs::OpenOptionsExt;
+    File::options().write(true).custom_flags(libc::O_TMPFILE).open(dir).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn can_have_nameless_files(_dir: &Path) -> bool {
+    false
 }
 
 fn list(dir: &Path, prefix: &str) -> Result<BTreeSet<String>, Error> {

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{Client, Credential, Options, Outcome, printable};
-use parmix_crypto::{MemberId, ServerId};
+use parmix_crypto::{MemberId, PublicKey, ServerId};
 use parmix_protocol::{
     Receipt, Round, Submission,
     ballot::{Ballot, Choice, Kind, Question},
@@ -106,7 +106,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let plaintext = given.as_ref().map(|given| round.encode(credential.member(), given));
     let plaintext = plaintext.transpose()?.map(Zeroizing::new);
     let submission = if let Some(saved) = waiting.submission()? {
-        let key = client.key().await?;
+        let key = await_key(&client, patience).await?;
         let saved = Submission::parse(round, saved).ok();
         let saved = saved.filter(|saved| is_own(saved) && saved.check_proof(round, key).is_ok());
         let saved = saved.with_context(|| in_the_way(waiting.path()))?;
@@ -133,7 +133,8 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
             args.output.print(json!({"outcome": "not-open"}), words)?;
             return Ok(Exit::Unavailable.into());
         }
-        let key = client.key().await.context(format!("your {ballot} is NOT {cast}"))?;
+        let key =
+            await_key(&client, patience).await.context(format!("your {ballot} is NOT {cast}"))?;
         let bytes =
             credential.submission_with(other.as_ref(), key, &plaintext, &*files::random_seed()?)?;
         let submission = Submission::parse(round, bytes)?;
@@ -164,6 +165,20 @@ async fn await_opening(client: &Client, patience: Duration) -> bool {
         tokio::time::sleep(left.min(ASK_EVERY)).await;
     }
     true
+}
+
+/// A moment's outage should not end the command, here any more than while it sends.
+async fn await_key(
+    client: &Client,
+    patience: Duration,
+) -> Result<&PublicKey, parmix_client::Error> {
+    let give_up = Instant::now() + patience;
+    loop {
+        match client.key().await {
+            Err(_) if Instant::now() + ASK_EVERY < give_up => tokio::time::sleep(ASK_EVERY).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 fn show_choices(round: &Round, member: MemberId, ballot: &Ballot) {

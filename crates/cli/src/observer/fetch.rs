@@ -13,7 +13,7 @@ use crate::{exit::Exit, files, output::Output, source::NamedRoundLocation};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder to make
+    /// The folder to make. If the command is stopped, run it again, and it goes on
     record: PathBuf,
     #[command(flatten)]
     source: NamedRoundLocation,
@@ -40,12 +40,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         return Ok(Exit::Unavailable.into());
     }
 
-    // The folder gets its final name only when it is complete, so after a failure the same command can simply
-    // be run again.
-    let parent = std::path::absolute(&args.record)?.with_file_name("");
-    let unfinished =
-        tempfile::tempdir_in(parent).with_context(|| files::cannot_write(&args.record))?;
-    let folder = unfinished.path().join("record");
+    // The folder gets its final name only when it is complete. Until then the same command goes on with it.
+    let folder = args.record.components().as_path().with_added_extension("unfinished");
+    if parmix_record::is_complete(&folder) {
+        // An earlier run was stopped just before its last step.
+        parmix_record::reopen(&folder, client.round())?;
+    }
     eprintln!("{}", forecast(client.round(), args.answers, true));
     let progress = ProgressDisplay::new(client.round().clone())?;
     let fetched = client.fetch_record(args.from.map(NodeId), &folder, |it| progress.show(it)).await;
@@ -55,6 +55,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             "If no node has this blob, the servers mix the ballots again after about ten minutes, and a new \
              record follows. `parmix status` shows that, and `parmix verify --follow` waits for it."
         );
+    }
+    if fetched.is_err() && folder.exists() {
+        eprintln!("The same command goes on from what {} holds.", folder.display());
     }
     fetched?;
     move_durably(&folder, &args.record).with_context(|| files::cannot_write(&args.record))?;

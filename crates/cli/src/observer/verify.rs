@@ -227,12 +227,17 @@ fn verify_or_reopen(
         Err(Flaw::OtherRound { found, .. }) => bail!(
             "the folder {path} holds the record of another round, {found:.12}; move it away, and run this again"
         ),
-        Err(flaw)
-            if flaw.may_be_damage()
-                && held.is_none_or(|held| held == wanted)
-                && parmix_record::reopen(dir, round)? =>
-        {
-            eprintln!("The copy in {path} is damaged ({}). Fetching it again.", flaw.check());
+        Err(flaw) if flaw.may_be_damage() => {
+            // Such a flaw is no verdict on the round.
+            ensure!(
+                held.is_none_or(|held| held == wanted) && parmix_record::reopen(dir, round)?,
+                "the folder {path} holds no sound record, and has other files than this command would write; move it \
+                 away, or name another"
+            );
+            eprintln!(
+                "The copy in {path} is damaged or partial ({}). Fetching it again.",
+                flaw.check()
+            );
             Ok(None)
         }
         verdict => Ok(Some(verdict)),

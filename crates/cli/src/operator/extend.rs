@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use parmix_client::{Client, Options};
-use parmix_crypto::{ServerId, sign::SigningKey};
-use parmix_protocol::{BadExtension, Consent, ExtensionState, Round, Signed};
+use parmix_crypto::ServerId;
+use parmix_protocol::{BadExtension, Consent, ExtensionState, Round, Signed, chain::NodeId};
 use parmix_server::folder::RoundState;
 use serde::Serialize;
 use serde_json::json;
@@ -39,27 +39,43 @@ enum Outlook {
     Uncertain,
     Certain,
     TooLate,
+    /// A majority has agreed to a later time than this.
+    Overtaken,
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     let folder = args.round.find(&[RoundState::Approved])?;
-    let node = folder.read()?;
-    let round = node.round.clone();
-    let server = round.as_server(node.me).context("only a server can extend, not a witness")?;
+    let (round, me, key) = folder.signer()?;
+    let server = round.as_server(me).context("only a server can extend, not a witness")?;
     let consent = Consent { cutoff_ms: time::absolute(&args.until)? };
     let times = round.manifest().times;
     if let Err(why @ (BadExtension::NotLater | BadExtension::PastLimit)) = consent.check(&round) {
         let (first, last) = (utc(times.cutoff_ms), utc(times.latest_cutoff_ms));
         bail!("{why}: it must be after {first}, and no later than {last}");
     }
-    let signed = Signed::new(round.id(), server, &SigningKey::from_seed(&node.key_seed), consent);
-    folder.keep_consent(&signed)?;
+    let signed = Signed::new(round.id(), server, &key, consent);
+    // A full disk may be the very outage, and the other nodes can take the consent all the same.
+    let kept = match folder.keep_consent(&signed) {
+        Ok(()) => "This server's own node will pass its consent on whenever it runs.",
+        Err(error) => {
+            eprintln!("Warning: {:#}.", anyhow::Error::from(error));
+            "This consent is NOT on this server's disk: run this again if the nodes restart."
+        }
+    };
 
     let client =
         Client::new(round.clone(), vec![], Options { timeout: TIMEOUT, ..Options::default() })?;
     let (consents, states) = client.extend(signed).await;
     let signers: BTreeSet<ServerId> = consents.iter().map(|consent| consent.server).collect();
-    let outlook = outlook(&round, signers.len(), &states);
+    let mut outlook = outlook(&round, signers.len(), &states);
+    // Nodes answer alike for this time and for any later one.
+    let later_ms = match outlook {
+        Outlook::Certain | Outlook::Overtaken => later_cutoff(&client, consent.cutoff_ms).await,
+        _ => None,
+    };
+    if later_ms.is_some() {
+        outlook = Outlook::Overtaken;
+    }
     let holders = count(&states, &[ExtensionState::Held, ExtensionState::OnBoard]);
     let json = json!({
         "cutoff_ms": consent.cutoff_ms, "outlook": outlook, "signers": signers,
@@ -73,11 +89,19 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Outlook::TooLate => {
             ("It is too late: the board takes no more submissions.".to_owned(), Exit::Wrong.into())
         }
+        Outlook::Overtaken => {
+            let later = later_ms.map_or("`parmix status` shows it".into(), utc);
+            let words = format!(
+                "{until} is NOT the cutoff: a majority has agreed to a later one ({later}).\n\
+                 Run this with that time, to learn whether it is certain."
+            );
+            (words, Exit::Unavailable.into())
+        }
         Outlook::Incomplete => {
             let words = format!(
                 "{} of the {} servers needed have agreed to {until}: {}.\n\
                  The cutoff has NOT moved yet. Ask other operators to run this with the same time.\n\
-                 {} of {nodes} nodes answered. This server's own node will pass its consent on whenever it runs.",
+                 {} of {nodes} nodes answered. {kept}",
                 signers.len(),
                 round.majority(),
                 node_names(&round, signers.iter().copied()),
@@ -99,24 +123,38 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(exit)
 }
 
+/// The latest cutoff after `cutoff_ms` for which any node shows a majority's signatures.
+async fn later_cutoff(client: &Client, cutoff_ms: u64) -> Option<u64> {
+    let statuses = client.statuses().await;
+    let extensions = statuses.into_iter().filter_map(|status| status.ok()?.extension);
+    let valid =
+        extensions.filter(|it| it.cutoff_ms > cutoff_ms && it.check(client.round()).is_ok());
+    valid.map(|extension| extension.cutoff_ms).max()
+}
+
 /// How many nodes can block a seal: without their votes, no quorum is left for one.
 fn blocking_nodes(round: &Round) -> usize {
     round.manifest().node_count() - round.committee().quorum() + 1
 }
 
-fn count(states: &[ExtensionState], wanted: &[ExtensionState]) -> usize {
-    states.iter().filter(|state| wanted.contains(state)).count()
+fn count(states: &[(NodeId, ExtensionState)], wanted: &[ExtensionState]) -> usize {
+    states.iter().filter(|(_, state)| wanted.contains(state)).count()
 }
 
-/// What follows from the nodes' answers, of which any T may be lies.
-fn outlook(round: &Round, signers: usize, states: &[ExtensionState]) -> Outlook {
+/// What follows from the nodes' answers. Any T servers may lie, and witnesses beside them.
+fn outlook(round: &Round, signers: usize, states: &[(NodeId, ExtensionState)]) -> Outlook {
     use ExtensionState::{Held, OnBoard, TooLate};
+    let mut of_servers = states.to_vec();
+    of_servers.retain(|&(node, _)| round.as_server(node).is_some());
     let liars = round.threshold() - 1;
-    if count(states, &[OnBoard]) > liars
-        || count(states, &[OnBoard, Held]) >= blocking_nodes(round) + liars
-    {
-        Outlook::Certain
-    } else if count(states, &[TooLate]) > liars {
+    // More liars than this could fork the board, and then not even a block is certain.
+    let overlap = 2 * round.committee().quorum() - round.manifest().node_count();
+    let lying_nodes = liars.max(overlap - 1);
+    let is_held = count(&of_servers, &[OnBoard, Held]) >= blocking_nodes(round) + liars
+        || count(states, &[OnBoard, Held]) >= blocking_nodes(round) + lying_nodes;
+    if is_held || count(&of_servers, &[OnBoard]) > liars {
+        if signers >= round.majority() { Outlook::Certain } else { Outlook::Overtaken }
+    } else if count(&of_servers, &[TooLate]) > liars {
         Outlook::TooLate
     } else if signers < round.majority() {
         Outlook::Incomplete
@@ -137,12 +175,30 @@ mod tests {
         let round = Parties::new(Plan::nine(1)).round;
         let outlook = |signers, answers: &[(ExtensionState, usize)]| {
             let states = answers.iter().flat_map(|&(state, count)| vec![state; count]);
-            outlook(&round, signers, &Vec::from_iter(states))
+            outlook(&round, signers, &Vec::from_iter(round.nodes().zip(states)))
         };
         assert_eq!(outlook(4, &[(Incomplete, 8), (OnBoard, 3)]), Outlook::Incomplete);
         assert_eq!(outlook(5, &[(Held, 6), (HeldAfterSealVote, 5)]), Outlook::Uncertain);
         assert_eq!(outlook(5, &[(Held, 7), (TooLate, 3)]), Outlook::Certain);
         assert_eq!(outlook(5, &[(OnBoard, 4)]), Outlook::Certain);
         assert_eq!(outlook(5, &[(OnBoard, 3), (TooLate, 4)]), Outlook::TooLate);
+    }
+
+    #[test]
+    fn a_witness_that_lies_beside_three_servers_decides_nothing() {
+        let round = Parties::new(Plan::nine(1)).round;
+        let outlook = |signers, nodes: &[u16], state| {
+            outlook(
+                &round,
+                signers,
+                &Vec::from_iter(nodes.iter().map(|&node| (NodeId(node), state))),
+            )
+        };
+        assert_eq!(outlook(1, &[0, 1, 2, 9], OnBoard), Outlook::Incomplete);
+        assert_eq!(outlook(5, &[0, 1, 2, 9], OnBoard), Outlook::Uncertain);
+        assert_eq!(outlook(5, &[0, 1, 2, 9], TooLate), Outlook::Uncertain);
+        assert_eq!(outlook(5, &[0, 1, 2, 3, 4, 5, 9], Held), Outlook::Uncertain);
+        assert_eq!(outlook(5, &[0, 1, 2, 3, 4, 5, 9, 10], Held), Outlook::Certain);
+        assert_eq!(outlook(1, &[0, 1, 2, 3], OnBoard), Outlook::Overtaken);
     }
 }

@@ -5,7 +5,6 @@ use std::{pin::pin, process::ExitCode, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use parmix_client::{Client, Options};
-use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{GiveUp, MAX_REASON_BYTES, Signable, Signed, Stage, Statement};
 use parmix_server::folder::RoundState;
 use serde_json::json;
@@ -74,10 +73,9 @@ pub async fn give_up(args: Args) -> Result<ExitCode> {
 fn sign<T: Signable>(args: &Args, say: impl FnOnce(String) -> T) -> Result<(Client, Signed<T>)> {
     let reason = args.reason.clone();
     ensure!(reason.len() <= MAX_REASON_BYTES, "shorten the reason to {MAX_REASON_BYTES} bytes");
-    let node = args.round.find(&[RoundState::Approved, RoundState::Retired])?.read()?;
-    let server =
-        node.round.as_server(node.me).context("only a server can say this, not a witness")?;
-    let key = SigningKey::from_seed(&node.key_seed);
-    let signed = Signed::new(node.round.id(), server, &key, say(reason));
-    Ok((Client::new(node.round, vec![], Options::default())?, signed))
+    let (round, me, key) =
+        args.round.find(&[RoundState::Approved, RoundState::Retired])?.signer()?;
+    let server = round.as_server(me).context("only a server can say this, not a witness")?;
+    let signed = Signed::new(round.id(), server, &key, say(reason));
+    Ok((Client::new(round, vec![], Options::default())?, signed))
 }

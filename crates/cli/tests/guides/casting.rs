@@ -20,7 +20,7 @@ fn answers_that_were_given_before_the_opening_are_never_cast() {
     organiser.wait_for("parmix status | grep intake");
     assert!(members[0].expect(0, &vote("No")).contains("Do you accept the agreement?  No"));
     let all_at_once = format!(
-        "for run in 1 2 3 4; do {} & done; for run in 1 2 3 4; do wait -n; done",
+        "for run in 1 2 3 4; do {} & runs+=($!); done; for run in ${{runs[@]}}; do wait $run; done",
         vote("No")
     );
     members[1].expect(0, &all_at_once);

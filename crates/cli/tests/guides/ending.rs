@@ -21,6 +21,17 @@ fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_
     }
     assert!(organiser.read("result/comments.csv").contains("pensions"));
 
+    // An auditor who has put the manifest in the record's folder, and one whose `fetch` was stopped.
+    organiser.expect(0, "mkdir audit && cp manifest.json audit && parmix verify --follow audit");
+    assert!(organiser.expect(1, "parmix verify --follow .").contains("holds no sound record"));
+    organiser.expect(0, "mv audit copy.unfinished && touch copy.unfinished/unfinished");
+    organiser.expect(0, "touch -d 2001-01-01 copy.unfinished/blobs/* && parmix fetch copy/");
+    organiser.expect(
+        0,
+        "test ! -e copy.unfinished -a -z \"$(find copy/blobs -type f -newer round.toml)\"",
+    );
+    organiser.expect(0, "parmix verify copy");
+
     let body = &federation.bodies[0];
     let fetch = r#"parmix fetch --url "$URL" --round "$ROUND""#;
     body.expect(0, &format!("{fetch} answers --answers && {fetch} record && cp -r record part"));

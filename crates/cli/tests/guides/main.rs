@@ -6,6 +6,7 @@
 mod casting;
 mod corrections;
 mod ending;
+mod extending;
 mod federation;
 mod guide;
 mod interruptions;

@@ -74,6 +74,18 @@ async fn only_the_certified_key_is_taken() {
 }
 
 #[tokio::test]
+async fn near_the_cutoff_silent_servers_do_not_hold_up_the_key() {
+    let nodes = Nodes::start(|request| if request.node < 2 { None } else { honest(request) }).await;
+    let clock = || {
+        SystemTime::UNIX_EPOCH
+            + Duration::from_millis(PLAY.round().manifest().times.cutoff_ms - 250)
+    };
+    let client = nodes.client_with(Options { clock, ..untimed() });
+    let key = tokio::time::timeout(Duration::from_secs(60), client.key()).await;
+    assert_eq!(key.expect("the client waits for a timer").unwrap(), PLAY.key());
+}
+
+#[tokio::test]
 async fn a_false_receipt_sends_the_client_on() {
     let nodes = Nodes::start(|request| match request.node {
         0 => say(PLAY.receipt(&input(1)).to_bytes()),

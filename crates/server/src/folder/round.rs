@@ -29,7 +29,8 @@ pub(super) const APPROVED: &str = "approved";
 const RETIRED: &str = "retired";
 pub(super) const REMOVED: &str = "removed";
 const ENDED: &str = "ended.json";
-const CONSENT: &str = "consent.json";
+const CONSENT: &str = "consent-";
+const LOST_JOURNAL: &str = "lost-journal";
 
 /// Where a node keeps one round.
 ///
@@ -42,7 +43,8 @@ const CONSENT: &str = "consent.json";
 /// | `proposal.json`, `manifest.json`, `roll.bin` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | empty files that mark those steps | take the step again |
 /// | `moderation.json` | which comments its page shows | it shows none |
-/// | `consent.json` | its operator's last consent to a later cutoff | run `parmix extend` again |
+/// | `consent-TIME.json` | its operator's consent to that later cutoff | run `parmix extend` again |
+/// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
 #[derive(Clone, Debug)]
 pub struct RoundFolder {
     node: Folder,
@@ -202,6 +204,26 @@ impl RoundFolder {
         Ok(Joined { round, me, key_seed, round_secret, settings: self.node.settings()? })
     }
 
+    /// The round, this node's number in it, and its signing key. A statement needs no more, so damage to the round
+    /// secret or the settings does not keep an operator from making one.
+    pub fn signer(&self) -> Result<(Arc<Round>, NodeId, SigningKey), FolderError> {
+        let (key, round) = (SigningKey::from_seed(&*self.node.key_seed()?), self.manifest()?);
+        let listed =
+            round.nodes().zip(round.manifest().nodes()).find(|(_, node)| node.key == key.public());
+        let (me, _) = listed.ok_or(FolderError::NotListed)?;
+        Ok((Arc::new(round), me, key))
+    }
+
+    /// Whether this node has ever been without its journal, and so may have forgotten a vote for the seal. It must be
+    /// asked before the board starts, which gives the node a journal again.
+    pub fn note_lost_journal(&self) -> Result<bool, FolderError> {
+        let mark = self.dir.join(LOST_JOURNAL);
+        if !self.has_journal()? {
+            write(&mark, b"")?;
+        }
+        mark.try_exists().at(&mark)
+    }
+
     /// Takes an approved round for one run alone, and checks all of it.
     pub fn open(&self) -> Result<Opened, FolderError> {
         let lock = Lock::try_on(&self.dir)?;
@@ -223,13 +245,20 @@ impl RoundFolder {
 
     /// Keeps the operator's consent to an extension, so that a node which is down finds it when it starts.
     pub fn keep_consent(&self, consent: &Signed<Consent>) -> Result<(), FolderError> {
-        write_json(&self.dir.join(CONSENT), consent)
+        write_json(&self.dir.join(format!("{CONSENT}{}.json", consent.body.cutoff_ms)), consent)
     }
 
-    /// That consent, if there is one that can be read.
-    pub fn kept_consent(&self) -> Result<Option<Signed<Consent>>, FolderError> {
-        let bytes = read_if_there(&self.dir.join(CONSENT))?;
-        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    /// Every such consent that is whole. None can be taken back, so a later one does not replace an earlier.
+    pub fn kept_consents(&self) -> Result<Vec<Signed<Consent>>, FolderError> {
+        let mut consents = Vec::new();
+        for path in list(&self.dir)? {
+            if path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(CONSENT))
+                && let Some(bytes) = read_if_there(&path)?
+            {
+                consents.extend(serde_json::from_slice::<Signed<Consent>>(&bytes).ok());
+            }
+        }
+        Ok(consents)
     }
 
     /// When this node first saw the round end in block `height`. If it has not before, that is `now_ms`.

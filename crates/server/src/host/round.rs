@@ -83,9 +83,10 @@ impl RunningRound {
             wiring.worker(honest, core.clone(), files.clone())
         });
         let clock = RoundClock::start(resources.clock.clone());
-        if let Some(consent) = folder.kept_consent()? {
+        for consent in folder.kept_consents()? {
             take_consent(&core, consent);
         }
+        let has_lost_votes = folder.note_lost_journal()?;
         let events = Arc::new(Events::new(round.id(), resources.print_events));
         let (inboxes, unread) = Inboxes::new(core.clone(), files.clone(), clock.clone());
         let gossip_received = inboxes.received.clone();
@@ -156,6 +157,7 @@ impl RunningRound {
             me,
             key,
             has_worker: worker.is_some(),
+            has_lost_votes,
             folder: folder.clone(),
             clock: resources.clock.clone(),
             budget,
@@ -281,7 +283,7 @@ async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error
         tokio::time::sleep(Duration::from_secs(1)).await;
         let folder = folder.clone();
         // A read that fails is tried again, and is no reason to stop the node.
-        if let Ok(Some(consent)) = spawn_blocking(move || folder.kept_consent()).await? {
+        for consent in spawn_blocking(move || folder.kept_consents()).await?.unwrap_or_default() {
             take_consent(&node.core, consent);
         }
     }

@@ -7,6 +7,7 @@ use axum::{
 };
 use parmix_api::{Consents, Extending};
 use parmix_core::ExtensionStatus;
+use parmix_protocol::ExtensionState;
 
 use super::Shared;
 
@@ -29,7 +30,10 @@ pub(super) async fn extend(
     let unsaved = node.core.extend(&consents, cutoff_ms).ok_or(StatusCode::BAD_REQUEST)?;
     node.driver.wake();
     let answer = move || {
-        let ExtensionStatus { state, mut consents } = unsaved.save(node.files.as_ref()).ok()?;
+        let ExtensionStatus { mut state, mut consents } = unsaved.save(node.files.as_ref()).ok()?;
+        if state == ExtensionState::Held && node.has_lost_votes {
+            state = ExtensionState::HeldAfterSealVote;
+        }
         consents.retain(|consent| consent.body.cutoff_ms == cutoff_ms);
         Some(Json(Extending { state, consents }))
     };

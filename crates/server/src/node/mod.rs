@@ -38,6 +38,8 @@ pub struct Node {
     pub(crate) me: NodeId,
     pub(crate) key: SigningKey,
     pub(crate) has_worker: bool,
+    /// Whether it has ever lost its journal in this round.
+    pub(crate) has_lost_votes: bool,
     pub(crate) folder: RoundFolder,
     pub(crate) clock: Arc<Clock>,
     pub(crate) budget: Budget,

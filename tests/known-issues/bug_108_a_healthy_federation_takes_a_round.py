@@ -1,0 +1,20 @@
+"""Eight proposals reach no node, since the nodes are down. The nodes then start, and the organiser proposes again."""
+
+from rig import promise, within
+from rig.cluster import Cluster
+
+STOCK_OF_KEYS = 8
+
+with Cluster() as cluster:
+    for name in cluster.names:
+        cluster.stop(name)
+    for number in range(STOCK_OF_KEYS):
+        cluster.new(f"draft{number}")
+        said = cluster.run("propose", cwd=f"draft{number}", say="yes\n")
+        assert said.code == 4, said
+    for name in cluster.names:
+        cluster.start(name)
+    cluster.new("vote")
+    is_taken = within(20, lambda: cluster.run("propose", cwd="vote", say="yes\n").code == 0)
+    assert is_taken or "one-time key" in cluster.run("propose", cwd="vote", say="yes\n").err
+    promise(is_taken, "every node is up, and none offers a key that the organiser will take")
