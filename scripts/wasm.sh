@@ -35,8 +35,8 @@ toolchain() {
         $(dpkg-query --show --showformat '${Package}=${Version}\n' libstd-rust-web-dev lld-22 rust-web-src wasi-libc)
 }
 
-# The target is WASI only because the library that counts ranked ballots reads a clock. Debian's C library for it has
-# no threads, so those functions become imports, which nothing calls. No path or line number goes into the module.
+# The target is WASI. Debian's C library for it has no threads, so those functions become imports, which nothing calls.
+# No path or line number goes into the module.
 # `usize` has 32 bits there, so an overflow in our own code stops the audit.
 # Most crates are built for size. The level of parmix-audit is also that of the link, where loops become vectors.
 build() {

@@ -80,7 +80,7 @@ impl<'a> Helpers<'a> {
         self.ask(helper, &Call::Proof { id, digest }, &bulk)
     }
 
-    /// The counts of the ranked questions, as JSON. The library may take minutes over them, or abort.
+    /// The counts of the ranked questions, as JSON. They may take minutes.
     pub async fn winners(self, result: &RoundResult) -> Option<Bytes> {
         self.0.call(0, &[&encode(&Call::Winners), &result.to_bytes()]).await
     }
