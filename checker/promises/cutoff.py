@@ -19,8 +19,10 @@ QUEUE = 5000
 CERTAIN = 0
 MINUTE_MS = HOLD_MS = 60_000
 LADDER_MINUTES = (1, 2, 4, 8, 15, 30, 45, 60)
-# An outage of this length is noticed by every server.
-PLAIN_OUTAGE_MS = 3000
+# An outage of this length is noticed by every server, and so is a shorter one that lasts until the cutoff.
+PLAIN_OUTAGE_MS, PLAIN_CLOSING_OUTAGE_MS = 3000, 1000
+# So near the cutoff, a port that keeps a caller waiting for 250 ms has cause. That caller's receipt takes longer still.
+LAST_CALL_MS, LAST_CALL_WAIT_MS = 5000, 500
 
 
 def in_time_ms(run):
@@ -73,6 +75,8 @@ def servers_with_cause(run, cutoff_ms):
     flooded = any(fault["do"] == "flood" for fault in run.summary["faults"])
     closing = (line for line in run.history if start <= line["sent_ms"] < cutoff_ms)
     overloaded = any(min(line["done_ms"], cutoff_ms) - line["sent_ms"] >= RECEIPT_P99_MS for line in closing)
+    last_call = (line for line in run.history if cutoff_ms - LAST_CALL_MS <= line["sent_ms"] < cutoff_ms)
+    overloaded |= any(line["done_ms"] - line["sent_ms"] >= LAST_CALL_WAIT_MS for line in last_call)
     if flooded or overloaded or not run.outages.tolerable(start, run.cutoff_ms):
         return servers
     return servers & run.outages.faulty_nodes(start, run.cutoff_ms)
@@ -123,7 +127,8 @@ def an_outage_at_the_cutoff_extends_it_if_the_manifest_says_so(run):
     top_ms = max(ladder(run), default=0)
     for start, end in run.outages.stoppages() if run.record and run.cutoff_ms < top_ms else []:
         in_last_minute_ms = min(end, run.cutoff_ms) - max(start, run.cutoff_ms - MINUTE_MS, 0)
-        if in_last_minute_ms >= PLAIN_OUTAGE_MS and end + SEAL_WITH_FAULTS_MS < top_ms:
+        plain_ms = PLAIN_CLOSING_OUTAGE_MS if end >= run.cutoff_ms else PLAIN_OUTAGE_MS
+        if in_last_minute_ms >= plain_ms and end + SEAL_WITH_FAULTS_MS < top_ms:
             yield f"the board was down from {start:.0f} to {end:.0f} ms, and the cutoff stayed {run.cutoff_ms:.0f} ms"
 
 
@@ -134,11 +139,12 @@ def the_seal_follows_the_cutoff_soon(run):
     sealed_ms = inf if seal_s is None else run.window_ms + 1000 * seal_s
     limit_ms = SEAL_WITH_FAULTS_MS if run.outages.faulty_nodes(start, run.cutoff_ms + SEAL_MS) else SEAL_MS
     # Signers wait for servers that might join them. That takes two honest signers and some servers that are silent.
-    signers = {line["server"] for line in extend_commands(run) if line["cutoff_ms"] > run.cutoff_ms}
-    if run.cutoff_ms < max(ladder(run), default=0):
-        signers |= servers_with_cause(run, run.cutoff_ms)
+    by_hand = {line["server"] for line in extend_commands(run) if line["cutoff_ms"] > run.cutoff_ms}
+    has_rung = run.cutoff_ms < max(ladder(run), default=0)
+    signers = by_hand | (servers_with_cause(run, run.cutoff_ms) if has_rung else set())
     if 2 * len(signers | run.outages.faulty_nodes(start, end)) > run.round["servers"]:
-        limit_ms += HOLD_MS
+        kept_quorum = run.outages.tolerable(max(0, run.cutoff_ms - MINUTE_MS), end)
+        limit_ms = SEAL_WITH_FAULTS_MS if kept_quorum and not by_hand else limit_ms + HOLD_MS
     if sealed_ms > run.cutoff_ms + limit_ms and run.outages.tolerable(start, end):
         yield f"the seal came {sealed_ms - run.cutoff_ms:.0f} ms after the cutoff, and {limit_ms} are allowed"
 

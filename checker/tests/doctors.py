@@ -442,6 +442,13 @@ def a_seal_that_liars_hold_back(run):
     run.summary["close_to_seal_s"] = 15.001
 
 
+@caught_by(cutoff.the_seal_follows_the_cutoff_soon)
+def a_seal_that_signers_hold_back_although_the_board_kept_its_quorum(run):
+    run.round["auto_extend_s"] = 60
+    run.summary["faults"].append({"do": "flood"})
+    run.summary["close_to_seal_s"] = 15.001
+
+
 @caught_by(cutoff.receipts_come_soon)
 def one_very_slow_receipt(run):
     line(run, "receipt")["done_ms"] += 60_000

@@ -781,8 +781,45 @@ fn auto_extend_is_explained_and_may_be_an_hour_at_most() {
     let manifest = |setting: &str| desk.propose(&format!("auto_extend = {setting:?}\n{plan}"));
     assert!(manifest("61 minutes").unwrap_err().contains("an hour at most"));
     assert!(manifest("30").unwrap_err().contains("not a length of time"));
-    assert!(manifest("30m").unwrap().contains("By themselves"));
-    assert!(desk.read("manifest.json").contains(r#""auto_extend_ms": 1800000"#));
+    assert!(manifest("20m").unwrap().contains("By themselves"));
+    assert!(desk.read("manifest.json").contains(r#""auto_extend_ms": 1200000"#));
+}
+
+#[test]
+fn auto_extend_is_on_by_default_as_far_as_there_is_room_and_its_absence_draws_a_warning() {
+    let desk = Desk::with_manifest();
+    let plan = desk.read("round.toml");
+    // The plan's cutoff is in two hours.
+    let cases = [
+        ("", 30),
+        ("embargo_until = 'in 2h 20m'", 10),
+        ("embargo_until = 'in 9h'", 30),
+        ("latest_cutoff = 'in 2h 5m'", 5),
+        ("latest_cutoff = 'in 2h'", 0),
+        ("auto_extend = 'off'", 0),
+    ];
+    for (setting, minutes) in cases {
+        desk.propose(&format!("{setting}\n{plan}")).unwrap();
+        let manifest: serde_json::Value =
+            serde_json::from_str(&desk.read("manifest.json")).unwrap();
+        let auto_extend_ms = manifest["times"]["auto_extend_ms"].as_u64().unwrap_or(0);
+        assert_eq!(auto_extend_ms, minutes * 60_000, "{setting}");
+        let said = desk.run("explain").unwrap();
+        assert_eq!(said.contains("By themselves"), minutes > 0, "{setting}");
+        assert_eq!(said.contains("does not move by itself"), minutes == 0, "{setting}");
+    }
+}
+
+#[test]
+fn a_letter_says_that_the_cutoff_may_move_if_it_may() {
+    for (setting, may_move) in [("", true), ("auto_extend = 'off'", false)] {
+        let desk = Desk::with_server_at("https://north.example");
+        desk.write("members.csv", "id\n1\n2\n");
+        desk.propose(&format!("{PLAN}{setting}")).unwrap();
+        desk.run(INVITE).unwrap();
+        let letters = desk.read("letters/letters-00001.html");
+        assert_eq!(letters.contains("may stay open"), may_move);
+    }
 }
 
 #[test]

@@ -78,6 +78,8 @@ pub struct Heartbeat {
     pub gave_up: Option<Signed<GiveUp>>,
     /// Its clock.
     pub clock_ms: u64,
+    /// Since when the board has had a quorum without a break, by that clock and as far as the node knows.
+    pub quorum_since_ms: u64,
     /// The nodes whose clocks it finds too far ahead of its own, and by how many milliseconds.
     pub ahead: Vec<(NodeId, u64)>,
 }

@@ -185,6 +185,8 @@ class Cluster:
         if isinstance(members, int):
             members = "id,name\n" + "".join(f"{number},Member {number}\n" for number in range(1, members + 1))
         (self.dir / folder / "members.csv").write_text(members)
+        # To the nodes, a move of their clocks is an outage at the cutoff.
+        more += "" if "auto_extend" in more else '\nauto_extend = "off"'
         plan = PLAN.format(open=open, cutoff=cutoff, fewest=fewest, more=more, tail=tail)
         (self.dir / folder / "round.toml").write_text(plan)
 

@@ -36,10 +36,12 @@ export class Deadline {
   /** The cutoff, and whether it was extended. */
   notice(): HTMLElement {
     const { cutoff, round } = this.servers;
-    const first = moment(round.manifest.times.cutoff_ms);
+    const { cutoff_ms, auto_extend_ms = 0 } = round.manifest.times;
+    const [first, latestMs] = [moment(cutoff_ms), cutoff_ms + auto_extend_ms];
     fill(
       this.#notice,
       h("p", { class: "lead" }, t("choose.lead", { cutoff: moment(cutoff.atMs) })),
+      cutoff.atMs < latestMs && h("p", {}, t("choose.mayExtend", { cutoff: moment(latestMs) })),
       cutoff.extendedToMs !== undefined && note("calm", t("choose.extended", { cutoff: first })),
     );
     return this.#notice;

@@ -283,6 +283,7 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
     checker_page = "${checkerUrl}"
     open = "in ${opensLater ? `${LATE_OPENING_HOURS}h` : "1s"}"
     cutoff = "in ${WINDOW_HOURS}h"
+    auto_extend = "off"
     min_cell = 1
     comment_bytes = ${FORM.comment_bytes}
     comments = "${comments}"

@@ -162,6 +162,7 @@ impl Printer<'_> {
             opens => self.time(manifest.times.open_ms)?,
             due => Some(manifest.times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
             closes => self.time(manifest.times.cutoff_ms)?,
+            latest => Some(manifest.times.auto_extend_ms).filter(|&ms| ms > 0).map(|ms| self.time(manifest.times.cutoff_ms + ms)).transpose()?,
         };
         let html = self.templates.get_template(TEMPLATE_FILE)?.render(values);
         html.context("letter.html cannot be filled in; is a column missing?")

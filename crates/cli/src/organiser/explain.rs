@@ -164,6 +164,14 @@ impl<'a> Explanation<'a> {
                     .into(),
             ),
             (
+                manifest.times.auto_extend_ms == 0,
+                format!(
+                    "The cutoff does not move by itself. If the servers are down or overloaded just before it, \
+                     a {ballot} that was sent in time can be lost, unless a majority of the operators extends it \
+                     by hand before the seal. To prevent that, allow auto_extend, and a latest_cutoff with room for it."
+                ),
+            ),
+            (
                 !plain.is_empty(),
                 format!(
                     "{} of the nodes have no HTTPS, so a {page} on HTTPS cannot reach them, \
@@ -258,7 +266,7 @@ impl fmt::Display for Explanation<'_> {
             writeln!(f, "  By themselves   servers extend it, as far as {top}, after an outage")?;
             writeln!(
                 f,
-                "                  or overload in its last minute. A flood can bring that about."
+                "                  or overload in its last minute. A short flood can bring that about."
             )?;
         }
         if times.reveal_ms > 0 {

@@ -10,6 +10,9 @@ use crate::time::{absolute, duration};
 const HOUR_MS: u64 = 3_600_000;
 /// How far the cutoff may be extended, unless the organiser says otherwise.
 const LONGEST_EXTENSION_MS: u64 = 24 * HOUR_MS;
+/// How far the servers extend it by themselves, unless the organiser says otherwise. No fixed cutoff can count more
+/// ballots than the servers can take before it.
+const AUTO_EXTEND_MS: u64 = HOUR_MS / 2;
 /// How long key generation waits for an absent server, unless the organiser says otherwise.
 const LONGEST_DEALING_MS: u64 = 72 * HOUR_MS;
 
@@ -24,8 +27,12 @@ impl Plan {
         let latest_cutoff_ms =
             given(&self.latest_cutoff)?.unwrap_or(cutoff_ms + LONGEST_EXTENSION_MS);
         let tolerance_ms = self.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
-        let auto_extend_ms = self.auto_extend.as_deref().map_or(Ok(0), duration)?;
         let reveal_ms = given(&self.embargo_until)?.unwrap_or(0);
+        let auto_extend_ms = match self.auto_extend.as_deref() {
+            None => auto_extend(cutoff_ms, latest_cutoff_ms, reveal_ms),
+            Some("off") => 0,
+            Some(text) => duration(text).context("auto_extend is a length of time, or \"off\"")?,
+        };
         Ok(Times {
             deal_by_ms,
             open_ms,
@@ -36,6 +43,12 @@ impl Plan {
             reveal_ms,
         })
     }
+}
+
+/// The default stays within the latest cutoff, and leaves half of an embargo for the mix.
+fn auto_extend(cutoff_ms: u64, latest_cutoff_ms: u64, reveal_ms: u64) -> u64 {
+    let most_ms = AUTO_EXTEND_MS.min(latest_cutoff_ms.saturating_sub(cutoff_ms));
+    if reveal_ms == 0 { most_ms } else { most_ms.min(reveal_ms.saturating_sub(cutoff_ms) / 2) }
 }
 
 /// Letters wait for the key, so it must not wait long for a server that is absent. That server loses

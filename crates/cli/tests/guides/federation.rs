@@ -148,6 +148,8 @@ pub fn write_down_key(body: &mut Desk, said: &str) {
 pub fn write_plan(organiser: &Desk, changes: toml::Table) {
     let mut plan: toml::Table = block("file=round.toml").parse().unwrap();
     plan.extend(toml::toml! { open = "in 0s" cutoff = "in 1h" fewest_ballots = 1 });
+    // To the nodes, a skip of their clocks is an outage at the cutoff.
+    plan.extend(toml::toml! { auto_extend = "off" });
     plan.extend(changes);
     organiser.write("round.toml", &plan.to_string());
 }

@@ -35,6 +35,7 @@ fn in_a_round_of_messages_the_issuer_and_the_operator_hear_nothing_of_votes() {
     let plan = toml::toml! {
         title = "Ideas" open = "in 0s" cutoff = "in 1h" fewest_ballots = 2 comment_bytes = 30
         ballot_page = "https://ideas.example" checker_page = "https://check.example"
+        auto_extend = "off"
     };
     organiser.write("round.toml", &plan.to_string());
     let mut said = propose_from(&mut organiser);

@@ -2,13 +2,24 @@
 //! that wants one holds back its vote for the seal.
 //!
 //! A server has *cause* if it was down or had no quorum at any time from a minute before the cutoff, or
-//! shed ballots in that minute. It then wants the first rung of a fixed ladder that is a minute ahead. As
+//! was overloaded in that minute. Just before the cutoff a member has no time to try again, so then briefer trouble
+//! is cause too. The server wants the first rung of a fixed ladder that is a minute ahead. As
 //! time passes it moves up the ladder, so servers that return at different moments sign the same rung.
 //!
 //! The first nodes to return could seal before the other signers are back. So a signer holds back. A
-//! majority of the servers meets every quorum, and so no seal passes until some signer stops waiting.
+//! majority of the servers meets every quorum, and so no seal passes until some signer stops waiting. It waits for a
+//! minute if the board may have been down, or if its operator signed. Otherwise the silent servers are ordinary
+//! faults, and it waits only for a few seconds.
 
-use parmix_protocol::manifest::Times;
+use std::collections::BTreeMap;
+
+use parmix_protocol::{
+    Round,
+    chain::{NodeId, overlap_for},
+    manifest::Times,
+};
+
+use super::Cutoff;
 
 const MINUTE_MS: u64 = 60_000;
 /// The rungs, in minutes after the manifest's cutoff. A longer outage earns a longer extension.
@@ -18,28 +29,60 @@ const LADDER_MINUTES: [u64; 8] = [1, 2, 4, 8, 15, 30, 45, 60];
 const LAST_MINUTE_MS: u64 = MINUTE_MS;
 /// A node that took no reading for this long was down: paused, suspended or starved of CPU.
 const DOWN_MS: u64 = 2000;
+/// A node that has not heard a quorum for this long has none. The mix's failure detector allows more after
+/// heartbeats have been late, but a member's ballot cannot wait longer for that.
+const SILENT_MS: u64 = 1250;
+/// A ballot that is begun this long before the cutoff must count. So from then on, a node that stands still for as
+/// long has cause.
+const SPARE_MS: u64 = 250;
+/// From this long before the cutoff until δ after it, a node has cause once it has not heard a quorum for
+/// [`BRIEFLY_SILENT_MS`].
+const LAST_SECOND_MS: u64 = 1000;
+/// Two heartbeats' time, so that one may be late by [`SPARE_MS`].
+const BRIEFLY_SILENT_MS: u64 = 500;
+/// In this time before the cutoff, a port that falls behind is cause however soon it recovers. Earlier than that, a
+/// page that is turned away has time to try again.
+const LAST_CALL_MS: u64 = 5000;
 /// A server that wakes from a pause has this long to find a consent that its operator gave meanwhile.
 const WAKING_MS: u64 = 2000;
 /// The longest that a server holds back its vote for the seal, counted while it has a quorum.
 pub const HOLD_MS: u64 = MINUTE_MS;
+/// The same if the board has kept its quorum, and the server has signed only by itself. It leaves time for a late
+/// report, and for a seal within 15 s.
+pub const SHORT_HOLD_MS: u64 = 5000;
 
 /// How a node is doing. It takes a reading with each heartbeat.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reading {
     /// The node's clock.
     pub(crate) now_ms: u64,
-    /// Whether it has caught up, and hears enough others that have to make a quorum.
+    /// Whether it has caught up, and enough others that have are present to make a quorum.
     pub(crate) has_quorum: bool,
+    /// For how long it has not heard from all of any quorum.
+    pub(crate) silence_ms: u64,
     /// When it last turned members away because of load.
     pub(crate) shed_ms: Option<u64>,
+}
+
+/// A node's word that the board had a quorum from one time to another, by its clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct QuorumKept {
+    pub(crate) since_ms: u64,
+    pub(crate) until_ms: u64,
 }
 
 /// What a server remembers of its own trouble. It is not saved, since a restart is trouble too.
 #[derive(Default)]
 pub(crate) struct Outage {
     last: Option<Reading>,
+    /// When it last ticked.
+    ticked_ms: Option<u64>,
     /// When it was last down, had no quorum, or shed ballots.
     trouble_ms: Option<u64>,
+    /// Since when the board has had a quorum, as far as this node has seen or been told.
+    quorum_since_ms: Option<u64>,
+    /// Each peer's latest word on that.
+    told: BTreeMap<NodeId, QuorumKept>,
     /// When it last woke from a pause.
     woke_ms: Option<u64>,
     /// For how long it has had a quorum since the cutoff.
@@ -53,8 +96,11 @@ impl Outage {
         if self.was_paused(now_ms) {
             self.woke_ms = Some(now_ms);
         }
+        if reading.silence_ms > SILENT_MS {
+            self.note_absence(now_ms);
+        }
         if self.was_down(now_ms) || !reading.has_quorum {
-            self.trouble_ms = Some(now_ms);
+            self.note_absence(now_ms);
         } else if let Some(last) = self.last.filter(|last| last.now_ms >= cutoff_ms) {
             self.waited_ms += now_ms.saturating_sub(last.now_ms);
         }
@@ -63,7 +109,57 @@ impl Outage {
         self.trouble_ms = self.trouble_ms.max(shed_ms);
         // Trouble that a wrong clock dated in the future must not count for ever.
         self.trouble_ms = self.trouble_ms.map(|ms| ms.min(now_ms));
+        self.quorum_since_ms = self.quorum_since_ms.map(|ms| ms.min(now_ms));
         self.last = Some(reading);
+    }
+
+    /// Looks for brief trouble at the cutoff, which could fall between two readings. `silence_ms` is as in a reading.
+    pub(crate) fn note_tick(&mut self, now_ms: u64, silence_ms: u64, cutoff: Cutoff) {
+        let from_ms = cutoff.at_ms.saturating_sub(LAST_SECOND_MS);
+        let is_closing = (from_ms..=cutoff.propose_by_ms()).contains(&now_ms);
+        if self.has_stalled(now_ms, cutoff.at_ms) || (is_closing && silence_ms > BRIEFLY_SILENT_MS)
+        {
+            self.note_absence(now_ms);
+        }
+        self.ticked_ms = Some(now_ms);
+    }
+
+    /// Notes that the node's port had fallen behind its callers at `at_ms`.
+    pub(crate) fn note_busy(&mut self, at_ms: u64, cutoff_ms: u64) {
+        if (cutoff_ms.saturating_sub(LAST_CALL_MS)..cutoff_ms).contains(&at_ms) {
+            self.trouble_ms = self.trouble_ms.max(Some(at_ms));
+        }
+    }
+
+    /// Takes a peer's word. A node that was away cannot tell whether the board was too, unless so many say that it
+    /// was not that one of them is honest.
+    pub(crate) fn hear(&mut self, round: &Round, from: NodeId, kept: QuorumKept) {
+        self.told.insert(from, kept);
+        let Some(own_ms) = self.quorum_since_ms else { return };
+        // A word that ends before this node's own knowledge begins leaves a gap, in which anything may have happened.
+        let mut words =
+            Vec::from_iter(self.told.iter().filter(|(_, kept)| kept.until_ms >= own_ms));
+        words.sort_by_key(|(_, kept)| kept.since_ms);
+        let overlap = overlap_for(round.manifest().node_count()).max(round.threshold());
+        let (mut servers, mut nodes) = (0, 0);
+        for (&node, kept) in words {
+            servers += usize::from(round.as_server(node).is_some());
+            nodes += 1;
+            if servers >= round.threshold() || nodes >= overlap {
+                self.quorum_since_ms = Some(own_ms.min(kept.since_ms));
+                return;
+            }
+        }
+    }
+
+    /// Since when the board has had a quorum, as far as this node knows.
+    pub(crate) fn quorum_since_ms(&self, now_ms: u64) -> u64 {
+        self.quorum_since_ms.filter(|_| !self.was_down(now_ms)).unwrap_or(now_ms)
+    }
+
+    /// Whether the board is known to have had a quorum all through the last minute, and since.
+    pub(crate) fn has_board_kept_quorum(&self, times: Times, cutoff_ms: u64, now_ms: u64) -> bool {
+        self.quorum_since_ms(now_ms) < last_minute_ms(times, cutoff_ms)
     }
 
     /// Starts the wait afresh, because the cutoff has moved.
@@ -71,9 +167,9 @@ impl Outage {
         self.waited_ms = 0;
     }
 
-    /// Whether this server has waited for the other signers for as long as it may.
-    pub(crate) fn has_waited_enough(&self) -> bool {
-        self.waited_ms >= HOLD_MS
+    /// Whether this node has waited for the other signers for `limit_ms`.
+    pub(crate) fn has_waited(&self, limit_ms: u64) -> bool {
+        self.waited_ms >= limit_ms
     }
 
     /// Whether this server may have a consent of its operator's that it has not read yet. One that starts
@@ -84,10 +180,10 @@ impl Outage {
 
     /// The rung that this server should sign now, if it has cause and one is left.
     pub(crate) fn rung_wanted(&self, times: Times, cutoff_ms: u64, now_ms: u64) -> Option<u64> {
-        // A vote may be asked for before the first reading after a start or a pause.
-        let trouble_ms = if self.was_down(now_ms) { now_ms } else { self.trouble_ms? };
-        // Nobody is turned away before the opening, which matters if the window is under a minute.
-        let from_ms = cutoff_ms.saturating_sub(LAST_MINUTE_MS).max(times.open_ms);
+        // A vote may be asked for before the first reading or tick after a start or a pause.
+        let is_unnoted = self.was_down(now_ms) || self.has_stalled(now_ms, cutoff_ms);
+        let trouble_ms = if is_unnoted { now_ms } else { self.trouble_ms? };
+        let from_ms = last_minute_ms(times, cutoff_ms);
         if trouble_ms < from_ms {
             return None;
         }
@@ -98,6 +194,11 @@ impl Outage {
         (rung_ms > cutoff_ms && rung_ms > now_ms).then_some(rung_ms)
     }
 
+    /// Notes that this node was down or had no quorum until now.
+    fn note_absence(&mut self, now_ms: u64) {
+        (self.trouble_ms, self.quorum_since_ms) = (Some(now_ms), Some(now_ms));
+    }
+
     fn was_down(&self, now_ms: u64) -> bool {
         self.last.is_none() || self.was_paused(now_ms)
     }
@@ -105,4 +206,21 @@ impl Outage {
     fn was_paused(&self, now_ms: u64) -> bool {
         self.last.is_some_and(|last| now_ms > last.now_ms + DOWN_MS)
     }
+
+    /// Whether this node has stood still since before the cutoff, for long enough to make a timely ballot late.
+    fn has_stalled(&self, now_ms: u64, cutoff_ms: u64) -> bool {
+        let is_long = |ticked_ms: u64| ticked_ms < cutoff_ms && now_ms >= ticked_ms + SPARE_MS;
+        now_ms + SPARE_MS > cutoff_ms && self.ticked_ms.is_some_and(is_long)
+    }
+}
+
+/// Whether a server might consent to this cutoff by itself.
+pub(crate) fn is_rung(times: Times, cutoff_ms: u64) -> bool {
+    let rung_ms = |minutes: &u64| times.cutoff_ms + times.auto_extend_ms.min(minutes * MINUTE_MS);
+    LADDER_MINUTES.iter().map(rung_ms).any(|ms| ms == cutoff_ms)
+}
+
+/// When the last minute begins. Nobody is turned away before the opening, which matters if the window is shorter.
+fn last_minute_ms(times: Times, cutoff_ms: u64) -> u64 {
+    cutoff_ms.saturating_sub(LAST_MINUTE_MS).max(times.open_ms)
 }

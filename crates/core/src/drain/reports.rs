@@ -50,6 +50,8 @@ pub struct Report {
     pub drained: Drained,
     /// Whether it is a server that consents to a later cutoff.
     pub wants_extension: bool,
+    /// Whether for that reason it would not vote for the seal now.
+    pub holds_back: bool,
 }
 
 /// The reports on one cutoff, this node's own included.
@@ -98,7 +100,7 @@ impl Reports {
         &mut self,
         drained: Drained,
         has_listed_submission: bool,
-        wants_extension: bool,
+        (wants_extension, holds_back): (bool, bool),
         height: u64,
         now_ms: u64,
     ) -> Report {
@@ -121,7 +123,8 @@ impl Reports {
             }
         }
         own.drained = if own.graces > 0 { Drained::All } else { own.drained.max(drained) };
-        let report = Report { cutoff_ms: self.cutoff.at_ms, drained: own.drained, wants_extension };
+        let (cutoff_ms, drained) = (self.cutoff.at_ms, own.drained);
+        let report = Report { cutoff_ms, drained, wants_extension, holds_back };
         self.heard.insert(self.me, (report, now_ms));
         report
     }
@@ -170,6 +173,19 @@ impl Reports {
     pub(crate) fn extension_is_wanted(&self, now_ms: u64) -> bool {
         let mut reports = self.round.nodes().filter_map(|node| self.report_of(node, now_ms));
         reports.any(|report| report.wants_extension)
+    }
+
+    /// Whether some servers hold back their votes for the seal, and too few other nodes report to make a quorum.
+    pub(crate) fn is_seal_held_back(&self, now_ms: u64) -> bool {
+        let (mut holding, mut willing) = (0, 0);
+        for node in self.round.nodes() {
+            match self.report_of(node, now_ms) {
+                Some(report) if report.holds_back => holding += 1,
+                Some(_) => willing += 1,
+                None => {}
+            }
+        }
+        holding > 0 && willing < self.round.committee().quorum()
     }
 
     /// Whether a leader may propose the seal, by the table in this module's documentation.

@@ -2,12 +2,15 @@
 
 use std::io;
 
-use parmix_protocol::{Consent, ExtensionState, Signed};
+use parmix_protocol::{Consent, ExtensionState, Signed, chain::NodeId};
 
 use super::{Ledger, Tick, intake::Intake};
 use crate::{
     disk::{Disk, Note},
-    drain::{extensions::Extensions, outage::Reading},
+    drain::{
+        extensions::Extensions,
+        outage::{QuorumKept, Reading},
+    },
 };
 
 impl Ledger {
@@ -33,10 +36,41 @@ impl Ledger {
         are_valid
     }
 
-    /// Takes a reading of how this node is doing.
-    pub(crate) fn note_reading(&self, reading: Reading) {
+    /// Takes a consent that this server's own operator has signed.
+    pub(crate) fn take_operators_consent(&self, consent: Signed<Consent>) {
+        let cutoff_ms = consent.body.cutoff_ms;
+        if self.hear_consents(&[consent]) {
+            self.intake.lock().operators_cutoffs_ms.insert(cutoff_ms);
+        }
+    }
+
+    /// Takes a reading of how this node is doing, and returns since when it knows the board to have had a quorum.
+    pub(crate) fn note_reading(&self, reading: Reading) -> u64 {
         let Intake { outage, cutoff, .. } = &mut *self.intake.lock();
         outage.note(reading, cutoff.at_ms);
+        outage.quorum_since_ms(reading.now_ms)
+    }
+
+    /// Notes that this node is running, and for how long it has not heard a quorum.
+    pub(crate) fn note_tick(&self, now_ms: u64, silence_ms: u64) {
+        let Intake { outage, cutoff, .. } = &mut *self.intake.lock();
+        outage.note_tick(now_ms, silence_ms, *cutoff);
+    }
+
+    /// Notes that this node's port had fallen behind its callers at `at_ms`.
+    pub(crate) fn note_busy(&self, at_ms: u64) {
+        let Intake { outage, cutoff, .. } = &mut *self.intake.lock();
+        outage.note_busy(at_ms, cutoff.at_ms);
+    }
+
+    /// Takes a peer's word on how long the board has had a quorum.
+    pub(crate) fn hear_quorum_kept(&self, from: NodeId, kept: QuorumKept) {
+        self.intake.lock().outage.hear(&self.round, from, kept);
+    }
+
+    /// Whether the seal waits for servers that want a later cutoff.
+    pub(crate) fn is_seal_held_back(&self, now_ms: u64) -> bool {
+        self.intake.lock().is_seal_held_back(now_ms)
     }
 
     /// Consents to a later cutoff, if this server has had trouble near the present one. See [`outage`](crate::drain::outage).

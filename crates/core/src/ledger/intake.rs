@@ -1,6 +1,6 @@
 //! All that a node knows about undecided submissions and changes, behind one lock.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use parmix_crypto::Digest;
 use parmix_protocol::{Progress, Reason, Round, State, chain::NodeId};
@@ -13,7 +13,11 @@ use super::{
     saving::Saver,
 };
 use crate::drain::{
-    Cutoff, extensions::Extensions, holdings::Holdings, outage::Outage, reports::Reports,
+    Cutoff,
+    extensions::Extensions,
+    holdings::Holdings,
+    outage::{HOLD_MS, Outage, SHORT_HOLD_MS, is_rung},
+    reports::Reports,
 };
 
 pub(super) struct Intake {
@@ -23,6 +27,8 @@ pub(super) struct Intake {
     pub(super) cutoff: Cutoff,
     pub(super) extensions: Extensions,
     pub(super) outage: Outage,
+    /// The cutoffs that this server's own operator has signed.
+    pub(super) operators_cutoffs_ms: BTreeSet<u64>,
     pub(super) pool: Pool,
     pub(super) early: Early,
     pub(super) changes: ChangePool,
@@ -50,6 +56,7 @@ impl Intake {
             cutoff,
             extensions: Extensions::default(),
             outage: Outage::default(),
+            operators_cutoffs_ms: BTreeSet::new(),
             holdings: Holdings::new(round.clone(), cutoff, pool.capacity()),
             reports: Reports::new(round.clone(), cutoff, me, pool.blocks_to_drain()),
             pool,
@@ -104,7 +111,27 @@ impl Intake {
     pub(super) fn holds_back_seal(&self, now_ms: u64) -> bool {
         self.wants_extension(now_ms)
             && self.reports.extension_is_possible(now_ms)
-            && !self.outage.has_waited_enough()
+            && !self.outage.has_waited(self.hold_ms(now_ms))
+    }
+
+    /// For how long this server waits for other signers. They may be long in coming after an outage of the board,
+    /// or when operators are at work.
+    fn hold_ms(&self, now_ms: u64) -> u64 {
+        let times = self.round.manifest().times;
+        let is_by_hand = |ms| !is_rung(times, ms) || self.operators_cutoffs_ms.contains(&ms);
+        let has_signed_by_hand = self.round.as_server(self.me).is_some_and(|me| {
+            self.extensions.incomplete_of(me).any(|ms| ms > now_ms && is_by_hand(ms))
+        });
+        let is_patient = has_signed_by_hand
+            || self.outage.is_waking(now_ms)
+            || !self.outage.has_board_kept_quorum(times, self.cutoff.at_ms, now_ms);
+        if is_patient { HOLD_MS } else { SHORT_HOLD_MS }
+    }
+
+    /// Whether a seal would fail for the servers that hold back. A leader then proposes none, since each view that
+    /// fails lengthens the timeouts of the next. It believes them for no longer than an honest server holds back.
+    pub(super) fn is_seal_held_back(&self, now_ms: u64) -> bool {
+        self.reports.is_seal_held_back(now_ms) && !self.outage.has_waited(HOLD_MS)
     }
 
     /// Notes that a relayed submission could not be kept. An honest server can overfill its queue here if this

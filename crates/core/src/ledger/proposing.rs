@@ -68,8 +68,9 @@ impl Ledger {
         let cutoff_ms = draft.progress().cutoff_ms();
         let mut time_ms = now_ms;
         if !draft.progress().closed() {
-            let may_seal =
-                intake.reports.may_propose_seal(now_ms) && !intake.holds_back_seal(now_ms);
+            let may_seal = intake.reports.may_propose_seal(now_ms)
+                && !intake.holds_back_seal(now_ms)
+                && !intake.is_seal_held_back(now_ms);
             // If the two cutoffs differ, this node holds an extension that the board lacks.
             if cutoff_ms == intake.cutoff.at_ms && may_seal {
                 intake.extensions.note_seal_vote(cutoff_ms);

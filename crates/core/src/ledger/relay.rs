@@ -56,7 +56,7 @@ pub(super) struct Relay {
     echoed: u64,
     echo_again: Timer,
     consents_again: Timer,
-    reported: Option<Drained>,
+    reported: Option<(Drained, bool)>,
     report_again: Timer,
 }
 
@@ -186,7 +186,8 @@ impl Relay {
         now_ms: u64,
     ) -> Option<Outgoing> {
         let again = self.report_again.is_due(now_ms, round.spread_ms(REPORT_AGAIN_MS));
-        let changed = self.reported.replace(report.drained) != Some(report.drained);
+        let news = (report.drained, report.holds_back);
+        let changed = self.reported.replace(news) != Some(news);
         (again || changed).then(|| Outgoing::to_all(Gossip::Report(report)))
     }
 }

@@ -143,7 +143,7 @@ impl Ledger {
     fn drain(&self, intake: &mut Intake, state: &State, tick: &Tick) -> Vec<Outgoing> {
         let (cutoff, now_ms) = (intake.cutoff, tick.now_ms);
         let (drained, has_listed) = (drained(intake, tick), has_listed_submission(intake));
-        let wants = intake.wants_extension(now_ms);
+        let wants = (intake.wants_extension(now_ms), intake.holds_back_seal(now_ms));
         let report = intake.reports.update_own(drained, has_listed, wants, state.height(), now_ms);
         let mut outgoing = Vec::from_iter(intake.relay.report(&self.round, report, now_ms));
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use parmix_protocol::{
-    GiveUp, Signed, SignedChange, Statement, Submission,
+    Consent, GiveUp, Signed, SignedChange, Statement, Submission,
     chain::{Fork, NodeId},
 };
 
@@ -36,6 +36,14 @@ pub enum Event {
     },
     /// [`HEARTBEAT_MS`](crate::tuning::presence::HEARTBEAT_MS) have passed.
     Heartbeat(Vitals),
+    /// The node's port has fallen behind its callers, however briefly. This goes before the next tick, since the seal
+    /// would not wait for a heartbeat.
+    Busy {
+        /// When, by the node's clock.
+        at_ms: u64,
+    },
+    /// This server's own operator has signed a consent to a later cutoff. It is unchecked.
+    OwnConsent(Signed<Consent>),
     /// The timer for saving undecided submissions has fired. It has the pace of the tick, but is apart from it so
     /// that a slow disk delays no gossip.
     SaveDue,

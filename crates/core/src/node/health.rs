@@ -28,6 +28,8 @@ pub struct Health {
     pub absent: Vec<NodeId>,
     /// The nodes that are catching up, this one included.
     pub catching_up: Vec<NodeId>,
+    /// Whether the seal waits for servers that want a later cutoff.
+    pub is_seal_held_back: bool,
     /// Servers' notices that they expect no result.
     pub gave_up: Vec<Signed<GiveUp>>,
     /// Whether the round has ended, and no remix is under way or in sight. Until then the round secret may be needed.
@@ -59,6 +61,7 @@ impl Core {
         };
         let clock_error_ms = self.clocks.lock().error_ms().filter(|_| is_running);
         let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());
+        let is_seal_held_back = self.ledger.is_seal_held_back(now.clock_ms);
         let knows_the_board = caught_up || now.steady_ms > ALONE_MS;
         let lacks_blobs = !owed_blobs.is_empty() || !missing_blobs.is_empty();
 
@@ -76,6 +79,7 @@ impl Core {
             forked_at,
             absent: peers.absent(steady_ms),
             catching_up,
+            is_seal_held_back,
             gave_up,
             may_retire: !is_running && knows_the_board && !lacks_blobs,
         }

@@ -92,6 +92,10 @@ impl Core {
 
     pub(super) fn tick(&self, caught_up: bool, now: Now) -> Effects {
         let now_ms = now.clock_ms;
+        let (peers, steady_ms) = self.peers(now);
+        let silence_ms = peers.presence.quorum_silence_ms(steady_ms);
+        drop(peers);
+        self.ledger.note_tick(now_ms, silence_ms);
         // A relayed ballot counts as held from its arrival, so the node has not drained while one is unread.
         let read_until_ms = self.inbox.lock().read_until_ms(now_ms);
         let work_before = self.ledger.work(&[], now_ms);

@@ -4,7 +4,7 @@ use parmix_protocol::chain::NodeId;
 
 use super::{Core, Effects, Now, Vitals};
 use crate::{
-    drain::outage::Reading,
+    drain::outage::{QuorumKept, Reading},
     fork,
     gossip::{Gossip, Heartbeat, Outgoing},
 };
@@ -19,10 +19,12 @@ impl Core {
             peers.presence.board_is_well(steady_ms.saturating_sub(ago_ms));
         }
         let has_quorum = caught_up && peers.presence.has_quorum(&peers.link, steady_ms);
+        let silence_ms = peers.presence.quorum_silence_ms(steady_ms);
         let in_step = peers.contact(caught_up, steady_ms).in_step;
         let announcement = peers.announcement(steady_ms);
         drop(peers);
-        self.ledger.note_reading(Reading { now_ms: now.clock_ms, has_quorum, shed_ms });
+        let reading = Reading { now_ms: now.clock_ms, has_quorum, silence_ms, shed_ms };
+        let quorum_since_ms = self.ledger.note_reading(reading);
 
         let server = self.ledger.round().as_server(self.ledger.me());
         let gave_up = server.and_then(|me| self.notices.lock().of(me));
@@ -31,6 +33,7 @@ impl Core {
             catching_up: !caught_up,
             gave_up,
             clock_ms: now.clock_ms,
+            quorum_since_ms,
             ahead: self.clocks.lock().peers_ahead(),
         };
         let mut send = vec![Outgoing::to_all(Gossip::Heartbeat(heartbeat))];
@@ -46,12 +49,15 @@ impl Core {
 
     /// Returns whether an honest node could have sent it.
     pub(super) fn hear_heartbeat(&self, from: NodeId, heartbeat: Heartbeat, now: Now) -> bool {
-        let Heartbeat { can_work, catching_up, gave_up, clock_ms, ahead } = heartbeat;
+        let Heartbeat { can_work, catching_up, gave_up, clock_ms, quorum_since_ms, ahead } =
+            heartbeat;
         self.clocks.lock().hear(from, clock_ms, &ahead, now.clock_ms);
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.note_catching_up(from, catching_up);
         peers.presence.heartbeat(from, can_work, steady_ms);
         drop(peers);
+        let kept = QuorumKept { since_ms: quorum_since_ms, until_ms: clock_ms };
+        self.ledger.hear_quorum_kept(from, kept);
         gave_up.is_none_or(|notice| self.notices.lock().keep(self.ledger.round(), notice))
     }
 }

@@ -112,6 +112,14 @@ impl Core {
             Event::Gossip { from, message } => self.hear(from, message, now),
             Event::Tick { caught_up } => self.nothing_to_save(self.tick(caught_up, now)),
             Event::Heartbeat(vitals) => self.nothing_to_save(self.beat(vitals, now)),
+            Event::Busy { at_ms } => {
+                self.ledger.note_busy(at_ms);
+                self.nothing_to_save(Effects::default())
+            }
+            Event::OwnConsent(consent) => {
+                self.ledger.take_operators_consent(consent);
+                self.nothing_to_save(Effects::default())
+            }
             Event::SaveDue => self.after(Write::Pool { now_ms: now.clock_ms }, Effects::default()),
             Event::Statement(signed) => self.nothing_to_save(self.post(signed)),
             Event::GiveUp(notice) => self.nothing_to_save(self.take_notice(notice)),

@@ -1,6 +1,7 @@
 //! The failure detector: which peers have been heard from lately, and whether the board moves.
 //!
-//! It may be wrong, which costs only time.
+//! It may be wrong, which costs only time. An extension of the cutoff rests on [`Presence::quorum_silence_ms`], which
+//! makes no allowances.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -163,6 +164,20 @@ impl Presence {
         let since_ms = self.heard_since_ms(link, now_ms);
         let heard = self.round.nodes().filter_map(|node| self.heard(node, since_ms));
         heard.filter(|peer| !peer.catching_up).count() >= self.round.committee().quorum()
+    }
+
+    /// For how long this node has not heard from all of any quorum of nodes that have caught up.
+    pub fn quorum_silence_ms(&self, now_ms: u64) -> u64 {
+        let mut silences_ms = Vec::new();
+        for (&node, peer) in &self.peers {
+            if node == self.me {
+                silences_ms.push(0);
+            } else if !peer.catching_up {
+                silences_ms.push(now_ms.saturating_sub(peer.heartbeat_ms));
+            }
+        }
+        silences_ms.sort_unstable();
+        silences_ms.get(self.round.committee().quorum() - 1).copied().unwrap_or(u64::MAX)
     }
 
     /// What the scheduler needs to know, given whether this node has caught up.

@@ -2,11 +2,12 @@
 
 use parmix_conformance::{Plan, TIMES};
 use parmix_core::{
+    Event,
     drain::{
-        outage::HOLD_MS,
+        outage::{HOLD_MS, SHORT_HOLD_MS},
         reports::{Drained, Report},
     },
-    gossip::Gossip,
+    gossip::{Gossip, Heartbeat},
     ledger::{Admission, Retry},
 };
 
@@ -73,7 +74,8 @@ fn servers_that_return_on_both_sides_of_a_rung_agree_on_the_next() {
 fn a_server_that_wakes_from_a_pause_holds_back_before_it_has_taken_a_reading() {
     let mut net = healthy_until(C - 5000);
     net.now_ms = C + 5000;
-    let report = Report { cutoff_ms: C, drained: Drained::All, wants_extension: false };
+    let report =
+        Report { cutoff_ms: C, drained: Drained::All, wants_extension: false, holds_back: false };
     [6, 7, 8, 9, 10].into_iter().for_each(|node| net.deliver(node, 0, Gossip::Report(report)));
     assert_eq!(net.approvals(&[0], &net.block(net.now_ms, vec![])), 0);
 }
@@ -121,27 +123,165 @@ fn signers_do_not_hold_back_when_too_few_are_left_who_could_join_them() {
     assert!(net.is_sealed(), "four signers wait although they hear everybody");
 }
 
-#[test]
-fn two_signers_wait_for_three_silent_servers_for_a_minute_with_a_quorum_and_no_longer() {
-    let mut net = healthy_until(C - 100);
-    shed(&net, [0, 1]);
-    net.run_until(C + HOLD_MS - 2000, &HONEST);
+/// Two servers have signed, and three are silent. Requires that the two hold up the seal for `hold_ms` with a quorum,
+/// and no longer.
+fn assert_two_signers_wait(net: &mut Net, hold_ms: u64) {
+    net.run_until(C + hold_ms - 2000, &HONEST);
     let late = net.node(2).admit(&net.ballot(0, 0), net.now_ms);
     assert_eq!(late, Admission::Retry(Retry::PastCutoff), "the member must come again");
-    // The two are cut off for ten seconds, which do not count.
-    let (others, resumed_ms) = ([2, 3, 4, 5, 9, 10, 6, 7], net.now_ms + 10_000);
-    while net.now_ms < resumed_ms {
-        let now_ms = net.now_ms + 50;
-        for server in [0, 1] {
-            net.beat(server, false, None, now_ms);
+    let mut resumed_ms = net.now_ms;
+    if hold_ms == HOLD_MS {
+        // The two are cut off for ten seconds, which do not count.
+        let others = [2, 3, 4, 5, 9, 10, 6, 7];
+        resumed_ms += 10_000;
+        while net.now_ms < resumed_ms {
+            let now_ms = net.now_ms + 50;
+            for server in [0, 1] {
+                net.beat(server, false, None, now_ms);
+            }
+            net.run_until(now_ms, &others);
         }
-        net.run_until(now_ms, &others);
     }
-    net.run_until(resumed_ms + 500, &[0, 1, 2, 3, 4, 5, 9, 10]);
-    lead_until(&mut net, resumed_ms + 1800, &HONEST);
+    net.run_until(resumed_ms + 500, &HONEST);
+    lead_until(net, resumed_ms + 1800, &HONEST);
     assert!(!net.is_sealed());
-    lead_until(&mut net, resumed_ms + 3000, &HONEST);
-    assert!(net.is_sealed() && cutoff_on_board(&net) == C);
+    assert!(net.approvals(&HONEST, &net.block(net.now_ms, vec![])) < HONEST.len());
+    lead_until(net, resumed_ms + 3000, &HONEST);
+    assert!(net.is_sealed() && cutoff_on_board(net) == C);
+}
+
+/// Whether servers 0 and 1 still refuse the seal, after the short hold and well within the long one.
+fn two_signers_are_patient(net: &mut Net) -> bool {
+    net.run_until(C + HOLD_MS - 2000, &HONEST);
+    net.approvals(&[0, 1], &net.block(net.now_ms, vec![])) == 0
+}
+
+/// `nodes` tell servers 0 and 1 that the board has had a quorum from before the opening until `until_ms`.
+fn say_quorum_was_kept(net: &Net, nodes: &[u16], until_ms: u64) {
+    let heartbeat = Heartbeat {
+        can_work: true,
+        catching_up: false,
+        gave_up: None,
+        clock_ms: until_ms,
+        quorum_since_ms: 0,
+        ahead: Vec::new(),
+    };
+    for (&node, server) in nodes.iter().flat_map(|node| [(node, 0), (node, 1)]) {
+        net.deliver(node, server, Gossip::Heartbeat(heartbeat.clone()));
+    }
+}
+
+/// A round in which servers 0 and 1 have restarted two seconds before the cutoff.
+fn after_two_restarts() -> Net {
+    let mut net = healthy_until(C - 2000);
+    [0, 1].into_iter().for_each(|server| net.restart(server));
+    net.run_until(C - 100, &ALL);
+    net
+}
+
+#[test]
+fn after_an_outage_two_signers_wait_for_three_silent_servers_for_a_minute_with_a_quorum_and_no_longer()
+ {
+    let mut net = healthy_until(C - 100);
+    [0, 1].into_iter().for_each(|server| net.beat(server, false, None, net.now_ms));
+    assert_two_signers_wait(&mut net, HOLD_MS);
+}
+
+#[test]
+fn two_who_sign_by_hand_wait_for_a_minute_with_a_quorum_and_no_longer() {
+    // One time is a rung, which the servers might have signed by themselves, and the other is not.
+    for cutoff_ms in [TOP, TOP - 1] {
+        let mut net = healthy_until(C - 100);
+        for server in [0, 1] {
+            let consent = net.play.parties.consent(server, cutoff_ms);
+            let _ = net.node(server).handle(Event::OwnConsent(consent), net.now_ms);
+        }
+        assert!(two_signers_are_patient(&mut net));
+        assert_two_signers_wait(&mut net, HOLD_MS);
+    }
+}
+
+#[test]
+fn if_the_board_kept_its_quorum_two_signers_wait_for_three_silent_servers_for_seconds() {
+    let mut net = healthy_until(C - 100);
+    shed(&net, [0, 1]);
+    net.run_until(C - 50, &ALL);
+    // Anyone can send a server its own consent back, which does not make that its operator's.
+    let consents = net.node(2).consents();
+    assert!(consents.len() == 2 && net.node(0).hear_consents(&consents));
+    assert_two_signers_wait(&mut net, SHORT_HOLD_MS);
+}
+
+#[test]
+fn servers_that_restarted_believe_that_the_board_kept_its_quorum_only_if_an_honest_node_must_say_so()
+ {
+    let cases: [(&[u16], u64, bool); 5] = [
+        (&LIARS, C, false),
+        (&[6, 7, 8, 9], C, false),
+        (&[2, 3, 4, 5], C, true),
+        (&[2, 3, 4, 9, 10], C, true),
+        // These heartbeats were sent before the restarts, and say nothing of the time since.
+        (&[2, 3, 4, 5, 9, 10], C - 3000, false),
+    ];
+    for (nodes, until_ms, is_believed) in cases {
+        let mut net = after_two_restarts();
+        say_quorum_was_kept(&net, nodes, until_ms);
+        assert_eq!(two_signers_are_patient(&mut net), !is_believed, "{nodes:?}");
+    }
+}
+
+/// Each view that fails lengthens the next one's timeout, and the seal would then come long after the hold.
+#[test]
+fn no_leader_proposes_a_seal_that_is_held_back_and_every_node_knows_why_it_waits() {
+    let mut net = after_two_restarts();
+    net.run_until(C + 3000, &HONEST);
+    for leader in HONEST {
+        assert!(net.view(leader, &HONEST) && !net.is_sealed());
+        let node = net.node(leader);
+        assert!(node.core.health(true, node.now(net.now_ms)).is_seal_held_back);
+    }
+}
+
+#[test]
+fn liars_that_say_that_they_hold_back_do_not_delay_the_seal() {
+    let mut net = healthy_until(C + 50);
+    let report =
+        Report { cutoff_ms: C, drained: Drained::All, wants_extension: true, holds_back: true };
+    LIARS.into_iter().for_each(|liar| net.deliver(liar, 0, Gossip::Report(report)));
+    assert!(net.view(0, &HONEST) && net.is_sealed());
+}
+
+/// No ballot can get in while every node stands still.
+#[test]
+fn a_short_outage_of_every_node_extends_the_cutoff_if_it_could_make_a_timely_ballot_late() {
+    let cases = [
+        (C - 1800, C + 50, true),
+        (C - 300, C + 10, true),
+        (C - 1500, C - 150, true),
+        (C - 150, C + 10, false),
+        (C - 2000, C - 500, false),
+        (C + 10, C + 400, false),
+    ];
+    for (from_ms, until_ms, extends) in cases {
+        let mut net = healthy_until(from_ms);
+        net.run_until(until_ms, &[]);
+        lead_until(&mut net, C + 3000, &ALL);
+        let outcome = (cutoff_on_board(&net) > C, net.is_sealed());
+        assert_eq!(outcome, (extends, !extends), "from {from_ms} until {until_ms}");
+    }
+}
+
+#[test]
+fn ports_that_fall_behind_for_a_moment_extend_the_cutoff_only_in_its_last_seconds() {
+    for (at_ms, extends) in [(C - 6000, false), (C - 4000, true), (C - 1, true), (C, false)] {
+        let mut net = healthy_until(at_ms);
+        for server in 0..5 {
+            let _ = net.node(server).handle(Event::Busy { at_ms }, net.now_ms);
+        }
+        lead_until(&mut net, C + 3000, &ALL);
+        let outcome = (cutoff_on_board(&net) > C, net.is_sealed());
+        assert_eq!(outcome, (extends, !extends), "at {at_ms}");
+    }
 }
 
 #[test]

@@ -193,7 +193,8 @@ fn a_full_server_says_busy_and_a_hoard_does_not_crowd_out_what_it_accepted() {
     // It has dropped a submission that it cannot tell from an honest server's, so it cannot say that all is in.
     net.finalize(net.proposal(0));
     let sent = net.node(0).handle(Event::Tick { caught_up: true }, C + 2 * DELTA).send;
-    let report = Report { cutoff_ms: C, drained: Drained::Own, wants_extension: false };
+    let report =
+        Report { cutoff_ms: C, drained: Drained::Own, wants_extension: false, holds_back: false };
     assert_eq!(pooled(&net), 0);
     assert!(sent.iter().any(|it| matches!(it.gossip, Gossip::Report(sent) if sent == report)));
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parmix_board::{Config, Port, Timeouts};
-use parmix_core::{Core, Setup, job::JobError, worker::Honest};
+use parmix_core::{Core, Event, Now, Setup, job::JobError, worker::Honest};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{Consent, Roll, Signed, State, federation::round_name};
 use parmix_store::{Alarm, DiskInputs};
@@ -84,7 +84,7 @@ impl RunningRound {
         });
         let clock = RoundClock::start(resources.clock.clone());
         for consent in folder.kept_consents()? {
-            take_consent(&core, consent);
+            take_consent(&core, consent, clock.now());
         }
         let has_lost_votes = folder.note_lost_journal()?;
         let events = Arc::new(Events::new(round.id(), resources.print_events));
@@ -277,21 +277,21 @@ async fn retry_unreadable(node: Arc<Node>) -> Result<(), Error> {
     }
 }
 
-/// Picks up a consent that `parmix extend` left in the folder while it could not reach this node.
+/// Picks up a consent that `parmix extend` left in the folder. It may not have reached this node, and only here is it
+/// known to be the operator's own.
 async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error> {
     while !node.ledger.snapshot().progress.closed() {
         tokio::time::sleep(Duration::from_secs(1)).await;
         let folder = folder.clone();
         // A read that fails is tried again, and is no reason to stop the node.
         for consent in spawn_blocking(move || folder.kept_consents()).await?.unwrap_or_default() {
-            take_consent(&node.core, consent);
+            take_consent(&node.core, consent, node.driver.clock.now());
         }
     }
     Ok(())
 }
 
 /// Nobody waits for the answer, so it need not be saved before the next tick.
-fn take_consent(core: &Core, consent: Signed<Consent>) {
-    let cutoff_ms = consent.body.cutoff_ms;
-    drop(core.extend(&[consent], cutoff_ms));
+fn take_consent(core: &Core, consent: Signed<Consent>, now: Now) {
+    drop(core.handle(Event::OwnConsent(consent), now));
 }

@@ -243,8 +243,16 @@ impl Site {
     fn note_shed(&self, shed: Shed) {
         for Served { node, round, .. } in self.running.read().values().map(Arc::as_ref) {
             let now_ms = node.clock.now_ms();
-            if (round.manifest().times.open_ms..node.ledger.cutoff_ms()).contains(&now_ms) {
+            let window = round.manifest().times.open_ms..node.ledger.cutoff_ms();
+            if shed.connections > 0 && window.contains(&now_ms) {
                 node.turned_away.note_connections(now_ms, shed.connections, shed.is_overload);
+            }
+            // A port that stood still over the cutoff finds its late callers only afterwards.
+            if let Some(lateness) = shed.lateness
+                && now_ms.saturating_sub(lateness.as_millis() as u64) < window.end
+                && now_ms >= window.start
+            {
+                node.turned_away.note_busy(now_ms.min(window.end - 1));
             }
         }
     }

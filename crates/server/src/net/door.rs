@@ -56,6 +56,8 @@ const OTHERS_PER_TURN: usize = 128;
 const BACKLOG_STANDING: Duration = Duration::from_secs(2);
 /// That is reported this often for as long as it lasts.
 const BETWEEN_STANDING_REPORTS: Duration = Duration::from_millis(500);
+/// Callers that wait too long are reported this often. Under a load that lasts, the queue is late at every turn.
+const BETWEEN_LATE_REPORTS: Duration = Duration::from_millis(50);
 /// How often waiting debtors are offered a spare turn, if nothing else wakes the door.
 const SPARE_TICK: Duration = Duration::from_millis(5);
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
@@ -96,6 +98,7 @@ pub(crate) struct Door {
     members_shed: Shed,
     debtors_shed: u64,
     next_flood_warning: Instant,
+    next_late_report: Instant,
 }
 
 impl Door {
@@ -136,6 +139,7 @@ impl Door {
             members_shed: Shed::default(),
             debtors_shed: 0,
             next_flood_warning: now,
+            next_late_report: now,
         })
     }
 
@@ -164,6 +168,7 @@ impl Door {
                     self.enqueue(caller, now);
                 }
             }
+            self.watch_queue(now);
             while let Some(caller) = self.queue.shed(now) {
                 self.reset(caller, now);
             }
@@ -236,6 +241,20 @@ impl Door {
             report_at = now + BETWEEN_STANDING_REPORTS;
         }
         self.backlog_report_at = has_callers.then_some(report_at);
+    }
+
+    /// A wait loses a ballot at the cutoff as surely as a reset does. And a proxy's callers are never reset for their
+    /// wait, so an overload of those is reported as one connection, which marks the time.
+    fn watch_queue(&mut self, now: Instant) {
+        if now >= self.next_late_report
+            && let Some(lateness) = self.queue.lateness(now)
+        {
+            self.members_shed.lateness = Some(lateness);
+            if self.queue.is_proxy_overloaded(now) {
+                self.members_shed.add(Dropped::LikelyMember);
+            }
+            self.next_late_report = now + BETWEEN_LATE_REPORTS;
+        }
     }
 
     fn adjust_backlog(&mut self, now: Instant) {
@@ -339,7 +358,7 @@ impl Door {
         for _ in 0..self.tables.intake.take_cut_short() {
             self.members_shed.add(Dropped::LikelyMember);
         }
-        if self.members_shed.connections > 0 {
+        if self.members_shed.connections > 0 || self.members_shed.lateness.is_some() {
             (self.service.on_shed)(std::mem::take(&mut self.members_shed));
         }
         if self.debtors_shed > 0 && now >= self.next_flood_warning {
@@ -416,6 +435,28 @@ mod tests {
             seen.map(|(seconds, has_callers)| shed_after(seconds, has_callers)),
             [0, 0, 0, 0, 1]
         );
+    }
+
+    #[tokio::test]
+    async fn a_wait_is_reported_though_nobody_is_dropped_and_a_proxys_long_one_is_an_overload() {
+        let cases = [
+            (Standing::Fresh, 200, (false, false)),
+            (Standing::Fresh, 300, (true, false)),
+            (Standing::Good, 300, (true, false)),
+            (Standing::Proxy, 300, (true, false)),
+            (Standing::Proxy, 1000, (true, true)),
+            (Standing::Bad, 1000, (false, false)),
+        ];
+        for (standing, waited_ms, wanted) in cases {
+            let (mut door, peer) = (door(None), IpAddr::from([10, 0, 0, 1]));
+            let socket = net::TcpStream::connect(door.address().unwrap()).unwrap();
+            let caller = Caller { socket, peer, origin: Origin::of(peer), is_back: false };
+            let joined = Instant::now();
+            door.queue.push(standing, caller, joined);
+            door.watch_queue(joined + Duration::from_millis(waited_ms));
+            let Shed { lateness, is_overload, .. } = door.members_shed;
+            assert_eq!((lateness.is_some(), is_overload), wanted, "{standing:?}, {waited_ms} ms");
+        }
     }
 
     #[tokio::test]

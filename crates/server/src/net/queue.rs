@@ -46,6 +46,12 @@ impl<T> Line<T> {
     fn is_overloaded(&self, now: Instant) -> bool {
         !self.waiting.is_empty() && now >= self.last_empty + INTERVAL
     }
+
+    /// Whether its oldest has waited too long.
+    fn is_stale(&self, now: Instant) -> bool {
+        let has_waited = |&(joined, _): &(Instant, T)| now >= joined + TARGET;
+        self.is_overloaded(now) && self.waiting.front().is_some_and(has_waited)
+    }
 }
 
 impl<T> Queue<T> {
@@ -74,6 +80,19 @@ impl<T> Queue<T> {
     pub(super) fn is_overloaded(&self, now: Instant) -> bool {
         let [fresh, ..] = &self.lines;
         fresh.is_overloaded(now)
+    }
+
+    /// If a caller that is no debtor has waited for longer than a ballot can spare at the cutoff: how much longer.
+    pub(super) fn lateness(&self, now: Instant) -> Option<Duration> {
+        let lines = Standing::ALL.into_iter().zip(&self.lines);
+        let oldest = lines.filter(|(standing, _)| !standing.is_debtor());
+        let joined = oldest.filter_map(|(_, line)| Some(line.waiting.front()?.0)).min()?;
+        now.checked_duration_since(joined + TARGET)
+    }
+
+    /// Whether a proxy's callers would be dropped for waiting too long, if they were anyone else's.
+    pub(super) fn is_proxy_overloaded(&self, now: Instant) -> bool {
+        self.lines.get(Standing::Proxy as usize).is_some_and(|line| line.is_stale(now))
     }
 
     /// The best standing that anyone waits with.
@@ -110,12 +129,13 @@ impl<T> Queue<T> {
         // Of the two lines that take turns, the longer makes room.
         let spares_good = self.len_of(Standing::Good) < self.len_of(Standing::Proxy);
         for (standing, line) in Standing::ALL.into_iter().zip(&mut self.lines).rev() {
-            let Some(&(joined, _)) = line.waiting.front() else { continue };
+            if line.waiting.is_empty() {
+                continue;
+            }
             let is_spared =
                 standing == Standing::Fresh || (standing == Standing::Good && spares_good);
             let must_make_room = len > self.capacity && !is_spared;
-            let is_stale = line.is_overloaded(now) && now >= joined + TARGET;
-            if must_make_room || (is_stale && standing != Standing::Proxy) {
+            if must_make_room || (line.is_stale(now) && standing != Standing::Proxy) {
                 return line.waiting.pop_front().map(|(_, item)| item);
             }
         }

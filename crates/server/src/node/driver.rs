@@ -139,6 +139,9 @@ impl Driver {
                 let _ = blocks.wait_for(|now| now.progress.ending().is_none()).await;
                 continue;
             };
+            if let Some(at_ms) = self.turned_away.take_busy_ms() {
+                self.handle(Event::Busy { at_ms })?;
+            }
             self.handle(Event::Tick { caught_up: self.caught_up() })?;
             sleep(Duration::from_millis(pace.min_tick_ms)).await;
             if let Some(more_ms @ 1..) = max_ms.checked_sub(pace.min_tick_ms) {

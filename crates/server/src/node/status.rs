@@ -53,7 +53,7 @@ impl Node {
                 self.round().manifest().members,
                 progress.credentials().changes().as_ref(),
             ),
-            waiting: waiting(progress, &missing),
+            waiting: waiting(progress, &missing, health.is_seal_held_back),
             stalled: self.stalled(&health),
             clock_error_ms: health.clock_error_ms,
             turned_away: self.turned_away.all(),
@@ -194,7 +194,7 @@ fn waiting_for_quorum(round: &Round, missing: &Missing) -> Option<Waiting> {
     })
 }
 
-fn waiting(progress: &Progress, missing: &Missing) -> Option<Waiting> {
+fn waiting(progress: &Progress, missing: &Missing, is_seal_held_back: bool) -> Option<Waiting> {
     let (round, keygen) = (progress.round(), progress.keygen());
     if progress.ending().is_some() {
         return None;
@@ -211,6 +211,12 @@ fn waiting(progress: &Progress, missing: &Missing) -> Option<Waiting> {
     let (waited_for, why) = match progress.stage() {
         Stage::KeyGeneration if keygen.keys().is_none() => {
             (servers(&|it| !keygen.dealt().contains(it)), "the key needs their deals".to_owned())
+        }
+        Stage::Intake if is_seal_held_back => {
+            let why = "some servers have consented to a later cutoff, and hold up the seal in case \
+                       others join them, for a minute at most";
+            let is_absent = |&server: &ServerId| missing.absent.contains(&server.into());
+            (Some(servers(&is_absent)).filter(|absent| !absent.is_empty())?, why.to_owned())
         }
         _ if progress.seal().is_some() && servers(&|it| !out(it)).len() < round.threshold() => {
             (servers(&out), format!("mixing needs {} servers that can work", round.threshold()))

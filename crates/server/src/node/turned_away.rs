@@ -2,6 +2,7 @@
 //!
 //! A node cannot tell whose connection it dropped, and anyone can make it drop some for a moment. So it says that it
 //! was overloaded, which is cause for an extension, only if it had no room for a ballot or the trouble lasted.
+//! Briefer trouble is passed to the core too, for which it is cause just before the cutoff.
 
 use std::collections::VecDeque;
 
@@ -12,7 +13,7 @@ use parmix_api::TurnedAway;
 const SPELL_GAP_MS: u64 = 10_000;
 const MAX_SPELLS: usize = 16;
 /// Dropped connections are an overload if they fall in this many of the last [`SECONDS_WATCHED`] seconds. Anything
-/// shorter costs no ballot that was begun five seconds before the cutoff, since the page tries again.
+/// shorter costs no ballot while the page has time to try again.
 const OVERLOADED_SECONDS: usize = 5;
 const SECONDS_WATCHED: u64 = 10;
 
@@ -26,11 +27,14 @@ struct Inner {
     /// The latest seconds of the node's clock in which the port could not keep up.
     busy_seconds: Vec<u64>,
     last_overloaded_ms: Option<u64>,
+    /// When the port could not keep up, however briefly, if the core has not been told yet.
+    busy_ms: Option<u64>,
 }
 
 impl Spells {
     /// Notes that `ballots` were told "busy". Only valid ballots can fill a node so far.
     pub(crate) fn note_ballots(&self, now_ms: u64, ballots: u64) {
+        self.note_busy(now_ms);
         self.0.lock().note(now_ms, ballots, 0, true);
     }
 
@@ -41,8 +45,21 @@ impl Spells {
         if is_busy && !inner.busy_seconds.contains(&second) {
             inner.busy_seconds.push(second);
         }
+        if is_busy {
+            inner.busy_ms.get_or_insert(now_ms);
+        }
         let is_overloaded = is_busy && inner.busy_seconds.len() >= OVERLOADED_SECONDS;
         inner.note(now_ms, 0, connections, is_overloaded);
+    }
+
+    /// Notes that the port could not keep up, though it may have turned nobody away.
+    pub(crate) fn note_busy(&self, at_ms: u64) {
+        // The first since the last tick is kept, since a later one may be past the cutoff.
+        self.0.lock().busy_ms.get_or_insert(at_ms);
+    }
+
+    pub(crate) fn take_busy_ms(&self) -> Option<u64> {
+        self.0.lock().busy_ms.take()
     }
 
     pub(crate) fn all(&self) -> Vec<TurnedAway> {
@@ -132,4 +149,16 @@ fn dropped_connections_are_cause_for_an_extension_only_if_the_port_was_busy_in_f
     assert_eq!((spells.last_overloaded_ms(), spells.all()[0].overloaded), (None, false));
     spells.note_connections(60_000, 1, true);
     assert_eq!((spells.last_overloaded_ms(), spells.all()[0].overloaded), (Some(60_000), true));
+}
+
+#[test]
+fn the_core_is_told_once_of_each_moment_at_which_the_port_could_not_keep_up() {
+    let spells = Spells::default();
+    spells.note_connections(1000, 5, false);
+    assert_eq!(spells.take_busy_ms(), None);
+    spells.note_connections(2000, 1, true);
+    spells.note_ballots(2005, 1);
+    assert_eq!([spells.take_busy_ms(), spells.take_busy_ms()], [Some(2000), None]);
+    spells.note_ballots(3000, 1);
+    assert_eq!(spells.take_busy_ms(), Some(3000));
 }

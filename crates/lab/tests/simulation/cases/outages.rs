@@ -5,6 +5,7 @@ use parmix_lab::{lies::Name, workload::Disk};
 
 use super::publish_all;
 use crate::{
+    model::Report,
     random::Dice,
     scenario::{CUTOFF_MS, Cue, Demand, Harm, Restart, Scenario, Strike},
 };
@@ -71,4 +72,48 @@ fn three_silent_servers_extend_nothing_and_with_two_signers_hold_up_the_seal_for
     let [healthy, silent, held] = [0, 1, 2].map(|run| reports[run].seal_ms);
     assert!(healthy <= 1000 && silent <= 15_000, "{healthy} and {silent} ms");
     assert!((HOLD_MS - 500..HOLD_MS + 15_000).contains(&held), "{held} ms");
+}
+
+#[test]
+fn restarts_in_the_last_minute_and_then_three_deaths_hold_up_the_seal_for_15_s_at_most() {
+    let restart = |node, at_ms| {
+        let kill = Harm::Kill(Restart::with(Disk::Kept));
+        Strike::for_good(node, Cue::Start, at_ms, kill).lasting(500)
+    };
+    let gone = |node| Strike::for_good(node, Cue::Start, CUTOFF_MS - 2000, Harm::Pause);
+    // The times at which servers 0, 1 and so on restart. A fifth signer would make an extension.
+    let restarts: [&[u64]; 3] = [&[6000, 10_000], &[8000; 3], &[6000, 8500, 11_000, 13_500]];
+    let scenarios = restarts.into_iter().zip(0..).map(|(times_ms, seed)| {
+        let restarts = times_ms.iter().enumerate().map(|(node, &at_ms)| restart(node, at_ms));
+        round(seed, AUTO_EXTEND_MS).with_strikes(restarts).with_strikes((6..9).map(gone))
+    });
+    for report in publish_all(&Vec::from_iter(scenarios)) {
+        assert!(report.seal_ms <= 15_000, "{} ms", report.seal_ms);
+    }
+}
+
+/// Every node is cut off from all the others for each of `spells`: so long before the cutoff, for so long.
+fn with_cuts(seed: u64, spells: &[(u64, u64)]) -> Scenario {
+    let mut scenario = round(seed, AUTO_EXTEND_MS);
+    for &(before_ms, for_ms) in spells {
+        for node in 0..11 {
+            let cut = Harm::Cut { peers: Vec::from_iter(0..11), one_way: false };
+            let strike = Strike::for_good(node, Cue::Start, CUTOFF_MS - before_ms, cut);
+            scenario.strikes.push(strike.lasting(for_ms));
+        }
+    }
+    scenario
+}
+
+/// The hiccup makes the mix's failure detector patient for the next 20 s.
+#[test]
+fn an_outage_extends_the_cutoff_also_after_a_hiccup_and_a_hiccup_alone_does_not() {
+    const HICCUP: (u64, u64) = (12_000, 750);
+    let spells: [&[_]; 4] =
+        [&[HICCUP], &[HICCUP, (8000, 2000)], &[HICCUP, (2500, 2800)], &[(600, 900)]];
+    let scenarios = spells.into_iter().zip(0..).map(|(spells, seed)| with_cuts(seed, spells));
+    let reports = publish_all(&Vec::from_iter(scenarios));
+    let was_extended = |report: &Report| report.seal_ms + 200 >= AUTO_EXTEND_MS;
+    assert_eq!(Vec::from_iter(reports.iter().map(was_extended)), [false, true, true, true]);
+    assert!(reports[0].seal_ms <= 1000, "{} ms", reports[0].seal_ms);
 }

@@ -59,7 +59,9 @@ impl World {
     pub(super) fn consent(&mut self, node: usize, cutoff_ms: u64) {
         let (round, consent) = (self.setup.round.id(), Consent { cutoff_ms: EPOCH_MS + cutoff_ms });
         let signed = Signed::new(round, ServerId(node as u16), &self.key(node), consent);
-        assert!(self.process(node).core.extend(&[signed], EPOCH_MS + cutoff_ms).is_some());
+        let core = &self.process(node).core;
+        assert!(core.extend(std::slice::from_ref(&signed), EPOCH_MS + cutoff_ms).is_some());
+        let _ = self.handle(node, parmix_core::Event::OwnConsent(signed));
     }
 
     pub(super) fn tick_ledger(&mut self, node: usize) {

@@ -1,0 +1,29 @@
+# Bug 27: overload at the cutoff loses timely ballots
+
+2027-01-06. In force. Fixed, as far as `auto_extend` reaches. The rest is open.
+
+**How it showed.** A few per cent over capacity, 1,300 timely ballots were lost, one of them cast 34 s early. `auto_extend` was off by default. With it on, a tester of the port
+lost 5,440 and 3,833 of 16,500 ballots to a surge of 4 s. A reviewer of what this journal admits showed that an outage of 1.8 s over the cutoff moved nothing, and read that a proxy's
+line was never reported.
+
+**The cause.** No fixed cutoff can count more than the capacity. And cause for an extension took five busy seconds in ten, or a pause of 2 s, although a member has no time to try again at the end.
+
+**The fix.** `auto_extend` is 30 minutes by default, within `latest_cutoff` and half of an embargo. The letters and the ballot page say that the cutoff may move, and `propose` and `approve`
+warn if it cannot. [Section 3.14](../docs/spec.md#314-extensions) has three new causes, all for the last seconds: a port that falls behind at all, a node that stands still for 250 ms,
+and a quorum that is silent for 500 ms. They are looked for at each tick, since the seal does not wait for a heartbeat. A proxy's standing line now counts as busy.
+
+**Tests.** `ports_that_fall_behind_for_a_moment_extend_the_cutoff_only_in_its_last_seconds`, `a_short_outage_of_every_node_extends_the_cutoff_if_it_could_make_a_timely_ballot_late`,
+`a_wait_is_reported_though_nobody_is_dropped_and_a_proxys_long_one_is_an_overload` and `auto_extend_is_on_by_default_as_far_as_there_is_room_and_its_absence_draws_a_warning`.
+In a rerun of the surge of 4 s, the cutoff moved by 120 s and all 16,500 ballots were counted. The host was crowded, and the lab called that run void for its late browsers.
+
+Tests that make their rounds with `propose` and step the clocks now say `auto_extend = "off"`, so that none of them gains an extension.
+
+**The cost.** A short flood can extend a vote, by 30 minutes in all by default. So can a host that stalls under a majority of the servers for a quarter of a second at the cutoff.
+The result is later by the extension. Heartbeats and reports each have a new field.
+
+**What is open.** Two timed cases in `tests/known-issues` show the first two.
+
+- Overload that outlasts the whole allowance still loses timely ballots. No rule can count them.
+- Far past capacity, a refusal can take over a minute, since it takes four handshakes. The tester lifted the limit on connections after the seal, and 500 members had no answer in place of 826. We tried nothing more.
+- A node does not see an overload of the proxy itself, or of the line before it.
+- A cut of the whole network for under half a second may go unseen.
