@@ -36,10 +36,13 @@ impl NodeRound {
     /// The round that was named, which must be in one of `states`. If none was, it is the only round in any of them.
     pub fn find(&self, states: &[RoundState]) -> Result<RoundFolder> {
         let folder = self.node.folder();
-        folder.membership()?;
         let begins = self.round.as_deref().unwrap_or_default().to_lowercase();
         let mut named = folder.rounds()?;
         named.retain(|round| round.id().to_string().starts_with(&begins));
+        // A round of an older version must be retired before the node can join again, so its id alone is enough.
+        if !self.is_named() || named.is_empty() {
+            folder.membership()?;
+        }
         let fitting = Vec::from_iter(named.iter().filter(|it| states.contains(&it.state())));
         let list = |rounds: &[&RoundFolder]| {
             String::from_iter(rounds.iter().map(|it| format!("\n  {}", in_one_line(it))))

@@ -48,3 +48,18 @@ fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_
     assert!(body.expect(1, "parmix retire node --remove").contains("say which round"));
     body.expect(0, "test ! -e node/rounds/$ROUND/removed");
 }
+
+#[test]
+fn a_round_of_an_older_version_can_be_retired() {
+    let mut federation = Federation::set_up();
+    let organiser = federation.propose("old", "in 1h", "in 2h");
+    federation.approve(&organiser, [0]);
+    federation.nodes[0] = None;
+    let body = &federation.bodies[0];
+    body.expect(
+        0,
+        r#"sed -i 's/"version": 3/"version": 2/' node/federation.json node/rounds/*/manifest.json"#,
+    );
+    body.expect(0, r#"parmix retire node --round "$ROUND" --unfinished"#);
+    body.expect(0, "test -z $(find node -name round.secret)");
+}

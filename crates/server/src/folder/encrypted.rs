@@ -14,6 +14,7 @@ use zeroize::Zeroizing;
 use super::error::FolderError;
 
 const FORMAT: &str = "parmix v3 backup";
+const OLDER_FORMAT: &str = "parmix v2 backup";
 const KEY_PREFIX: Hrp = Hrp::parse_unchecked("key");
 
 /// The key of one backup. It is written in Bech32m (BIP 350), which has no letters that look alike, and
@@ -48,17 +49,24 @@ impl Backup {
         // With room for the tag, so that growing leaves no copy of the secrets behind.
         let mut ciphertext = Vec::with_capacity(secrets.len() + CHACHA20_POLY1305.tag_len());
         ciphertext.extend(secrets);
-        let (cipher, nonce) = key.cipher();
+        let (cipher, nonce) = key.cipher(FORMAT);
         cipher.seal_in_place_append_tag(nonce, label.aad(), &mut ciphertext).expect("it is short");
         (Self { label, ciphertext }, key)
     }
 
     pub(super) fn decrypt(&self, key: &BackupKey) -> Result<Zeroizing<Vec<u8>>, FolderError> {
-        let (mut bytes, (cipher, nonce)) = (Zeroizing::new(self.ciphertext.clone()), key.cipher());
-        let opened = cipher.open_in_place(nonce, self.label.aad(), &mut bytes);
-        let len = opened.map_err(|_| FolderError::WrongBackupKey)?.len();
+        self.open_as(FORMAT, key).ok_or_else(|| match self.open_as(OLDER_FORMAT, key) {
+            Some(_) => FolderError::OlderBackup,
+            None => FolderError::WrongBackupKey,
+        })
+    }
+
+    fn open_as(&self, format: &str, key: &BackupKey) -> Option<Zeroizing<Vec<u8>>> {
+        let (mut bytes, (cipher, nonce)) =
+            (Zeroizing::new(self.ciphertext.clone()), key.cipher(format));
+        let len = cipher.open_in_place(nonce, self.label.aad(), &mut bytes).ok()?.len();
         bytes.truncate(len);
-        Ok(bytes)
+        Some(bytes)
     }
 
     /// Reads a backup's file.
@@ -85,8 +93,8 @@ impl fmt::Display for Label {
 
 impl BackupKey {
     /// No key encrypts twice, so the nonce can be fixed.
-    fn cipher(&self) -> (LessSafeKey, Nonce) {
-        let key = Zeroizing::new(blake3::derive_key(FORMAT, self.0.as_ref()));
+    fn cipher(&self, format: &str) -> (LessSafeKey, Nonce) {
+        let key = Zeroizing::new(blake3::derive_key(format, self.0.as_ref()));
         let key = UnboundKey::new(&CHACHA20_POLY1305, key.as_ref()).expect("it has 32 bytes");
         (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
     }

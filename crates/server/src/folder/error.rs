@@ -42,6 +42,10 @@ pub enum FolderError {
     WrongBackupKey,
     #[error("this backup's round is retired here, and stays so; destroy the backup's key")]
     RetiredBackup,
+    #[error(
+        "this is the right key, but version 2 of parmix made the backup, and only that can restore it"
+    )]
+    OlderBackup,
     #[error("this backup holds other secrets than this node has; make a new one")]
     OtherBackup,
     #[error(
