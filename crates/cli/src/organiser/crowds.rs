@@ -36,8 +36,8 @@ pub fn write_constituencies(f: &mut fmt::Formatter<'_>, manifest: &Manifest) -> 
         writeln!(
             f,
             "  The common questions are counted in each, so a member is hidden only within it. One that is short\n  \
-             of ballots is counted together with the largest others, until they hold over two fifths of all ballots.\n  \
-             So if even one is short, the largest constituencies lose their own results for these questions."
+             of ballots is counted together with the largest others: if it has any ballot, until they hold over two\n  \
+             fifths of all. So if even one is short, the largest constituencies lose their own results for these questions."
         )?;
     } else {
         writeln!(f, "  The common questions are counted for all members together.")?;
