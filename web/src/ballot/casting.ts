@@ -32,11 +32,33 @@ export class Casting {
 
   /** Shows the receipt that this browser keeps, and returns whether there is one. */
   showStoredReceipt(): boolean {
+    const receipt = this.#storedReceipt();
+    if (receipt) this.#showReceipt(receipt, "earlier");
+    return receipt !== undefined;
+  }
+
+  /** Refuses the ballot on the screen if another tab has cast one, and returns whether it did. */
+  refuseIfCast(): boolean {
+    if (!this.#storedReceipt()) return false;
+    this.refuseAsSecond();
+    return true;
+  }
+
+  /** A member who has just pressed Cast would take a green bar for that of the answers on the screen. */
+  refuseAsSecond(): void {
+    forgetDraft();
+    showRefusal("already-submitted");
+  }
+
+  /** Whether a ballot has been sent from this browser. */
+  get hasSent(): boolean {
+    return this.#stored.submission.read() !== undefined;
+  }
+
+  #storedReceipt(): Receipt | undefined {
     const bytes = this.#stored.receipt.read();
     const receipt = bytes && attempt(() => checkReceipt(this.servers.round, bytes));
-    if (receipt?.member !== this.credential.member) return false;
-    this.#showReceipt(receipt, "earlier");
-    return true;
+    return receipt?.member === this.credential.member ? receipt : undefined;
   }
 
   /** Shows a receipt that a server held for this member. */

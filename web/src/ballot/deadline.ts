@@ -1,4 +1,4 @@
-// When voting closes, and how long that is from now by the servers' clocks.
+// When voting closes, and how long that is from now.
 //
 // It only informs. Whether a ballot is too late is for the servers to say.
 
@@ -47,7 +47,7 @@ export class Deadline {
     return this.#notice;
   }
 
-  /** The time left. It is empty unless the servers have borne out the time. */
+  /** The time left. It is empty unless a server has borne out the time, and names the clock unless T+1 have. */
   timer(): HTMLElement {
     this.#draw();
     return this.#timer;
@@ -83,8 +83,10 @@ export class Deadline {
   }
 
   #draw(): void {
-    const leftMs = this.servers.clock.isChecked ? this.#leftMs() : undefined;
-    fill(this.#timer, leftMs !== undefined && inWords(leftMs));
+    const { isChecked, isAgreed } = this.servers.clock;
+    const leftMs = isChecked ? this.#leftMs() : undefined;
+    const whose = !isAgreed && ` ${t("left.byDevice")}`;
+    fill(this.#timer, leftMs !== undefined && [h("span", {}, inWords(leftMs)), whose]);
     const isShort = leftMs !== undefined && leftMs < HURRY_MS;
     const warning = isShort ? t(leftMs > 0 ? "left.hurry" : "left.late") : "";
     if (this.#hurry.textContent !== warning) fill(this.#hurry, warning && note("bad", warning));

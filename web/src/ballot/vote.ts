@@ -22,6 +22,8 @@ import { newOrderSeed } from "./order.ts";
 import { ballotForm } from "./questions.ts";
 import { type Draft, forgetDraft, keepDraft, keptDraft } from "./storage.ts";
 
+const JUST_OPENED_MS = 60_000;
+
 export const vote = (round: Round, credential: Credential) => new Visit(round, credential).begin();
 
 class Visit {
@@ -54,17 +56,19 @@ class Visit {
   async begin(): Promise<void> {
     if (this.#casting.showStoredReceipt()) return;
     const fetching = this.#servers.key();
-    if (!(await this.#mayStillVote("quick"))) return;
+    // One liar's "no ballot" must not make the page say that a ballot in the box is unconfirmed.
+    if (!(await this.#mayStillVote(this.#casting.hasSent ? "full" : "quick"))) return;
     const choose = async () => this.#choose(await obtainKey(this.#servers, fetching));
     if (!this.#casting.showUnconfirmed(choose)) await choose();
   }
 
   /** Asks the servers about this member. If they have voted, or cannot, it says so. */
-  async #mayStillVote(manner: Manner): Promise<boolean> {
+  async #mayStillVote(manner: Manner, isCasting = false): Promise<boolean> {
     showWaiting(() => t("loading.member"));
     const { found, isCertain } = await this.#lookUp(manner);
     if (typeof found !== "string") {
-      this.#casting.showFound(found);
+      if (isCasting) this.#casting.refuseAsSecond();
+      else this.#casting.showFound(found);
       return false;
     }
     if (isChanged(found)) {
@@ -167,7 +171,21 @@ class Visit {
 
   /** Nothing is signed before the opening: a server could keep it, and cast it later. */
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {
-    if (this.#isEarly() && !(await this.#mayStillVote("full"))) return;
+    if (this.#mayBeEarly() && !(await this.#mayStillVote("full", true))) return;
+    if (this.#isEarly() && this.#voting === "unknown") {
+      return show(() => ({
+        standing: "uncast",
+        title: t("early.unasked"),
+        back: change,
+        body: [
+          note("warn", t("early.byDevice")),
+          actions(
+            button("primary", t("retry"), () => void this.#cast(sealed, change)),
+            button("plain", t("early.back"), change),
+          ),
+        ],
+      }));
+    }
     if (this.#isEarly()) {
       return show(() => ({
         standing: "uncast",
@@ -181,8 +199,14 @@ class Visit {
       }));
     }
     // Another tab may have sent a ballot meanwhile, and only the first counts.
-    if (this.#casting.showStoredReceipt() || this.#casting.showUnconfirmed(change)) return;
+    if (this.#casting.refuseIfCast() || this.#casting.showUnconfirmed(change)) return;
     await this.#casting.send(sealed.cast());
+  }
+
+  /** One server bears out a clock that is some seconds fast, so just after the opening that is not enough. */
+  #mayBeEarly(): boolean {
+    const sinceMs = this.#servers.clock.nowMs() - this.round.manifest.times.open_ms;
+    return this.#isEarly() || (this.#voting === "not-open" && sinceMs < JUST_OPENED_MS);
   }
 
   #isEarly(): boolean {

@@ -6,6 +6,7 @@ export const [ROUGHLY_MS, CLOSELY_MS] = [10_000, 1_000];
 export class Clock {
   /** How far the servers are ahead of this device, once that is known. */
   #aheadMs: number | undefined;
+  #isAgreed = false;
 
   constructor(private readonly threshold: number) {}
 
@@ -19,9 +20,15 @@ export class Clock {
     return this.#aheadMs !== undefined;
   }
 
+  /** Whether T+1 have. One server may be a liar who has guessed how wrong the device is. */
+  get isAgreed(): boolean {
+    return this.#isAgreed;
+  }
+
   /** Notes that one server's clock agrees with this one. That moves nothing. */
   confirm(): void {
     this.#aheadMs ??= 0;
+    this.#isAgreed ||= this.threshold === 1;
   }
 
   /**
@@ -35,12 +42,13 @@ export class Clock {
       if (group[0]! - group.at(-1)! > withinMs) continue;
       // The second latest, so that no one server can make the page hurry.
       this.#aheadMs = group[1] ?? group[0];
+      this.#isAgreed = true;
       return true;
     }
     return false;
   }
 
   forget(): void {
-    this.#aheadMs = undefined;
+    [this.#aheadMs, this.#isAgreed] = [undefined, false];
   }
 }

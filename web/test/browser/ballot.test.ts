@@ -160,14 +160,18 @@ test("a lost connection leaves the ballot unconfirmed, and it is resent on its r
   assert.equal(submissions(sent).length, 1);
 });
 
-test("a second tab shows the first ballot, and another device is refused", async (t) => {
+test("a second tab is refused and then shows the first ballot, and another device is refused", async (t) => {
   const url = link();
   const [first, elsewhere] = [await reviewing(t, url), await reviewing(t, url)];
   const tab = await first.page.context().newPage();
   await tab.goto(url);
   await review(tab, { ...BALLOT, comment: "Second thoughts" });
   await cast(first.page);
-  await cast(tab);
+  await press(tab, "Cast my ballot");
+  await heading(tab, "Your link has already been used");
+  assert.equal(await standing(tab), "This ballot was not cast");
+  await tab.reload();
+  await resume(tab);
   await tab.getByText("sent from this device earlier").waitFor();
   assert.deepEqual([await code(tab), submissions(first.sent).length], [await code(first.page), 1]);
   await press(tab, "Remove my link and receipt");

@@ -19,3 +19,13 @@ test("T servers can neither set the time that a member sees, nor put it back", (
     assert.equal(shown(lie, lie, lie, HOUR, HOUR, HOUR, HOUR), HOUR);
   }
 });
+
+test("the time is the servers' only while T+1 have agreed on it", () => {
+  const clock = new Clock(4);
+  clock.confirm();
+  assert.deepEqual([clock.isChecked, clock.isAgreed], [true, false]);
+  clock.set([0, 0, 0, 0], ROUGHLY_MS);
+  assert.equal(clock.isAgreed, true);
+  clock.forget();
+  assert.equal(clock.isAgreed, false);
+});
