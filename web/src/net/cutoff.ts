@@ -17,8 +17,10 @@ export class Cutoff {
 
   /** The cutoff that one server's answer shows. An old or a false extension shows nothing new. */
   shownBy(extension: Extension | null | undefined): number {
-    const isLater = extension && extension.cutoff_ms > this.atMs;
-    return (isLater && attempt(() => checkExtension(this.round, extension))) || this.atMs;
+    // Even the comparison can throw, on what a liar sends in place of a number.
+    const later = () =>
+      extension && extension.cutoff_ms > this.atMs && checkExtension(this.round, extension);
+    return attempt(later) || this.atMs;
   }
 
   /**

@@ -9,7 +9,7 @@ import {
   mostChoices,
   seatsOf,
 } from "../protocol/api.ts";
-import { type Child, h } from "./dom.ts";
+import { type Child, h, note } from "./dom.ts";
 import { number, percent, share } from "./language.ts";
 import { type Outcome, type OutcomeKey, outcomeOf } from "./outcome.ts";
 import { optionTitle, spoken, words } from "./wording.ts";
@@ -64,11 +64,11 @@ export function charts(
         : counts,
     );
   };
-  const totals = [
-    t("result.totals", { ballots, spoiled }),
-    found.some(Boolean) && ` ${t("result.online")}`,
+  return [
+    found.some(Boolean) && note("calm", t("result.online")),
+    questions.map(card),
+    h("p", { class: "hint" }, t("result.totals", { ballots, spoiled })),
   ];
-  return [questions.map(card), h("p", { class: "hint" }, totals)];
 }
 
 /** Every bar starts at zero. Its number is always written beside it. */

@@ -91,7 +91,12 @@ function ownName(tag: string): string {
 }
 
 /** The reader's own regional form of the language, where the browser names one. */
-const locale = () => navigator.languages.find((tag) => tag.startsWith(language)) ?? language;
+function locale(): string {
+  const regional = navigator.languages.filter((tag) => tag.startsWith(language));
+  // A manifest may name a tag that `Intl` refuses, such as "zh-yue".
+  const isUsable = (tag = "") => attempt(() => Intl.getCanonicalLocales(tag));
+  return [...regional, language, baseOf(language)].find(isUsable) ?? "en";
+}
 
 export function number(value: number, decimals = 0): string {
   const digits = { minimumFractionDigits: decimals, maximumFractionDigits: decimals };

@@ -125,7 +125,7 @@ test("a short constituency's member is told that only their common answers were 
 
   await press(checker, "Go back");
   await lookUp(checker, northerner.member);
-  await checker.getByText(/Elected:.*Candidate B.*Candidate M/).waitFor();
+  await checker.getByText(/Elected online:.*Candidate B.*Candidate M/).waitFor();
   assert.equal(await checker.getByText(notCounted).count(), 0);
   await inspect(checker, "constituency-result");
 });

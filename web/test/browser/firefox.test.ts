@@ -102,7 +102,7 @@ test("in Firefox, a ballot survives Back, is cast, is found by the checker, and 
   cluster.close();
   const onlooker = await visit(t, `${cluster.urls[0]}/`);
   await shows(onlooker, /has checked every proof[^]*Accept\s+0\s[^]*Reject\s+1\s/);
-  await shows(onlooker, /Elected: Candidate C; Candidate A\s+.*transferable vote/);
+  await shows(onlooker, /Elected online: Candidate C; Candidate A\s+.*transferable vote/);
   await fitsThePhone(onlooker, "public");
 
   const auditor = await visit(t, `${cluster.checkerUrl}audit.html`);

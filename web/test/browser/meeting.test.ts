@@ -93,9 +93,9 @@ test("the result waits for the embargo, and the paper then changes the outcome",
   cluster.moveClocks(51 * HOUR_MS);
   await cluster.reach(0, ({ mirror }) => mirror.state === "verified");
   await page.reload();
-  await page.locator(".outcome").getByText("Carried").waitFor();
+  await page.locator(".outcome").getByText("Carried online").waitFor();
   await page.getByText("Members who vote on paper: 1.").waitFor();
-  await page.locator(".region", { hasText: "North" }).getByText("Elected: Bo").waitFor();
+  await page.locator(".region", { hasText: "North" }).getByText("Elected online: Bo").waitFor();
   const blt = await fetch(`${cluster.urls[0]}/v1/result/0.blt?constituency=1`);
   assert.match(await blt.text(), /^3 1\n2 1 0\n/);
 

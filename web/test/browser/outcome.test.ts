@@ -56,12 +56,12 @@ test("a liar's outcome is not shown beside the true counts, and a member picks a
     return [1, 2, 3].includes(asked++) ? lie : summary;
   });
   await press(page, "Look for the result");
-  assert.equal(await page.locator(".outcome").first().innerText(), "Carried");
+  assert.equal(await page.locator(".outcome").first().innerText(), "Carried online");
   await page.getByText("Members who vote on paper: 37.").waitFor();
   await page.getByLabel("Local questions of").selectOption("Région 3");
   await page.getByText("They were never opened, and have no outcome.").waitFor();
   await page.getByLabel("Local questions of").selectOption("Région 7");
-  await page.getByText("Elected: Bo").waitFor();
+  await page.getByText("Elected online: Bo").waitFor();
   await inspect(page, "member-outcome");
 });
 

@@ -281,12 +281,12 @@ const VERIFIED: Status = { ...STATUS, phase: "published", mirror: { state: "veri
 
 test("the page opens with the outcomes, and then each region has a line", async (t) => {
   const page = await visit(t, { status: VERIFIED, ...meeting(13) });
-  await page.getByText("Elected: Candidate C; Candidate A").waitFor();
+  await page.getByText("Elected online: Candidate C; Candidate A").waitFor();
   assert.deepEqual(await page.locator("#result .outcome").allInnerTexts(), [
-    "Carried",
-    "Elected: Candidate C; Candidate A",
-    "Elected: Training.\nTied: Pensions; Childcare",
-    "No decision",
+    "Carried online",
+    "Elected online: Candidate C; Candidate A",
+    "Elected online: Training.\nTied online: Pensions; Childcare",
+    "No decision online",
   ]);
   await page.getByText("It needed 867, which is at least 2/3 of the votes for and").waitFor();
   await page.getByText("Members who vote on paper: 37.").waitFor();
@@ -295,7 +295,7 @@ test("the page opens with the outcomes, and then each region has a line", async 
   await inspect(page, "public-outcomes");
 
   const [first, short] = [page.locator(".region").first(), page.locator(".region").nth(2)];
-  assert.match(await first.innerText(), /Delegate Elected: Bo/);
+  assert.match(await first.innerText(), /Delegate Elected online: Bo/);
   await short.locator("summary").click();
   await short.getByText("were never opened, and have no outcome").waitFor();
   await short.getByText("together with those of Région 4").waitFor();

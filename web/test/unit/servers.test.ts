@@ -225,3 +225,12 @@ test("T servers can neither announce an extension that they alone hold, nor hide
   holds = (server) => server >= 3;
   assert.equal(await shown(), later);
 });
+
+test("nothing in a status can make the page fail", async (t) => {
+  const poison = { toString: 0, valueOf: 0 };
+  const extension = { cutoff_ms: poison, signatures: poison };
+  const status = { round: toHex(round.id), extension, stalled: { nodes: poison }, mirror: null };
+  serve(t, (server) => Response.json(server === 0 ? status : { round: toHex(round.id) }));
+  const statuses = await new Servers(round, 0).statuses();
+  assert.deepEqual([troubleIn(round, statuses).kind, newsIn(round, statuses)], ["slow", "unclear"]);
+});
