@@ -15,7 +15,8 @@ pub const COMMENTS_HEADING: &str = "comment\r\n";
 /// For a ranked question the counts are first preferences.
 ///
 /// With constituencies there are two more columns. `scope` is `all`, `region` for a region's part of a common
-/// question, or `local`; and `constituencies` names the region.
+/// question, or `local`; and `constituencies` names the region. A local question that was aborted has one line,
+/// which says so and has no count.
 pub fn counts_csv(form: &Form, tally: &Tally, by_track: &[TrackReport]) -> String {
     let (heading, scope) =
         if by_track.is_empty() { ("", "") } else { (",scope,constituencies", ",all,") };
@@ -27,13 +28,23 @@ pub fn counts_csv(form: &Form, tally: &Tally, by_track: &[TrackReport]) -> Strin
             _ if form.by_constituency => ("region", None),
             _ => continue,
         };
-        let Some(tally) = track.tally() else { continue };
         let listed =
             track.constituencies.iter().filter_map(|id| form.constituencies.get(id.index()));
         let names = cell(&Vec::from_iter(listed.map(|it| &*it.name)).join(" + "));
-        write_counts(&mut csv, form.questions_of(local), tally, &format!(",{scope},{names}"));
+        let (questions, more_cells) = (form.questions_of(local), format!(",{scope},{names}"));
+        match track.tally() {
+            Some(tally) => write_counts(&mut csv, questions, tally, &more_cells),
+            None => write_aborted(&mut csv, questions, &more_cells),
+        }
     }
     csv
+}
+
+fn write_aborted(csv: &mut String, questions: &[Question], more_cells: &str) {
+    for (number, question) in (1..).zip(questions) {
+        let title = cell(&question.title);
+        *csv += &format!("{number},{title},,\"(aborted: too few ballots)\",{more_cells}\r\n");
+    }
 }
 
 fn write_counts(csv: &mut String, questions: &[Question], tally: &Tally, more_cells: &str) {

@@ -95,6 +95,7 @@ function right({ workers, winners }: Ending, { result }: Right): Screen {
       round.manifest.form.comments === "apart" &&
         !result.tracks.includes("comments") &&
         note("calm", t("audit.answersOnly")),
+      abortedLocally(round, result),
       caught,
       h(
         "section",
@@ -107,6 +108,14 @@ function right({ workers, winners }: Ending, { result }: Right): Screen {
       receiptCard(workers),
     ],
   };
+}
+
+/** "The count is right" must not be read as "every question was counted". */
+function abortedLocally({ manifest }: Round, { by_track = [] }: Published): Child {
+  const aborted = by_track.filter(({ outcome }) => outcome === "aborted");
+  const numbers = aborted.flatMap(({ constituencies }) => constituencies);
+  const names = numbers.map((n) => words(manifest.form.constituencies![n]!.name)).join(", ");
+  return aborted.length > 0 && note("warn", t("audit.resultAborted", { names }));
 }
 
 function outcome({ manifest }: Round, result: Published, winners: Ending["winners"]): Child {

@@ -1,8 +1,16 @@
 // The anonymity report, as crowds of people in place of bits.
 
-import type { BatchFigures, Manifest, Published, Scenario, Track } from "../protocol/api.ts";
+import type {
+  BatchFigures,
+  Manifest,
+  Published,
+  Scenario,
+  Track,
+  TrackReport,
+} from "../protocol/api.ts";
 import { type Child, h, note } from "../ui/dom.ts";
 import { number, percent, share } from "../ui/language.ts";
+import { words } from "../ui/wording.ts";
 import { fold, scroller } from "./parts.ts";
 import { t } from "./text.ts";
 
@@ -13,12 +21,14 @@ export function anonymity(manifest: Manifest, result: Published): Child {
   const { tracks, comments, by_track = [] } = result;
   const common = by_track.filter(({ track }) => track !== "local");
   const inputs = Math.min(result.inputs, ...common.map((track) => track.inputs));
+  const local = leastLocal(manifest, by_track);
   const folded = fold(
     "anonymity",
     t("anonymity.title"),
     h("p", { class: "hint" }, t("anonymity.lead")),
     common.length > 1 && h("p", { class: "hint" }, t("result.regions.smallest")),
-    report(tracks[0]!, inputs, result.anonymity),
+    local,
+    report(tracks[0]!, inputs, result.anonymity, local !== undefined),
     comments && report("comments", result.inputs, comments.anonymity),
     h("p", { class: "hint" }, t("anonymity.limits", { tolerate: manifest.tolerate })),
   );
@@ -38,6 +48,21 @@ export function anonymity(manifest: Manifest, result: Published): Child {
   return [worst && crowd(...worst) < SMALL_CROWD && headline(...worst), folded];
 }
 
+/** The least crowd in any local question, which can be far below that of the common ones. */
+function leastLocal({ form }: Manifest, tracks: TrackReport[]): HTMLElement | undefined {
+  let least: { crowd: number; name: string } | undefined;
+  for (const track of tracks) {
+    if (track.track !== "local" || track.outcome !== "published") continue;
+    const assumed = track.anonymity.find(isAssumed);
+    if (!assumed || (least && least.crowd <= crowd(track.inputs, assumed))) continue;
+    const { name } = form.constituencies![track.constituencies[0]!]!;
+    least = { crowd: crowd(track.inputs, assumed), name: words(name) };
+  }
+  return (
+    least && note(least.crowd < SMALL_CROWD ? "warn" : "calm", t("result.regions.least", least))
+  );
+}
+
 const isAssumed = ({ known_percent }: Scenario) => known_percent === null;
 
 /** The crowd that the manifest's assumption leaves in one track. */
@@ -51,7 +76,7 @@ function headline(inputs: number, assumed: Scenario): HTMLElement {
   return note(least < SMALL_CROWD ? "warn" : "calm", text);
 }
 
-function report(track: Track, inputs: number, unsorted: Scenario[]): HTMLElement {
+function report(track: Track, inputs: number, unsorted: Scenario[], hasLocal = false): HTMLElement {
   const scenarios = [...unsorted].sort((a, b) => a.known_inputs - b.known_inputs);
   const key = (look: string, text: string) =>
     h("li", {}, h("span", { class: `key ${look}` }), text);
@@ -60,6 +85,7 @@ function report(track: Track, inputs: number, unsorted: Scenario[]): HTMLElement
     "div",
     { class: "card" },
     track !== "ballots" && h("h3", {}, t(`track.${track}`)),
+    hasLocal && h("p", {}, h("strong", {}, t("result.regions.commonOnly"))),
     headlineOf(inputs, scenarios),
     h(
       "ul",

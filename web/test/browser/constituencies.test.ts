@@ -129,3 +129,13 @@ test("a short constituency's member is told that only their common answers were 
   assert.equal(await checker.getByText(notCounted).count(), 0);
   await inspect(checker, "constituency-result");
 });
+
+test("the audit's verdict and the counts as CSV say whose local questions were called off", async (t) => {
+  const page = await visit(t, `${cluster.checkerUrl}audit.html`);
+  await press(page, "Verify everything");
+  await heading(page, "The count is right");
+  const verdict = (await page.innerText("main")).split("What is now proved")[0]!;
+  assert.match(verdict, /local questions were called off, and have no outcome: Isles\./);
+  const csv = await (await fetch(`${cluster.urls[0]}/v1/result.csv`)).text();
+  assert.match(csv, /,,"\(aborted: too few ballots\)",,local,"Isles"/);
+});

@@ -327,3 +327,18 @@ test("under an embargo the page says when the result is due", async (t) => {
   await unfold(page);
   await page.getByText("Steps done: 3,200 of 3,600.").waitFor();
 });
+
+test("the least crowd of any local question is told before that of the common ones", async (t) => {
+  const { summary, ...rest } = meeting(13);
+  assert.ok(summary.outcome === "published");
+  const small = summary.by_track!.findLast(({ track }) => track === "local")!;
+  small.inputs = 35;
+  const page = await visit(t, { status: VERIFIED, summary, ...rest });
+  await page.locator("#anonymity > summary").click();
+  const said = await page.innerText("#anonymity");
+  assert.match(
+    said,
+    /local questions .* about 25, in Région 13[^]*common questions alone[^]*about 128/,
+  );
+  await inspect(page, "public-local-crowd");
+});

@@ -61,6 +61,7 @@ fn an_annual_meeting_has_regions_a_late_member_paper_and_an_embargo() {
     assert_eq!(Value::from_iter(short), json!([true, false]));
     let counts = organiser.read("result/counts.csv");
     assert!(counts.contains("\"Hugo\",2") && !counts.contains("Ines"), "{counts}");
+    assert!(counts.contains(",,\"(aborted: too few ballots)\",,local,\"Isles\"\r\n"), "{counts}");
 
     let online_only = organiser.read("result/report.html");
     organiser.write("totals.toml", block("file=totals.toml"));
