@@ -42,8 +42,10 @@ async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
   const offered = await survey(round);
   const again = () => actions(button("plain", t("retry"), () => showStart(module)));
   if (!offered) return () => [note("warn", t("audit.noServer")), again()];
-  const { inputs, whole, answers } = offered;
-  if ((whole ?? answers) === undefined) return () => [note("calm", t("audit.notYet")), again()];
+  const { inputs, whole, answers, isSure } = offered;
+  if ((whole ?? answers) === undefined) {
+    return () => [note("calm", t(isSure ? "audit.notYet" : "news.unclear")), again()];
+  }
 
   const needs = await newWorkers(module).estimate(inputs);
   const choice = (kind: "whole" | "answers", least_height: number) => {

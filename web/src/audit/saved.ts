@@ -1,9 +1,20 @@
 // A saved record, as a folder or as the `record.tar` that nodes serve. Nothing is read into memory here.
 
+import { ensure } from "../crypto/bytes.ts";
 import type { SavedFiles } from "./messages.ts";
 
 const SECTOR = 512;
 const MOST_NAME_BYTES = 8192;
+const MOST_READ_BYTES = 1 << 20;
+const HARMLESS_KEYS =
+  /^(path|[acm]time|[ug](id|name)|LIBARCHIVE\..+|SCHILY\.(xattr\..+|dev|ino|nlink))$/;
+
+const bytesOf = async (blob: Blob) => new Uint8Array(await blob.arrayBuffer());
+
+const isZero = (byte: number) => byte === 0;
+
+const untilZero = (bytes: Uint8Array) =>
+  new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes).split("\0")[0]!;
 
 const textOf = async (blob: Blob | undefined, length: number) =>
   (await blob?.slice(0, length).text()) ?? "";
@@ -12,34 +23,87 @@ export function fromFolder(chosen: FileList): SavedFiles {
   return [...chosen].map((file) => [file.webkitRelativePath.replace(/^[^/]*\//, ""), file]);
 }
 
-/** `undefined` unless it is a tar file that has files, and no name twice. */
+/** `undefined` unless it is a tar file that has files, and that unpacks to exactly those. */
 export async function fromArchive(archive: Blob): Promise<SavedFiles | undefined> {
-  const files = new Map<string, Blob>();
-  let longName: string | undefined;
-  for (let at = 0; at + SECTOR <= archive.size;) {
-    const header = new Uint8Array(await archive.slice(at, at + SECTOR).arrayBuffer());
-    const field = (start: number, length: number) =>
-      new TextDecoder().decode(header.subarray(start, start + length)).split("\0")[0]!;
-    if (header[0] === 0) break;
-    const [size, kind] = [parseInt(field(124, 12), 8), field(156, 1)];
-    const prefix = field(257, 6) === "ustar" ? field(345, 155) : "";
-    const name = longName ?? (prefix ? `${prefix}/${field(0, 100)}` : field(0, 100));
-    // Unpacking could give other bytes than those that are verified here.
-    if (!(size >= 0) || files.has(name)) return;
-    at += SECTOR;
-    const content = archive.slice(at, at + size);
-    if (kind === "0" || kind === "") files.set(name, content);
-    // GNU and POSIX each have an entry that names the next.
-    const naming = { L: /^([^\0]*)/, x: /^\d+ path=(.*)$/m }[kind];
-    longName = naming?.exec(await textOf(content, MOST_NAME_BYTES))?.[1];
-    at += Math.ceil(size / SECTOR) * SECTOR;
-  }
+  const files = await filesIn(archive).catch(() => new Map<string, Blob>());
   const names = [...files.keys()];
   if (names.length === 0) return;
   // The record's folder is the deepest that holds every file.
   let root = names[0]!.replace(/[^/]*$/, "");
   while (!names.every((name) => name.startsWith(root))) root = root.replace(/[^/]*\/$/, "");
   return [...files].map(([name, file]) => [name.slice(root.length), file]);
+}
+
+/** Throws at anything that `tar` might unpack to other bytes than those that are verified here. */
+async function filesIn(archive: Blob): Promise<Map<string, Blob>> {
+  const [files, taken] = [new Map<string, Blob>(), new Set<string>()];
+  let at = 0;
+  const next = async () => {
+    const header = readHeader(await bytesOf(archive.slice(at, at + SECTOR)));
+    if (!header) return;
+    const content = archive.slice(at + SECTOR, at + SECTOR + header.size);
+    at += SECTOR + Math.ceil(header.size / SECTOR) * SECTOR;
+    return { ...header, content };
+  };
+  for (let entry; (entry = await next());) {
+    // GNU and POSIX each have an entry that names the next.
+    if (entry.kind === "L" || entry.kind === "x") {
+      ensure(entry.size <= MOST_NAME_BYTES, "the name is too long");
+      const bytes = await bytesOf(entry.content);
+      const longName = entry.kind === "L" ? untilZero(bytes) : paxPath(bytes);
+      entry = await next();
+      ensure(entry, "the name is of nothing");
+      entry.name = longName ?? entry.name;
+    }
+    // `tar` reads what follows a folder as the next entry, whatever size the folder has.
+    const isFolder = entry.kind === "5" && entry.size === 0;
+    ensure(isFolder || entry.kind === "0" || entry.kind === "", "neither a file nor a folder");
+    const parts = entry.name.split("/").filter((part) => part !== "" && part !== ".");
+    ensure(isFolder || !entry.name.endsWith("/"), "a file that `tar` takes for a folder");
+    // Some file systems ignore case.
+    const place = parts.join("/").toLowerCase();
+    ensure(!parts.includes("..") && !taken.has(place), "it may replace another entry");
+    taken.add(place);
+    if (!isFolder) files.set(parts.join("/"), entry.content);
+  }
+  for (; at < archive.size; at += MOST_READ_BYTES) {
+    const rest = await bytesOf(archive.slice(at, at + MOST_READ_BYTES));
+    ensure(rest.every(isZero), "something follows the end");
+  }
+  return files;
+}
+
+/** `undefined` at the archive's end. */
+function readHeader(header: Uint8Array) {
+  if (header.every(isZero)) return;
+  const field = (start: number, length: number) =>
+    untilZero(header.subarray(start, start + length));
+  const octal = (start: number, length: number) => {
+    ensure(/^ *[0-7]+ *$/.test(field(start, length)), "not a number");
+    return parseInt(field(start, length), 8);
+  };
+  // `tar` skips a header whose sum is wrong, and looks for others within its content.
+  const sum = header
+    .slice()
+    .fill(0x20, 148, 156)
+    .reduce((sum, byte) => sum + byte, 0);
+  ensure(header.length === SECTOR && octal(148, 8) === sum, "not a header");
+  const prefix = field(257, 6) === "ustar" ? field(345, 155) : "";
+  const name = prefix ? `${prefix}/${field(0, 100)}` : field(0, 100);
+  return { name, size: octal(124, 12), kind: field(156, 1) };
+}
+
+/** The path in an extended header, whose records are each `length key=value` and a newline. */
+function paxPath(bytes: Uint8Array): string | undefined {
+  let path;
+  for (let rest = bytes; rest.length > 0;) {
+    const [head = "", length, key = ""] = /^(\d+) ([\w.:-]+)=/.exec(untilZero(rest)) ?? [];
+    const record = rest.subarray(0, Number(length));
+    ensure(HARMLESS_KEYS.test(key) && record.length > head.length, "it may change the content");
+    if (key === "path") path = untilZero(record.subarray(head.length, -1));
+    rest = rest.subarray(record.length);
+  }
+  return path;
 }
 
 /** What the record says of itself. It serves only to tell how long its check will take. */

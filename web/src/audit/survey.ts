@@ -5,7 +5,7 @@ import { type Status, nodesOf } from "../protocol/api.ts";
 import type { Round } from "../protocol/round.ts";
 
 const TIMEOUT_MS = 10_000;
-/** Once all but T nodes have answered, the rest get this much longer. */
+/** Once all but T nodes have answered and leave nothing in doubt, the rest get this much longer. */
 const GRACE_MS = 500;
 const MOST_BYTES = 4 << 20;
 
@@ -19,13 +19,15 @@ export interface Offered {
   inputs: number;
   whole: number | undefined;
   answers: number | undefined;
+  /** Whether T+1 servers answered. Fewer may all be lying that there is no record. */
+  isSure: boolean;
 }
 
 /** `undefined` if no node answers. */
 export async function survey(round: Round): Promise<Offered | undefined> {
   const [records, statuses] = await Promise.all([
-    askAll<Records>(round, "/v1/records"),
-    askAll<Status>(round, "/v1/status"),
+    askAll<Records>(round, "/v1/records", (records) => isSettled(round, records)),
+    askAll<Status>(round, "/v1/overview", () => true),
   ]);
   if (records.size === 0) return;
   const heightOf = (field: keyof Records) => {
@@ -44,7 +46,19 @@ export async function survey(round: Round): Promise<Offered | undefined> {
     inputs: Math.min(inputs, members + issuing.late_members),
     whole: heightOf("end_height"),
     answers: heightOf("answers_height"),
+    isSure: serversAmong(round, records).length >= round.threshold,
   };
+}
+
+const serversAmong = ({ manifest }: Round, records: Map<number, Records>) =>
+  [...manifest.servers.keys()].flatMap((server) => records.get(server) ?? []);
+
+/** Whether T+1 servers bear out the highest claim of each record. If not, slower ones may yet do so. */
+function isSettled(round: Round, records: Map<number, Records>): boolean {
+  return (["end_height", "answers_height"] as const).every((field) => {
+    const claims = highestFirst(serversAmong(round, records).map((record) => record[field]));
+    return claims[0] === claims[round.threshold - 1];
+  });
 }
 
 const enoughOf = (round: Round) => round.keys.length - round.manifest.tolerate;
@@ -55,13 +69,18 @@ function highestFirst(claims: unknown[]): number[] {
 }
 
 /** The answers, by the numbers of their nodes. */
-async function askAll<T>(round: Round, path: string): Promise<Map<number, T>> {
+async function askAll<T>(
+  round: Round,
+  path: string,
+  suffice: (answers: Map<number, T>) => boolean,
+): Promise<Map<number, T>> {
   const [answers, enough] = [new Map<number, T>(), new AbortController()];
+  const isEnough = () => answers.size >= enoughOf(round) && suffice(answers);
   const ask = async ({ url }: { url: string }, node: number) => {
     const answer = await request(url + path, { mostBytes: MOST_BYTES }, TIMEOUT_MS, enough.signal);
     if (answer.status !== 200) return;
     answers.set(node, { ...json<T>(answer) });
-    if (answers.size === enoughOf(round)) setTimeout(() => enough.abort(), GRACE_MS);
+    if (isEnough()) setTimeout(() => isEnough() && enough.abort(), GRACE_MS);
   };
   await Promise.allSettled(nodesOf(round.manifest).map(ask));
   return answers;
