@@ -29,6 +29,13 @@ export function orderOf(member: number, servers: number): number[] {
   return numbers.map((n) => (member + n * stride) % servers);
 }
 
+/** In a hidden tab, Chromium runs a timer only once a minute if a chain of timers has set it. */
+function leaveChainOfTimers(): Promise<unknown> {
+  const { port1, port2 } = new MessageChannel();
+  port2.postMessage(0);
+  return new Promise((left) => (port1.onmessage = left)).finally(() => port1.close());
+}
+
 export class Walk {
   /** The servers, with the one whose turn it is first. */
   readonly #queue: number[];
@@ -97,6 +104,7 @@ export class Walk {
         timer = setTimeout(wake, Math.min(Math.max(Math.ceil(waitMs), 0), LONGEST_TIMER_MS));
       });
       clearTimeout(timer);
+      if (globalThis.document?.hidden) await leaveChainOfTimers();
     }
     const reply = this.#replies.shift();
     if (reply) this.#open.delete(reply.server);
