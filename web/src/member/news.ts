@@ -43,7 +43,7 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
   const ask = async () => {
     fill(answer, working(t("news.asking")));
     fill(counts);
-    const { said } = await servers.survey("/v1/status", (status: Status) =>
+    const { said } = await servers.survey("/v1/overview", (status: Status) =>
       newsFrom(status).join(),
     );
     const news = newsIn(round, said);

@@ -299,7 +299,9 @@ export type Result = (Published | Aborted) & { changes?: Changes };
 
 /** Whether this is the result of the answers alone, while the comments are still being mixed. */
 export const awaitsComments = (result: Result) =>
-  result.outcome === "published" && result.tracks.at(-1) === "answers";
+  result.outcome === "published" &&
+  result.tracks.includes("answers") &&
+  !result.tracks.includes("comments");
 
 /** Servers, then witnesses: a node's number is its place here. */
 export const nodesOf = (manifest: Manifest) => [...manifest.servers, ...manifest.witnesses];

@@ -4,9 +4,11 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { type TestContext, after, before, test } from "node:test";
+import { setTimeout as pause } from "node:timers/promises";
 import type { Browser } from "playwright-core";
 import { WEB } from "../../scripts/pages.ts";
 import { toBase64Url, toHex, utf8 } from "../../src/crypto/bytes.ts";
+import { TIMING } from "../../src/net/timing.ts";
 import type { Manifest } from "../../src/protocol/api.ts";
 import { readRound } from "../../src/protocol/round.ts";
 import { PHONE, device, inspect, launch, press } from "../support/browser.ts";
@@ -36,8 +38,8 @@ async function visit(t: TestContext, manifest: Manifest, says: (path: string) =>
   );
   const { page } = await device(t, browser, [CHECKER, ...servers], PHONE);
   await page.route(`${CHECKER}/`, (route) => route.fulfill({ body, contentType: "text/html" }));
-  await page.route("**/v1/*", (route) => {
-    const json = says(route.request().url().replace(/.*\//, ""));
+  await page.route("**/v1/*", async (route) => {
+    const json = await says(route.request().url().replace(/.*\//, ""));
     return route.fulfill({ json, headers: { "access-control-allow-origin": "*" } });
   });
   await page.goto(CHECKER);
@@ -50,7 +52,7 @@ test("a liar's outcome is not shown beside the true counts, and a member picks a
   // The second, third and fourth to be asked are the three liars.
   let asked = 0;
   const page = await visit(t, manifest, (path) => {
-    if (path === "status")
+    if (path === "overview")
       return { caught_up: true, phase: "published", mirror: { state: "verified" } };
     if (path === "winners") return winners;
     return [1, 2, 3].includes(asked++) ? lie : summary;
@@ -73,4 +75,17 @@ test("a member is told when an embargoed result is due", async (t) => {
   await press(page, "Look for the result");
   await page.getByText("There is no result yet.").waitFor();
   await page.getByText(/The result is due on 20 October 2096.*10:00/).waitFor();
+});
+
+test("a slow phone gets the result of two hundred constituencies", async (t) => {
+  const { manifest, summary, winners } = meeting(200);
+  const status = { caught_up: true, phase: "published", mirror: { state: "verified" } };
+  const page = await visit(t, manifest, async (path) => {
+    // All but the overview grow with the constituencies.
+    if (path !== "overview") await pause(TIMING.lookUpMs + 2 * TIMING.silenceMs);
+    return { summary, winners }[path] ?? status;
+  });
+  await press(page, "Look for the result");
+  assert.match(await page.innerText(".news [role=status] .note"), /the result is out/);
+  assert.equal(await page.locator(".outcome").first().innerText(), "Carried online");
 });
