@@ -3,17 +3,29 @@
 import { actions, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { nodesOf } from "../protocol/api.ts";
+import type { Round } from "../protocol/round.ts";
 import { button, fill, h, note } from "../ui/dom.ts";
 import { percent } from "../ui/language.ts";
 import { time } from "./amounts.ts";
 import type { Order, Progress } from "./messages.ts";
+import { survey } from "./survey.ts";
 import { showVerdict } from "./verdict.ts";
-import type { Needs, Workers } from "./workers.ts";
+import { type Needs, Workers } from "./workers.ts";
 
 /** About this much of the time goes on the board, and the rest on the proofs. */
 const BOARD_SHARE = 0.15;
 /** From here on, the pace so far says more than the estimate. */
 const PACE_KNOWN = 0.05;
+/** While no node gives some part, the page asks this often whether a remix has replaced it. */
+const SURVEY_MS = 10_000;
+
+/** The order for a later record of the same kind, if T+1 servers have one. */
+async function laterOrder(round: Round, order: Order): Promise<Order | undefined> {
+  if (order.order !== "served") return;
+  const { from } = order;
+  const height = (await survey(round))?.[from.answers_only ? "answers" : "whole"] ?? 0;
+  if (height > from.least_height) return { ...order, from: { ...from, least_height: height } };
+}
 
 export async function run(workers: Workers, order: Order, needs: Needs, restart: () => void) {
   const startMs = performance.now();
@@ -33,12 +45,25 @@ export async function run(workers: Workers, order: Order, needs: Needs, restart:
 
   // A phone that locks its screen stops the workers.
   const awake = navigator.wakeLock?.request("screen").catch(() => undefined);
-  const letSleep = () => void awake?.then((lock) => lock?.release());
+  let isOver = false;
+  const end = () => {
+    isOver = true;
+    clearInterval(watching);
+    void awake?.then((lock) => lock?.release());
+  };
   const stop = () => {
     workers.stop();
-    letSleep();
+    end();
     restart();
   };
+  // A remix replaces a track that has lost a blob, and that blob will never come.
+  const watching = setInterval(async () => {
+    const later = isWaiting && (await laterOrder(workers.round, order));
+    if (!later || isOver) return;
+    workers.stop();
+    end();
+    void run(new Workers(workers.module, workers.round), later, needs, restart);
+  }, SURVEY_MS);
 
   show(() => {
     const [step, left, trouble] = [h("p", { id: "step" }), h("p"), h("div", { role: "status" })];
@@ -77,7 +102,7 @@ export async function run(workers: Workers, order: Order, needs: Needs, restart:
 
   const found = await verdict;
   update = () => {};
-  letSleep();
+  end();
   if (found.verdict !== "right") workers.stop();
   showVerdict({
     workers,

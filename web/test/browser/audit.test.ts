@@ -117,6 +117,29 @@ test("the answers are verified past nodes that lie, stall and withhold, and a re
   }
 });
 
+test("an audit that waits for a lost blob starts again once the servers have a later record", async (t) => {
+  // It looks like a remix: at first the record ends sooner, and a blob of that record never comes.
+  const { page } = await device(t, browser, cluster.origins, PHONE);
+  let [isRemixed, isAskedAgain] = [false, false];
+  await page.context().route("**/v1/records", async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    if (!isRemixed) json.end_height = 1;
+    await route.fulfill({ response, json }).catch(() => {});
+  });
+  await page.context().route(OF_THE_RECORD, (route) => {
+    const url = route.request().url();
+    isAskedAgain ||= isRemixed && url.endsWith("/v1/roll");
+    return url.includes("/v1/blobs/") && !isAskedAgain ? route.abort() : route.continue();
+  });
+  await page.goto(auditUrl);
+  await press(page, "Verify everything");
+  await says(page, "No server is sending a part of the record");
+  isRemixed = true;
+  await heading(page, "The count is right");
+  await page.context().unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("nodes that agree on a false result cannot make the page show it", async (t) => {
   const { page } = await device(t, browser, cluster.origins, PHONE);
   await page.context().route("**/v1/result", async (route) => {
