@@ -18,5 +18,5 @@ both before. The reviewer's own case passes too.
 
 **Cost.** A tab that is reopened, restored or discarded to save memory loses the name, so the member opens their link and chooses again.
 
-**What remains.** A link that was opened is in the browser's history (bug 58). A first code that was stored stays in Chromium's file,
+**What remains.** A link that was opened is in the browser's history ([bug 58](bug-58-link-in-history.md)). A first code that was stored stays in Chromium's file,
 where it is of no use alone and shows no answer.

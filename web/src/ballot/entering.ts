@@ -121,6 +121,7 @@ function ask(round: Round, one?: Half, first?: Problem): Promise<Entered> {
             problem && h("div", { role: "alert" }, note("bad", problem()), spelledOut(value)),
             h("p", { class: "lead" }, lead),
             h("div", { class: "card" }, entryForm(entry, entered)),
+            h("p", { class: "hint" }, t("start.history")),
           ],
         };
       });

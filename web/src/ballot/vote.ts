@@ -234,5 +234,10 @@ function limits({ manifest }: Round): HTMLElement {
   const issuer = manifest.issuing.issuers.length === 1 ? "issuer" : "issuers";
   const points = ["secret", "public", "device", "proof", issuer] as const;
   const list = points.map((point) => h("li", {}, t(`limits.${point}`)));
-  return h("details", {}, h("summary", {}, t("limits.title")), h("ul", {}, list));
+  return h(
+    "details",
+    {},
+    h("summary", {}, t("limits.title")),
+    h("ul", {}, list, h("li", {}, t("start.history"))),
+  );
 }

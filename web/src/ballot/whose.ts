@@ -5,7 +5,7 @@ import { t } from "../member/text.ts";
 import { button, h } from "../ui/dom.ts";
 import { forgetMember } from "./storage.ts";
 
-/** Leaves nothing in this tab for the next member, and asks for their code. */
+/** Leaves nothing in this tab for the next member, and asks for their code. No page can erase the history. */
 export function startAfresh(): void {
   forgetMember();
   reloadQuietly();
