@@ -103,7 +103,7 @@ test("voting, testing and checking show the servers no secret, and run nothing o
     .filter(({ url }) => cluster.urls.some((node) => url.startsWith(new URL("/", node).href)));
   for (const { url, type, body } of toNodes) {
     assert.equal(type, "fetch");
-    assert.match(url, body ? /\/v1\/submissions$/ : /\/v1\/(key|status|members\/\d+(\?keep)?)$/);
+    assert.match(url, body ? /\/v1\/submissions$/ : /\/v1\/(key|overview|members\/\d+(\?keep)?)$/);
   }
   assert.equal(submissions(toNodes).length, 1);
   const elsewhere = `a:not([href="${cluster.checkerUrl}audit.html"])`;
