@@ -85,23 +85,31 @@ ${PAGES[name].head}<style>${style}</style>
 `;
 }
 
-/** The pages for members share their words, and each carries only the groups that its code names. */
+/** The pages for members share their words, and each carries only those that its code can name. */
 function scriptOf(root: string, name: Name): string {
   const entry = `src/${name}/main.ts`;
   const code = bundle(root, entry, { MEMBER_WORDS: "{}" });
-  const isNamed = (key: string) => new RegExp(`["\`]${key.split(".")[0]}[".]`).test(code);
-  const read = (file: string) => {
-    const all = JSON.parse(readFileSync(join(root, `src/strings/${file}.json`), "utf8"));
-    return Object.fromEntries(Object.entries(all).filter(([key]) => isNamed(key)));
+  const read = (file: string): Record<string, string> =>
+    JSON.parse(readFileSync(join(root, `src/strings/${file}.json`), "utf8"));
+  const wordingsOf = (file: string) => {
+    const inEach = LANGUAGES.map((tag) => read(`${file}.${tag}`));
+    const keys = Object.keys(inEach[0]!).filter((key) => canName(code, key));
+    return Object.fromEntries(keys.map((key) => [key, inEach.map((words) => words[key])]));
   };
-  const inEach = (file: string) =>
-    Object.fromEntries(LANGUAGES.map((tag) => [tag, read(`${file}.${tag}`)]));
-  const words = { usual: inEach("member"), forMessages: inEach("member.messages") };
+  const words = { usual: wordingsOf("member"), forMessages: wordingsOf("member.messages") };
   const worker = name === "audit" ? bundle(root, "src/audit/worker.ts") : "";
   return bundle(root, entry, {
     MEMBER_WORDS: JSON.stringify(words),
     WORKER_SCRIPT: JSON.stringify(worker),
   });
+}
+
+/** Whether the code has the key itself, or a template such as `group.${name}` or `${group}.name`. */
+function canName(code: string, key: string): boolean {
+  const [group, ...rest] = key.split(".");
+  const beginnings = code.match(/(?<=`)\w+\.[\w.]*(?=\$\{)/g) ?? [];
+  if (code.includes(`"${key}"`) || beginnings.some((start) => key.startsWith(start))) return true;
+  return code.includes(`"${group}"`) && code.includes(`}.${rest.join(".")}\``);
 }
 
 function bundle(root: string, entry: string, define = {}): string {

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { gzipSync } from "node:zlib";
 import openapi from "../../../docs/openapi.json";
 import { WEB, build } from "../../scripts/pages.ts";
+import memberWords from "../../src/strings/member.en.json";
 import words from "../../src/strings/public.en.json";
 
 const MOST_BYTES = 175_000;
@@ -30,6 +31,15 @@ test("each page is under 175 KB, or 62 KB compressed, with all that it needs", (
     assert.ok(Buffer.byteLength(read("dist", name)) < MOST_BYTES, name);
     assert.ok(gzipSync(read("dist", name)).length < MOST_COMPRESSED_BYTES, name);
   }
+});
+
+test("each of the members' strings is in some page", () => {
+  const pages = Object.values(build()).join("");
+  const isIn = (key: string) => new RegExp(`\\b${key}"?:\\[`).test(pages);
+  assert.deepEqual(
+    Object.keys(memberWords).filter((key) => !isIn(key)),
+    [],
+  );
 });
 
 test("the lock file names no registry", () => {
