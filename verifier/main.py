@@ -135,7 +135,8 @@ def judge_receipt(state, result, receipt):
         return not_mixed(NOT_COUNTED, f"The submission of member {member} is on the board, but was NOT counted.")
     constituency = state.manifest.constituencies.number_of(member)
     local_aborted = constituency in state.manifest.form.local and state.turnout.is_short(constituency)
-    fate = f"The submission of member {member} was mixed and counted."
+    is_any_counted = not local_aborted or state.manifest.form.common.form.questions
+    fate = f"The submission of member {member} was mixed{' and counted' if is_any_counted else ''}."
     if local_aborted:
         fate += " Its local answers were NOT counted, since too few voted in its constituency."
     return RIGHT, {"mixed": True, "local_aborted": local_aborted}, fate

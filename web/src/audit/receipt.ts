@@ -63,8 +63,9 @@ async function ofReceipt(workers: Workers, bytes: Uint8Array): Promise<Child> {
   const { round } = workers;
   const receipt = attempt(() => checkReceipt(round, bytes));
   const found = receipt ? await workers.find(bytes) : "badReceipt";
+  const isAllLocal = found === "countedInPart" && round.manifest.form.questions.length === 0;
   return [
-    note(TONES[found], t(`audit.receipt.${found}`)),
+    note(TONES[found], t(`audit.receipt.${isAllLocal ? "countedInNone" : found}`)),
     receipt && [
       codeCard(ballotCode(round, receipt), t("found.codeHint")),
       numberCard(receipt.member),

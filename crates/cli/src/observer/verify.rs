@@ -321,7 +321,13 @@ impl fmt::Display for Report<'_> {
             )?;
         }
         let number = Terms::of(record.round().manifest()).number;
+        let is_all_local = record.round().manifest().form.questions.is_empty();
         match &self.receipt {
+            Some(Ok(Mixed { member, input, local_aborted: true, .. })) if is_all_local => writeln!(
+                f,
+                "The submission of {number} {member} is input {input}. NONE of its answers was counted: \
+                 too few voted in that constituency to keep them secret, so its questions were aborted."
+            ),
             Some(Ok(Mixed { member, input, batch, local_aborted: true, .. })) => writeln!(
                 f,
                 "The submission of {number} {member} is input {input}. It entered the mix in batch \
