@@ -10,6 +10,6 @@ answers to the common questions had been counted. There were none.
 **Fix.** In such a round `verify --receipt` and the audit page say that no answer was counted, and the Python verifier says "mixed" without "and counted". The ballot page and the public page
 say only that no other question is affected. The exit code and the JSON are as before: the submission was mixed, and `local_aborted` is true.
 
-**Test.** `web/test/browser/local.test.ts` reads the three that the tester did. RERUN113
+**Test.** `web/test/browser/local.test.ts` reads the three that the tester did. The tester's own script now passes.
 
 **Cost.** None.

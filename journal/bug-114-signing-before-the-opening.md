@@ -8,6 +8,6 @@ A tester of the clients waited at the review on a device that was some seconds f
 
 **Fix.** If the last word was "not open", Cast makes a full look-up first, until the page's clock is a minute past the opening.
 
-**Test.** "a device that is some seconds fast signs nothing before the opening" in `web/test/browser/beliefs.test.ts`. RERUN114
+**Test.** "a device that is some seconds fast signs nothing before the opening" in `web/test/browser/beliefs.test.ts`. With the tester's own script, no request left, and the page said that voting had not opened.
 
 **Cost.** T + 1 requests for a member who waited on the page for the opening. A fast device that no server answers can still sign early, as [security.md](../docs/security.md) says.

@@ -10,6 +10,6 @@ local questions for the whole one.
 **Fix.** The pages read `/v1/overview`, which has the same fields in 500 bytes, and wait 30 s for the summary ([bug 26](bug-26-compressed-answer.md)). A result awaits the comments if it has
 answers and no comments.
 
-**Tests.** "a slow phone gets the result of two hundred constituencies" in `web/test/browser/outcome.test.ts`, and `web/test/unit/result.test.ts`. RERUN44
+**Tests.** "a slow phone gets the result of two hundred constituencies" in `web/test/browser/outcome.test.ts`, and `web/test/unit/result.test.ts`.
 
 **Cost.** The news may be a second older, or ten behind a cache.
