@@ -45,6 +45,11 @@ pub trait Outlet: Send + Sync + 'static {
     fn wastes_its_view(&self) -> bool {
         false
     }
+
+    /// Whether the node votes to notarize blocks, and lets nobody have its votes or certificates to finalize them.
+    fn withholds_finality(&self) -> bool {
+        false
+    }
 }
 
 /// As [`Board::start`], with all that the node sends passing through `outlet`.
@@ -78,6 +83,7 @@ impl Transport for Tampered {
     fn send(&self, to: &[NodeId], channel: Channel, bytes: Bytes) {
         for &peer in to.iter().filter(|peer| self.outlet.reaches(**peer)) {
             let intercepted = match channel {
+                _ if self.outlet.withholds_finality() && could_finalize(channel, &bytes) => true,
                 Channel::Votes => self.intercept_vote(peer, &bytes),
                 Channel::Blocks => self.intercept_block(peer, &bytes).is_some(),
                 Channel::Gossip => {
@@ -95,6 +101,14 @@ impl Transport for Tampered {
     /// The outlet needs the whole block.
     fn carries_compact_blocks(&self) -> bool {
         false
+    }
+}
+
+fn could_finalize(channel: Channel, bytes: &Bytes) -> bool {
+    match channel {
+        Channel::Votes => matches!(Vote::decode(bytes.clone()), Ok(Vote::Finalize(_))),
+        Channel::Certificates | Channel::Resolver | Channel::Control | Channel::History => true,
+        _ => false,
     }
 }
 

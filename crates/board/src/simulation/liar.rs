@@ -17,6 +17,8 @@ pub struct Liar {
     pub silent: AtomicBool,
     /// While set, it sends nothing in the views that it leads.
     pub wasteful: AtomicBool,
+    /// While set, it votes for blocks, and for none to become final.
+    pub withholds_finality: AtomicBool,
     no_rivals: bool,
 }
 
@@ -34,6 +36,10 @@ impl Outlet for Liar {
 
     fn wastes_its_view(&self) -> bool {
         self.wasteful.load(SeqCst)
+    }
+
+    fn withholds_finality(&self) -> bool {
+        self.withholds_finality.load(SeqCst)
     }
 
     fn shows(&self, peer: NodeId, block: &Arc<Block>) -> Arc<Block> {

@@ -7,6 +7,7 @@ mod compact;
 mod faults;
 mod latency;
 mod liar;
+mod long_absence;
 mod network;
 mod quiet;
 mod referee;

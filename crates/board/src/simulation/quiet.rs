@@ -18,7 +18,7 @@ use crate::{
     Mode,
     links::Channel,
     message::{Control, Heartbeat, encode},
-    store::simulated::Folder,
+    store::{File, simulated::Folder},
     votes::Keys,
 };
 
@@ -252,5 +252,30 @@ fn leaders_cannot_hold_an_entry_up_by_being_quiet() {
                 world.finalize(1, SECOND * 3 / 2).await;
             }
         });
+    });
+}
+
+/// One entry waits, and a node is away for a minute and a half. Each block's proof holds every later header, so
+/// memory and disk grow with the square of that time. After twelve minutes a proof no longer fits in a message.
+#[test]
+#[should_panic(expected = "bug 30: the blocks' proofs grow with the square of the wait")]
+fn known_issue_30_liars_who_let_no_block_become_final_while_a_node_is_away_cost_little_room() {
+    simulate(0, 11, async |world| {
+        let liars = [0, 1, 2].map(|_| Arc::new(Liar::truthful()));
+        (0..3).for_each(|node| world.machines[node].liar = Some(liars[node].clone()));
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.crash(10);
+        liars.iter().for_each(|liar| liar.withholds_finality.store(true, SeqCst));
+        world.offer(1);
+        world.pass(SECOND * 90).await;
+        liars.iter().for_each(|liar| liar.withholds_finality.store(false, SeqCst));
+        world.finalize(0, A_WHILE).await;
+        let blocks = world.referee.board.len() as u64;
+        let stored = world.machines[5].data.file("blocks").len().unwrap();
+        assert!(
+            stored < blocks * 2000,
+            "bug 30: the blocks' proofs grow with the square of the wait: {blocks} take {stored} bytes"
+        );
     });
 }
