@@ -195,9 +195,10 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> R
 pub fn retire(args: &Retire) -> Result<ExitCode> {
     use RoundState::{Approved, Fetching, Proposed, Retired};
     let round = args.round.find(&[Approved, Retired, Proposed, Fetching])?;
+    let is_approved = round.was_approved()?;
     // A proposal that was to be declined may not have arrived, which would leave an old round as the only one.
     ensure!(
-        args.round.is_named() || !(args.remove && round.is_approved()),
+        args.round.is_named() || !(args.remove && is_approved),
         "to delete a round that this node has approved, name it with --round:\n  {}",
         in_one_line(&round)
     );
@@ -208,14 +209,14 @@ pub fn retire(args: &Retire) -> Result<ExitCode> {
             "the nodes have lost part of the record, and a remix needs this secret; wait until `parmix status` \
              shows no remix and nothing missing, or give --unfinished"
         );
-    } else if round.is_approved() && !round.is_retired() {
+    } else if is_approved && !round.is_retired() {
         ensure!(
             args.unfinished,
             "show that the round has ended with --record and a folder from `parmix fetch`, or give --unfinished"
         );
     }
     ensure!(
-        round.is_approved() || args.remove,
+        is_approved || args.remove,
         "this round is only proposed; to decline it, give --remove"
     );
     let destroyed = round.retire()?;
@@ -225,7 +226,7 @@ pub fn retire(args: &Retire) -> Result<ExitCode> {
     if args.remove {
         round.remove()?;
     }
-    let words = match (round.is_approved(), args.remove) {
+    let words = match (is_approved, args.remove) {
         (false, _) => format!("Removed the proposal of round {:.12}.", round.id()),
         (true, true) => format!("{retired}\nThe node no longer serves it."),
         (true, false) => format!("{retired}\nThe node goes on serving its result and its record."),

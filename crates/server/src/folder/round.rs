@@ -41,7 +41,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `data/` | blocks and blobs | fetched again |
 /// | `data/inputs/` | the inputs' indexes and ciphertexts | built anew at every start |
 /// | `proposal.json`, `manifest.json`, `roll.bin` | what the organiser proposed | fetched again |
-/// | `approved`, `retired`, `removed` | empty files that mark those steps | take the step again |
+/// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
 /// | `moderation.json` | which comments its page shows | it shows none |
 /// | `consent-TIME.json` | its operator's consent to that later cutoff | run `parmix extend` again |
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
@@ -349,7 +349,18 @@ impl RoundFolder {
 
     pub(super) fn mark(&self, step: &str) -> Result<(), FolderError> {
         let path = self.dir.join(step);
-        if self.has(step) { sync_parent(&path).at(&path) } else { write(&path, b"") }
+        if self.try_has(step)? {
+            return sync_parent(&path).at(&path);
+        }
+        match write(&path, b"") {
+            // Removing a round is how to make room. A full disk may refuse a new file, and take a second name for
+            // an old one. Only a mark's name counts.
+            Err(FolderError::Io(_, error)) if error.kind() == io::ErrorKind::StorageFull => {
+                let linked = fs::hard_link(self.dir.join(PROPOSAL), &path).map_err(|_| error);
+                linked.and_then(|()| sync_parent(&path)).at(&path)
+            }
+            written => written,
+        }
     }
 
     /// Makes the round's folder, its marks and its secret last. A step that failed at its last sync leaves them

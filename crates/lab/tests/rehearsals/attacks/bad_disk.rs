@@ -2,6 +2,7 @@
 //!
 //! The order is the file `order` in the working folder: a harm, a line end, part of a path, a line
 //! end, and bytes that the write must hold, or else `any sync`, `any read` or `any pread`.
+//! While there is a file `full`, no file can be made.
 //!
 //! A write that asks to leave the cache while an order waits makes the file `not-cached`.
 //!
@@ -16,6 +17,7 @@ use std::{
 
 const EIO: c_int = 5;
 const ENOSPC: c_int = 28;
+const O_CREAT: c_int = 0o100;
 const SIGKILL: c_int = 9;
 /// `RWF_DSYNC | RWF_SYNC`.
 const SYNCED_WRITE: c_int = 2 | 4;
@@ -124,6 +126,15 @@ unsafe extern "C" fn pwritev2(
         }
         written
     }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: c_int) -> c_int {
+    let real: unsafe extern "C" fn(*const c_char, c_int, ...) -> c_int = unsafe { real(c"open64") };
+    if flags & O_CREAT != 0 && fs::exists("full").unwrap_or(false) {
+        return fail(ENOSPC) as c_int;
+    }
+    unsafe { real(path, flags, mode) }
 }
 
 fn sync(file: c_int, name: &CStr) -> c_int {

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     fs,
-    os::unix::{fs::FileExt, process::ExitStatusExt},
+    os::unix::{
+        fs::{FileExt, symlink},
+        process::ExitStatusExt,
+    },
     path::{Path, PathBuf},
     process::Command,
 };
@@ -218,6 +221,29 @@ fn a_full_disk_under_a_mirror_or_under_parmix_fetch_is_named_as_such() {
         assert!(output.status.code() == Some(1) && is_clear, "{file}: {said}");
         assert!(!nodes.path("copy").exists());
     }
+}
+
+#[test]
+fn a_round_can_be_removed_from_a_disk_that_takes_no_new_file() {
+    let nodes = with_bad_disks(Nodes::new());
+    fs::write(nodes.path("full"), "").unwrap();
+    let (round, mut retire) = (nodes.round_folder(0), parmix());
+    retire.current_dir(nodes.path("")).env("LD_PRELOAD", "./bad_disk.so");
+    retire.args(["retire", "0", "--unfinished", "--remove", "--round", &round.id().to_string()]);
+    let output = retire.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(round.is_retired() && !round.has_secret() && !round.roll_file().exists());
+}
+
+#[test]
+fn retire_does_not_take_an_approval_that_it_cannot_read_for_a_mere_proposal() {
+    let nodes = Nodes::new();
+    let (round, mark) = (nodes.round_folder(0), nodes.in_round(0, "approved"));
+    fs::remove_file(&mark).unwrap();
+    symlink(&mark, &mark).unwrap();
+    let mut retire = parmix();
+    retire.arg("retire").arg(nodes.path(0)).args(["--remove", "--round", &round.id().to_string()]);
+    assert!(!retire.output().unwrap().status.success() && round.has_secret());
 }
 
 #[test]
