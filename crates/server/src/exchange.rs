@@ -4,7 +4,15 @@
 //! A proposal travels as its length, its JSON, the manifest and the roll. The signed JSON is checked before any
 //! more is read, and gives the lengths of the rest. Nodes ask on the port for blobs, with a pass.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
@@ -35,7 +43,7 @@ use crate::{
     Error,
     clock::Clock,
     disk::free_bytes,
-    folder::{Folder, FolderError, Membership, RoundState, Settings},
+    folder::{Folder, FolderError, Membership, RoundState, Settings, Today, is_over},
     net::Quota,
     transfer::{self, PASS_HEADER},
 };
@@ -50,6 +58,10 @@ const MOST_NEWS_BYTES: u64 = 1 << 20;
 const MOST_AT_A_TIME: usize = 512;
 /// The disk space that a proposal must leave for the rounds that are running.
 const SPARE_DISK_BYTES: u64 = 1 << 30;
+/// A peer whose clock is at most this far behind this node's agrees on the date.
+const SAME_DATE_MS: u64 = 3_600_000;
+/// A node whose clock has lacked its peers' agreement for so long believes it all the same, since they may be gone.
+const ALONE_AFTER_MS: u64 = 24 * 3_600_000;
 
 pub(crate) struct Exchange {
     folder: Folder,
@@ -61,6 +73,10 @@ pub(crate) struct Exchange {
     /// The one-time keys that each node offers, as JSON for the organiser.
     box_keys: parking_lot::Mutex<Bytes>,
     serving: Quota<NodeId>,
+    /// What each peer's clock said in its last news.
+    peers_clocks: parking_lot::Mutex<BTreeMap<NodeId, u64>>,
+    /// The node's uptime when they last agreed with its own.
+    agreed_at_ms: AtomicU64,
 }
 
 /// What a node tells a peer that asks.
@@ -68,6 +84,9 @@ pub(crate) struct Exchange {
 struct News {
     box_keys: Vec<OneTimeKey>,
     proposals: Vec<RoundId>,
+    /// Its time of day.
+    #[serde(default)]
+    now_ms: u64,
 }
 
 /// Why a proposal was not stored.
@@ -85,7 +104,9 @@ impl Exchange {
     pub(crate) fn new(folder: Folder, membership: Membership, clock: Arc<Clock>) -> Self {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
-        Self { folder, membership, clock, receiving, box_keys, serving: Quota::new(usize::MAX, 3) }
+        let (serving, peers_clocks) = (Quota::new(usize::MAX, 3), Default::default());
+        let agreed_at_ms = AtomicU64::new(0);
+        Self { folder, membership, clock, receiving, box_keys, serving, peers_clocks, agreed_at_ms }
     }
 
     /// Starts the tasks that tidy the folder and ask each peer.
@@ -130,10 +151,18 @@ impl Exchange {
             return Err(io::Error::other("it is another round's").into());
         }
         let store = move |it: &Self| {
-            let stored = it.folder.store_proposal(&proposal, it.clock.now_ms())?;
+            // Storing a proposal that is over destroys its key. A peer offers it again with its next news.
+            let now_ms = it.clock.now_ms();
+            let is_approved = it.folder.round(id).is_approved();
+            if !is_approved && is_over(&proposal.terms, now_ms) && !it.is_sure_of(now_ms) {
+                proposal.check(&it.membership.federation)?;
+                return Err(FolderError::Stale);
+            }
+            let stored = it.folder.store_proposal(&proposal, now_ms)?;
             it.offer_keys().map(|()| stored)
         };
-        let (folder, _turn) = (self.blocking(store).await??, self.receiving.acquire().await);
+        let (folder, _turn) =
+            (self.blocking(store.clone()).await??, self.receiving.acquire().await);
         if folder.state() == RoundState::Fetching {
             // The roll is received into one file, and copied from there.
             let needed = manifest_bytes + 2 * roll_bytes + SPARE_DISK_BYTES;
@@ -143,6 +172,7 @@ impl Exchange {
             let manifest = read(source, manifest_bytes).await?;
             let roll = spool(source, roll_bytes, folder.path()).await?;
             self.blocking(move |it| it.folder.store_files(id, &manifest, roll)).await??;
+            self.blocking(store).await??;
             if folder.state() == RoundState::Proposed {
                 tracing::info!("round {id:.12} is proposed; `parmix approve` shows it");
             }
@@ -160,15 +190,39 @@ impl Exchange {
     async fn keep_tidy(self: Arc<Self>) -> Result<(), Error> {
         let mut last_trouble = None;
         loop {
-            let tidy = |it: &Self| it.folder.tidy(it.clock.now_ms()).and(it.offer_keys());
-            let trouble =
-                self.blocking(tidy).await.map_err(Error::Start)?.err().map(|it| it.to_string());
+            let trouble = self
+                .blocking(Self::tidy)
+                .await
+                .map_err(Error::Start)?
+                .err()
+                .map(|it| it.to_string());
             if let Some(error) = trouble.as_ref().filter(|_| trouble != last_trouble) {
                 tracing::error!(error, "cannot renew or erase one-time keys");
             }
             last_trouble = trouble;
             sleep(TIDY_EVERY).await;
         }
+    }
+
+    pub(crate) fn tidy(&self) -> Result<(), FolderError> {
+        let now_ms = self.clock.now_ms();
+        let today =
+            if self.is_sure_of(now_ms) { Today::sure(now_ms) } else { Today::unsure(now_ms) };
+        self.folder.tidy_on(today).and(self.offer_keys())
+    }
+
+    /// Whether secrets may be destroyed by this reading of the clock: T+1 peers agree, so an honest one does.
+    fn is_sure_of(&self, now_ms: u64) -> bool {
+        let federation = &self.membership.federation;
+        let needed = (usize::from(federation.tolerate) + 1).min(federation.nodes.len() - 1);
+        let clocks = self.peers_clocks.lock();
+        let agreeing = clocks.values().filter(|ms| ms.saturating_add(SAME_DATE_MS) >= now_ms);
+        let uptime_ms = self.clock.uptime_ms();
+        if agreeing.count() >= needed {
+            self.agreed_at_ms.store(uptime_ms, Relaxed);
+            return true;
+        }
+        uptime_ms >= self.agreed_at_ms.load(Relaxed) + ALONE_AFTER_MS
     }
 
     fn offer_keys(&self) -> Result<(), FolderError> {
@@ -221,14 +275,15 @@ impl Exchange {
     }
 
     /// Keeps the peer's keys, and returns the proposals that it lists and this node lacks.
-    async fn read_news(
+    pub(crate) async fn read_news(
         self: &Arc<Self>,
         peer: NodeId,
         source: impl AsyncRead + Unpin,
     ) -> io::Result<BTreeSet<RoundId>> {
         let mut json = Vec::new();
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut json)).await??;
-        let News { box_keys, proposals } = serde_json::from_slice(&json)?;
+        let News { box_keys, proposals, now_ms } = serde_json::from_slice(&json)?;
+        self.peers_clocks.lock().insert(peer, now_ms);
         self.blocking(move |it| {
             if let Some(node) = it.membership.federation.nodes.get(peer.index()) {
                 // They are only a copy, and are tried again with the next news.
@@ -273,8 +328,9 @@ async fn news(
     let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
     let permit = exchange.serving.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let news = exchange.blocking(move |it| {
-        let (_held, proposals) = (permit, it.folder.recent_proposals(it.clock.now_ms()).ok()?);
-        Some(Json(News { box_keys: it.folder.unused_keys().ok()?, proposals }))
+        let (_held, now_ms) = (permit, it.clock.now_ms());
+        let proposals = it.folder.recent_proposals(now_ms).ok()?;
+        Some(Json(News { box_keys: it.folder.unused_keys().ok()?, proposals, now_ms }))
     });
     news.await.ok().flatten().ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }

@@ -21,6 +21,7 @@ use super::{
     Folder, Membership, create_private_dir,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
+    one_time_keys::Today,
     round::{APPROVED, PROPOSAL, REMOVED, RoundFolder},
 };
 use crate::durable::{Draft, create_dir_durably, move_durably};
@@ -35,6 +36,7 @@ const MOST_UNAPPROVED: usize = 256;
 impl Folder {
     /// Checks a proposal and stores it, unless it is known already. Its round is then
     /// [`Fetching`](RoundState::Fetching), or [`Removed`](RoundState::Removed) if it is over or replaced.
+    /// A replaced one may wait for its manifest, so call this again once that is stored.
     pub fn store_proposal(
         &self,
         proposal: &RoundProposal,
@@ -63,8 +65,8 @@ impl Folder {
         let mut concerned = known
             .iter()
             .filter(|(_, it)| it.round == terms.round || Some(it.round) == terms.replaces);
-        concerned
-            .try_for_each(|(round, it)| self.settle(&membership, round, it, &known, now_ms))?;
+        let today = Today::sure(now_ms);
+        concerned.try_for_each(|(round, it)| self.settle(&membership, round, it, &known, today))?;
         Ok(round)
     }
 
@@ -99,9 +101,10 @@ impl Folder {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
         let terms = self.check_proposed(&round, &round.manifest()?)?;
-        self.settle(&membership, &round, &terms, &self.proposals()?, now_ms)?;
+        self.settle(&membership, &round, &terms, &self.proposals()?, Today::unsure(now_ms))?;
         round.sync()?;
-        if round.is_retired() {
+        let is_late = !round.was_approved()? && is_surely_over(&round, &terms, now_ms)?;
+        if round.is_retired() || is_late {
             return Err(FolderError::Stale);
         }
         // The removals come first, since nobody runs `approve` again once the mark is there.
@@ -141,12 +144,17 @@ impl Folder {
     /// Does what time has made due, and finishes what a crash cut short. Trouble with one round does not keep
     /// the others from being tidied.
     pub fn tidy(&self, now_ms: u64) -> Result<(), FolderError> {
+        self.tidy_on(Today::sure(now_ms))
+    }
+
+    /// As [`Folder::tidy`], for a node whose clock may be wrong.
+    pub(crate) fn tidy_on(&self, today: Today) -> Result<(), FolderError> {
         let (membership, lock) = (self.membership()?, self.lock_rounds()?);
         let (known, mut outcome) = (self.proposals()?, Ok(()));
         for (round, terms) in &known {
-            outcome = outcome.and(self.settle(&membership, round, terms, &known, now_ms));
+            outcome = outcome.and(self.settle(&membership, round, terms, &known, today));
             let never_approved = round.was_approved().is_ok_and(|was| !was);
-            if round.is_retired() && never_approved && is_old(terms, now_ms) {
+            if round.is_retired() && never_approved && is_old(terms, today.sure_ms) {
                 outcome = outcome.and(fs::remove_dir_all(round.path()).at(round.path()));
             }
         }
@@ -154,7 +162,7 @@ impl Folder {
             outcome = outcome.and(round.clear());
         }
         drop(lock);
-        outcome.and(self.renew_keys(now_ms))
+        outcome.and(self.renew_keys(today))
     }
 
     fn proposals(&self) -> Result<Vec<(RoundFolder, Terms)>, FolderError> {
@@ -197,11 +205,12 @@ impl Folder {
         let unapproved = known
             .iter()
             .filter(|(round, it)| !round.is_approved() && it.federation == terms.federation);
-        let stays = |round: &RoundFolder| !round.is_retired() && terms.replaces != Some(round.id());
+        let is_corrected = |id| terms.replaces == Some(id) || corrections(id, &known).count() > 0;
+        let stays = |round: &RoundFolder| !round.is_retired() && !is_corrected(round.id());
         let waiting = unapproved.clone().filter(|(round, _)| stays(round)).count();
-        if unapproved.count() >= MOST_UNAPPROVED
-            || (waiting >= MOST_WAITING && !is_obsolete(terms, &known, now_ms))
-        {
+        let would_wait =
+            !is_over(terms, now_ms) && corrections(terms.round, &known).next().is_none();
+        if unapproved.count() >= MOST_UNAPPROVED || (waiting >= MOST_WAITING && would_wait) {
             return Err(FolderError::TooMany);
         }
         Ok(())
@@ -214,15 +223,14 @@ impl Folder {
         round: &RoundFolder,
         terms: &Terms,
         known: &[(RoundFolder, Terms)],
-        now_ms: u64,
+        today: Today,
     ) -> Result<(), FolderError> {
         if round.was_approved()? {
             return Ok(());
         }
-        // Under an embargo the round may still need this node, so the week counts from the embargo's end.
-        if is_obsolete(terms, known, now_ms)
-            && !round.try_has(REMOVED)?
-            && is_obsolete(terms, known, now_ms.saturating_sub(round.embargo_ms()?))
+        if !round.try_has(REMOVED)?
+            && (gives_way(round, known, today.now_ms)?
+                || is_surely_over(round, terms, today.sure_ms)?)
         {
             round.remove_locked()?;
         }
@@ -254,10 +262,41 @@ impl Folder {
     }
 }
 
-/// Whether a proposal is over, or has been replaced.
-fn is_obsolete(terms: &Terms, known: &[(RoundFolder, Terms)], now_ms: u64) -> bool {
+/// Whether a proposal's round is over, unless it has an embargo.
+pub(crate) fn is_over(terms: &Terms, now_ms: u64) -> bool {
     now_ms > terms.latest_cutoff_ms.saturating_add(KEPT_AFTER_CUTOFF_MS)
-        || known.iter().any(|(_, other)| other.replaces == Some(terms.round))
+}
+
+/// As [`is_over`]. Under an embargo the round may still need this node, so the week counts from the embargo's end.
+fn is_surely_over(round: &RoundFolder, terms: &Terms, now_ms: u64) -> Result<bool, FolderError> {
+    Ok(is_over(terms, now_ms) && is_over(terms, now_ms.saturating_sub(round.embargo_ms()?)))
+}
+
+/// The proposals that name the round `id` as the one that they correct.
+fn corrections(id: RoundId, known: &[(RoundFolder, Terms)]) -> impl Iterator<Item = &RoundFolder> {
+    known.iter().filter(move |(_, it)| it.replaces == Some(id)).map(|(round, _)| round)
+}
+
+/// Whether a correction puts an end to a proposal that this node has not approved.
+fn gives_way(
+    round: &RoundFolder,
+    known: &[(RoundFolder, Terms)],
+    now_ms: u64,
+) -> Result<bool, FolderError> {
+    if corrections(round.id(), known).next().is_none() {
+        return Ok(false);
+    }
+    // Corrected proposals are taken beyond the limit, so they are the ones to make room.
+    let waiting = known.iter().filter(|(it, _)| !it.is_approved() && !it.is_retired());
+    if waiting.count() > MOST_WAITING {
+        return Ok(true);
+    }
+    Ok(match round.manifest_if_sound()? {
+        // A round that has opened goes on, and may need this node to approve it late.
+        Some(manifest) => now_ms < manifest.manifest().times.open_ms,
+        // Only the manifest would tell. It may never come, so an operator's approval ends the wait.
+        None => corrections(round.id(), known).any(RoundFolder::is_approved),
+    })
 }
 
 /// Whether every key that a proposal takes has expired, so that nothing is lost by forgetting it.

@@ -104,9 +104,10 @@ impl Bodies {
     }
 
     fn deliver(&self, sent: &Sent, to: &Folder) -> Result<RoundFolder, FolderError> {
-        let round = to.store_proposal(&sent.proposal, self.now_ms)?;
+        to.store_proposal(&sent.proposal, self.now_ms)?;
         let roll = self.template.roll.to_bytes().unwrap();
-        to.store_files(sent.id(), &sent.manifest.to_bytes(), &roll[..]).map(|()| round)
+        to.store_files(sent.id(), &sent.manifest.to_bytes(), &roll[..])?;
+        to.store_proposal(&sent.proposal, self.now_ms)
     }
 
     fn approve(&self, sent: &Sent, node: usize) -> RoundFolder {

@@ -1,5 +1,7 @@
 //! What a dishonest organiser, or someone who poses as it, can make a node store.
 
+use std::sync::{Arc, atomic::Ordering};
+
 use parmix_crypto::RoundSecret;
 use parmix_protocol::federation::{BadProposal, KEY_LIFE_MS};
 use tokio::io::AsyncWriteExt;
@@ -214,7 +216,7 @@ async fn a_peer_that_stalls_in_a_proposal_does_not_keep_an_honest_one_from_sendi
     let bodies = Bodies::new();
     let (folder, sent) = (&bodies.folders[0], bodies.propose());
     let exchange = Exchange::new(folder.clone(), folder.membership().unwrap(), Clock::new().into());
-    let exchange = std::sync::Arc::new(exchange);
+    let exchange = Arc::new(exchange);
     let (head, roll) = (sent.proposal.framed(), &bodies.template.roll.to_bytes().unwrap());
     let whole = [&head[..], &sent.manifest.to_bytes(), roll].concat();
     let (mut liar, mut stalled) = tokio::io::duplex(1);
@@ -228,4 +230,60 @@ async fn a_peer_that_stalls_in_a_proposal_does_not_keep_an_honest_one_from_sendi
         outcome = honest => outcome,
     };
     assert_eq!(first.unwrap(), RoundState::Proposed);
+}
+
+#[test]
+fn a_correction_leaves_a_round_that_has_opened_for_a_latecomer_to_approve() {
+    let mut bodies = Bodies::new();
+    let open = bodies.propose();
+    bodies.deliver(&open, &bodies.folders[0]).unwrap();
+    bodies.now_ms += DAY_MS;
+    let correction = bodies.propose_with(bodies.new_keys(), Some(open.id()), |_| ());
+    // Node 1 was down, and hears of the correction first.
+    for node in [0, 1] {
+        bodies.deliver(&correction, &bodies.folders[node]).unwrap();
+        bodies.folders[node].tidy(bodies.now_ms).unwrap();
+        assert!(bodies.approve(&open, node).has_secret());
+    }
+}
+
+#[test]
+fn corrected_rounds_that_have_opened_neither_fill_the_disk_nor_keep_out_a_new_one() {
+    let mut bodies = Bodies::new();
+    let mut chain = vec![bodies.propose()];
+    for _ in 0..MOST_WAITING + 2 {
+        chain.push(bodies.propose_with(bodies.new_keys(), chain.last().map(Sent::id), |_| ()));
+    }
+    bodies.now_ms += DAY_MS;
+    let folder = &bodies.folders[0];
+    chain.iter().rev().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
+    let new = bodies.deliver(&bodies.propose(), folder).unwrap();
+    folder.tidy(bodies.now_ms).unwrap();
+    let kept = folder.rounds().unwrap().into_iter().filter(|it| it.roll_file().exists());
+    assert!(kept.count() <= MOST_WAITING && new.has_secret());
+}
+
+#[tokio::test]
+async fn a_date_that_too_few_peers_share_destroys_no_secret() {
+    let bodies = Bodies::new();
+    let (folder, waiting, unheard) = (&bodies.folders[0], bodies.propose(), bodies.propose());
+    let (round, keys) = (bodies.deliver(&waiting, folder).unwrap(), folder.unused_keys().unwrap());
+    let (clock, ahead_ms) = (Arc::new(Clock::new()), KEY_LIFE_MS + DAY_MS);
+    clock.offset_ms.store(ahead_ms as i64, Ordering::Relaxed);
+    let exchange = Arc::new(Exchange::new(folder.clone(), folder.membership().unwrap(), clock));
+    let hear = async |peer, now_ms: u64| {
+        let news = serde_json::json!({"box_keys": [], "proposals": [], "now_ms": now_ms});
+        exchange.read_news(NodeId(peer), news.to_string().as_bytes()).await.unwrap();
+    };
+    hear(1, u64::MAX).await;
+    hear(2, bodies.now_ms).await;
+    exchange.tidy().unwrap();
+    assert!(folder.approve(waiting.id(), bodies.now_ms + ahead_ms).is_err());
+    assert!(exchange.receive(unheard.id(), &mut &unheard.proposal.framed()[..]).await.is_err());
+    assert!(round.has_secret() && keys.iter().all(|key| folder.unused_key_file(key).exists()));
+    assert!(bodies.deliver(&unheard, folder).unwrap().has_secret());
+
+    hear(2, unix_ms() + ahead_ms).await;
+    exchange.tidy().unwrap();
+    assert!(!round.has_secret() && keys.iter().all(|key| !folder.unused_key_file(key).exists()));
 }
