@@ -3,13 +3,14 @@
 use std::{
     convert::Infallible,
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
 use commonware_runtime::Storage;
+use parking_lot::Mutex;
 use parmix_protocol::chain::NodeId;
 use tokio::sync::Notify;
 
@@ -38,6 +39,8 @@ use crate::{
 
 /// A voting node whose app is this many views behind is catching up again.
 const FAR_BEHIND: u64 = 100;
+/// So is one whose app has lacked a final block for this long, and been given none, as when its disk hangs.
+const STUCK: Duration = Duration::from_secs(5);
 
 /// What a replica needs from outside, real or simulated.
 pub(crate) struct Parts {
@@ -68,6 +71,8 @@ pub(crate) struct Replica {
     heartbeats: Arc<Heartbeats>,
     rivals: Arc<Rivals>,
     demand: Arc<Demand>,
+    /// The view at which the app was last seen to lack a final block, and since when.
+    behind: Mutex<Option<(u64, SystemTime)>>,
 }
 
 impl Replica {
@@ -163,6 +168,7 @@ impl Replica {
             pacemaker,
             heartbeats,
             demand,
+            behind: Mutex::default(),
         })
     }
 
@@ -231,6 +237,16 @@ impl Replica {
         }
     }
 
+    fn is_stuck_at(&self, applied_view: u64) -> bool {
+        let mut behind = self.behind.lock();
+        behind.take_if(|(view, _)| *view != applied_view);
+        if self.certificates.final_view() <= applied_view {
+            return false;
+        }
+        let (_, since) = behind.get_or_insert((applied_view, self.tasks.now()));
+        self.tasks.since(*since) >= STUCK
+    }
+
     pub fn health(&self) -> Health {
         let lately = self.backoff.current() + Duration::from_secs(2);
         let unheard =
@@ -241,6 +257,7 @@ impl Replica {
             Mode::Voting if self.certificates.final_view() > applied.view + FAR_BEHIND => {
                 Mode::CatchingUp
             }
+            Mode::Voting if self.is_stuck_at(applied.view) => Mode::CatchingUp,
             Mode::Voting if !self.joiner.may_vote_after(view) => Mode::Rejoining,
             mode => mode,
         };

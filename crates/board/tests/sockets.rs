@@ -183,3 +183,16 @@ fn distant_nodes_connect_through_proxies_and_again_after_a_silent_cut() {
     cut.store(false, SeqCst);
     cluster.finalize(10);
 }
+
+#[test]
+fn a_node_that_cannot_apply_a_final_block_stops_calling_itself_voting() {
+    let cluster = Cluster::voting(5);
+    cluster.finalize(1);
+    let stuck = &cluster.running[&0];
+    let hanging = stuck.app.applied.lock();
+    cluster.offer(1);
+    cluster.until(|| stuck.board.health().mode == Mode::CatchingUp);
+    drop(hanging);
+    cluster.finalize(1);
+    cluster.await_all(Mode::Voting);
+}
