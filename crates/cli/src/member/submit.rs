@@ -8,10 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use parmix_client::{Client, Credential, Options, Outcome, printable};
+use parmix_client::{Client, Credential, Failures, Options, Outcome, Slot, printable};
 use parmix_crypto::{MemberId, PublicKey, ServerId};
 use parmix_protocol::{
-    Receipt, Round, Submission,
+    Reason, Receipt, Round, Submission,
     ballot::{Ballot, Choice, Kind, Question},
     constituency::Constituency,
 };
@@ -232,8 +232,22 @@ async fn send(
 ) -> Result<ExitCode> {
     let Terms { ballot, cast, .. } = Terms::of(client.round().manifest());
     let first = ServerId((submission.member().index() % client.round().server_count()) as u16);
-    match client.submit(submission.bytes().clone(), first).await {
+    let mut outcome = client.submit(submission.bytes().clone(), first).await;
+    if matches!(outcome, Outcome::Refused(Reason::AlreadySubmitted)) {
+        // An issuer can sign its half afresh. That changes a submission's bytes, but not the ballot.
+        let is_same = |receipt: &Receipt| {
+            receipt.submission(client.round()).is_ok_and(|cast| cast.body() == submission.body())
+        };
+        match client.look_up(submission.member()).await {
+            Ok(Slot::Used(receipt)) if is_same(&receipt) => outcome = Outcome::Receipt(receipt),
+            Ok(Slot::Used(_)) => {}
+            // The servers that refused have the ballot, so these answers are behind.
+            Ok(Slot::Unused { .. }) | Err(_) => outcome = Outcome::Unknown(Failures::default()),
+        }
+    }
+    match outcome {
         Outcome::Receipt(receipt) => {
+            let submission = &receipt.submission(client.round())?;
             let saved = files::create(&args.receipt, &receipt.to_bytes());
             saved.context(format!("your {ballot} is {cast}; run this again to get its receipt"))?;
             waiting.clear()?;

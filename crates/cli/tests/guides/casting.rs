@@ -1,5 +1,11 @@
 //! `parmix submit` casts what the member gave it, and `parmix status` says how many more are needed.
 
+use std::fs;
+
+use parmix_client::Credential;
+use parmix_crypto::{Digest, submission::chain};
+use parmix_protocol::{Receipt, Round};
+
 use crate::federation::{Federation, propose_from, write_plan};
 
 fn vote(answer: &str) -> String {
@@ -66,4 +72,34 @@ fn the_organiser_is_told_that_a_late_members_ballot_does_not_avert_an_abort() {
     organiser.wait_for("parmix status | grep '2 cast'");
     organiser
         .wait_for("parmix status | grep 'Without 1 more, the round aborts. The 1 of late members'");
+}
+
+#[test]
+fn a_ballot_that_an_issuer_has_signed_afresh_is_not_called_refused() {
+    let mut federation = Federation::set_up();
+    let organiser = federation.propose("afresh", "in 0s", "in 1h");
+    federation.approve(&organiser, 0..5);
+    let member = &federation.members(&organiser, 0..5)[0];
+    member.expect(0, &vote("Yes"));
+
+    // The member is left with the same ballot under another signature than the board's.
+    let round = Round::parse(member.read("manifest.json").as_bytes()).unwrap();
+    let receipt = Receipt::from_bytes(&fs::read(member.dir.join("receipt.bin")).unwrap()).unwrap();
+    let cast = receipt.submission(&round).unwrap();
+    let (unsigned, _) = cast.bytes().split_at(cast.bytes().len() - 64);
+    let head = &unsigned[..unsigned.len() - cast.body().len()];
+    let (ciphertext, proof) = cast.body().split_at(cast.ciphertext().len());
+    let ciphertext = chain(ciphertext.as_chunks().0, Digest::default());
+    let signed = Digest::tagged(
+        "parmix v3 submission signature",
+        &[&round.id().0.0, head, &ciphertext.0, proof],
+    );
+    let credential: Credential = member.get("LINK").parse().unwrap();
+    let signature = credential.signing_key().sign_hedged(&signed.0, &[1; 32]);
+    fs::write(member.dir.join("own.bin.pending"), [unsigned, &signature.0].concat()).unwrap();
+
+    member.expect(
+        0,
+        r#"parmix submit "$LINK" --resend --receipt own.bin && parmix check-receipt own.bin"#,
+    );
 }
