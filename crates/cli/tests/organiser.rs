@@ -832,3 +832,19 @@ fn a_letter_without_a_name_still_says_whose_it_is() {
     let letters = fs::read_to_string(desk.0.path().join("letters/letters-00001.html")).unwrap();
     assert!(letters.contains("Member 0042") && letters.contains("Member 0043"));
 }
+
+#[test]
+fn a_long_address_is_printed_whole_and_named() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.write(
+        "members.csv",
+        "id,name,address\n1,Ada,\"a\nb\nc\nd\ne\"\n2,Bo,\"a\nb\nc\nd\ne\nf\"\n",
+    );
+    desk.propose(PLAN).unwrap();
+    let mut invite = Command::new(env!("CARGO_BIN_EXE_parmix"));
+    let said = invite.current_dir(&desk.0).args(INVITE.split(' ')).output().unwrap().stderr;
+    assert!(String::from_utf8(said).unwrap().contains("these lines of the list: 7."));
+    let letters = desk.read("letters/letters-00001.html");
+    let style = letters.lines().find(|line| line.starts_with("address {")).unwrap();
+    assert!(!style.contains("overflow") && !style.contains(" height"), "{style}");
+}

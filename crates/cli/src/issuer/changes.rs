@@ -257,7 +257,7 @@ pub fn drop_earlier(args: &desk::Args) -> Result<ExitCode> {
 }
 
 pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
-    let (mut desk, hosts, out) = args.open()?;
+    let (mut desk, hosts, out) = args.open().await?;
     // The servers may show an old version. With the same key as last time, the change would be the same too, and
     // its old receipt would make a lost credential pass for a new one.
     let salt = *files::random_seed()?;
@@ -306,7 +306,7 @@ async fn reissue_once(
 }
 
 pub async fn add(args: &AddArgs) -> Result<ExitCode> {
-    let (mut desk, hosts, out) = args.issue.open()?;
+    let (mut desk, hosts, out) = args.issue.open().await?;
     let (people, numbers) = (desk.people(), args.numbers(&desk)?);
     let (mut slots, mut untried) = (Vec::new(), HashMap::new());
     for ((who, number), home) in people.iter().zip(numbers).zip(args.constituencies(&desk)?) {
@@ -415,10 +415,13 @@ async fn each<I, T>(items: Vec<I>, work: impl AsyncFn(I) -> T) -> Vec<T> {
 
 impl IssueArgs {
     /// Fails before anything is changed, if the letters could not be written afterwards.
-    fn open(&self) -> Result<(Desk, Hosts, Option<Out>)> {
+    async fn open(&self) -> Result<(Desk, Hosts, Option<Out>)> {
         let desk = Desk::open(&self.desk)?;
         let hosts = desk.plan.hosts(desk.client.round().manifest())?;
-        let out = self.out.as_ref().map(|name| Out::try_out(name, &desk, &hosts)).transpose()?;
+        let out = match &self.out {
+            Some(name) => Some(Out::try_out(name, &desk, &hosts).await?),
+            None => None,
+        };
         Ok((desk, hosts, out))
     }
 

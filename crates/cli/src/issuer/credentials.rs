@@ -33,11 +33,26 @@ impl Credentials {
     }
 
     /// Writes the folder of letters, in place of any earlier one.
-    pub fn write_letters(&self, plan: &Plan, round: &Round, hosts: &Hosts) -> Result<()> {
+    pub fn write_letters(
+        &self,
+        plan: &Plan,
+        round: &Round,
+        cutoff_ms: u64,
+        hosts: &Hosts,
+    ) -> Result<()> {
+        letters::warn_of_long_addresses(plan, &self.list)?;
         roll::note_letters_for(round.id())?;
         let credential =
             |row: usize| Some(self.issuer.credential(round.id(), *self.slots.get(row)?));
-        letters::write(Path::new(letters::FOLDER), plan, round, hosts, &self.list, credential)
+        letters::write(
+            Path::new(letters::FOLDER),
+            plan,
+            round,
+            cutoff_ms,
+            hosts,
+            &self.list,
+            credential,
+        )
     }
 }
 

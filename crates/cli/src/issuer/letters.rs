@@ -25,6 +25,7 @@ use super::{list::List, merge};
 use crate::{
     csv_file::{delimiter_of, position},
     files,
+    output::some_of,
     plan::Plan,
 };
 
@@ -38,14 +39,18 @@ pub const TEMPLATE: &str = include_str!("letter.html");
 const FILE_PREFIX: &str = "letters-";
 /// A browser can still print this many pages.
 const LETTERS_PER_FILE: usize = 1000;
+/// So many lines of an address fit in an envelope's window, below the name.
+const ADDRESS_LINES: usize = 5;
 /// The white border that a scanner needs, in modules.
 const QUIET_ZONE: usize = 4;
 
-/// Writes the letters of the rows for which `credential` gives one, in place of any that `dir` holds.
+/// Writes the letters of the rows for which `credential` gives one, in place of any that `dir` holds. `cutoff_ms` is
+/// the cutoff in force, which may be later than the manifest's.
 pub fn write(
     dir: &Path,
     plan: &Plan,
     round: &Round,
+    cutoff_ms: u64,
     hosts: &Hosts,
     list: &List,
     credential: impl Fn(usize) -> Option<Credential> + Sync,
@@ -55,10 +60,32 @@ pub fn write(
     destroy(dir)?;
     merge::write(&dir.join(MERGE_FILE), list, hosts, credential)?;
     if plan.printed_letters {
-        print(dir, plan, round)?;
+        print(dir, plan, round, cutoff_ms)?;
     }
     files::sync_folder(dir)?;
     files::sync_folder(Path::new("."))
+}
+
+/// Names the members whose printed address does not fit in an envelope's window.
+pub fn warn_of_long_addresses(plan: &Plan, list: &List) -> Result<()> {
+    if !plan.printed_letters {
+        return Ok(());
+    }
+    let mut lines = Vec::new();
+    for (member, address) in list.members().iter().zip(list.column("address")?.unwrap_or_default())
+    {
+        if address.trim_end().lines().count() > ADDRESS_LINES {
+            lines.push(member.line.to_string());
+        }
+    }
+    if !lines.is_empty() {
+        eprintln!(
+            "Warning: an address of more than {ADDRESS_LINES} lines is printed whole, but its end may not show in an \
+             envelope's window. See these lines of the list: {}.",
+            some_of(&lines)
+        );
+    }
+    Ok(())
 }
 
 /// Makes [`DRAFT`] the new folder `out`, whole and durably.
@@ -105,7 +132,7 @@ pub fn is_unfinished(file: &Path) -> bool {
 }
 
 /// Reads the mail-merge file as it goes, since the letters of a large round do not fit in memory.
-fn print(dir: &Path, plan: &Plan, round: &Round) -> Result<()> {
+fn print(dir: &Path, plan: &Plan, round: &Round, cutoff_ms: u64) -> Result<()> {
     let own = Path::new(TEMPLATE_FILE);
     let template = if own.exists() { files::read(own)? } else { TEMPLATE.into() };
     let mut templates = Environment::new();
@@ -128,7 +155,7 @@ fn print(dir: &Path, plan: &Plan, round: &Round) -> Result<()> {
         ));
     }
     let id_at = position(headings.as_byte_record(), &plan.id_column);
-    let printer = Printer { headings, id_at, round, zone: plan.zone(), templates };
+    let printer = Printer { headings, id_at, round, cutoff_ms, zone: plan.zone(), templates };
 
     let mut rows = reader.into_records();
     let batches = std::iter::from_fn(|| {
@@ -143,6 +170,7 @@ fn print(dir: &Path, plan: &Plan, round: &Round) -> Result<()> {
 
 struct Printer<'a> {
     round: &'a Round,
+    cutoff_ms: u64,
     zone: TimeZone,
     headings: StringRecord,
     id_at: Option<usize>,
@@ -153,16 +181,17 @@ impl Printer<'_> {
     fn render(&self, rows: &[StringRecord]) -> Result<String> {
         let manifest = self.round.manifest();
         let letters: Vec<_> = rows.iter().map(|row| self.letter(row)).collect::<Result<_>>()?;
+        let latest_ms = manifest.times.cutoff_ms + manifest.times.auto_extend_ms;
         let values = context! {
-            letters,
-            title => &*manifest.title,
-            help => manifest.help.as_deref(),
-            messages => !manifest.form.has_questions(),
-            round => self.round.id().to_string(),
-            opens => self.time(manifest.times.open_ms)?,
-            due => Some(manifest.times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
-            closes => self.time(manifest.times.cutoff_ms)?,
-            latest => Some(manifest.times.auto_extend_ms).filter(|&ms| ms > 0).map(|ms| self.time(manifest.times.cutoff_ms + ms)).transpose()?,
+                    letters,
+                    title => &*manifest.title,
+                    help => manifest.help.as_deref(),
+                    messages => !manifest.form.has_questions(),
+                    round => self.round.id().to_string(),
+                    opens => self.time(manifest.times.open_ms)?,
+                    due => Some(manifest.times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
+            closes => self.time(self.cutoff_ms)?,
+            latest => Some(latest_ms).filter(|&ms| ms > self.cutoff_ms).map(|ms| self.time(ms)).transpose()?,
         };
         let html = self.templates.get_template(TEMPLATE_FILE)?.render(values);
         html.context("letter.html cannot be filled in; is a column missing?")

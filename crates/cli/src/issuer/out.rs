@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use parmix_client::{Credential, Issuer};
 use parmix_crypto::MemberId;
 use parmix_pages::Hosts;
+use parmix_server::unix_ms;
 
 use super::{desk::Desk, letters};
 use crate::files;
@@ -15,11 +16,14 @@ const RESERVED: [&str; 5] =
     [letters::FOLDER, letters::DRAFT, "pages", files::RECORD, files::RESULT];
 
 /// A name that is free. It stays so while the desk holds its lock.
-pub struct Out(PathBuf);
+pub struct Out {
+    name: PathBuf,
+    cutoff_ms: u64,
+}
 
 impl Out {
     /// Writes every letter once with a useless code, so that a bad template or a full disk fails before any change.
-    pub fn try_out(name: &Path, desk: &Desk, hosts: &Hosts) -> Result<Self> {
+    pub async fn try_out(name: &Path, desk: &Desk, hosts: &Hosts) -> Result<Self> {
         // `parmix forget` looks no further than the round's folder.
         ensure!(
             name.parent() == Some(Path::new("")),
@@ -31,11 +35,20 @@ impl Out {
             name.display()
         );
         files::must_be_new(name)?;
+        letters::warn_of_long_addresses(&desk.plan, &desk.list)?;
+        let first_cutoff_ms = desk.client.round().manifest().times.cutoff_ms;
+        let cutoff_ms = match desk.client.overview().await {
+            Ok(status) => status.cutoff_ms,
+            // A letter must not tell its member that it is too late.
+            Err(error) if unix_ms() >= first_cutoff_ms => return Err(error.into()),
+            Err(_) => first_cutoff_ms,
+        };
+        let out = Self { name: name.to_owned(), cutoff_ms };
         let nobody = Issuer::at(desk.map.id, &[0; 32]);
         let (useless, _) = nobody.issue(desk.client.round().id(), MemberId(0), 0, &[]);
-        let tried = write_draft(desk, hosts, |_| Some(useless.clone()));
+        let tried = out.write_draft(desk, hosts, |_| Some(useless.clone()));
         tried.and(letters::destroy_draft())?;
-        Ok(Self(name.to_owned()))
+        Ok(out)
     }
 
     /// When this returns, the folder is on the disk. It never appears half written, so a command that was cut
@@ -46,16 +59,17 @@ impl Out {
         hosts: &Hosts,
         credential: impl Fn(usize) -> Option<Credential> + Sync,
     ) -> Result<()> {
-        write_draft(desk, hosts, credential)?;
-        letters::publish_draft(&self.0)
+        self.write_draft(desk, hosts, credential)?;
+        letters::publish_draft(&self.name)
     }
-}
 
-fn write_draft(
-    desk: &Desk,
-    hosts: &Hosts,
-    credential: impl Fn(usize) -> Option<Credential> + Sync,
-) -> Result<()> {
-    let draft = Path::new(letters::DRAFT);
-    letters::write(draft, &desk.plan, desk.client.round(), hosts, &desk.list, credential)
+    fn write_draft(
+        &self,
+        desk: &Desk,
+        hosts: &Hosts,
+        credential: impl Fn(usize) -> Option<Credential> + Sync,
+    ) -> Result<()> {
+        let (draft, round) = (Path::new(letters::DRAFT), desk.client.round());
+        letters::write(draft, &desk.plan, round, self.cutoff_ms, hosts, &desk.list, credential)
+    }
 }

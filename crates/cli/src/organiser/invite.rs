@@ -9,8 +9,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use parmix_api::Status;
 use parmix_client::{Client, Options};
-use parmix_protocol::{IssuerId, Round};
+use parmix_protocol::{IssuerId, Round, Stage};
 use parmix_server::unix_ms;
 use serde_json::json;
 
@@ -79,6 +80,19 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
         };
         key_receipt = receipt;
     }
+    // Letters that exist can be written again while the nodes are out of reach.
+    let patience = if has_given_letters { Duration::ZERO } else { KEY_PATIENCE };
+    let status = if unapproved { None } else { Some(block_on(fetch_status(&round, patience))) };
+    let status =
+        if has_given_letters { status.and_then(Result::ok) } else { status.transpose()? };
+    let stage = status.as_ref().map(|status| status.stage);
+    if stage == Some(Stage::Aborted) {
+        eprintln!("The round was aborted, so nothing was written. Send no letters.");
+        return Ok(Exit::Aborted.into());
+    }
+    let is_closed = stage >= Some(Stage::Sealed);
+    let cutoff_ms = status.map_or(round.manifest().times.cutoff_ms, |status| status.cutoff_ms);
+
     let (mut words, mut listing) = (String::new(), None);
     if is_organiser {
         let built = pages::write(&plan, &round, &hosts, key_receipt)?;
@@ -88,12 +102,14 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
 
     if roll::letters_are_forgotten()? {
         words += "The letters were made, and their secret is destroyed. To replace one, run `parmix issuer reissue`.";
+    } else if is_closed {
+        words += "The round has closed, so no letters were written.\nNext: `parmix finish`.";
     } else {
         let credentials = Credentials::checked(&plan, &round, &map)?;
         if is_first_time {
             Office::open(&plan.federation)?.note_letters(round.id())?;
         }
-        credentials.write_letters(&plan, &round, &hosts)?;
+        credentials.write_letters(&plan, &round, cutoff_ms, &hosts)?;
         words += &about_letters(&plan, &round, is_organiser);
     }
     output.done(json!({"round": round.id(), "pages": listing}), words)
@@ -128,6 +144,17 @@ async fn fetch_key_receipt(round: &Arc<Round>) -> Result<Option<Vec<u8>>> {
         }
     }
     Ok(None)
+}
+
+async fn fetch_status(round: &Arc<Round>, patience: Duration) -> Result<Status> {
+    let client = Client::new(round.clone(), vec![], Options::default())?;
+    let end = Instant::now() + patience;
+    loop {
+        match client.overview().await {
+            Err(_) if Instant::now() < end => tokio::time::sleep(KEY_PAUSE).await,
+            status => return Ok(status?),
+        }
+    }
 }
 
 fn waiting(round: &Round) -> String {

@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use crate::{
     federation::Federation,
-    guide::Desk,
+    guide::{Desk, block},
     office::{
         await_all_servers, correct, issuer, links, list_of, make_roll_with, new_vote, open,
         propose, start, usual_members, votes,
@@ -320,4 +320,30 @@ fn a_move_revokes_nobody_unless_all_have_a_place() {
     );
     assert!(!organiser.expect(0, "parmix issuer look-up 1 2 3").contains("revoked"));
     organiser.expect(0, "parmix issuer revoke 1 2 --to Isles");
+}
+
+#[test]
+fn an_aborted_round_gets_no_letters() {
+    let (federation, organiser) = started_vote(toml::Table::new());
+    federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
+    organiser.expect(5, "parmix status --watch");
+    await_all_servers(&federation);
+    assert!(organiser.expect(5, "parmix invite").contains("was aborted"));
+    organiser.expect(0, "test ! -e letters");
+}
+
+#[test]
+fn a_letter_that_is_reissued_after_an_extension_gives_the_new_cutoff() {
+    let (mut federation, organiser) = started_vote(toml::Table::new());
+    let until = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(5);
+    for body in &mut federation.bodies[..3] {
+        body.set("UNTIL", until.strftime("%F %R[UTC]"));
+        body.expect(0, &format!("{} || test $? = 4", block("step=extend").trim()));
+    }
+    for body in &federation.bodies[..4] {
+        body.wait_for(r#"curl -f "$AT/v1/status" | grep '"extension":{'"#);
+    }
+    organiser.expect(0, "TZ=UTC parmix issuer reissue 1 --out again");
+    let closes = until.strftime("%B %Y, %R UTC</b>").to_string();
+    assert!(organiser.read("again/letters-00001.html").contains(&closes));
 }
