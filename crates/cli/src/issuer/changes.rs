@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 
 use super::{
     desk::{self, Desk, Found, Setback, changeable_halves},
-    history::Change,
+    history::{Balance, Change},
     map::{Pseudonym, Reissue, SlotNote},
     merge,
     out::Out,
@@ -202,7 +202,7 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     // The servers may show a marked member as unmarked. If this mark had the bytes of the last, it would get that
     // one's receipt, and the member a second paper.
     let noise = files::random_seed()?;
-    let owed = desk.map.owed(desk.client.round()).into_iter();
+    let owed = desk.map.balance(desk.client.round(), &desk.plan).owed.into_iter();
     let owed =
         HashSet::<_>::from_iter(owed.filter(|it| it.change == Change::Paper).map(|it| it.id));
     let had_paper = Vec::from_iter(desk.list.members().iter().map(|it| owed.contains(&it.id)));
@@ -239,20 +239,25 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
 
 pub fn drop_earlier(args: &desk::Args) -> Result<ExitCode> {
     let mut desk = Desk::open(args)?;
-    let mut owed = HashMap::<_, Vec<_>>::new();
-    for change in desk.map.owed(desk.client.round()) {
-        owed.entry(change.id.clone()).or_default().push(change.to_string());
+    let Balance { owed, made_again, .. } = desk.map.balance(desk.client.round(), &desk.plan);
+    let mut by_id = HashMap::<_, Vec<_>>::new();
+    for change in owed {
+        by_id.entry(change.id.clone()).or_default().push(change);
     }
-    let mut reports = Vec::new();
+    // With two issuers, such a change waits for the other's half until it is dropped.
+    for change in made_again.into_iter().filter(|_| desk.client.round().issuer_count() == 2) {
+        by_id.entry(change.id.clone()).or_insert(vec![change]);
+    }
+    let (mut reports, mut dropped) = (Vec::new(), Vec::new());
     for member in desk.list.members() {
-        reports.push(owed.get(&member.id).ok_or(Setback::NothingOwed).map(|changes| {
-            let words = format!("stays as in this round's list. Given up: {}", changes.join("; "));
+        reports.push(by_id.remove(&member.id).ok_or(Setback::NothingOwed).map(|changes| {
+            let given_up = Vec::from_iter(changes.iter().map(ToString::to_string)).join("; ");
+            dropped.extend(changes);
+            let words = format!("stays as they now are in this round. Given up: {given_up}");
             (json!({"state": "dropped"}), words)
         }));
     }
-    desk.announce(reports.iter().map(|report| report.is_ok().then_some(Change::Drop)).collect())?;
-    desk.note_answers(&reports);
-    desk.map.save()?;
+    desk.give_up(&dropped)?;
     show(&desk, args.output, reports)
 }
 

@@ -13,9 +13,11 @@ use parmix_crypto::{Digest, MemberId};
 use parmix_protocol::{Reason, SignedChange};
 
 use super::{
-    history::{Change, Event},
+    earlier,
+    history::{Change, Event, Owed},
     list::List,
     map::{Map, Pseudonym},
+    roll,
 };
 use crate::{files, output::Output, plan::Plan, terms::Terms};
 
@@ -139,7 +141,10 @@ impl Desk {
         };
         let options =
             Options { patience: Duration::from_secs(args.patience.into()), ..<_>::default() };
-        let map = Map::open(&round)?;
+        let earlier_changes =
+            if roll::has_given_letters()? { Vec::new() } else { earlier::read_again()? };
+        let mut map = Map::open(&round)?;
+        map.take_over(earlier_changes);
         ensure!(
             files::own_round()?.id() == round.id(),
             "the round was corrected while this command waited for its turn; run it again"
@@ -153,12 +158,26 @@ impl Desk {
         let (round, run) = (self.client.round().id(), self.run);
         for (row, (member, change)) in self.list.members().iter().zip(changes).enumerate() {
             if let Some(change) = change {
-                self.map.take_over([Event::Asked { round, run, id: member.id.clone(), change }]);
+                let (column, id) = (self.plan.id_column.clone(), member.id.clone());
+                self.map.take_over([Event::Asked { round, run, column, id, change }]);
                 self.announced.push(row);
             }
         }
         // An earlier command may have failed to sync the names of the secret and the manifest.
         files::sync_folder(Path::new("."))?;
+        self.map.save()
+    }
+
+    /// Gives up changes of earlier rounds. That takes no word from the board.
+    pub fn give_up(&mut self, changes: &[Owed]) -> Result<()> {
+        let (round, run) = (self.client.round().id(), self.run);
+        for Owed { id, other_column, .. } in changes {
+            let column = other_column.as_ref().unwrap_or(&self.plan.id_column).clone();
+            self.map.take_over([
+                Event::Asked { round, run, column, id: id.clone(), change: Change::Drop },
+                Event::Answered { run, id: id.clone(), is_made: true },
+            ]);
+        }
         self.map.save()
     }
 

@@ -4,17 +4,19 @@ use std::{
     io,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
+use parmix_client::{Client, Options, Slot, printable};
 use parmix_crypto::{RoundId, sign::VerifyingKey};
 use parmix_protocol::Round;
 
 use super::{
-    history::{Event, History, Owed},
+    history::{Balance, Change, Event, History, Owed},
     map::{self, Map},
 };
-use crate::output::count;
+use crate::{output::count, plan::Plan};
 
 #[derive(clap::Args)]
 #[group(id = "earlier")]
@@ -23,24 +25,55 @@ pub struct Args {
     #[arg(long, value_name = "FOLDER")]
     pub changes_from: Option<PathBuf>,
     /// Go on though such a folder is lost, or was another issuer's. Make its changes to the roll again yourself
-    #[arg(long, conflicts_with = "changes_from")]
+    #[arg(long)]
     pub without_changes: bool,
 }
 
 /// What to do when the changes of `round` cannot be read.
-pub fn advice(round: RoundId) -> String {
+fn advice(round: RoundId) -> String {
     format!(
         "this replaces round {round:.12}, whose revocations, paper marks and additions must not be lost. Name \
          your folder of that round with --changes-from FOLDER, or give --without-changes if there is none"
     )
 }
 
-/// The events in the folder of `round`, and where they came from. `key` is that of its issuer.
-pub fn read(round: RoundId, folder: &Path, key: VerifyingKey) -> Result<Vec<Event>> {
-    let (found, history) = map::history_in(folder)?;
-    ensure!(found == key, "{} holds another round's secret", folder.display());
+/// A round that is being replaced, with the key that this issuer had in it.
+pub struct Source {
+    pub round: RoundId,
+    pub key: VerifyingKey,
+    /// Where this issuer's folder of it was, if that is known.
+    pub folder: Option<PathBuf>,
+}
+
+/// The events in the folders of a `chain` of corrected rounds, the newest first, and where they came from. `own` is
+/// this folder's key. The newest round's folder must be found, since it has all that the older ones had by then.
+pub fn read(chain: &[Source], own: VerifyingKey, args: &Args) -> Result<Vec<Event>> {
+    let Some(newest) = chain.first() else { return Ok(Vec::new()) };
+    let named = args.changes_from.as_deref().map(|folder| read_folder(chain, folder));
+    let named = named.transpose().with_context(|| advice(newest.round))?;
+    let mut found = Vec::from_iter(named);
+    let mut folders = Vec::from_iter(chain.iter().filter_map(|source| source.folder.as_deref()));
+    folders.dedup();
+    let here = Path::new(".").canonicalize()?;
+    // A folder that has gone, or is another round's by now, is missed below if it is needed.
+    found
+        .extend(folders.into_iter().filter(|&it| it != here).flat_map(|it| read_folder(chain, it)));
+    found.sort_by_key(|&(at, _)| at);
+
+    let was_copied = own_history()?.sources().iter().any(|&(round, ..)| round == newest.round);
+    let is_known = newest.key == own || was_copied || found.first().is_some_and(|&(at, _)| at == 0);
+    ensure!(is_known || args.without_changes, advice(newest.round));
+    Ok(found.into_iter().flat_map(|(_, events)| events).collect())
+}
+
+/// The events in a folder, and the position of its round in the `chain`.
+fn read_folder(chain: &[Source], folder: &Path) -> Result<(usize, Vec<Event>)> {
+    let (key, history) = map::history_in(folder)?;
+    let source = chain.iter().enumerate().find(|(_, source)| source.key == key);
+    let (at, &Source { round, .. }) =
+        source.with_context(|| format!("{} holds another round's secret", folder.display()))?;
     let folder = folder.canonicalize()?.as_os_str().as_bytes().to_vec();
-    Ok([vec![Event::Copied { round, folder, key: key.0 }], history.into_events()].concat())
+    Ok((at, [vec![Event::Copied { round, folder, key: key.0 }], history.into_events()].concat()))
 }
 
 /// The old round goes on until the bodies have approved the new one, so its folder may have more changes by now.
@@ -65,30 +98,57 @@ pub fn read_again() -> Result<Vec<Event>> {
     Ok(events)
 }
 
-/// Whether the events of `round` have been copied to this folder.
-pub fn is_copied(round: RoundId) -> Result<bool> {
-    Ok(own_history()?.sources().iter().any(|&(copied, ..)| copied == round))
-}
-
 fn own_history() -> Result<History> {
     Ok(map::history_in(Path::new("."))?.1)
 }
 
 /// What `propose` says of the changes that `round` would lack, with `events` from another folder.
-pub fn warning(round: &Round, events: &[Event]) -> Result<String> {
+pub fn warning(round: &Round, plan: &Plan, events: &[Event]) -> Result<String> {
     let mut map = Map::open(round)?;
     map.take_over(events.to_vec());
-    let owed = map.owed(round);
-    if owed.is_empty() {
-        return Ok(String::new());
+    let Balance { owed, left, .. } = map.balance(round, plan);
+    let mut words = String::new();
+    if !left.is_empty() {
+        let ids = Vec::from_iter(left.iter().map(|id| printable(&String::from_utf8_lossy(id))));
+        words += &format!(
+            "\nThese ids were revoked, and are not in this list: {}. Check that none of those people is in it \
+             under another id.\n",
+            ids.join(", ")
+        );
     }
-    Ok(format!("\nWARNING: {}\n", describe(&owed)))
+    if !owed.is_empty() {
+        words += &format!("\nWARNING: {}\n", describe(&owed));
+    }
+    Ok(words)
 }
 
 /// Fails while the round lacks a change of the rounds that it replaces.
-pub fn refuse_owed(map: &Map, round: &Round) -> Result<()> {
-    let owed = map.owed(round);
+pub async fn refuse_owed(map: &Map, round: &Arc<Round>, plan: &Plan) -> Result<()> {
+    let Balance { owed, made_again, .. } = map.balance(round, plan);
     ensure!(owed.is_empty(), describe(&owed));
+    if round.issuer_count() == 1 {
+        return Ok(());
+    }
+    // The other issuer may be new to the vote, and then only the board shows whether it has done its half.
+    let (client, mut halved) =
+        (Client::new(round.clone(), vec![], Options::default())?, Vec::new());
+    for change in made_again {
+        let who = map.order.pseudonym(&change.id);
+        let slot = map.late(&who).last().copied().or_else(|| map.people.slot(round, &who));
+        let Some(slot) = slot else { continue };
+        let Slot::Unused { halves, .. } = client.look_up(slot).await? else { continue };
+        let is_filled = slot.0 < round.manifest().members || halves.iter().all(|it| it.version > 0);
+        let is_whole = match change.change {
+            Change::Revoke { .. } => !is_filled || halves.iter().all(|half| half.revoked),
+            Change::Add { .. } | Change::Paper | Change::Drop => is_filled,
+        };
+        halved.extend((!is_whole).then_some(change));
+    }
+    ensure!(
+        halved.is_empty(),
+        "the other issuer has yet to do its half of these, and until then {}",
+        describe(&halved)
+    );
     Ok(())
 }
 

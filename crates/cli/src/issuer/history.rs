@@ -15,10 +15,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_client::printable;
 use parmix_crypto::{Digest, RoundId};
 
+const MAX_LEADING_ZEROS: usize = 12;
+
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Event {
-    /// A command is about to make a change. `run` is drawn once for the command.
-    Asked { round: RoundId, run: Digest, id: Vec<u8>, change: Change },
+    /// A command is about to make a change. `run` is drawn once for the command, and `column` is where the
+    /// members' list has its ids.
+    Asked { round: RoundId, run: Digest, column: String, id: Vec<u8>, change: Change },
     /// That change is on the board, or was refused for good.
     Answered { run: Digest, id: Vec<u8>, is_made: bool },
     /// The events of a replaced round were copied from this folder, whose issuer has this key.
@@ -35,7 +38,7 @@ pub enum Change {
         to: String,
     },
     Paper,
-    /// The member's earlier changes are not to be made again.
+    /// The member's changes in earlier rounds are not to be made again.
     Drop,
 }
 
@@ -50,6 +53,10 @@ pub struct History {
 #[derive(Default)]
 struct Standing<'a> {
     place: Option<(RoundId, Place<'a>)>,
+    /// A revocation that may be the first half of a move being made again. It counts if that move is dropped.
+    revoked_meanwhile: Option<RoundId>,
+    /// Whether `place` took over from that of an earlier round.
+    is_made_again: bool,
     paper: Option<RoundId>,
 }
 
@@ -63,6 +70,18 @@ enum Place<'a> {
 pub struct Owed {
     pub id: Vec<u8>,
     pub change: Change,
+    /// The column that the id is from, if the round takes its ids from another.
+    pub other_column: Option<String>,
+}
+
+/// What a round has of the changes of those that it replaces.
+#[derive(Default)]
+pub struct Balance {
+    pub owed: Vec<Owed>,
+    /// This issuer has made these again. A second issuer may not have.
+    pub made_again: Vec<Owed>,
+    /// The ids that were revoked, and are not in the round's list.
+    pub left: Vec<Vec<u8>>,
 }
 
 impl History {
@@ -90,26 +109,48 @@ impl History {
         sources
     }
 
-    /// The changes that `round` lacks. `listed` gives a member's constituency in that round's list, if they are in it.
-    pub fn owed<'a>(&self, round: RoundId, listed: impl Fn(&[u8]) -> Option<&'a str>) -> Vec<Owed> {
-        let mut owed = Vec::new();
-        for (id, standing) in self.standings(round) {
-            let mut owe = |change| owed.push(Owed { id: id.to_vec(), change });
-            let place = standing.place.filter(|&(made_in, _)| made_in != round);
-            match (place.map(|(_, place)| place), listed(id)) {
-                (None, _) | (Some(Place::Revoked), None) => {}
-                (Some(Place::Revoked), Some(home)) => owe(Change::Revoke { from: home.into() }),
-                (Some(Place::Added(to)), Some(home)) if is_same(to, home) => {}
-                (Some(Place::Added(to)), _) => owe(Change::Add { to: to.into() }),
+    /// `column` is where the round's list has its ids, and `listed` gives a member's constituency in that list, if
+    /// they are in it.
+    pub fn balance<'a>(
+        &self,
+        round: RoundId,
+        column: &str,
+        listed: impl Fn(&[u8]) -> Option<&'a str>,
+    ) -> Balance {
+        let mut balance = Balance::default();
+        for ((id, its_column), standing) in self.standings(round) {
+            // An id from another column says nothing about who is in the list.
+            let other_column = (its_column != column).then(|| its_column.to_owned());
+            let entry =
+                |change| Owed { id: id.to_vec(), change, other_column: other_column.clone() };
+            if let Some((made_in, place)) = standing.place {
+                let (change, is_as_listed) = match place {
+                    Place::Revoked => (
+                        Change::Revoke { from: String::new() },
+                        spellings(id).all(|id| listed(&id).is_none()),
+                    ),
+                    Place::Added(to) => (
+                        Change::Add { to: to.into() },
+                        listed(id).is_some_and(|home| is_same(to, home)),
+                    ),
+                };
+                if made_in == round {
+                    balance.made_again.extend(standing.is_made_again.then(|| entry(change)));
+                } else if !is_as_listed || other_column.is_some() {
+                    balance.owed.push(entry(change));
+                } else if matches!(place, Place::Revoked) {
+                    balance.left.push(id.to_vec());
+                }
             }
             if standing.paper.is_some_and(|made_in| made_in != round) {
-                owe(Change::Paper);
+                balance.owed.push(entry(Change::Paper));
             }
         }
-        owed
+        balance
     }
 
-    fn standings(&self, current: RoundId) -> BTreeMap<&[u8], Standing<'_>> {
+    /// By id and column.
+    fn standings(&self, current: RoundId) -> BTreeMap<(&[u8], &str), Standing<'_>> {
         let mut answers = HashMap::new();
         for event in &self.events {
             if let Event::Answered { run, id, is_made } = event {
@@ -118,24 +159,52 @@ impl History {
         }
         let mut standings = BTreeMap::<_, Standing<'_>>::new();
         for event in &self.events {
-            let Event::Asked { round, run, id, change } = event else { continue };
+            let Event::Asked { round, run, column, id, change } = event else { continue };
             // An uncertain change may need making again, and never shows that another has been.
-            if !answers.get(&(run, id)).copied().unwrap_or(*round != current) {
-                continue;
-            }
-            let standing = standings.entry(id.as_slice()).or_default();
-            match (change, standing.place) {
-                // Half of a move has been made again. The other half is still owed.
-                (Change::Revoke { from }, Some((made_in, Place::Added(to))))
-                    if made_in != *round && !is_same(from, to) => {}
-                (Change::Revoke { .. }, _) => standing.place = Some((*round, Place::Revoked)),
-                (Change::Add { to }, _) => standing.place = Some((*round, Place::Added(to))),
-                (Change::Paper, _) => standing.paper = Some(*round),
-                (Change::Drop, _) => *standing = Standing::default(),
+            if answers.get(&(run, id)).copied().unwrap_or(*round != current) {
+                standings
+                    .entry((id.as_slice(), column.as_str()))
+                    .or_default()
+                    .apply(*round, change);
             }
         }
         standings
     }
+}
+
+impl<'a> Standing<'a> {
+    fn apply(&mut self, round: RoundId, change: &'a Change) {
+        let earlier = self.place.filter(|&(made_in, _)| made_in != round).map(|(_, place)| place);
+        match (change, earlier) {
+            // Half of a move has been made again. The other half is still owed.
+            (Change::Revoke { from }, Some(Place::Added(to))) if !is_same(from, to) => {
+                self.revoked_meanwhile = Some(round);
+            }
+            (Change::Revoke { .. }, _) => self.put(round, Place::Revoked, earlier.is_some()),
+            (Change::Add { to }, _) => self.put(round, Place::Added(to), earlier.is_some()),
+            (Change::Paper, _) => self.paper = Some(round),
+            // What was made in this very round is on its board, and stays.
+            (Change::Drop, _) => {
+                if earlier.is_some() {
+                    self.place = self.revoked_meanwhile.take().map(|round| (round, Place::Revoked));
+                }
+                self.paper = self.paper.filter(|&made_in| made_in == round);
+                self.is_made_again = false;
+            }
+        }
+    }
+
+    fn put(&mut self, round: RoundId, place: Place<'a>, follows_earlier: bool) {
+        (self.place, self.revoked_meanwhile) = (Some((round, place)), None);
+        self.is_made_again |= follows_earlier;
+    }
+}
+
+/// An id, and what a spreadsheet may have made of it by adding or dropping leading zeros.
+fn spellings(id: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let zeros = id.iter().take_while(|&&byte| byte == b'0').count();
+    let digits = id.get(zeros..).unwrap_or_default();
+    (0..=zeros.max(MAX_LEADING_ZEROS)).map(move |zeros| [&vec![b'0'; zeros], digits].concat())
 }
 
 /// A correction may bring constituencies in or take them out, and then any will do.
@@ -152,6 +221,13 @@ impl fmt::Display for Owed {
             Change::Add { to } => write!(f, "added or moved to {}", printable(to)),
             Change::Paper => write!(f, "marked for paper"),
             Change::Drop => write!(f, "dropped"),
+        }?;
+        match &self.other_column {
+            Some(column) => write!(
+                f,
+                ", when ids were in the column {column:?}. Make that again under the new id, and drop this one"
+            ),
+            None => Ok(()),
         }
     }
 }

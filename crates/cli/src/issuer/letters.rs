@@ -183,13 +183,13 @@ impl Printer<'_> {
         let letters: Vec<_> = rows.iter().map(|row| self.letter(row)).collect::<Result<_>>()?;
         let latest_ms = manifest.times.cutoff_ms + manifest.times.auto_extend_ms;
         let values = context! {
-                    letters,
-                    title => &*manifest.title,
-                    help => manifest.help.as_deref(),
-                    messages => !manifest.form.has_questions(),
-                    round => self.round.id().to_string(),
-                    opens => self.time(manifest.times.open_ms)?,
-                    due => Some(manifest.times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
+            letters,
+            title => &*manifest.title,
+            help => manifest.help.as_deref(),
+            messages => !manifest.form.has_questions(),
+            round => self.round.id().to_string(),
+            opens => self.time(manifest.times.open_ms)?,
+            due => Some(manifest.times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
             closes => self.time(self.cutoff_ms)?,
             latest => Some(latest_ms).filter(|&ms| ms > self.cutoff_ms).map(|ms| self.time(ms)).transpose()?,
         };

@@ -21,7 +21,7 @@ use rayon::prelude::*;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::{
-    history::{Event, History, Owed},
+    history::{Balance, Event, History},
     list::List,
     notebook::{self, Contents, Notebook},
 };
@@ -277,9 +277,9 @@ impl Map {
         self.undelivered.get(&slot).map_or(&[], Vec::as_slice)
     }
 
-    /// The changes of earlier rounds that this one lacks.
-    pub fn owed(&self, round: &Round) -> Vec<Owed> {
-        self.history.owed(self.round, |id| {
+    /// What this round has of the changes of earlier ones.
+    pub fn balance(&self, round: &Round, plan: &Plan) -> Balance {
+        self.history.balance(self.round, &plan.id_column, |id| {
             let slot = self.people.slot(round, &self.order.pseudonym(id))?;
             Some(self.people.home_of(round, slot))
         })

@@ -19,7 +19,7 @@ use serde_json::json;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::{
-    earlier,
+    earlier::{self, Source},
     list::List,
     map::{self, Order},
     notebook::{self, Contents, Notebook},
@@ -47,16 +47,12 @@ struct Handover {
     key: [u8; 32],
     keys: Vec<u8>,
     #[zeroize(skip)]
-    replaces: Option<Replaced>,
+    replaces: Replaced,
 }
 
-/// A round that is being corrected from another folder of either issuer's.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Replaced {
-    pub round: RoundId,
-    /// The key of its second issuer, if it had one.
-    pub second: Option<VerifyingKey>,
-}
+/// The rounds that are being corrected from another folder of either issuer's, the newest first. Each has the key of
+/// its second issuer, if it had one.
+pub type Replaced = Vec<(RoundId, Option<VerifyingKey>)>;
 
 impl Handover {
     fn read() -> Result<Self> {
@@ -90,7 +86,7 @@ pub fn letters_are_forgotten() -> Result<bool> {
 
 /// The round that the last handover said is being replaced.
 pub fn replaces_in_handover() -> Option<RoundId> {
-    Some(Handover::read().ok()?.replaces?.round)
+    Some(Handover::read().ok()?.replaces.first()?.0)
 }
 
 pub fn summary() -> Result<RollSummary> {
@@ -100,7 +96,7 @@ pub fn summary() -> Result<RollSummary> {
 
 /// Brings the roll up to date with the list. Returns false if it waits for the second issuer, who must first have
 /// heard of a round from another folder that this one `replaces`.
-pub fn make_as_first(plan: &Plan, replaces: Option<Replaced>) -> Result<bool> {
+pub fn make_as_first(plan: &Plan, replaces: Replaced) -> Result<bool> {
     let list = List::of_issuer(plan, IssuerId(0))?;
     let (seed, order) = secrets()?;
     let people = order.sort(&list, plan)?;
@@ -114,7 +110,7 @@ pub fn make_as_first(plan: &Plan, replaces: Option<Replaced>) -> Result<bool> {
         let second = found.as_ref().and_then(|found| found.issuers.get(1));
         let key = second.map_or(own.key, |second| second.key);
         wanted.issuers.push(IssuerInfo { name: name.clone(), key });
-        wanted.replaces = replaces.map(|old| old.round);
+        wanted.replaces = replaces.first().map(|&(round, _)| round);
     }
     if found.as_ref() == Some(&wanted) {
         return map::note_roll(roll_digest()?, order, people).map(|()| true);
@@ -159,12 +155,10 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     let (seed, _) = secrets()?;
     let key = Issuer::new(&seed).key().public();
     ensure!(key.0 != first.key, "this is the first issuer's folder; the second must use its own");
-    summary.replaces = first.replaces.map(|old| old.round);
-    if let Some(Replaced { round, second: Some(old_key) }) = first.replaces
-        && old_key != key
-    {
-        take_over_changes(round, old_key, &args.earlier).with_context(|| earlier::advice(round))?;
-    }
+    summary.replaces = first.replaces.first().map(|&(round, _)| round);
+    let source = |&(round, key): &(_, Option<_>)| Some(Source { round, key: key?, folder: None });
+    let chain = Vec::from_iter(first.replaces.iter().filter_map(source));
+    map::note_events(earlier::read(&chain, key, &args.earlier)?)?;
     summary.issuers = vec![
         IssuerInfo { name: plan.issuer.clone(), key: VerifyingKey(first.key) },
         IssuerInfo { name, key },
@@ -183,15 +177,6 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
         printable(&plan.ballot_page),
     );
     args.output.done(json!({"members": summary.members()}), words)
-}
-
-/// Copies the changes from the second issuer's folder of the round `old`, in which it had this key.
-fn take_over_changes(old: RoundId, key: VerifyingKey, args: &earlier::Args) -> Result<()> {
-    let Some(folder) = &args.changes_from else {
-        ensure!(args.without_changes || earlier::is_copied(old)?, "this folder lacks them");
-        return Ok(());
-    };
-    map::note_events(earlier::read(old, folder, key)?)
 }
 
 fn roll_digest() -> Result<Digest> {

@@ -67,7 +67,7 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
     if !has_given_letters {
         map.take_over(earlier_changes);
         map.save()?;
-        earlier::refuse_owed(&map, &round)?;
+        block_on(earlier::refuse_owed(&map, &round, &plan))?;
     }
 
     // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.

@@ -28,7 +28,7 @@ use crate::{
     exit::Exit,
     files::{self, MANIFEST, RECORD, RESULT, TOTALS},
     issuer::{
-        earlier,
+        earlier::{self, Source},
         history::Event,
         map,
         roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
@@ -66,8 +66,6 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if let (Some(round), Some(old)) = (&earlier, replaces) {
         refuse_unless_replaced(&office, round.id(), old)?;
     }
-    // With two issuers it takes two runs to propose, and the option is easily left off the second.
-    let replaces = replaces.or_else(roll::replaces_in_handover);
     let for_second = replaced_for_second(&office, earlier.as_ref(), replaces)?;
     if !letters_are_made && !roll::make_as_first(&plan, for_second)? {
         let words = format!(
@@ -141,49 +139,54 @@ fn to_replace(
     {
         refuse_unless_replaced(office, own, old)?;
     }
-    own.or(named).map(|old| office.latest_of(old)).transpose()
+    // With two issuers it takes two runs to propose, and the option is easily left off the second.
+    let old = own.or(named).or_else(roll::replaces_in_handover);
+    old.map(|old| office.latest_of(old)).transpose()
 }
 
-/// The round whose changes the second issuer must bring to a new folder. It begins again in one when the first
+/// The rounds whose changes the second issuer must bring from another folder. It begins again in one when the first
 /// does, and also when only its own letters were made before a correction.
 fn replaced_for_second(
     office: &Office,
     own: Option<&Round>,
     named: Option<RoundId>,
-) -> Result<Option<Replaced>> {
+) -> Result<Replaced> {
     let second_key = |issuers: &[IssuerInfo]| Some(issuers.get(1)?.key);
     let on_roll = roll::summary().ok().and_then(|summary| second_key(&summary.issuers));
-    let has_moved = |round: &&Round| {
-        on_roll.is_some() && second_key(&round.manifest().issuing.issuers) != on_roll
+    let as_before = roll::replaces_in_handover();
+    let newest = match own {
+        None => named.or(as_before).map(|old| office.latest_of(old)).transpose()?,
+        Some(own) => {
+            let (latest, second) =
+                (office.latest_of(own.id())?, second_key(&own.manifest().issuing.issuers));
+            let has_moved = second.zip(on_roll).is_some_and(|(before, now)| before != now);
+            if has_moved || latest != own.id() { Some(latest) } else { as_before }
+        }
     };
-    let own = own.filter(|round| round.issuer_count() == 2).filter(has_moved);
-    let Some(round) = own.map(Round::id).or(named) else { return Ok(None) };
-    Ok(Some(Replaced { round, second: office.proposed(round)?.second_issuer }))
+    let Some(newest) = newest else { return Ok(Replaced::new()) };
+    let chain = [vec![newest], office.replaced_by(newest)?].concat();
+    chain.into_iter().map(|round| Ok((round, office.proposed(round)?.second_issuer))).collect()
 }
 
 fn first_issuer() -> Result<VerifyingKey> {
     Ok(roll::summary()?.issuers.first().context("the roll has no issuer")?.key)
 }
 
-/// The changes to the roll in the folder of the round `old`, unless that is this folder.
+/// The changes to the roll in the other folders of the round `old`, and of those that it replaces.
 fn earlier_changes(office: &Office, old: RoundId, args: &earlier::Args) -> Result<Vec<Event>> {
-    let Proposed { issuer, second_issuer, folder, .. } = office.proposed(old)?;
     ensure!(
-        second_issuer.is_none() || roll::summary()?.issuers.len() == 2 || args.without_changes,
+        office.proposed(old)?.second_issuer.is_none()
+            || roll::summary()?.issuers.len() == 2
+            || args.without_changes,
         "round {old:.12} had a second issuer, whose paper marks are known only to it. Ask it for them, give \
          --without-changes, and make them again before you send letters"
     );
-    let has_same_secret = args.changes_from.is_none() && issuer == first_issuer()?;
-    if has_same_secret && folder == this_folder()? {
-        return Ok(Vec::new());
+    let mut chain = Vec::new();
+    for round in [vec![old], office.replaced_by(old)?].concat() {
+        let Proposed { issuer, folder, .. } = office.proposed(round)?;
+        chain.push(Source { round, key: issuer, folder: Some(folder.into()) });
     }
-    let folder = args.changes_from.as_deref().unwrap_or(Path::new(&folder));
-    match earlier::read(old, folder, issuer) {
-        Err(_) if args.without_changes => Ok(Vec::new()),
-        // The folder has been moved here.
-        Err(_) if has_same_secret && !files::exists(&folder.join(map::FILE))? => Ok(Vec::new()),
-        events => events.with_context(|| earlier::advice(old)),
-    }
+    earlier::read(&chain, first_issuer()?, args)
 }
 
 fn this_folder() -> Result<String> {
@@ -268,7 +271,7 @@ fn ask_about_new_round(
     if let Some(old) = replaces {
         notes += &format!("\nThis replaces round {old:.12}. Every body must approve again.\n");
     }
-    notes += &earlier::warning(&round, &changes)?;
+    notes += &earlier::warning(&round, plan, &changes)?;
     explain::show(&round, args.output, &notes)?;
     if !confirm("Is all this right, and shall it go to the bodies?")? {
         return Ok(None);

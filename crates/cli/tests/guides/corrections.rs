@@ -187,6 +187,103 @@ fn known_issue_61_a_revocation_outlasts_the_loss_of_every_journal_before_the_ope
 }
 
 #[test]
+fn dropping_one_change_keeps_those_of_the_current_round() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "parmix issuer revoke 3 4");
+    await_all_servers(&federation);
+    organiser.expect(0, "parmix issuer add 3 4 --constituency Isles");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    organiser
+        .expect(0, "parmix issuer paper 3 && parmix issuer revoke 4 && parmix issuer drop 3 4");
+    correct(&organiser);
+    let said = propose(&mut organiser, 0, "");
+    assert!(said.contains("3 was marked for paper") && said.contains("4 was revoked"));
+    assert!(!said.contains("moved"));
+}
+
+#[test]
+fn the_second_issuer_takes_over_from_the_round_that_is_really_replaced() {
+    let (mut federation, first, _second) = started_vote_with_two_issuers(toml::Table::new());
+    let replaces = format!("--replaces {}", first.get("ROUND"));
+    let (mut b, b2) = (begin_again(&federation, &first, "b"), federation.desk("b2"));
+    propose(&mut b, 0, &replaces);
+    make_roll_with(&b, &b2, "--changes-from ../second");
+    propose(&mut b, 0, "");
+    start(&mut federation, &b);
+    b.send("manifest.json", &b2, "manifest.json");
+    issuer(&b2, 0, "paper 2");
+
+    let (mut c, c2) = (begin_again(&federation, &b, "c"), federation.desk("c2"));
+    propose(&mut c, 0, &replaces);
+    for file in ["for-second-issuer.secret", "round.toml", "members.csv"] {
+        c.send(file, &c2, file);
+    }
+    c2.expect(1, "parmix issuer second --changes-from ../second");
+    make_roll_with(&c, &c2, "--changes-from ../b2");
+    propose(&mut c, 0, "");
+    c.send("manifest.json", &c2, "manifest.json");
+    assert!(c2.expect(1, "parmix invite --unapproved").contains("2 was marked for paper"));
+    assert!(propose(&mut c, 0, &replaces).contains("unchanged"));
+}
+
+#[test]
+fn a_draft_that_was_deleted_hides_no_change_and_a_late_mark_gets_no_second_paper() {
+    let (mut federation, old) = started_vote(toml::Table::new());
+    issuer(&old, 0, "revoke 3");
+    let replaces = format!("--replaces {}", old.get("ROUND"));
+    propose(&mut begin_again(&federation, &old, "draft"), 0, &replaces);
+    old.expect(0, "rm -r ../draft");
+    let mut new = begin_again(&federation, &old, "again");
+    assert!(
+        propose(&mut new, 0, &format!("{replaces} --without-changes")).contains("3 was revoked")
+    );
+    assert_eq!(issuer(&old, 0, "paper 2")["state"], "hand-out");
+    start(&mut federation, &new);
+    assert_eq!(issuer(&new, 0, "paper 2")["state"], "on-paper");
+}
+
+#[test]
+fn a_revoked_member_does_not_come_back_under_another_id() {
+    let (_federation, mut organiser) = started_vote(toml::Table::new());
+    issuer(&organiser, 0, "revoke 3");
+    organiser.write("members.csv", &organiser.read("members.csv").replace("\n3,", "\n003,"));
+    assert!(organiser.answer(4, "propose", "no").contains("3 was revoked"));
+    organiser.write("round.toml", &format!("id_column = 'name'\n{}", organiser.read("round.toml")));
+    propose(&mut organiser, 0, "");
+    assert!(organiser.expect(1, "parmix invite --unapproved").contains("3 was revoked, when ids"));
+    issuer(&organiser, 0, "drop 3");
+    organiser.expect(0, "parmix invite --unapproved");
+}
+
+#[test]
+fn a_second_issuer_who_is_new_to_the_vote_must_do_its_half_of_each_change() {
+    let (mut federation, mut first) = started_vote(toml::Table::new());
+    issuer(&first, 0, "revoke 3");
+    issuer(&first, 0, "add eve --constituency North");
+    first.write("round.toml", &format!("second_issuer = 'B'\n{}", first.read("round.toml")));
+    let second = federation.desk("second");
+    propose(&mut first, 0, "");
+    make_roll_with(&first, &second, "");
+    propose(&mut first, 0, "");
+    start(&mut federation, &first);
+    first.send("manifest.json", &second, "manifest.json");
+    issuer(&first, 0, "revoke 3");
+    let number = &issuer(&first, 0, "add eve --constituency North")["voter_number"];
+    await_all_servers(&federation);
+    for (lacking, command) in [
+        ("3 was revoked", "revoke 3".to_owned()),
+        ("eve was added", format!("add eve --constituency North --number {number}")),
+    ] {
+        assert!(first.expect(1, "parmix invite").contains(lacking));
+        issuer(&second, 0, &command);
+        await_all_servers(&federation);
+    }
+    first.follow("invite");
+}
+
+#[test]
 fn a_correction_is_refused_until_the_old_folder_is_found() {
     let (federation, old) = started_vote(toml::Table::new());
     old.follow("invite");
