@@ -1,4 +1,4 @@
-//! Whether this node's clock is wrong. That only informs people: no decision rests on it.
+//! Whether this node's clock is wrong. That informs people, and a node whose clock is behind lists less in the drain.
 
 use std::collections::BTreeMap;
 

@@ -57,6 +57,7 @@ impl Gossip {
     pub const REPORT_TAG: u8 = 3;
     /// The first byte of an encoded [`Gossip::Held`].
     pub const HELD_TAG: u8 = 4;
+    const CONSENTS_TAG: u8 = 5;
     const FORK_TAG: u8 = 7;
     const CHANGES_TAG: u8 = 8;
 
@@ -100,7 +101,12 @@ impl Cost {
     pub fn of(message: &[u8]) -> Self {
         match message.first() {
             Some(&(Gossip::SUBMISSIONS_TAG | Gossip::ECHO_TAG)) => Self::Queued,
-            Some(&(Gossip::STATEMENT_TAG | Gossip::FORK_TAG | Gossip::CHANGES_TAG)) => Self::Slow,
+            Some(
+                &(Gossip::STATEMENT_TAG
+                | Gossip::CONSENTS_TAG
+                | Gossip::FORK_TAG
+                | Gossip::CHANGES_TAG),
+            ) => Self::Slow,
             _ => Self::Quick,
         }
     }

@@ -39,6 +39,8 @@ pub(super) struct Intake {
     pub(super) prune: Timer,
     /// Whether a full queue has kept out a submission that this node would have had to drain.
     pub(super) has_overflowed: bool,
+    /// The most by which this node has known its clock to be behind, since the cutoff truly passed.
+    pub(super) behind_ms: u64,
     /// The submissions in this node's last proposal after C + δ.
     pub(super) proposed_late: Vec<Digest>,
     /// The block that this node could not yet approve, and since when.
@@ -66,6 +68,7 @@ impl Intake {
             saver: Saver::default(),
             prune: Timer::default(),
             has_overflowed: false,
+            behind_ms: 0,
             proposed_late: Vec::new(),
             doubted: None,
         }

@@ -83,11 +83,11 @@ impl Relay {
         Outgoing::of_submissions(None, Gossip::Submissions, old.map(|pooled| &pooled.submission))
     }
 
-    /// The digests for this node's next lists, and whether they repeat all the earlier ones.
+    /// The digests for this node's next lists, of what it held by `by_ms`, and whether they repeat all the earlier ones.
     pub(super) fn unlisted(
         &mut self,
         pool: &Pool,
-        cutoff: Cutoff,
+        by_ms: u64,
         height: u64,
         now_ms: u64,
     ) -> (Vec<Digest>, bool) {
@@ -95,7 +95,7 @@ impl Relay {
         let again = self.list_again.is_due(now_ms, pause_ms);
         let from = std::mem::replace(&mut self.listed, pool.next_number());
         let new = pool.since(if again { 0 } else { from }).map(|(_, pooled)| pooled);
-        let in_time = new.filter(|pooled| pooled.held_ms <= cutoff.approve_by_ms());
+        let in_time = new.filter(|pooled| pooled.held_ms <= by_ms);
         (in_time.map(|pooled| pooled.submission.digest()).collect(), again)
     }
 

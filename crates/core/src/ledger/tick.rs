@@ -60,6 +60,14 @@ impl Ledger {
         }
     }
 
+    /// Notes by how much this node's clock is behind most nodes'.
+    pub(crate) fn note_clock(&self, now_ms: u64, behind_ms: u64) {
+        let intake = &mut *self.intake.lock();
+        // What was stamped by a slow clock after the cutoff keeps its stamp when the clock is mended.
+        let has_passed = now_ms.saturating_add(behind_ms) >= intake.cutoff.at_ms;
+        intake.behind_ms = if has_passed { behind_ms.max(intake.behind_ms) } else { behind_ms };
+    }
+
     /// Returns the gossip that is due.
     pub(crate) fn tick(&self, tick: &Tick) -> Vec<Outgoing> {
         self.revisit_early(tick.now_ms);
@@ -147,8 +155,10 @@ impl Ledger {
         let report = intake.reports.update_own(drained, has_listed, wants, state.height(), now_ms);
         let mut outgoing = Vec::from_iter(intake.relay.report(&self.round, report, now_ms));
 
+        // Others take a list over their own clocks, so a slow clock must not put a late submission in one.
+        let by_ms = cutoff.approve_by_ms().saturating_sub(intake.behind_ms);
         let (unlisted, is_repeat) =
-            intake.relay.unlisted(&intake.pool, cutoff, state.height(), now_ms);
+            intake.relay.unlisted(&intake.pool, by_ms, state.height(), now_ms);
         let mut lists = Vec::new();
         for part in unlisted.chunks(HeldList::MAX_DIGESTS) {
             let list = HeldList::new(&self.round, self.me, tick.key, cutoff.at_ms, part.to_vec());

@@ -96,6 +96,8 @@ impl Core {
         let silence_ms = peers.presence.quorum_silence_ms(steady_ms);
         drop(peers);
         self.ledger.note_tick(now_ms, silence_ms);
+        let error_ms = self.clocks.lock().error_ms();
+        self.ledger.note_clock(now_ms, error_ms.unwrap_or(0).min(0).unsigned_abs());
         // A relayed ballot counts as held from its arrival, so the node has not drained while one is unread.
         let read_until_ms = self.inbox.lock().read_until_ms(now_ms);
         let work_before = self.ledger.work(&[], now_ms);

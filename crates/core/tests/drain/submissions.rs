@@ -7,7 +7,7 @@ use parmix_core::{
         holdings::HeldList,
         reports::{Drained, Report},
     },
-    gossip::Gossip,
+    gossip::{Cost, Gossip, Heartbeat},
     ledger::{Admission, Retry},
 };
 use parmix_protocol::{
@@ -34,6 +34,50 @@ fn a_ballot_that_comes_after_the_tolerance_gets_no_honest_vote_whatever_liars_si
     net.run_until(C + 6 * DELTA, &HONEST);
     assert_eq!(net.approvals(&HONEST, &net.block(C - 1, vec![late.bytes().clone()])), 0);
     assert!(net.run_to_seal(&HONEST) == 0 && !net.is_input(&late));
+}
+
+/// Its list and the liars' would make T + 1.
+#[test]
+fn a_server_that_knows_its_clock_to_be_slow_lists_only_what_came_in_time() {
+    const SLOW_MS: u64 = 4000;
+    const RIGHT: [u16; 7] = [0, 1, 2, 3, 4, 9, 10];
+    for is_mended in [false, true] {
+        let net = Net::new(2);
+        let (slow, [timely, late]) = (net.node(5), [0, 1].map(|member| net.ballot(member, 0)));
+        let tick = |true_ms, own_ms| {
+            let heartbeat = Heartbeat {
+                can_work: true,
+                catching_up: false,
+                gave_up: None,
+                clock_ms: true_ms,
+                quorum_since_ms: 0,
+                ahead: Vec::new(),
+            };
+            for peer in RIGHT.map(NodeId) {
+                assert!(slow.hear(peer, Gossip::Heartbeat(heartbeat.clone()), own_ms));
+            }
+            slow.handle(Event::Tick { caught_up: true }, own_ms).send
+        };
+        for (ballot, true_ms) in [(&timely, C), (&late, C + 3000)] {
+            tick(true_ms, true_ms - SLOW_MS);
+            let gossip = Gossip::Submissions(ballot.bytes().to_vec());
+            assert!(slow.hear(NodeId(6), gossip, true_ms - SLOW_MS));
+        }
+        let mut listed = Vec::new();
+        for outgoing in tick(C + SLOW_MS, if is_mended { C + SLOW_MS } else { C }) {
+            if let Gossip::Held(list) = outgoing.gossip {
+                listed.extend(list.submissions);
+            }
+        }
+        assert_eq!(listed, [timely.digest()]);
+    }
+}
+
+/// One such message takes 81 checks of a signature, and relays and heartbeats must not wait behind those.
+#[test]
+fn consents_are_checked_on_a_thread_for_slow_work() {
+    let consents = vec![Net::new(1).play.parties.consent(6, C + 1)];
+    assert_eq!(Cost::of(&Gossip::Consents(consents).to_bytes()), Cost::Slow);
 }
 
 #[test]
