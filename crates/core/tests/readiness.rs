@@ -124,6 +124,20 @@ fn a_node_that_wakes_from_a_pause_is_not_ready_until_old_news_has_aged() {
     assert!(beat_and_ask(now));
 }
 
+/// The node was cut off, and the first of the blocks that it missed has just come.
+#[test]
+#[should_panic(expected = "bug 47: a node that is far behind says that it is ready")]
+fn known_issue_47_a_node_is_not_ready_until_it_has_the_blocks_that_it_missed_in_a_cut() {
+    let mut play = Play::new(Plan::SMALL);
+    let node = node_after(play.open());
+    let first_missed = play.post([]).blocks.last().unwrap().clone();
+    let now = Now { steady_ms: 36_000, ..node.now(first_missed.header().time_ms + 36_000) };
+    assert!(!node.core.health(true, now).is_ready());
+    node.core.finalize(&first_missed, now).unwrap();
+    let is_ready = node.core.health(true, now).is_ready();
+    assert!(!is_ready, "bug 47: a node that is far behind says that it is ready");
+}
+
 #[test]
 fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
     let node = node_after(Play::new(Plan::SMALL).open());

@@ -245,6 +245,44 @@ fn a_busy_board_goes_on_when_its_links_become_far_slower_than_its_short_timeout(
     });
 }
 
+/// This leaves out the relay and the member's own trips, which come on top.
+#[test]
+#[should_panic(expected = "bug 94: distant nodes take over a second")]
+fn known_issue_94_entries_are_final_within_a_second_when_nodes_are_250_ms_apart() {
+    simulate(0, 11, async |world| {
+        world.network.delay = Duration::from_millis(250);
+        world.start_all();
+        load(world, 20, 25).await;
+        let waits = load(world, 20, 25).await;
+        let is_soon = waits.p99 < Duration::from_secs(1);
+        assert!(is_soon, "bug 94: distant nodes take over a second: {waits:?}");
+    });
+}
+
+/// For 100 s four nodes are cut off, and every two seconds a different one takes the place of one of them.
+#[test]
+#[should_panic(expected = "bug 103: the board stays slow after a bad spell")]
+fn known_issue_103_entries_are_final_within_ten_seconds_of_a_bad_spell_with_three_nodes_down() {
+    simulate(0, 11, async |world| {
+        world.network.delay = Duration::from_millis(20);
+        world.start_all();
+        load(world, 3, 25).await;
+        for turn in 0..50 {
+            world.network.heal();
+            for node in (turn..turn + 4).map(|node| node % 11) {
+                world.network.cut.extend((0..11).flat_map(|peer| [(node, peer), (peer, node)]));
+            }
+            world.offer(1);
+            world.pass(Duration::from_secs(2)).await;
+        }
+        world.network.heal();
+        (0..3).for_each(|node| world.crash(node));
+        let waits = load(world, 30, 25).await;
+        let is_soon = waits.longest < Duration::from_secs(10);
+        assert!(is_soon, "bug 103: the board stays slow after a bad spell: {waits:?}");
+    });
+}
+
 /// A node that is not yet voting hears of a finalization with each hello, so one is always near its tip.
 #[test]
 fn a_restored_node_keeps_up_with_a_busy_board_until_it_may_vote() {

@@ -4,6 +4,7 @@
 
 mod changes;
 mod extensions;
+mod known_issues;
 mod net;
 mod outages;
 mod seal;
