@@ -174,3 +174,19 @@ test("the time left follows the servers and an extension, whatever this device's
   await press(page, "Review my ballot");
   await cast(page);
 });
+
+test("the ballot says beforehand that the cutoff may move, if it may", async (t) => {
+  const moving = new Cluster();
+  t.after(() => moving.stop());
+  const round = { servers: ["North"], witnesses: [], tolerate: 0, members: 20 };
+  await moving.start({ ...round, comments: "apart", autoExtend: "30m" });
+  for (const [shown, notices] of [
+    [cluster, 0],
+    [moving, 1],
+  ] as const) {
+    const { page } = await device(t, browser, [...shown.origins, "null"], PHONE);
+    await page.goto(shown.link(shown.credential()));
+    await page.getByText("Voting closes on").waitFor();
+    assert.equal(await page.getByText("may stay open longer, up to").count(), notices);
+  }
+});

@@ -45,6 +45,8 @@ export interface Plan {
   twoIssuers?: boolean;
   /** Voting opens only when the test calls `open`. */
   opensLater?: boolean;
+  /** As in round.toml. It is off by default, since to the nodes a move of their clocks is an outage. */
+  autoExtend?: string;
   /** What each dishonest server does, by its number. */
   lies?: Record<number, string>;
   /** The end of round.toml, from the title on, in place of the usual questions. */
@@ -283,7 +285,7 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
     checker_page = "${checkerUrl}"
     open = "in ${opensLater ? `${LATE_OPENING_HOURS}h` : "1s"}"
     cutoff = "in ${WINDOW_HOURS}h"
-    auto_extend = "off"
+    auto_extend = "${plan.autoExtend ?? "off"}"
     min_cell = 1
     comment_bytes = ${FORM.comment_bytes}
     comments = "${comments}"
