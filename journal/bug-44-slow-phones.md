@@ -10,6 +10,7 @@ local questions for the whole one.
 **Fix.** The pages read `/v1/overview`, which has the same fields in 500 bytes, and wait 30 s for the summary ([bug 26](bug-26-compressed-answer.md)). A result awaits the comments if it has
 answers and no comments.
 
-**Tests.** "a slow phone gets the result of two hundred constituencies" in `web/test/browser/outcome.test.ts`, and `web/test/unit/result.test.ts`.
+**Tests.** "a slow phone gets the result of two hundred constituencies" in `web/test/browser/outcome.test.ts`, and `web/test/unit/result.test.ts`. The reviewer's
+real round of 200 constituencies, at 1.6 Mbit/s, now passes.
 
 **Cost.** The news may be a second older, or ten behind a cache.
