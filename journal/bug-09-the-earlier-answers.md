@@ -16,3 +16,5 @@ the member's codes, the submission and the plaintext. The same answers resend th
 
 **Cost.** While a ballot waits, whoever has both that file and the member's codes can try answers against it. A plain hash would have allowed that to
 anyone with the file. Asking for `--resend` every time would have broken P76.
+
+If a receipt is there already, the command still exits with 0 and sends nothing, whatever the answers. A tester of the fix saw that the JSON did not tell. It now has `"earlier": true`.

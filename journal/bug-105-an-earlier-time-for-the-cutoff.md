@@ -13,3 +13,6 @@ tools.
 the fix, and the case that first showed the bug now passes.
 
 **Cost.** Before it says "certain", it asks for the nodes' status, which takes up to 2 s.
+
+The first fix caused a bug, which its tester found. Operators who signed at once while a node was silent were told of a later cutoff that nobody had signed, since the signers were
+counted before the states were read. They are now counted afterwards too. `operators_who_sign_together…` shows it.

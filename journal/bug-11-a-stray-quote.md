@@ -8,8 +8,9 @@ commands.
 **Cause.** The CSV reader takes an unclosed quote to run to the next one, and accepts any bytes.
 
 **Fix.** Every CSV file is refused if a cell opens a quote and does not close it at the cell's end. That covers candidates and hidden comments too. A
-list must be UTF-8, and an id must have one line. Two stray quotes that happen to make a valid cell of several lines, in another column than the id,
-cannot be told from an address.
+list must be UTF-8, and an id must have one line.
+
+A tester of this fix dropped 20 members with two quotes that make a valid cell. Such a cell is now refused if each of its lines would be a whole row, with an id of the same kind. That is a guess, so an odd address may have to lose a comma.
 
 **Test.** `a_list_that_would_give_someone_two_votes_or_none_is_refused` in `cli/tests/organiser.rs`. It fails without the fix, and the case that first
 showed the bug now passes.

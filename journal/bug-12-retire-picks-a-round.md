@@ -13,3 +13,5 @@ was meant may not have arrived.
 fix, and the case that first showed the bug now passes.
 
 **Cost.** `--round` is needed more often.
+
+A tester of the fix found that an empty `--round`, as from a variable that is not set, still counted as naming a round. It is refused now.

@@ -15,3 +15,5 @@ round's files. A flaw that someone signed is still reported, and its evidence ke
 case that first showed the bug now counts 18 syncs.
 
 **Cost.** `finish` and `fetch` wait for the disk at the end. That was not timed at full size.
+
+A tester of the fix found that a `.DS_Store` in the folder still made `finish` say WRONG. It now names the file, and exits with 1.

@@ -16,3 +16,6 @@ keep `status` from hearing enough of them: that is bug 51.
 played again. `a_new_round_on_an_old_node…` now has two bodies approve, since one no longer gives a status.
 
 **Cost.** Until T+1 bodies have approved a round, only `status --nodes` shows it.
+
+A tester of the fix found two faults in it, each now with a test. An extension that only a liar held was shown as the cutoff: it now takes T+1 servers, as on the page.
+And in a great outage an open round was said to wait for approvals: `status` now says UNCONFIRMED, and gives each node's own word and the signed notices.

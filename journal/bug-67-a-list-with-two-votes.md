@@ -16,3 +16,6 @@ first showed the bug now pass.
 
 **Cost.** The command names the crate `icu_normalizer`, which it already held through the parsing of URLs. No member can have the id column's heading
 as an id.
+
+A tester of the fix got four more lists through. A no-break space, a quote or a control character in an id, and a second heading with another name for the id, are now refused.
+One remains: two lists of one column that are joined with no line end between them make one id of a member's and the heading, and nothing tells that from an id.

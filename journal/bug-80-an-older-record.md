@@ -12,3 +12,5 @@ The guide says to retire first, and to keep the old program. `a_round_of_an_olde
 
 **Open.** The verdict. Exit code 1 for another version worked in `parmix verify`, and was taken out again: the specification and the corpus's `other-version` demand 3.
 The specification, both verifiers, the audit page and that case must change together. `tests/known-issues/bug_80_an_older_record_is_not_called_wrong.py` is expected to fail.
+
+With a real round of version 2, `retire` destroys the secret, and `backup --check` names the version.

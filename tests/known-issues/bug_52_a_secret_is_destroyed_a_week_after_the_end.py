@@ -16,4 +16,5 @@ with Cluster() as cluster:
             cluster.start(name)
         until("the result", lambda: cluster.get("n0", cluster.path("vote") + "/v1/result"))
         is_destroyed = within(12, lambda: not cluster.secret("n0", round).exists())
+        assert seconds > 7 * DAY or not is_destroyed, "the secret was destroyed too early"
     promise(is_destroyed, "ten days after the result, with its clock right, a server still has its secret")

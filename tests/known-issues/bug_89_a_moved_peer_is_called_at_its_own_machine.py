@@ -1,6 +1,6 @@
 """One body moves, and all note that under [peers.N]. Later another body leaves, so the numbers change."""
 
-from rig import promise, within
+from rig import promise
 from rig.cluster import Cluster
 
 MOVED = '\n[peers.{}]\nboard = "127.0.0.1:21000"\nblobs = "127.0.0.1:21001"\n'
@@ -33,5 +33,6 @@ with Cluster() as cluster:
     _, links = cluster.open_round("vote", more='federation = "../second"')
     cluster.cast("vote", [links["1"]])
     cluster.stop("n4")
-    has_receipt = within(1, lambda: cluster.vote("vote", links["2"], "--patience", 20).code == 0)
-    promise(has_receipt, "nodes call one body at another's machine, so one fault stops the board")
+    said = cluster.vote("vote", links["2"], "--patience", 20)
+    assert said.code == 0 or (said.code == 4 and 2 in cluster.status("n0", "vote")["absent"]), said
+    promise(said.code == 0, "nodes call one body at another's machine, so one fault stops the board")

@@ -23,4 +23,6 @@ with Cluster() as cluster:
         assert "federation" in said.err, said
         sys.exit(0)
     cluster.start("n0")
-    promise(within(30, lambda: cluster.status("n0", "vote")), "both backups were restored, and the node never runs the round")
+    is_running = within(30, lambda: cluster.status("n0", "vote"))
+    assert is_running or (cluster.dir / "n0/federation.json").read_bytes() != (cluster.dir / "second/federation.json").read_bytes()
+    promise(is_running, "both backups were restored, and the node never runs the round")

@@ -54,11 +54,16 @@ pub fn normalised(cell: &[u8]) -> Vec<u8> {
     match str::from_utf8(cell) {
         Ok(text) if text.is_ascii() => text.trim().to_ascii_lowercase().into_bytes(),
         Ok(text) => {
-            let visible = text.replace(is_invisible, "").trim().to_lowercase();
+            let visible = text.replace(is_invisible, "");
+            let visible = visible.trim().replace(is_other_space, " ").to_lowercase();
             ComposingNormalizerBorrowed::new_nfc().normalize(&visible).into_owned().into_bytes()
         }
         Err(_) => cell.trim_ascii().to_ascii_lowercase(),
     }
+}
+
+fn is_other_space(character: char) -> bool {
+    character.is_whitespace() && !character.is_ascii()
 }
 
 /// The soft hyphen, spaces and joiners of no width, marks of direction, and the byte order mark.

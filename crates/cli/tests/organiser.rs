@@ -476,7 +476,15 @@ fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
 #[test]
 fn a_list_that_would_give_someone_two_votes_or_none_is_refused() {
     let desk = Desk::with_server_at("https://north.example");
-    let cases: [(&[u8], &str); 11] = [
+    let cases: [(&[u8], &str); 16] = [
+        (
+            b"id,name\n1,\"Ann Lee\n2,Bo\n3,Bob Bud\"\n4,Dara\n",
+            "line 2: a quoted cell holds what looks like",
+        ),
+        (b"id,name,town\n1,Ann,\"\r\n2,Bo,\"\r\n", "line 2: a quoted cell holds what looks like"),
+        (b"id,name\n1,Ada\nMember no,name\n2,Bo\n", "line 3: it repeats the headings"),
+        ("id\nA 1\nA\u{a0}1\n".as_bytes(), "line 3: it has the same id as line 2"),
+        (b"id\n3\n \"3\"\n", "line 3: its id has several lines, a quote"),
         (b"id,name\r1,Ada\r2,Bo\r1,Ada\r", "line 4: it has the same id as line 2"),
         ("id\njos\u{e9}\njose\u{301}\n".as_bytes(), "line 3: it has the same id as line 2"),
         ("id\n17\n1\u{200b}7\n".as_bytes(), "line 3: it has the same id as line 2"),

@@ -14,8 +14,8 @@ pub(crate) struct Views<'a> {
 }
 
 impl Views<'_> {
-    /// One server's status, with all that it says of the board replaced by what enough servers confirm. What is signed
-    /// may come from `any` node.
+    /// One server's status, with all that it says of the board replaced by what enough servers confirm. Notices of
+    /// giving up are signed, and may come from `any` node.
     pub(crate) fn confirmed<'a>(
         &self,
         round: &Round,
@@ -44,16 +44,21 @@ impl Views<'_> {
         status.remixes = self.listed(|view| &view.remixes, MAX_LISTED);
         status.tallies_differ = self.listed(|view| &view.tallies_differ, MAX_LISTED);
 
-        (status.cutoff_ms, status.extension) = (round.manifest().times.cutoff_ms, None);
+        // Signatures are not enough: liars can complete an extension, and keep it from every honest node.
+        let cutoff_of = |view: &Status| match &view.extension {
+            Some(extension) => extension.check(round).ok().map(|()| extension.cutoff_ms),
+            None => Some(round.manifest().times.cutoff_ms),
+        };
+        status.cutoff_ms = if stage >= Stage::Sealed {
+            self.agreed(|view| cutoff_of(view).filter(|_| view.stage >= Stage::Sealed))?
+        } else {
+            self.reached(cutoff_of)?
+        };
+        let holder = self.of_servers.iter().find(|view| cutoff_of(view) == Some(status.cutoff_ms));
+        status.extension = holder?.extension.clone();
+
         status.gave_up.clear();
         for view in any {
-            if let Some(extension) = &view.extension
-                && extension.cutoff_ms > status.cutoff_ms
-                && extension.check(round).is_ok()
-            {
-                (status.cutoff_ms, status.extension) =
-                    (extension.cutoff_ms, Some(extension.clone()));
-            }
             for notice in view.gave_up.iter().take(round.server_count()) {
                 let is_new = status.gave_up.iter().all(|known| known.server != notice.server);
                 if is_new && notice.check(round).is_ok() {

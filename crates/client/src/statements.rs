@@ -37,16 +37,21 @@ impl Client {
             sleep(RETRY).await;
             first = self.post_consents(wanted, &consents).await;
         }
-        for consent in first.into_iter().flat_map(|(_, answer)| answer.consents) {
-            let is_new = consents.iter().all(|known| known.server != consent.server);
-            if is_new && consent.body == wanted && consent.check(self.round()).is_ok() {
-                consents.push(consent);
+        let learn = |consents: &mut Vec<Signed<Consent>>, answers: &[(NodeId, Extending)]| {
+            for consent in answers.iter().flat_map(|(_, answer)| &answer.consents) {
+                let is_new = consents.iter().all(|known| known.server != consent.server);
+                if is_new && consent.body == wanted && consent.check(self.round()).is_ok() {
+                    consents.push(consent.clone());
+                }
             }
-        }
+        };
+        learn(&mut consents, &first);
         let mut answers = Vec::new();
         for some in consents.chunks(CONSENTS_A_REQUEST) {
             answers = self.post_consents(wanted, some).await;
         }
+        // Other operators may have signed meanwhile, and the states rest on their consents too.
+        learn(&mut consents, &answers);
         (consents, answers.into_iter().map(|(node, answer)| (node, answer.state)).collect())
     }
 

@@ -198,7 +198,10 @@ class Cluster:
     def approve(self, round, names=None):
         for name in names or self.names:
             until(f"{name} to hold the proposal", (self.dir / name / "rounds" / round / "manifest.json").exists)
-            self.keep_backup(name, round, self.ok("approve", name, "--round", round, say="yes\n"))
+            said = self.ok("approve", name, "--round", round, say="yes\n")
+            # A server that lacks the round's secret makes no backup.
+            if "KEY1-" in said.text:
+                self.keep_backup(name, round, said)
 
     def invite(self, folder):
         """Returns each member's link, by their id."""

@@ -124,11 +124,14 @@ impl List {
                 problems.push((line, NOT_TEXT.to_owned()));
             } else if repeats_headings(&row, &names, column) {
                 problems.push((line, "it repeats the headings; take it out".to_owned()));
-            } else if id.contains(&b'\n') || id.contains(&b'\r') {
-                problems.push((
-                    line,
-                    format!("its {id_column} has several lines; look for a stray quote"),
-                ));
+            } else if id.iter().any(|&byte| byte.is_ascii_control() || byte == b'"') {
+                let problem =
+                    format!("its {id_column} has several lines, a quote or a control character");
+                problems.push((line, problem));
+            } else if swallows_rows(&row, column, delimiter) {
+                let problem = "a quoted cell holds what looks like further rows; take out the stray quotes, or \
+                               else a separator from its lines";
+                problems.push((line, problem.to_owned()));
             } else if id.is_empty() {
                 problems.push((line, format!("its {id_column} is empty")));
             } else if let Some(at) = row.iter().position(|cell| could_run(cell, delimiter)) {
@@ -167,9 +170,28 @@ fn repeats_headings(row: &ByteRecord, names: &[Vec<u8>], id_column: usize) -> bo
     let name_in =
         |cell: &[u8]| Vec::from_iter(normalised(cell).into_iter().filter(|&it| it != b'"'));
     let id = name_in(row.get(id_column).unwrap_or_default());
-    // The second list may have its columns in another order.
+    let repeated =
+        row.iter().zip(names).filter(|&(cell, name)| !name.is_empty() && name_in(cell) == *name);
+    // The second list may call its id otherwise, or have its columns in another order.
     names.get(id_column) == Some(&id)
+        || 2 * repeated.count() >= names.len()
         || (names.contains(&id) && row.iter().all(|cell| names.contains(&name_in(cell))))
+}
+
+/// Two stray quotes make one valid cell of the rows between them. Without the quotes, each of its lines would be a
+/// whole row, with an id of the same kind.
+fn swallows_rows(row: &ByteRecord, id_column: usize, delimiter: u8) -> bool {
+    let ends_line = |byte: &u8| b"\r\n".contains(byte);
+    if !row.as_slice().iter().any(ends_line) {
+        return false;
+    }
+    let kind = |id: &[u8]| (id.trim_ascii().iter().all(u8::is_ascii_digit), id.contains(&b'@'));
+    let own_kind = row.get(id_column).map(kind);
+    let unquoted = Vec::from_iter(row).join(&delimiter);
+    unquoted.split(ends_line).filter(|line| !line.is_empty()).all(|line| {
+        let cells = Vec::from_iter(line.split(|&byte| byte == delimiter));
+        cells.len() == row.len() && cells.get(id_column).copied().map(kind) == own_kind
+    }) && unquoted.split(ends_line).filter(|line| !line.is_empty()).count() > 1
 }
 
 /// Members write their own names and addresses, which end up beside everyone's codes. A spreadsheet may also

@@ -40,7 +40,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         .and_then(|receipt| Ok((receipt.submission(&round)?, receipt)));
     match checked {
         Ok((submission, receipt)) => {
-            show(args.output, &round, &args.receipt, &receipt, &submission)
+            show(args.output, &round, &args.receipt, &receipt, &submission, false)
         }
         Err(why) => {
             let json = json!({"outcome": "invalid", "error": why.to_string()});
@@ -50,16 +50,18 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }
 }
 
+/// `is_earlier` says that the command was given answers, and has not cast them.
 pub fn show(
     output: Output,
     round: &Round,
     path: &Path,
     receipt: &Receipt,
     submission: &Submission,
+    is_earlier: bool,
 ) -> Result<ExitCode> {
     let (header, member) = (receipt.inclusion.header, submission.member());
     let json = json!({
-        "outcome": "receipt", "round": round.id(), "member": member, "receipt": path,
+        "outcome": "receipt", "earlier": is_earlier, "round": round.id(), "member": member, "receipt": path,
         "submission": submission.digest(), "height": header.height, "time_ms": header.time_ms,
     });
     let Terms { ballot, cast, number, .. } = Terms::of(round.manifest());

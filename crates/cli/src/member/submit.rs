@@ -87,7 +87,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
             saved.and_then(|saved| Some((saved.submission(round).ok().filter(is_own)?, saved)));
         let (submission, saved) = saved.with_context(|| in_the_way(&args.receipt))?;
         eprintln!("You have {cast} a {ballot} already, and the first stands. Nothing was sent.");
-        return receipt::show(args.output, round, &args.receipt, &saved, &submission);
+        return receipt::show(args.output, round, &args.receipt, &saved, &submission, true);
     };
 
     let halves = [Some(&credential), other.as_ref()];
@@ -251,7 +251,7 @@ async fn send(
             let saved = files::create(&args.receipt, &receipt.to_bytes());
             saved.context(format!("your {ballot} is {cast}; run this again to get its receipt"))?;
             waiting.clear()?;
-            receipt::show(args.output, client.round(), &args.receipt, &receipt, submission)
+            receipt::show(args.output, client.round(), &args.receipt, &receipt, submission, false)
         }
         Outcome::Refused(reason) => {
             waiting.clear()?;

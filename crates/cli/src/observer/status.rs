@@ -1,6 +1,6 @@
 //! `parmix status`.
 
-use std::{fmt, process::ExitCode, time::Duration};
+use std::{collections::BTreeMap, fmt, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 use parmix_api::{LOST_SECRET, Mirror, NOT_RUNNING, Status, TaskStatus};
@@ -58,6 +58,30 @@ fn not_approved(error: &Error) -> Option<String> {
     })
 }
 
+/// Why there is no overview, and what the nodes that answered say on their own word.
+fn unconfirmed(round: &Round, statuses: &[Result<Status, NodeError>], error: &Error) -> String {
+    let has_begun = statuses.iter().flatten().any(|status| status.stage > Stage::KeyGeneration);
+    let awaits_approvals = not_approved(error).filter(|_| !has_begun);
+    let mut words = awaits_approvals.unwrap_or_else(|| format!("UNCONFIRMED: {error}"));
+    let mut notices = BTreeMap::new();
+    for status in statuses.iter().flatten() {
+        let (name, stage) = (node_name(round, status.node), stage_name(status.stage));
+        words += &format!("\n  {name} says: {stage}");
+        if let Some(stalled) = &status.stalled {
+            words += &format!(", NO PROGRESS: {}", excerpt(&stalled.message));
+        }
+        for notice in status.gave_up.iter().take(round.server_count()) {
+            if notice.check(round).is_ok() {
+                notices.insert(notice.server, printable(&notice.body.reason));
+            }
+        }
+    }
+    for (server, why) in notices {
+        words += &format!("\n  {} has given up: {why}", node_name(round, server));
+    }
+    words
+}
+
 async fn show(args: Args) -> Result<ExitCode> {
     let client = args.source.connect().await?;
     if let Some((node, fork)) = client.fork().await {
@@ -75,14 +99,17 @@ async fn show(args: Args) -> Result<ExitCode> {
         tokio::time::sleep(std::mem::replace(&mut pause, PAUSE)).await;
         let statuses = client.statuses().await;
         let status = match client.overview_of(&statuses) {
-            Err(error) if until.is_some() => {
-                let words = not_approved(&error).unwrap_or_else(|| error.to_string());
+            Ok(status) => status,
+            Err(error) => {
+                let words = unconfirmed(client.round(), &statuses, &error);
                 if std::mem::replace(&mut last, words) != last {
                     eprintln!("{last}");
                 }
+                if until.is_none() {
+                    return Ok(Exit::Unavailable.into());
+                }
                 continue;
             }
-            view => view?,
         };
         if statuses.iter().flatten().any(|own| own.forked_at.is_some())
             && let Some((node, fork)) = client.fork().await

@@ -227,6 +227,11 @@ fn verify_or_reopen(
         Err(Flaw::OtherRound { found, .. }) => bail!(
             "the folder {path} holds the record of another round, {found:.12}; move it away, and run this again"
         ),
+        Err(Flaw::Added(name)) => {
+            bail!(
+                "the folder {path} holds {name:?}, which is no part of the record; remove it, and run this again"
+            )
+        }
         Err(flaw) if flaw.may_be_damage() => {
             // Such a flaw is no verdict on the round.
             ensure!(

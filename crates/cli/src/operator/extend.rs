@@ -123,13 +123,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(exit)
 }
 
-/// The latest cutoff after `cutoff_ms` for which any node shows a majority's signatures.
+/// The cutoff that T+1 servers hold, if it is after `cutoff_ms`.
 async fn later_cutoff(client: &Client, cutoff_ms: u64) -> Option<u64> {
-    let statuses = client.statuses().await;
-    let extensions = statuses.into_iter().filter_map(|status| status.ok()?.extension);
-    let valid =
-        extensions.filter(|it| it.cutoff_ms > cutoff_ms && it.check(client.round()).is_ok());
-    valid.map(|extension| extension.cutoff_ms).max()
+    let held_ms = client.overview().await.ok()?.cutoff_ms;
+    (held_ms > cutoff_ms).then_some(held_ms)
 }
 
 /// How many nodes can block a seal: without their votes, no quorum is left for one.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use clap::builder::NonEmptyStringValueParser;
 use parmix_client::printable;
 use parmix_server::folder::{Folder, RoundFolder, RoundState};
 
@@ -18,7 +19,7 @@ pub struct NodeRound {
     #[command(flatten)]
     pub node: NodeDir,
     /// The round's id, or its beginning. It can be left out if only one round fits
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     round: Option<String>,
 }
 

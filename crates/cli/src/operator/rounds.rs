@@ -229,6 +229,7 @@ pub fn retire(args: &Retire) -> Result<ExitCode> {
     let words = match (is_approved, args.remove) {
         (false, _) => format!("Removed the proposal of round {:.12}.", round.id()),
         (true, true) => format!("{retired}\nThe node no longer serves it."),
+        (true, false) if round.manifest().is_err() => retired,
         (true, false) => format!("{retired}\nThe node goes on serving its result and its record."),
     };
     args.output.done(json!({"round": round.id(), "destroyed": destroyed}), words)

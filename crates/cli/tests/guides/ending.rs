@@ -19,6 +19,9 @@ fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_
         assert!(organiser.follow("finish").contains("Fetching it again"));
         organiser.expect(0, "parmix verify record");
     }
+    organiser.write("record/.DS_Store", "");
+    assert!(organiser.expect(1, "parmix finish").contains(".DS_Store"));
+    organiser.expect(0, "rm record/.DS_Store");
     assert!(organiser.read("result/comments.csv").contains("pensions"));
 
     // An auditor who has put the manifest in the record's folder, and one whose `fetch` was stopped.
@@ -43,6 +46,7 @@ fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_
 
     // An operator who means to decline a proposal, before and after it has arrived.
     assert!(body.expect(1, "parmix retire node --remove").contains("name it with --round"));
+    body.expect(2, "parmix retire node --round '' --remove");
     federation.propose("unwanted", "in 5h", "in 6h");
     body.wait_for("parmix rounds node | grep proposed");
     assert!(body.expect(1, "parmix retire node --remove").contains("say which round"));

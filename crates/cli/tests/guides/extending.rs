@@ -1,6 +1,8 @@
 //! `parmix extend` keeps every consent, and calls certain only what is.
 
-use std::fs;
+use std::{fs, thread};
+
+use rustix::process::Signal;
 
 use crate::{
     federation::Federation,
@@ -84,4 +86,21 @@ fn servers_that_have_forgotten_their_vote_for_the_seal_make_no_extension_certain
     extend(&mut bodies[0], &until, 4);
     extend(&mut bodies[1], &until, 4);
     assert!(extend(&mut bodies[2], &until, 4).contains("NOT certain yet"));
+}
+
+#[test]
+fn operators_who_sign_together_while_a_node_is_silent_hear_of_no_later_cutoff() {
+    let mut federation = Federation::set_up();
+    let organiser = federation.propose("together", "in 0s", "in 1h");
+    federation.approve(&organiser, 0..5);
+    federation.members(&organiser, 0..5);
+    federation.nodes[3].as_ref().unwrap().signal(Signal::STOP);
+    let until = in_hours(2);
+    let script = format!("{} 2>&1 || test $? = 4", block("step=extend").trim());
+    thread::scope(|scope| {
+        for body in &mut federation.bodies[..3] {
+            body.set("UNTIL", &until);
+            scope.spawn(|| assert!(!body.expect(0, &script).contains("NOT the cutoff")));
+        }
+    });
 }

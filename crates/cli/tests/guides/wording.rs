@@ -54,3 +54,18 @@ fn in_a_round_of_messages_the_issuer_and_the_operator_hear_nothing_of_votes() {
     );
     assert!(["vote", "ballot", "comment"].iter().all(|word| !said.contains(word)), "{said}");
 }
+
+#[test]
+fn in_a_great_outage_status_confirms_nothing_and_shows_what_is_signed() {
+    let mut federation = Federation::set_up();
+    let organiser = federation.propose("dark", "in 0s", "in 1h");
+    federation.approve(&organiser, [0, 1, 2, 4]);
+    federation.members(&organiser, [0, 1, 2, 4]);
+    federation.nodes[1..3].fill_with(|| None);
+    federation.bodies[0].follow("give-up");
+    let said = organiser.expect(4, "parmix status");
+    assert!(
+        said.starts_with("UNCONFIRMED") && said.contains("north (node 0) has given up"),
+        "{said}"
+    );
+}

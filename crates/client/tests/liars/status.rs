@@ -66,3 +66,13 @@ async fn liars_between_two_honest_servers_cannot_raise_the_turnout() {
     let seen = overview(json!({"inputs": 999}), &truths).await.unwrap();
     assert_eq!((seen.stage, seen.inputs), (Stage::Intake, 6));
 }
+
+#[tokio::test]
+async fn an_extension_that_only_liars_hold_moves_no_cutoff() {
+    let cutoff_ms = PLAY.round().manifest().times.cutoff_ms;
+    let holds = json!({"extension": PLAY.parties.extension(0..4, cutoff_ms + 1000)});
+    let seen = overview(holds.clone(), &vec![json!({}); 5]).await.unwrap();
+    assert_eq!((seen.cutoff_ms, seen.extension), (cutoff_ms, None));
+    let seen = overview(holds.clone(), &[holds]).await.unwrap();
+    assert_eq!(seen.cutoff_ms, cutoff_ms + 1000);
+}
