@@ -1,6 +1,6 @@
 # Bug 26: one liar kept a member in Chromium from voting
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force. Fixed. A part stays open, for audits in Firefox.
 
 A reviewer of the casting had a member's first server answer the look-up with 169 KB of gzip, three deep, around empty blocks. No byte ever came out, so the page's
 limit on length never applied. Chromium's networking stopped, to every host, and cancelling the request did not free it. The ballot was unconfirmed 45 s after Cast.
@@ -14,7 +14,7 @@ Firefox 153 unpacks the answer all the same, and a page cannot prevent that. Two
 
 - A worker's download is unpacked where it freezes the page. One such answer stopped the audit page, so the page now downloads for its workers.
 - The page's own downloads are unpacked on other threads, which go on after a cancellation. After about 25, no further answer was read. In a long outage three liars
-  could send that many, so look-ups and ballots pass over a server once five of its answers were cancelled unfinished.
+  could send that many, so look-ups, ballots and the audit's surveys pass over a server once five of its answers were cancelled unfinished.
 
 **Tests.** `web/test/browser/liars.test.ts` casts, reads the result and audits past such a server, in both browsers. `web/test/unit/request.test.ts` has the statuses and the
 limit of five. The reviewer's case, with 9 + 2 nodes, now casts. The client library is built without decompression.
@@ -22,4 +22,6 @@ limit of five. The reviewer's case, with 9 + 2 nodes, now casts. The client libr
 **Cost.** The summary and the winners come uncompressed, about a kilobyte for each constituency, so a page waits 30 s for them in place of 5. A browser too old to know
 that `Range` is safe makes a preflight. In Firefox each such answer still keeps a core busy until the browser is closed.
 
-**Not bounded.** The audit page only asks a node that has stalled after the others. In a long audit in Firefox, a liar that serves well in between might get its 25 turns.
+**What stays open.** The audit's downloads, and a reader's own presses of "Look for the result", have no such limit. An honest node's long answers are cancelled too, on a slow or broken
+connection, and a page cannot tell the two apart. So in Firefox, liars can stop an audit that has to wait or is long. Chromium and `parmix verify` are not affected.
+`known_issue_26` in `web/test/unit/sources.test.ts` counts the answers.

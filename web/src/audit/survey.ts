@@ -1,6 +1,6 @@
 // Asking the nodes which records they have. This is only their word, and a false one can cost only time.
 
-import { json, request } from "../net/request.ts";
+import { type Unfinished, json, request } from "../net/request.ts";
 import { type Status, nodesOf } from "../protocol/api.ts";
 import type { Round } from "../protocol/round.ts";
 
@@ -8,6 +8,9 @@ const TIMEOUT_MS = 10_000;
 /** Once all but T nodes have answered and leave nothing in doubt, the rest get this much longer. */
 const GRACE_MS = 500;
 const MOST_BYTES = 4 << 20;
+
+/** For each node. An audit that waits surveys again and again. */
+const unfinished: Unfinished[] = [];
 
 interface Records {
   end_height: number | null;
@@ -77,7 +80,8 @@ async function askAll<T>(
   const [answers, enough] = [new Map<number, T>(), new AbortController()];
   const isEnough = () => answers.size >= enoughOf(round) && suffice(answers);
   const ask = async ({ url }: { url: string }, node: number) => {
-    const answer = await request(url + path, { mostBytes: MOST_BYTES }, TIMEOUT_MS, enough.signal);
+    const [limit, own] = [{ mostBytes: MOST_BYTES }, (unfinished[node] ??= { count: 0 })];
+    const answer = await request(url + path, limit, TIMEOUT_MS, enough.signal, own);
     if (answer.status !== 200) return;
     answers.set(node, { ...json<T>(answer) });
     if (isEnough()) setTimeout(() => isEnough() && enough.abort(), GRACE_MS);

@@ -41,6 +41,12 @@ export async function fetchUncompressed(url: string, options: RequestInit) {
 
 export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().decode(bytes));
 
+/**
+ * Firefox unpacks a compressed answer even if it asked for none, and goes on after the request is
+ * cancelled. With about 25 that never end, it reads no other answer.
+ */
+const MAX_UNFINISHED = 5;
+
 /** How many of one server's answers have begun, and are unfinished or were cancelled. */
 export interface Unfinished {
   count: number;
@@ -53,6 +59,7 @@ export async function request(
   cancelled?: AbortSignal,
   unfinished: Unfinished = { count: 0 },
 ): Promise<Answer> {
+  ensure(unfinished.count < MAX_UNFINISHED, "too many of its answers never ended");
   const dropped = new AbortController();
   const drop = () => dropped.abort();
   const timer = setTimeout(drop, timeoutMs);

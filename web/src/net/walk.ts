@@ -3,11 +3,6 @@
 import { type Answer, type Request, type Unfinished, request } from "./request.ts";
 
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
-/**
- * Firefox unpacks a compressed answer even if it asked for none, and goes on after the request is
- * cancelled. With about 25 that never end, it reads no other answer.
- */
-const MAX_UNFINISHED = 5;
 
 /** A request that has ended. */
 export interface Reply {
@@ -124,11 +119,14 @@ export class Walk {
   async #ask(server: number): Promise<void> {
     const sentMs = performance.now();
     const unfinished = (this.unfinished[server] ??= { count: 0 });
-    const asked =
-      unfinished.count < MAX_UNFINISHED
-        ? request(this.urlOf(server), this.question, this.timeoutMs, this.#over.signal, unfinished)
-        : undefined;
-    const answer = await asked?.catch(() => undefined);
+    const asked = request(
+      this.urlOf(server),
+      this.question,
+      this.timeoutMs,
+      this.#over.signal,
+      unfinished,
+    );
+    const answer = await asked.catch(() => undefined);
     this.#replies.push({ server, answer, tookMs: performance.now() - sentMs });
     this.#wake();
   }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Sources } from "../../src/audit/sources.ts";
+import { survey } from "../../src/audit/survey.ts";
 import { concat, utf8 } from "../../src/crypto/bytes.ts";
 import { request } from "../../src/net/request.ts";
 import { Servers } from "../../src/net/servers.ts";
@@ -47,4 +48,18 @@ test("in a long outage, a server whose answers never end is asked five times, an
   const timing = { ...TIMING, ...pauses, hedgeMs: 1, latestHedgeMs: 1, timeoutMs: 1 };
   assert.equal((await new Servers(round, 0, timing).submit(submission)).kind, "receipt");
   assert.deepEqual(asked.slice(0, LIARS), [5, 5, 5]);
+});
+
+test("an audit that surveys again and again stops asking a node whose answers never end", async (t) => {
+  let asked = 0;
+  t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
+    if (!url.includes("node0.")) return Response.json({ end_height: 70 });
+    asked++;
+    const start = (body: ReadableStreamDefaultController) =>
+      signal!.addEventListener("abort", () => body.error());
+    return new Response(new ReadableStream({ start }));
+  });
+  for (let surveys = 0; surveys < 5; surveys++) assert.equal((await survey(round))?.whole, 70);
+  // Each survey asks twice at once, so the fifth request has a sixth beside it.
+  assert.equal(asked, 6);
 });

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { Progress } from "../../src/audit/messages.ts";
 import { Sources, TIMING } from "../../src/audit/sources.ts";
+import { knownIssue } from "../support/known.ts";
 
 const [NODES, LENGTH, STEP_MS] = [5, 100_000, 100];
 
@@ -95,4 +96,12 @@ test("while every node withholds a file the page says so, asks gently, and takes
   assert.ok(asked.length <= 6 * NODES, `${asked.length} requests`);
   assert.deepEqual(news.at(0), { news: "waiting", isWaiting: true });
   assert.deepEqual(news.at(-1), { news: "waiting", isWaiting: false });
+});
+
+test("known_issue_26: a waiting audit takes more endless answers from liars than Firefox can unpack", async (t) => {
+  const MOST_FOR_FIREFOX = 25;
+  const { asked, download } = network(t, [silent, silent, silent, refusing, refusing]);
+  assert.equal(await download(1000), undefined);
+  const endless = asked.filter((node) => node < 3).length;
+  knownIssue(26, "liars cannot keep an auditor in Firefox waiting", endless < MOST_FOR_FIREFOX);
 });
