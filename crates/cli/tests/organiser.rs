@@ -503,6 +503,8 @@ fn a_list_that_would_give_someone_two_votes_or_none_is_refused() {
         assert!(complaint.contains(why), "{why} is not in {complaint}");
     }
 
+    desk.write("members.csv", "id,Member\n1,member\nbo@a.example,Member\n");
+    desk.preview(PLAN).unwrap();
     let quoted =
         "\u{feff}\"id\",name\n1,\"Ada \"\"A\"\"\"\n2,Bo \"B\" Berg\n3,\"\"\n4,\"Dara,\nD.\"";
     desk.write("members.csv", quoted);

@@ -172,9 +172,10 @@ fn repeats_headings(row: &ByteRecord, names: &[Vec<u8>], id_column: usize) -> bo
     let id = name_in(row.get(id_column).unwrap_or_default());
     let repeated =
         row.iter().zip(names).filter(|&(cell, name)| !name.is_empty() && name_in(cell) == *name);
+    let is_a_word = !id.iter().any(|&byte| byte.is_ascii_digit() || byte == b'@');
     // The second list may call its id otherwise, or have its columns in another order.
     names.get(id_column) == Some(&id)
-        || 2 * repeated.count() >= names.len()
+        || (is_a_word && 2 * repeated.count() >= names.len())
         || (names.contains(&id) && row.iter().all(|cell| names.contains(&name_in(cell))))
 }
 
