@@ -16,6 +16,7 @@ and a quorum that is silent for 500 ms. They are looked for at each tick, since 
 `a_wait_is_reported_though_nobody_is_dropped_and_a_proxys_long_one_is_an_overload` and `auto_extend_is_on_by_default_as_far_as_there_is_room_and_its_absence_draws_a_warning`.
 In a rerun of the surge of 4 s, the cutoff moved by 120 s and all 16,500 ballots were counted. The host was crowded, and the lab called that run void for its late browsers.
 
+The checker grants the new cause of load only to a server that kept one of its own browsers waiting, in a round with no fault just then.
 Tests that make their rounds with `propose` and step the clocks now say `auto_extend = "off"`, so that none of them gains an extension.
 
 **The cost.** A short flood can extend a vote, by 30 minutes in all by default. So can a host that stalls under a majority of the servers for a quarter of a second at the cutoff.

@@ -9,6 +9,7 @@
 **The fix.** A signer holds back for 5 s if the board has kept its quorum and its operator has signed nothing. Otherwise it keeps the minute.
 
 - A server that restarted cannot know by itself whether the board went on. So heartbeats say since when it has, and a node believes T + 1 servers or 2q − n nodes. It then passes that on, so it outlives further restarts.
+- The brief causes of bug 27 do not count as an outage of the board. At first they did, and a tester got the minute back with three dead servers and a glitch of half a second.
 - A consent counts as an operator's if it is no rung, or if it is in the node's own folder. Anyone can send a server its own consent back.
 - Reports say who holds back, and a leader proposes no seal that they would block. Status names the servers that are waited for.
 

@@ -75,11 +75,19 @@ def servers_with_cause(run, cutoff_ms):
     flooded = any(fault["do"] == "flood" for fault in run.summary["faults"])
     closing = (line for line in run.history if start <= line["sent_ms"] < cutoff_ms)
     overloaded = any(min(line["done_ms"], cutoff_ms) - line["sent_ms"] >= RECEIPT_P99_MS for line in closing)
-    last_call = (line for line in run.history if cutoff_ms - LAST_CALL_MS <= line["sent_ms"] < cutoff_ms)
-    overloaded |= any(line["done_ms"] - line["sent_ms"] >= LAST_CALL_WAIT_MS for line in last_call)
     if flooded or overloaded or not run.outages.tolerable(start, run.cutoff_ms):
         return servers
     return servers & run.outages.faulty_nodes(start, run.cutoff_ms)
+
+
+def servers_behind_at_the_last_call(run, cutoff_ms):
+    """The servers that kept a browser waiting just before this cutoff, when no fault explains a slow receipt."""
+    start = cutoff_ms - LAST_CALL_MS
+    if not run.has_browsers or run.outages.faulty_nodes(start, cutoff_ms):
+        return set()
+    closing = (line for line in run.history if start <= line["sent_ms"] < cutoff_ms)
+    slow = (line for line in closing if min(line["done_ms"], cutoff_ms) - line["sent_ms"] >= LAST_CALL_WAIT_MS)
+    return {run.requests[line["id"]]["via"] for line in slow}
 
 
 @check("7")
@@ -92,7 +100,7 @@ def only_a_majority_moves_the_cutoff_and_in_public(run):
         listed.append({"cutoff_ms": extension.cutoff_ms, "servers": sorted(signers)})
         willing = {line["server"] for line in extend_commands(run) if line["cutoff_ms"] == cutoff_ms}
         if cutoff_ms in ladder(run):
-            willing |= servers_with_cause(run, before_ms)
+            willing |= servers_with_cause(run, before_ms) | servers_behind_at_the_last_call(run, before_ms)
         before_ms = cutoff_ms
         if 2 * len(signers) <= run.round["servers"] or signers - willing - run.lies.keys():
             yield f"servers {sorted(signers)} signed an extension that only {sorted(willing)} had reason to"

@@ -6,6 +6,7 @@ from blake3 import blake3
 from promises import answers, cutoff, embargo, faults, intake, mixing, opening, outcomes, outputs, regions, remixes
 from promises import secrecy, serving, status
 from promises.board import Consent, Exposure, Invalid, Remix, Statement, fields
+from promises.outages import Outages
 from promises.tracks import tracks
 
 DOCTORS = []
@@ -425,6 +426,12 @@ def an_automatic_extension_past_the_total(run):
 @caught_by(cutoff.only_a_majority_moves_the_cutoff_and_in_public, "small-auto-extended")
 def an_automatic_extension_without_cause(run):
     run.summary["faults"], run.history = [], []
+
+
+@caught_by(cutoff.only_a_majority_moves_the_cutoff_and_in_public, "small-auto-extended")
+def an_automatic_extension_for_one_slow_receipt(run):
+    run.summary["faults"], run.outages, run.has_browsers = [], Outages([], [], 5, 1), True
+    run.history = [run.history[0] | {"sent_ms": run.window_ms - 1000, "done_ms": run.window_ms - 400}]
 
 
 @caught_by(cutoff.an_outage_at_the_cutoff_extends_it_if_the_manifest_says_so, "small-auto-extended")

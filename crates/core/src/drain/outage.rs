@@ -119,7 +119,8 @@ impl Outage {
         let is_closing = (from_ms..=cutoff.propose_by_ms()).contains(&now_ms);
         if self.has_stalled(now_ms, cutoff.at_ms) || (is_closing && silence_ms > BRIEFLY_SILENT_MS)
         {
-            self.note_absence(now_ms);
+            // It is too brief to be an outage of the board, and so is no reason for the long hold.
+            self.trouble_ms = Some(now_ms);
         }
         self.ticked_ms = Some(now_ms);
     }

@@ -213,6 +213,13 @@ fn if_the_board_kept_its_quorum_two_signers_wait_for_three_silent_servers_for_se
 }
 
 #[test]
+fn a_moments_trouble_at_the_cutoff_is_no_outage_of_the_board() {
+    let mut net = healthy_until(C - 300);
+    net.run_until(C + 10, &ALL[2..]);
+    assert_two_signers_wait(&mut net, SHORT_HOLD_MS);
+}
+
+#[test]
 fn servers_that_restarted_believe_that_the_board_kept_its_quorum_only_if_an_honest_node_must_say_so()
  {
     let cases: [(&[u16], u64, bool); 5] = [
