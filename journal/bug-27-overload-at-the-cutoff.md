@@ -15,6 +15,8 @@ and a quorum that is silent for 500 ms. They are looked for at each tick, since 
 **Tests.** `ports_that_fall_behind_for_a_moment_extend_the_cutoff_only_in_its_last_seconds`, `a_short_outage_of_every_node_extends_the_cutoff_if_it_could_make_a_timely_ballot_late`,
 `a_wait_is_reported_though_nobody_is_dropped_and_a_proxys_long_one_is_an_overload` and `auto_extend_is_on_by_default_as_far_as_there_is_room_and_its_absence_draws_a_warning`.
 In a rerun of the surge of 4 s, the cutoff moved by 120 s and all 16,500 ballots were counted. The host was crowded, and the lab called that run void for its late browsers.
+A surge of 1 s and a pause of every node for 0.9 s each moved it too, and cost no ballot. A calm round was sealed 0.04 s after its cutoff, and one with three dead servers after 1.1 s, with no consent.
+600 browsers a second, meant as a control, also moved it: on that crowded host all nine ports dropped connections.
 
 The checker grants the new cause of load only to a server that kept one of its own browsers waiting, in a round with no fault just then.
 Tests that make their rounds with `propose` and step the clocks now say `auto_extend = "off"`, so that none of them gains an extension.

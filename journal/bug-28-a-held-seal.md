@@ -16,5 +16,6 @@
 **Tests.** `restarts_in_the_last_minute_and_then_three_deaths_hold_up_the_seal_for_15_s_at_most` in the simulation, and others in `core/tests/drain/outages.rs`.
 `two_signers_wait_for_three_silent_servers_for_a_minute_with_a_quorum_and_no_longer` asserted the bug. Its steps and limits now serve three tests: a minute after an outage, a minute by hand, and 5 s otherwise.
 The checker allows the minute only in the first two cases. The script that first showed it now passes: the late member is refused within its patience.
+With eleven nodes, two restarts and three deaths, the seal came after 5.3 s.
 
 **The cost.** Servers that are dead for more than 5 s past the cutoff can no longer complete an extension when they return, if the board worked without them.
