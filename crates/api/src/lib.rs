@@ -168,6 +168,9 @@ pub struct Status {
     pub late_inputs: u32,
     /// The members who are entitled to take part: the roll, with those added and without those revoked.
     pub electorate: u32,
+    /// For each issuer, how many additions, revocations and marks for paper it has on the board.
+    #[serde(default)]
+    pub roll_changes: Vec<u32>,
     /// Set while the round cannot go on.
     pub waiting: Option<Waiting>,
     /// Set while it has seen no new block for more than 5 s, until the round ends.

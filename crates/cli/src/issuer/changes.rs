@@ -91,12 +91,16 @@ pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
         let Found { slot, unfinished } = desk.find(&who).await?;
         let unfinished = unfinished.map(|slot| Setback::Unfinished(desk.place(slot)));
         let (slot, found) = unfinished.map_or(slot.ok_or(Setback::Stranger), Err)?;
+        let is_void = match &found {
+            Slot::Unused { halves, .. } => is_void(&desk, slot, desk.own(halves)).await?,
+            Slot::Used(_) => false,
+        };
         let (state, words) = match found {
             Slot::Used(_) => ("voted", format!("has {voted}")),
             Slot::Unused { halves, .. } if halves.iter().any(|it| it.paper) => {
                 ("on-paper", "is marked as voting on paper".to_owned())
             }
-            Slot::Unused { halves, .. } if halves.iter().all(|it| it.revoked) => {
+            Slot::Unused { halves, .. } if is_void || halves.iter().all(|it| it.revoked) => {
                 ("revoked", "is revoked".to_owned())
             }
             Slot::Unused { voting: Voting::Closed, .. } => ("not-voted", format!("did not {vote}")),
@@ -118,7 +122,9 @@ pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCo
     let vote = desk.terms().vote;
     let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
     let slots = found.iter().map(|found| found.as_ref().ok().map(|&(slot, _)| slot));
-    desk.announce(slots.map(|slot| Some(Change::Revoke { from: desk.home_of(slot?) })).collect())?;
+    desk.announce(
+        slots.map(|slot| Some((slot, Change::Revoke { from: desk.home_of(slot?) }))).collect(),
+    )?;
     let reports = each(found, async |found| {
         let (slot, halves) = found?;
         let is_void = revoke_half(&desk, slot, &halves).await?;
@@ -174,8 +180,7 @@ async fn revoke_half(desk: &Desk, slot: MemberId, halves: &[HalfState]) -> Resul
     if is_late && halves.iter().any(|half| half.version == 0) {
         match desk.issue(slot, version, NOBODY).await {
             Ok(_) => version += 1,
-            // There is no reissue left.
-            Err(Setback::Refused(_)) => {}
+            Err(Setback::Refused(_)) => return Err(Setback::HalfAdded(desk.place(slot))),
             Err(setback) => return Err(setback),
         }
     }
@@ -202,9 +207,15 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     // The servers may show a marked member as unmarked. If this mark had the bytes of the last, it would get that
     // one's receipt, and the member a second paper.
     let noise = files::random_seed()?;
-    let owed = desk.map.balance(desk.client.round(), &desk.plan).owed.into_iter();
-    let owed =
-        HashSet::<_>::from_iter(owed.filter(|it| it.change == Change::Paper).map(|it| it.id));
+    let mut owed = HashSet::new();
+    for mark in desk.map.balance(desk.client.round(), &desk.plan).owed {
+        if mark.change == Change::Paper && mark.other_column.is_some() {
+            eprintln!(
+                "Warning: {mark}. Whatever a line below says, that person gets no second paper."
+            );
+        }
+        owed.extend((mark.change == Change::Paper).then_some(mark.id));
+    }
     let had_paper = Vec::from_iter(desk.list.members().iter().map(|it| owed.contains(&it.id)));
 
     let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
@@ -212,7 +223,8 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     let changes = found.iter().map(|(found, had_paper)| {
         // The other issuer, or a run that was cut short, may have made an earlier round's mark again.
         let is_made_again = *had_paper && matches!(found, Err(Setback::OnPaper));
-        (found.is_ok() || is_made_again).then_some(Change::Paper)
+        let slot = found.as_ref().ok().map(|&(slot, _)| slot);
+        (slot.is_some() || is_made_again).then_some((slot, Change::Paper))
     });
     desk.announce(changes.collect())?;
     let reports = each(found, async |(found, had_paper)| {
@@ -324,7 +336,9 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
         slots.push((who, slot));
     }
     let taken = slots.iter().map(|(_, slot)| slot.as_ref().ok());
-    desk.announce(taken.map(|slot| Some(Change::Add { to: desk.home_of(*slot?) })).collect())?;
+    desk.announce(
+        taken.map(|slot| Some((slot.copied(), Change::Add { to: desk.home_of(*slot?) }))).collect(),
+    )?;
     let issued = each(slots, async |(who, slot)| {
         Ok(Issued { credential: desk.add(who, slot?).await?, is_left_over: false })
     });

@@ -37,11 +37,13 @@ impl Credentials {
         &self,
         plan: &Plan,
         round: &Round,
+        map: &mut Map,
         cutoff_ms: u64,
         hosts: &Hosts,
     ) -> Result<()> {
         letters::warn_of_long_addresses(plan, &self.list)?;
         roll::note_letters_for(round.id())?;
+        map.note_letters()?;
         let credential =
             |row: usize| Some(self.issuer.credential(round.id(), *self.slots.get(row)?));
         letters::write(

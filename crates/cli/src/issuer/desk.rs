@@ -54,6 +54,8 @@ pub enum Setback {
     Unfinished(String),
     /// The member is revoked here by this issuer alone.
     HalfRevoked(String),
+    /// This issuer alone has filled the member's place, and has no reissue left with which to void it.
+    HalfAdded(String),
     NothingOwed,
     Unwritten,
     Refused(Reason),
@@ -95,8 +97,11 @@ impl Setback {
                  again as it was"
             ),
             Self::HalfRevoked(place) => format!(
-                "you have revoked this member, and the other issuer has not revoked {place}. It must do so first, \
-                 and if it has nobody under that {number}, add this member there and then revoke them"
+                "you have revoked this member, and the other issuer has not revoked {place}. It must do so first"
+            ),
+            Self::HalfAdded(place) => format!(
+                "this member cannot vote as yet, since the other issuer has not added them. You have no reissue \
+                 left with which to void their code, so it must add them as {place}, and then you both revoke"
             ),
             Self::NothingOwed => {
                 "this round lacks no change of this member's; check the id".into()
@@ -141,8 +146,7 @@ impl Desk {
         };
         let options =
             Options { patience: Duration::from_secs(args.patience.into()), ..<_>::default() };
-        let earlier_changes =
-            if roll::has_given_letters()? { Vec::new() } else { earlier::read_again()? };
+        let earlier_changes = earlier::read_again(roll::has_given_letters()?)?;
         let mut map = Map::open(&round)?;
         map.take_over(earlier_changes);
         ensure!(
@@ -153,13 +157,13 @@ impl Desk {
         Ok(Self { client, map, list, plan, run, announced: Vec::new() })
     }
 
-    /// Notes each member's change, if any, and saves all notes. No change may be sent before this has succeeded.
-    pub fn announce(&mut self, changes: Vec<Option<Change>>) -> Result<()> {
+    /// Notes each member's slot and change, if any, and saves all notes. No change may be sent before this has succeeded.
+    pub fn announce(&mut self, changes: Vec<Option<(Option<MemberId>, Change)>>) -> Result<()> {
         let (round, run) = (self.client.round().id(), self.run);
         for (row, (member, change)) in self.list.members().iter().zip(changes).enumerate() {
-            if let Some(change) = change {
+            if let Some((slot, change)) = change {
                 let (column, id) = (self.plan.id_column.clone(), member.id.clone());
-                self.map.take_over([Event::Asked { round, run, column, id, change }]);
+                self.map.take_over([Event::Asked { round, run, column, id, slot, change }]);
                 self.announced.push(row);
             }
         }
@@ -174,7 +178,14 @@ impl Desk {
         for Owed { id, other_column, .. } in changes {
             let column = other_column.as_ref().unwrap_or(&self.plan.id_column).clone();
             self.map.take_over([
-                Event::Asked { round, run, column, id: id.clone(), change: Change::Drop },
+                Event::Asked {
+                    round,
+                    run,
+                    column,
+                    id: id.clone(),
+                    slot: None,
+                    change: Change::Drop,
+                },
                 Event::Answered { run, id: id.clone(), is_made: true },
             ]);
         }

@@ -16,14 +16,19 @@ use super::{
     history::{Balance, Change, Event, History, Owed},
     map::{self, Map},
 };
-use crate::{output::count, plan::Plan};
+use crate::{
+    files::{self, MANIFEST},
+    output::count,
+    plan::Plan,
+    source::block_on,
+};
 
 #[derive(clap::Args)]
 #[group(id = "earlier")]
 pub struct Args {
-    /// In a correction from a new folder: where your folder of the replaced round is now
+    /// In a correction: where your folder of the replaced round is now, and each copy of it that has made changes
     #[arg(long, value_name = "FOLDER")]
-    pub changes_from: Option<PathBuf>,
+    pub changes_from: Vec<PathBuf>,
     /// Go on though such a folder is lost, or was another issuer's. Make its changes to the roll again yourself
     #[arg(long)]
     pub without_changes: bool,
@@ -49,9 +54,8 @@ pub struct Source {
 /// this folder's key. The newest round's folder must be found, since it has all that the older ones had by then.
 pub fn read(chain: &[Source], own: VerifyingKey, args: &Args) -> Result<Vec<Event>> {
     let Some(newest) = chain.first() else { return Ok(Vec::new()) };
-    let named = args.changes_from.as_deref().map(|folder| read_folder(chain, folder));
-    let named = named.transpose().with_context(|| advice(newest.round))?;
-    let mut found = Vec::from_iter(named);
+    let named = args.changes_from.iter().map(|folder| read_folder(chain, folder));
+    let mut found = named.collect::<Result<Vec<_>>>().with_context(|| advice(newest.round))?;
     let mut folders = Vec::from_iter(chain.iter().filter_map(|source| source.folder.as_deref()));
     folders.dedup();
     let here = Path::new(".").canonicalize()?;
@@ -63,7 +67,41 @@ pub fn read(chain: &[Source], own: VerifyingKey, args: &Args) -> Result<Vec<Even
     let was_copied = own_history()?.sources().iter().any(|&(round, ..)| round == newest.round);
     let is_known = newest.key == own || was_copied || found.first().is_some_and(|&(at, _)| at == 0);
     ensure!(is_known || args.without_changes, advice(newest.round));
-    Ok(found.into_iter().flat_map(|(_, events)| events).collect())
+    let events = Vec::from_iter(found.into_iter().flat_map(|(_, events)| events));
+    if !args.without_changes {
+        refuse_unknown_changes(chain, &events)?;
+    }
+    Ok(events)
+}
+
+/// A copy of a folder notes its changes only there, and a backup lacks the latest. While an old board is still
+/// running, its count shows that.
+fn refuse_unknown_changes(chain: &[Source], events: &[Event]) -> Result<()> {
+    let mut history = own_history()?;
+    events.iter().for_each(|event| _ = history.insert(event.clone()));
+    let folders = history.sources().into_iter().map(|(_, folder, _)| folder).chain([".".into()]);
+    let mut rounds = Vec::from_iter(folders.flat_map(|it| files::read_round(&it.join(MANIFEST))));
+    for source in chain {
+        let Some(at) = rounds.iter().position(|round| round.id() == source.round) else { continue };
+        let round = Arc::new(rounds.swap_remove(at));
+        let issuers = &round.manifest().issuing.issuers;
+        let Some(own) = issuers.iter().position(|it| it.key == source.key) else { continue };
+        let on_board = block_on(async {
+            let client = Client::new(round, vec![], Options::default())?;
+            let statuses = client.statuses().await.into_iter();
+            Ok(client.attested(statuses.map(|status| status.ok()?.roll_changes.get(own).copied())))
+        })?;
+        let (on_board, noted) = (on_board.unwrap_or(0), history.most_on_board(source.round));
+        ensure!(
+            on_board as usize <= noted,
+            "the board of round {:.12} has {on_board} revocations, paper marks and additions of yours, and only \
+             {noted} are noted here. Name each copy of its folder that has made some with --changes-from FOLDER. \
+             If one is lost, list them there with `parmix issuer look-up --list`, give --without-changes, and \
+             make them again yourself",
+            source.round
+        );
+    }
+    Ok(())
 }
 
 /// The events in a folder, and the position of its round in the `chain`.
@@ -78,7 +116,7 @@ fn read_folder(chain: &[Source], folder: &Path) -> Result<(usize, Vec<Event>)> {
 
 /// The old round goes on until the bodies have approved the new one, so its folder may have more changes by now.
 /// This must not be called with a [`Map`] open.
-pub fn read_again() -> Result<Vec<Event>> {
+pub fn read_again(has_given_letters: bool) -> Result<Vec<Event>> {
     let mut events = Vec::new();
     for (round, folder, key) in own_history()?.sources() {
         let is_gone = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
@@ -88,6 +126,7 @@ pub fn read_again() -> Result<Vec<Event>> {
                 return Err(error)
                     .with_context(|| format!("cannot read the changes of round {round:.12}"));
             }
+            _ if has_given_letters => {}
             _ => eprintln!(
                 "Warning: round {round:.12} is no longer in {}. Any change that was made there after this \
                  correction was proposed is not known here.",
@@ -126,7 +165,7 @@ pub fn warning(round: &Round, plan: &Plan, events: &[Event]) -> Result<String> {
 pub async fn refuse_owed(map: &Map, round: &Arc<Round>, plan: &Plan) -> Result<()> {
     let Balance { owed, made_again, .. } = map.balance(round, plan);
     ensure!(owed.is_empty(), describe(&owed));
-    if round.issuer_count() == 1 {
+    if round.issuer_count() == 1 || map.has_letters() {
         return Ok(());
     }
     // The other issuer may be new to the vote, and then only the board shows whether it has done its half.

@@ -13,15 +13,22 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_client::printable;
-use parmix_crypto::{Digest, RoundId};
+use parmix_crypto::{Digest, MemberId, RoundId};
 
 const MAX_LEADING_ZEROS: usize = 12;
 
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Event {
     /// A command is about to make a change. `run` is drawn once for the command, and `column` is where the
-    /// members' list has its ids.
-    Asked { round: RoundId, run: Digest, column: String, id: Vec<u8>, change: Change },
+    /// members' list has its ids. There is a `slot` if the change goes on the board as this issuer's.
+    Asked {
+        round: RoundId,
+        run: Digest,
+        column: String,
+        id: Vec<u8>,
+        slot: Option<MemberId>,
+        change: Change,
+    },
     /// That change is on the board, or was refused for good.
     Answered { run: Digest, id: Vec<u8>, is_made: bool },
     /// The events of a replaced round were copied from this folder, whose issuer has this key.
@@ -149,17 +156,37 @@ impl History {
         balance
     }
 
-    /// By id and column.
-    fn standings(&self, current: RoundId) -> BTreeMap<(&[u8], &str), Standing<'_>> {
+    /// How many changes this issuer can have on the board of `round`, if it has noted them all.
+    pub fn most_on_board(&self, round: RoundId) -> usize {
+        let (answers, mut changes) = (self.answers(), HashSet::new());
+        for event in &self.events {
+            if let Event::Asked { round: of, run, id, slot: Some(slot), change, .. } = event
+                && *of == round
+                && answers.get(&(run, id)) != Some(&false)
+            {
+                changes.insert((slot, change));
+            }
+        }
+        changes.len()
+    }
+
+    /// Whether each change was made, by its run and its member.
+    fn answers(&self) -> HashMap<(&Digest, &Vec<u8>), bool> {
         let mut answers = HashMap::new();
         for event in &self.events {
             if let Event::Answered { run, id, is_made } = event {
                 answers.insert((run, id), *is_made);
             }
         }
+        answers
+    }
+
+    /// By id and column.
+    fn standings(&self, current: RoundId) -> BTreeMap<(&[u8], &str), Standing<'_>> {
+        let answers = self.answers();
         let mut standings = BTreeMap::<_, Standing<'_>>::new();
         for event in &self.events {
-            let Event::Asked { round, run, column, id, change } = event else { continue };
+            let Event::Asked { round, run, column, id, change, .. } = event else { continue };
             // An uncertain change may need making again, and never shows that another has been.
             if answers.get(&(run, id)).copied().unwrap_or(*round != current) {
                 standings

@@ -125,6 +125,8 @@ enum Note {
     },
     Slot(RoundId, MemberId, SlotNote),
     Event(Event),
+    /// This round has letters. The letters' secret says so too, but only until it is destroyed.
+    Letters(RoundId),
 }
 
 /// What an issuer must remember about one slot of one round.
@@ -208,6 +210,7 @@ pub struct Map {
     pub order: Order,
     pub people: People,
     round: RoundId,
+    has_letters: bool,
     late: HashMap<Pseudonym, Vec<MemberId>>,
     set_aside: HashSet<MemberId>,
     undelivered: HashMap<MemberId, Vec<Reissue>>,
@@ -235,6 +238,7 @@ impl Map {
         let (id, _) = issuers.into_iter().find(|(_, issuer)| issuer.key == key)?;
 
         let (mut own_roll, mut slot_notes, mut history) = (None, Vec::new(), History::default());
+        let mut has_letters = false;
         for note in secrets.notes {
             match note {
                 Note::Roll { roll, order, people } if roll == round.manifest().roll => {
@@ -242,6 +246,7 @@ impl Map {
                 }
                 Note::Slot(of, slot, note) if of == round.id() => slot_notes.push((slot, note)),
                 Note::Event(event) => _ = history.insert(event),
+                Note::Letters(of) => has_letters |= of == round.id(),
                 Note::Roll { .. } | Note::Slot(..) => {}
             }
         }
@@ -252,6 +257,7 @@ impl Map {
             order,
             people,
             round: round.id(),
+            has_letters,
             late: HashMap::new(),
             set_aside: HashSet::new(),
             undelivered: HashMap::new(),
@@ -266,6 +272,17 @@ impl Map {
     /// The slots that were set aside for a late member, oldest first. The board may not have agreed.
     pub fn late(&self, who: &Pseudonym) -> &[MemberId] {
         self.late.get(who).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn has_letters(&self) -> bool {
+        self.has_letters
+    }
+
+    pub fn note_letters(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.has_letters, true) {
+            self.unsaved.push(Note::Letters(self.round));
+        }
+        self.save()
     }
 
     pub fn is_set_aside(&self, slot: MemberId) -> bool {

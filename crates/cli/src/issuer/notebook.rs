@@ -108,6 +108,13 @@ impl<D: Disk> Notebook<D> {
             }
         }
         ensure!((last.end..bytes.len()).all(|at| batch_at(bytes, at).is_none()), damaged());
+        // A torn first batch has zeros for the bytes that it lacks. Anything else must not be cut off.
+        let mut start = bytes.iter().skip(N).zip(MAGIC);
+        ensure!(
+            !last.is_empty() || start.all(|(byte, magic)| byte == magic || *byte == 0),
+            "{} is damaged, or from an older version of parmix; finish its round with that version",
+            path.display()
+        );
         let (path, end) = (path.to_owned(), last.end as u64);
         let doubtful = Zeroizing::new(bytes.get(last).unwrap_or_default().to_vec());
         Ok((Self { path, disk, end, doubtful }, Contents { head, notes }))
@@ -243,6 +250,12 @@ mod tests {
                 assert_eq!(file.append(&[]).unwrap(), [1, 4]);
             }
         }
+    }
+
+    #[test]
+    fn a_file_in_another_format_is_left_alone() {
+        let mut file = Cached::holding(&[7, 1, 0, 0, 0, 9]);
+        assert!(file.append(&[1]).is_err() && file.cache.len() == 6);
     }
 
     #[test]

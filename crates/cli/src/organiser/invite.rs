@@ -48,7 +48,7 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
     let _lock = files::lock_folder()?;
     let round = Arc::new(files::own_round()?);
     let has_given_letters = roll::has_given_letters()?;
-    let earlier_changes = if has_given_letters { Vec::new() } else { earlier::read_again()? };
+    let earlier_changes = earlier::read_again(has_given_letters)?;
     let (mut map, hosts) = (Map::open(&round)?, plan.hosts(round.manifest())?);
     let is_organiser = map.id == IssuerId(0);
     let is_first_time = is_organiser && !has_given_letters;
@@ -64,11 +64,15 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
         eprintln!("\nNothing was written.");
         return Ok(Exit::Unavailable.into());
     }
-    if !has_given_letters {
-        map.take_over(earlier_changes);
-        map.save()?;
-        block_on(earlier::refuse_owed(&map, &round, &plan))?;
-    }
+    ensure!(
+        map.has_letters() || !roll::letters_are_forgotten()?,
+        "this folder has made no letters for this round, and their secret is gone. Any that it made were for \
+         another round, and do not work; begin again in a new folder"
+    );
+    // Letters may have been made while the replaced round still took changes, so this holds for them too.
+    map.take_over(earlier_changes);
+    map.save()?;
+    block_on(earlier::refuse_owed(&map, &round, &plan))?;
 
     // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.
     let mut key_receipt = pages::key_receipt_in_use(&round);
@@ -109,7 +113,7 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
         if is_first_time {
             Office::open(&plan.federation)?.note_letters(round.id())?;
         }
-        credentials.write_letters(&plan, &round, cutoff_ms, &hosts)?;
+        credentials.write_letters(&plan, &round, &mut map, cutoff_ms, &hosts)?;
         words += &about_letters(&plan, &round, is_organiser);
     }
     output.done(json!({"round": round.id(), "pages": listing}), words)

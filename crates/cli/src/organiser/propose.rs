@@ -83,7 +83,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             if is_unchanged(&plan, &office, &round)?
                 && (letters_are_made || office.latest_of(round.id())? == round.id()) =>
         {
-            if args.earlier.changes_from.is_some() {
+            if !args.earlier.changes_from.is_empty() {
                 let old =
                     office.proposed(round.id())?.replaces.context("this round replaces none")?;
                 map::note_events(earlier_changes(&office, old, &args.earlier)?)?;

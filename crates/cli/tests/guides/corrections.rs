@@ -284,6 +284,52 @@ fn a_second_issuer_who_is_new_to_the_vote_must_do_its_half_of_each_change() {
 }
 
 #[test]
+fn a_correction_is_refused_while_the_old_board_has_changes_from_another_desk() {
+    let (federation, mut organiser) = started_vote(toml::Table::new());
+    issuer(&organiser, 0, "revoke 4");
+    issuer(&organiser, 0, "reissue 5");
+    organiser.expect(0, "cp -r . ../desk && cd ../desk && parmix issuer paper 3");
+    await_all_servers(&federation);
+    correct(&organiser);
+    assert!(propose(&mut organiser, 1, "").contains("only 1 are noted here"));
+    assert!(
+        propose(&mut organiser, 0, "--changes-from ../desk").contains("3 was marked for paper")
+    );
+}
+
+#[test]
+fn invite_fails_after_a_later_change_to_the_replaced_round() {
+    let (federation, old) = started_vote(toml::Table::new());
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    new.expect(0, "parmix invite --unapproved");
+    issuer(&old, 0, "revoke 3");
+    assert!(new.expect(1, "parmix invite --unapproved").contains("3 was revoked"));
+}
+
+#[test]
+fn the_second_issuer_s_forgotten_letters_do_not_pass_for_those_of_a_correction() {
+    let (_federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
+    second.follow("invite");
+    second.answer(0, "forget", "yes");
+    correct(&first);
+    propose(&mut first, 0, "");
+    first.send("manifest.json", &second, "manifest.json");
+    assert!(second.expect(1, "parmix invite --unapproved").contains("no letters for this round"));
+}
+
+#[test]
+fn a_member_whom_only_one_issuer_has_added_is_not_revoked_unless_the_code_can_be_voided() {
+    let (federation, first, second) = started_vote_with_two_issuers(toml::toml! { reissues = 1 });
+    let number = &issuer(&first, 0, "add eve --constituency North")["voter_number"];
+    await_all_servers(&federation);
+    issuer(&first, 0, "reissue eve");
+    await_all_servers(&federation);
+    issuer(&first, 3, "revoke eve");
+    issuer(&second, 0, &format!("add eve --constituency North --number {number}"));
+}
+
+#[test]
 fn a_correction_is_refused_until_the_old_folder_is_found() {
     let (federation, old) = started_vote(toml::Table::new());
     old.follow("invite");
@@ -400,6 +446,7 @@ fn two_issuers_can_mend_a_wrong_number_and_a_wrong_constituency() {
 
     let mistaken = run(&first, 0, "add gus --constituency North");
     assert_eq!(run(&first, 0, "revoke gus")["state"], "revoked");
+    assert_eq!(run(&first, 0, "look-up gus")["state"], "revoked");
     run(&second, 3, &format!("add gus --constituency North --number {}", mistaken["voter_number"]));
     let gus = add(&first, 0, "gus", &Value::Null);
     let gus_too = add(&second, 0, "gus", &gus);
@@ -443,4 +490,19 @@ fn a_letter_that_is_reissued_after_an_extension_gives_the_new_cutoff() {
     organiser.expect(0, "TZ=UTC parmix issuer reissue 1 --out again");
     let closes = until.strftime("%B %Y, %R UTC</b>").to_string();
     assert!(organiser.read("again/letters-00001.html").contains(&closes));
+}
+
+/// The old board is counted when the correction is proposed, and is gone by the time of `invite`.
+#[test]
+#[should_panic(expected = "bug 64: a corrected round gets no letters while it lacks a paper mark")]
+fn known_issue_64_a_mark_from_an_unnamed_copy_after_the_proposal_stops_the_letters() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "cp -r . ../desk");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    assert!(organiser.expect(0, "cd ../desk && parmix issuer paper 3").contains("HAND OUT"));
+    start(&mut federation, &organiser);
+    organiser.expect(0, "parmix invite || test $? = 1");
+    let has_letters = organiser.dir.join("letters").exists();
+    assert!(!has_letters, "bug 64: a corrected round gets no letters while it lacks a paper mark");
 }

@@ -29,6 +29,7 @@ pub struct Credentials {
     places: HashTrieMapSync<Digest, Place>,
     reissued: [u32; MAX_ISSUERS],
     marked: [u32; MAX_ISSUERS],
+    altered: [u32; MAX_ISSUERS],
     added: u32,
     revoked: u32,
     inputs: u32,
@@ -105,6 +106,7 @@ impl Credentials {
             places: HashTrieMapSync::new_sync(),
             reissued: [0; MAX_ISSUERS],
             marked: [0; MAX_ISSUERS],
+            altered: [0; MAX_ISSUERS],
             added: 0,
             revoked: 0,
             inputs: 0,
@@ -129,6 +131,11 @@ impl Credentials {
         let reissued = self.reissued.into_iter().take(self.issuers).collect();
         let on_paper = self.marked.iter().sum();
         (!self.places.is_empty()).then_some(Changes { reissued, added, revoked, inputs, on_paper })
+    }
+
+    /// For each issuer, its changes other than reissues: the halves that it has added, revoked or marked.
+    pub fn alterations(&self) -> Vec<u32> {
+        self.altered.into_iter().take(self.issuers).collect()
     }
 
     /// The members in these ranges of slots. A late slot holds one only once every issuer has given it a key.
@@ -226,6 +233,10 @@ impl Credentials {
                 Action::Revoke => half.is_revoked = true,
                 Action::Paper => half.is_marked = true,
             }
+        }
+        let is_reissue = matches!(action, Action::Issue(_)) && self.can_have_key(member, version);
+        if let Some(altered) = self.altered.get_mut(issuer) {
+            *altered += u32::from(!is_reissue);
         }
         let mut halves = slot.iter().take(self.issuers);
         if action == Action::Revoke {

@@ -53,6 +53,7 @@ impl Node {
                 self.round().manifest().members,
                 progress.credentials().changes().as_ref(),
             ),
+            roll_changes: progress.credentials().alterations(),
             waiting: waiting(progress, &missing, health.is_seal_held_back),
             stalled: self.stalled(&health),
             clock_error_ms: health.clock_error_ms,
