@@ -212,7 +212,7 @@ fn a_full_disk_under_a_mirror_or_under_parmix_fetch_is_named_as_such() {
     assert_eq!(victim(&mut nodes, Harm::Full, BLOBS), WITNESS);
 
     for file in ["roll.bin", "board.log", "blobs/", "result.json"] {
-        order(&nodes, Harm::Full, &format!("/record/{file}"), &[]);
+        order(&nodes, Harm::Full, &format!("/copy.unfinished/{file}"), &[]);
         let mut fetch = parmix();
         fetch.current_dir(nodes.path("")).env("LD_PRELOAD", "./bad_disk.so");
         let output = fetch.args(["fetch", "copy", "--url", &nodes.url(0)]).output().unwrap();
