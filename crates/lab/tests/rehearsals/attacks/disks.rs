@@ -243,7 +243,8 @@ fn retire_does_not_take_an_approval_that_it_cannot_read_for_a_mere_proposal() {
     symlink(&mark, &mark).unwrap();
     let mut retire = parmix();
     retire.arg("retire").arg(nodes.path(0)).args(["--remove", "--round", &round.id().to_string()]);
-    assert!(!retire.output().unwrap().status.success() && round.has_secret());
+    assert!(!retire.output().unwrap().status.success());
+    assert!(round.has_secret() && !round.is_retired());
 }
 
 #[test]
