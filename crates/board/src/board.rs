@@ -27,12 +27,14 @@ use crate::{
     links::{Channel, Transport},
     mesh,
     replica::{Parts, Replica},
-    store::{File, OsFile, Store, replace, sync_folder},
+    store::{File, OsFile, Store, replace, store_again, sync_folder},
     tasks::Tasks,
     votes::Keys,
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// What the engine writes and syncs in a new file of votes, before the first vote.
+const SECTION_HEADER_LEN: u64 = 4096;
 
 /// Marks `journal_dir` as the journal of a key that has never voted in this round.
 ///
@@ -69,17 +71,38 @@ fn draft_path(journal_dir: &Path) -> PathBuf {
 /// file would store them. The files hold only the last few views.
 fn renew_journal(journal_dir: &Path) -> Result<(), Error> {
     let (folder, draft) = (journal_dir.join("board"), draft_path(journal_dir));
-    let renew = |path: &Path| replace(path, &draft, &fs::read(path).map_err(Error::disk(path))?);
-    renew(&mark_path(journal_dir))?;
+    let mark = mark_path(journal_dir);
+    renew(&mark, &draft, &fs::read(&mark).map_err(Error::disk(&mark))?)?;
     let votes = folder.join(PARTITION);
     let sections = files_in(&votes).map_err(Error::disk(&votes))?;
     for section in &sections {
-        renew(section)?;
+        renew(section, &draft, &read_section(section).map_err(Error::disk(section))?)?;
     }
     if !sections.is_empty() {
         sync_folder(&votes)?;
     }
     sync_folder(&folder)
+}
+
+fn renew(path: &Path, draft: &Path, bytes: &[u8]) -> Result<(), Error> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    match replace(path, draft, bytes) {
+        // A node with a full disk must still serve its old rounds, and writing in place takes no room.
+        Err(Error::Disk { cause, .. }) if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
+            let _ = fs::remove_file(draft);
+            store_again(&OsFile::open(path)?, 0..bytes.len() as u64).map_err(Error::disk(path))
+        }
+        outcome => outcome,
+    }
+}
+
+/// A file whose first sync failed may be unreadable for good. It holds no vote, and the engine begins an empty
+/// one afresh.
+fn read_section(path: &Path) -> io::Result<Vec<u8>> {
+    fs::read(path).or_else(|error| {
+        let holds_no_vote = fs::metadata(path)?.len() <= SECTION_HEADER_LEN;
+        if holds_no_vote && fs::read(path).is_err() { Ok(Vec::new()) } else { Err(error) }
+    })
 }
 
 fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
@@ -268,4 +291,15 @@ async fn probe_disk(probe: OsFile, tasks: Tasks) -> Result<(), Error> {
 fn reason(panic: &(dyn Any + Send)) -> String {
     let text = panic.downcast_ref::<String>().map(String::as_str);
     text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a task panicked").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_section_that_is_too_short_for_a_vote_need_not_be_readable() {
+        // This file has length 0, and every read of it fails with EIO.
+        assert!(read_section(Path::new("/proc/self/mem")).unwrap().is_empty());
+    }
 }

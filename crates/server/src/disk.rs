@@ -261,7 +261,7 @@ impl Disk for Files {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 write_durably(&self.pool, &[]).map(|()| Vec::new())
             }
-            read => read,
+            read => read.map_err(within(&self.pool)),
         }
     }
 
@@ -276,8 +276,13 @@ impl Disk for Files {
 
 fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = patiently(|| fs::File::options().append(true).open(path))?;
-    file.write_all(bytes)?;
-    file.sync_data()
+    let len = file.metadata()?.len();
+    let written = file.write_all(bytes).and_then(|()| file.sync_data());
+    if written.is_err() {
+        // On ext4 a failed page that has left the cache cannot be read, which would fail every later start.
+        let _ = file.set_len(len);
+    }
+    written
 }
 
 fn hash_file(path: &Path) -> io::Result<Digest> {

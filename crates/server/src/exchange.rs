@@ -58,7 +58,7 @@ const MOST_NEWS_BYTES: u64 = 1 << 20;
 const MOST_AT_A_TIME: usize = 512;
 /// The disk space that a proposal must leave for the rounds that are running.
 const SPARE_DISK_BYTES: u64 = 1 << 30;
-/// A peer whose clock is at most this far behind this node's agrees on the date.
+/// A peer whose clock is at most this far from this node's agrees on the date.
 const SAME_DATE_MS: u64 = 3_600_000;
 /// A node whose clock has lacked its peers' agreement for so long believes it all the same, since they may be gone.
 const ALONE_AFTER_MS: u64 = 24 * 3_600_000;
@@ -158,7 +158,10 @@ impl Exchange {
                 proposal.check(&it.membership.federation)?;
                 return Err(FolderError::Stale);
             }
-            let stored = it.folder.store_proposal(&proposal, now_ms)?;
+            // A correction takes effect at once, unless a peer's clock says that the old round may have opened.
+            let latest_ms = it.peers_clocks.lock().values().copied().fold(now_ms, u64::max);
+            let today = it.today(now_ms).no_later_than(latest_ms);
+            let stored = it.folder.store_proposal_on(&proposal, today)?;
             it.offer_keys().map(|()| stored)
         };
         let (folder, _turn) =
@@ -205,10 +208,11 @@ impl Exchange {
     }
 
     pub(crate) fn tidy(&self) -> Result<(), FolderError> {
-        let now_ms = self.clock.now_ms();
-        let today =
-            if self.is_sure_of(now_ms) { Today::sure(now_ms) } else { Today::unsure(now_ms) };
-        self.folder.tidy_on(today).and(self.offer_keys())
+        self.folder.tidy_on(self.today(self.clock.now_ms())).and(self.offer_keys())
+    }
+
+    fn today(&self, now_ms: u64) -> Today {
+        if self.is_sure_of(now_ms) { Today::sure(now_ms) } else { Today::unsure(now_ms) }
     }
 
     /// Whether secrets may be destroyed by this reading of the clock: T+1 peers agree, so an honest one does.
@@ -216,7 +220,7 @@ impl Exchange {
         let federation = &self.membership.federation;
         let needed = (usize::from(federation.tolerate) + 1).min(federation.nodes.len() - 1);
         let clocks = self.peers_clocks.lock();
-        let agreeing = clocks.values().filter(|ms| ms.saturating_add(SAME_DATE_MS) >= now_ms);
+        let agreeing = clocks.values().filter(|ms| ms.abs_diff(now_ms) <= SAME_DATE_MS);
         let uptime_ms = self.clock.uptime_ms();
         if agreeing.count() >= needed {
             self.agreed_at_ms.store(uptime_ms, Relaxed);

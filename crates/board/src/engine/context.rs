@@ -95,7 +95,8 @@ impl<E: Environment, S: Storage> Storage for Context<E, S> {
             match self.storage.open_versioned(partition, name, versions.clone()).await {
                 Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
                 outcome => {
-                    return outcome.map(|(blob, len, version)| (Section(blob), len, version));
+                    return outcome
+                        .map(|(blob, len, version)| (Section::new(blob, len), len, version));
                 }
             }
         }

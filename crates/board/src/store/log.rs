@@ -120,7 +120,7 @@ impl Batch<'_> {
 
 /// Leaves the same bytes readable in `doubtful` as are on the disk. They cannot simply be cut off: after a power
 /// cut the note is old, and they hold blocks that the node has signed.
-fn store_again(file: &dyn File, doubtful: Range<u64>) -> io::Result<()> {
+pub(crate) fn store_again(file: &dyn File, doubtful: Range<u64>) -> io::Result<()> {
     for start in doubtful.clone().step_by(PIECE_LEN) {
         let len = (doubtful.end - start).min(PIECE_LEN as u64);
         file.write(start, &file.read(start, len as usize)?)?;

@@ -8,3 +8,4 @@ pub(crate) mod simulated;
 
 pub(crate) use blocks::{Store, Tip};
 pub(crate) use file::{File, OsFile, replace, sync_folder};
+pub(crate) use log::store_again;

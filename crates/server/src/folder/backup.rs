@@ -58,6 +58,8 @@ impl Folder {
         let federation = read_if_there(&self.federation_file())?;
         if let Some(bytes) = &federation {
             self.check_federation(&Federation::parse(bytes)?, &identity, round)?;
+        } else if round.is_some() {
+            return Err(FolderError::NotJoined(self.0.clone()));
         }
         let secret = round.map(|id| self.round(id).checked_secret(identity.key)).transpose()?;
         let contents = Zeroizing::new(Contents {

@@ -31,15 +31,22 @@ pub(crate) struct Today {
     pub(super) now_ms: u64,
     /// A time that has certainly come. Nothing is destroyed by a later one.
     pub(super) sure_ms: u64,
+    /// A time that has not passed. Nothing is destroyed for being early, but by this one.
+    pub(super) latest_ms: u64,
 }
 
 impl Today {
     pub(crate) fn sure(now_ms: u64) -> Self {
-        Self { now_ms, sure_ms: now_ms }
+        Self { now_ms, sure_ms: now_ms, latest_ms: now_ms }
     }
 
     pub(crate) fn unsure(now_ms: u64) -> Self {
-        Self { now_ms, sure_ms: 0 }
+        Self { now_ms, sure_ms: 0, latest_ms: u64::MAX }
+    }
+
+    /// The same, for a node that takes it to be no later than `latest_ms`.
+    pub(crate) fn no_later_than(self, latest_ms: u64) -> Self {
+        Self { latest_ms: self.latest_ms.min(latest_ms), ..self }
     }
 }
 
@@ -54,7 +61,10 @@ impl Folder {
     }
 
     /// Destroys the keys that have expired or are damaged, and makes new ones until there are enough.
-    pub(super) fn renew_keys(&self, Today { now_ms, sure_ms }: Today) -> Result<(), FolderError> {
+    pub(super) fn renew_keys(
+        &self,
+        Today { now_ms, sure_ms, .. }: Today,
+    ) -> Result<(), FolderError> {
         let _lock = self.lock_rounds()?;
         let mut fresh = 0;
         for path in list(&self.keys_dir())? {

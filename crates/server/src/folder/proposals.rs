@@ -42,6 +42,15 @@ impl Folder {
         proposal: &RoundProposal,
         now_ms: u64,
     ) -> Result<RoundFolder, FolderError> {
+        self.store_proposal_on(proposal, Today::sure(now_ms))
+    }
+
+    /// As [`Folder::store_proposal`], for a node whose clock may be wrong.
+    pub(crate) fn store_proposal_on(
+        &self,
+        proposal: &RoundProposal,
+        today: Today,
+    ) -> Result<RoundFolder, FolderError> {
         let (membership, terms) = (self.membership()?, &proposal.terms);
         proposal.check(&membership.federation)?;
         let _lock = self.lock_rounds()?;
@@ -49,7 +58,7 @@ impl Folder {
         if round.read_proposal()?.is_none() {
             // A restored round is approved before its proposal is here.
             if !round.was_approved()? {
-                let room = self.check_room(&membership, terms, now_ms);
+                let room = self.check_room(&membership, terms, today.now_ms);
                 // The organiser will not take this key again, so it must make way for a new one.
                 if let (Err(FolderError::KeyTaken(..)), Some(unused)) =
                     (&room, self.own_unused_key(&membership, terms)?)
@@ -65,7 +74,6 @@ impl Folder {
         let mut concerned = known
             .iter()
             .filter(|(_, it)| it.round == terms.round || Some(it.round) == terms.replaces);
-        let today = Today::sure(now_ms);
         concerned.try_for_each(|(round, it)| self.settle(&membership, round, it, &known, today))?;
         Ok(round)
     }
@@ -101,9 +109,11 @@ impl Folder {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
         let terms = self.check_proposed(&round, &round.manifest()?)?;
-        self.settle(&membership, &round, &terms, &self.proposals()?, Today::unsure(now_ms))?;
+        let known = self.proposals()?;
+        self.settle(&membership, &round, &terms, &known, Today::unsure(now_ms))?;
         round.sync()?;
-        let is_late = !round.was_approved()? && is_surely_over(&round, &terms, now_ms)?;
+        let is_late = !round.was_approved()?
+            && (is_surely_over(&round, &terms, now_ms)? || gives_way(&round, &known, now_ms)?);
         if round.is_retired() || is_late {
             return Err(FolderError::Stale);
         }
@@ -229,7 +239,7 @@ impl Folder {
             return Ok(());
         }
         if !round.try_has(REMOVED)?
-            && (gives_way(round, known, today.now_ms)?
+            && (gives_way(round, known, today.latest_ms)?
                 || is_surely_over(round, terms, today.sure_ms)?)
         {
             round.remove_locked()?;

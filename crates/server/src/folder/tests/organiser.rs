@@ -275,7 +275,7 @@ async fn a_date_that_too_few_peers_share_destroys_no_secret() {
         let news = serde_json::json!({"box_keys": [], "proposals": [], "now_ms": now_ms});
         exchange.read_news(NodeId(peer), news.to_string().as_bytes()).await.unwrap();
     };
-    hear(1, u64::MAX).await;
+    hear(1, bodies.now_ms + ahead_ms).await;
     hear(2, bodies.now_ms).await;
     exchange.tidy().unwrap();
     assert!(folder.approve(waiting.id(), bodies.now_ms + ahead_ms).is_err());
@@ -286,4 +286,25 @@ async fn a_date_that_too_few_peers_share_destroys_no_secret() {
     hear(2, unix_ms() + ahead_ms).await;
     exchange.tidy().unwrap();
     assert!(!round.has_secret() && keys.iter().all(|key| !folder.unused_key_file(key).exists()));
+}
+
+#[tokio::test]
+async fn a_date_in_the_past_does_not_let_a_correction_remove_a_round_that_has_opened() {
+    let mut bodies = Bodies::new();
+    let (folder, open) = (bodies.folders[0].clone(), bodies.propose());
+    let round = bodies.deliver(&open, &folder).unwrap();
+    bodies.now_ms += DAY_MS;
+    let correction = bodies.propose_with(bodies.new_keys(), Some(open.id()), |_| ());
+    bodies.deliver(&correction, &folder).unwrap();
+    // The node starts again with the real time of day, which is a day slow.
+    let exchange = Exchange::new(folder.clone(), folder.membership().unwrap(), Clock::new().into());
+    let exchange = Arc::new(exchange);
+    exchange.tidy().unwrap();
+    let news = serde_json::json!({"box_keys": [], "proposals": [], "now_ms": bodies.now_ms});
+    for peer in [1, 2] {
+        exchange.read_news(NodeId(peer), news.to_string().as_bytes()).await.unwrap();
+    }
+    exchange.tidy().unwrap();
+    exchange.receive(correction.id(), &mut &correction.proposal.framed()[..]).await.unwrap();
+    assert!(folder.approve(open.id(), unix_ms()).is_err() && round.has_secret());
 }

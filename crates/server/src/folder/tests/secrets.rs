@@ -288,6 +288,8 @@ fn a_missing_secret_or_a_damaged_identity_replaces_no_backup() {
         let text = fs::read_to_string(&file).unwrap();
         fs::write(&file, text.replace(good, bad)).unwrap();
         assert!(folder.back_up(Some(sent.id())).is_err(), "{file:?}");
+        fs::remove_file(&file).unwrap();
+        assert!(folder.back_up(Some(sent.id())).is_err(), "{file:?}");
         fs::write(&file, text).unwrap();
     }
     fs::remove_file(round.secret_file()).unwrap();
