@@ -69,7 +69,7 @@ fn random_faults_never_fork_lose_or_stop_the_board() {
 fn a_failed_sync_on_each_node_in_turn_and_then_a_power_cut_of_all_lose_no_block() {
     for (seed, cache) in (0..8).zip(Cache::ALL.into_iter().cycle()) {
         simulate(seed, 5, async |world| {
-            world.machines.iter_mut().for_each(|it| it.data = Folder::killed_at_failure(cache));
+            world.machines.iter_mut().for_each(|it| it.data = Folder::with_cache(cache));
             world.start_all();
             for node in 0..5 {
                 // One of so many steps in a row is a sync.

@@ -257,7 +257,7 @@ mod tests {
         for cache in Cache::ALL {
             // The start after the failure may fail too, at any of its steps.
             for successes in 0..12 {
-                let (folder, chain) = (Folder::killed_at_failure(cache), chain(6));
+                let (folder, chain) = (Folder::with_cache(cache), chain(6));
                 let store = open(&folder);
                 store.commit(&chain[..1]).unwrap();
                 folder.fail_after(1);
@@ -274,7 +274,7 @@ mod tests {
 
     #[test]
     fn the_bytes_of_a_failed_sync_are_cut_off_at_once() {
-        let (folder, chain) = (Folder::empty(), chain(2));
+        let (folder, chain) = (Folder::outliving_failures(), chain(2));
         let store = open(&folder);
         store.commit(&chain[..1]).unwrap();
         let len = folder.file("blocks").len().unwrap();
@@ -285,7 +285,7 @@ mod tests {
 
     #[test]
     fn a_note_from_before_the_file_was_cut_short_vouches_for_nothing() {
-        let (folder, chain) = (Folder::killed_at_failure(Cache::Kept), chain(4));
+        let (folder, chain) = (Folder::with_cache(Cache::Kept), chain(4));
         open(&folder).commit(&chain).unwrap();
         folder.file("blocks").truncate(1500).unwrap();
         let store = open(&folder);

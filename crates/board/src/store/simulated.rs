@@ -60,6 +60,8 @@ struct Content {
     readable: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<Change>,
+    /// The changes whose sync has just failed. A power cut may keep parts of them, and the next sync loses them.
+    failed: Vec<Change>,
     /// Where the failed writes are, in a [`Cache::Misleading`].
     misplaced: Vec<Range<usize>>,
 }
@@ -86,12 +88,16 @@ impl Change {
 impl Folder {
     pub fn empty() -> Self {
         let fuse = Arc::new(AtomicI64::new(i64::MAX));
-        Self { cache: Cache::Misleading, kills: false, files: Arc::default(), fuse }
+        Self { cache: Cache::Misleading, kills: true, files: Arc::default(), fuse }
     }
 
-    /// An empty folder, whose process is killed at a failure before it can clean up.
-    pub fn killed_at_failure(cache: Cache) -> Self {
-        Self { cache, kills: true, ..Self::empty() }
+    pub fn with_cache(cache: Cache) -> Self {
+        Self { cache, ..Self::empty() }
+    }
+
+    /// An empty folder whose process can clean up after a failure. In any other it is killed there and then.
+    pub fn outliving_failures() -> Self {
+        Self { kills: false, ..Self::empty() }
     }
 
     pub fn open_store(&self, genesis: Digest) -> Result<Store, crate::Error> {
@@ -137,7 +143,8 @@ impl Folder {
         for (name, file) in self.files.lock().iter() {
             let content = file.content.lock();
             let mut synced = content.synced.clone();
-            content.unsynced.iter().filter_map(&mut survives).for_each(|c| c.apply(&mut synced));
+            let pending = content.failed.iter().chain(&content.unsynced);
+            pending.filter_map(&mut survives).for_each(|c| c.apply(&mut synced));
             *copy.open_or_create(name.clone()).content.lock() =
                 Content { readable: synced.clone(), synced, ..Content::default() };
         }
@@ -197,31 +204,34 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         let outcome = self.burn();
-        let Content { synced, unsynced, misplaced, .. } = &mut *self.content.lock();
-        for change in unsynced.drain(..) {
-            if let Change::Write(offset, bytes) = &change {
-                let range = *offset..offset + bytes.len();
-                if outcome.is_err() && self.cache == Cache::Misleading {
-                    misplaced.push(range.clone());
-                }
-                synced.resize(synced.len().max(range.end), 0);
-                if outcome.is_ok() && misplaced.is_empty() {
-                    change.apply(synced);
-                } else if outcome.is_ok() {
-                    for at in range.filter(|at| !misplaced.iter().any(|it| it.contains(at))) {
-                        synced[at] = bytes[at - offset];
-                    }
-                }
-            } else {
+        let Content { synced, unsynced, failed, misplaced, .. } = &mut *self.content.lock();
+        if outcome.is_err() {
+            failed.append(unsynced);
+            return outcome;
+        }
+        for change in failed.drain(..) {
+            let Change::Write(offset, bytes) = change else {
                 change.apply(synced);
+                continue;
+            };
+            synced.resize(synced.len().max(offset + bytes.len()), 0);
+            if self.cache == Cache::Misleading {
+                misplaced.push(offset..offset + bytes.len());
             }
         }
-        outcome
+        let lost = Vec::from_iter(misplaced.iter().map(|at| synced.get(at.clone()).map(Vec::from)));
+        unsynced.drain(..).for_each(|change| change.apply(synced));
+        for (at, before) in misplaced.iter().zip(lost) {
+            if let (Some(bytes), Some(before)) = (synced.get_mut(at.clone()), before) {
+                bytes.copy_from_slice(&before);
+            }
+        }
+        Ok(())
     }
 
     fn drop_cache(&self) -> io::Result<()> {
         if self.cache == Cache::Misleading {
-            let Content { readable, synced, unsynced, misplaced } = &mut *self.content.lock();
+            let Content { readable, synced, unsynced, misplaced, .. } = &mut *self.content.lock();
             readable.clone_from(synced);
             unsynced.iter().for_each(|change| change.apply(readable));
             misplaced.clear();
