@@ -1,6 +1,6 @@
 # Bug 26: one liar kept a member in Chromium from voting
 
-2027-01-06. In force. Fixed. A part stays open, for audits in Firefox.
+2027-01-06. In force. Fixed. A part stays open, in Firefox.
 
 A reviewer of the casting had a member's first server answer the look-up with 169 KB of gzip, three deep, around empty blocks. No byte ever came out, so the page's
 limit on length never applied. Chromium's networking stopped, to every host, and cancelling the request did not free it. The ballot was unconfirmed 45 s after Cast.
@@ -16,6 +16,8 @@ Firefox 153 unpacks the answer all the same, and a page cannot prevent that. Two
 - The page's own downloads are unpacked on other threads, which go on after a cancellation. After about 25, no further answer was read. In a long outage three liars
   could send that many, so look-ups, ballots and the audit's surveys pass over a server once five of its answers were cancelled unfinished.
 
+A tester of the fix got round that limit in two ways, with the status 416 and through "Ask the servers why". Both now count.
+
 **Tests.** `web/test/browser/liars.test.ts` casts, reads the result and audits past such a server, in both browsers. `web/test/unit/request.test.ts` has the statuses and the
 limit of five. The reviewer's case, with 9 + 2 nodes, now casts. The client library is built without decompression.
 
@@ -23,5 +25,5 @@ limit of five. The reviewer's case, with 9 + 2 nodes, now casts. The client libr
 that `Range` is safe makes a preflight. In Firefox each such answer still keeps a core busy until the browser is closed.
 
 **What stays open.** The audit's downloads, and a reader's own presses of "Look for the result", have no such limit. An honest node's long answers are cancelled too, on a slow or broken
-connection, and a page cannot tell the two apart. So in Firefox, liars can stop an audit that has to wait or is long. Chromium and `parmix verify` are not affected.
+connection, and a page cannot tell the two apart. So in Firefox, liars can stop an audit that has to wait or is long. A reload of the ballot page starts its count again, while Firefox may go on unpacking. Chromium and `parmix verify` are not affected.
 `known_issue_26` in `web/test/unit/sources.test.ts` counts the answers.

@@ -15,6 +15,9 @@ export const TIMING = {
   penaltyMs: 10_000,
 };
 
+/** An empty file has no range that could be sent. */
+const EMPTY = 416;
+
 /** A node that did not sign for a blob may have to fetch it first. */
 const NON_HOLDER_HANDICAP = 4;
 
@@ -52,6 +55,7 @@ class Transfer {
 
   async #receive(url: string): Promise<void> {
     const response = await fetchUncompressed(url, { signal: this.#stop.signal });
+    this.isWhole = response.status === EMPTY;
     if (response.status !== OK) return this.stop();
     const reader = response.body?.getReader();
     for (let chunk; (chunk = (await reader?.read())?.value); this.chunks.push(chunk)) {

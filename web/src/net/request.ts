@@ -15,7 +15,7 @@ export interface Answer {
 }
 
 export const OK = 200;
-const [PARTIAL, NO_SUCH_RANGE] = [206, 416];
+const PARTIAL = 206;
 
 /**
  * The only way in which the members' pages reach a node. When it asks for a range, Chromium refuses a
@@ -31,11 +31,7 @@ export async function fetchUncompressed(url: string, options: RequestInit) {
     cache: "no-store",
     redirect: "error",
   });
-  // That range is the whole of any file but an empty one.
-  if (status === NO_SUCH_RANGE) {
-    await body?.cancel();
-    return { status: OK, body: null };
-  }
+  // That range is the whole file.
   return { status: status === PARTIAL ? OK : status, body };
 }
 

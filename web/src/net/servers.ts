@@ -104,9 +104,10 @@ export class Servers {
 
   /** Each server's status, if it gives one. These are only its word, and may be malformed. */
   async statuses(): Promise<(Status | undefined)[]> {
-    const ask = async ({ url }: { url: string }) => {
+    const ask = async ({ url }: { url: string }, server: number) => {
       const limit = { mostBytes: MOST_STATUS_BYTES };
-      const asked = request(`${url}/v1/status`, limit, this.timing.lookUpMs);
+      const unfinished = (this.#unfinished[server] ??= { count: 0 });
+      const asked = request(`${url}/v1/status`, limit, this.timing.lookUpMs, undefined, unfinished);
       const answer = await asked.catch(() => undefined);
       const status = answer && attempt(() => json<Status>(answer));
       return status?.round === toHex(this.round.id) ? status : undefined;

@@ -23,8 +23,11 @@ for (const [status, sent, file] of [
       assert.deepEqual(headers, { range: "bytes=0-" });
       return new Response(sent, { status });
     });
-    const answer = await request("url", { mostBytes: file.length }, 60_000);
-    assert.deepEqual(answer, { status: 200, bytes: utf8(file) });
+    // Only a blob can be empty.
+    if (file) {
+      const answer = await request("url", { mostBytes: file.length }, 60_000);
+      assert.deepEqual(answer, { status: 200, bytes: utf8(file) });
+    }
 
     const wanted = { path: "", limit: file.length, nodes: [0], holders: [], is_needed: false };
     const got = await new Sources(["url"], () => {}).download(wanted);
@@ -42,11 +45,14 @@ test("in a long outage, a server whose answers never end is asked five times, an
     if (server >= LIARS) return lap < LAPS ? busy() : ok(certify(submission));
     const start = (body: ReadableStreamDefaultController) =>
       signal!.addEventListener("abort", () => body.error());
-    return new Response(new ReadableStream({ start }));
+    return new Response(new ReadableStream({ start }), { status: [200, 416, 503][server]! });
   });
   const pauses = { shortestPauseMs: 1, longestPauseMs: 1, waitingPauseMs: 1 };
   const timing = { ...TIMING, ...pauses, hedgeMs: 1, latestHedgeMs: 1, timeoutMs: 1 };
-  assert.equal((await new Servers(round, 0, timing).submit(submission)).kind, "receipt");
+  const servers = new Servers(round, 0, { ...timing, lookUpMs: 1 });
+  assert.equal((await servers.submit(submission)).kind, "receipt");
+  // "Ask the servers why" must not add to them.
+  await servers.statuses();
   assert.deepEqual(asked.slice(0, LIARS), [5, 5, 5]);
 });
 
