@@ -308,3 +308,23 @@ async fn a_date_in_the_past_does_not_let_a_correction_remove_a_round_that_has_op
     exchange.receive(correction.id(), &mut &correction.proposal.framed()[..]).await.unwrap();
     assert!(folder.approve(open.id(), unix_ms()).is_err() && round.has_secret());
 }
+
+#[test]
+#[should_panic(
+    expected = "bug 116: a correction that nobody approved has cost a latecomer its secret"
+)]
+fn known_issue_116_a_latecomer_can_join_a_round_that_opens_although_it_was_corrected() {
+    let mut bodies = Bodies::new();
+    let first = bodies.propose();
+    let correction = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
+    let approved = [1, 2, 3, WITNESS].map(|node| bodies.approve(&first, node));
+    let late = bodies.deliver(&first, &bodies.folders[0]).unwrap();
+    bodies.folders.iter().for_each(|folder| _ = bodies.deliver(&correction, folder).unwrap());
+    bodies.now_ms += DAY_MS;
+    assert!(approved.iter().all(|round| round.state() == RoundState::Approved));
+    let has_joined = bodies.folders[0].approve(first.id(), bodies.now_ms).is_ok();
+    assert!(
+        has_joined && late.has_secret(),
+        "bug 116: a correction that nobody approved has cost a latecomer its secret"
+    );
+}
