@@ -247,12 +247,8 @@ impl Site {
             if shed.connections > 0 && window.contains(&now_ms) {
                 node.turned_away.note_connections(now_ms, shed.connections, shed.is_overload);
             }
-            // A port that stood still over the cutoff finds its late callers only afterwards.
-            if let Some(lateness) = shed.lateness
-                && now_ms.saturating_sub(lateness.as_millis() as u64) < window.end
-                && now_ms >= window.start
-            {
-                node.turned_away.note_busy(now_ms.min(window.end - 1));
+            if let Some(wait) = shed.long_wait.filter(|_| now_ms >= window.start) {
+                node.turned_away.note_wait(now_ms, wait.as_millis() as u64, window.end);
             }
         }
     }

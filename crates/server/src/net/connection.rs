@@ -73,8 +73,8 @@ pub(crate) struct Shed {
     pub(crate) connections: u64,
     /// Whether the port had no time even for those who stand best, or for most of those who share an address.
     pub(crate) is_overload: bool,
-    /// If a caller that may be a member has waited for longer than a ballot can spare at the cutoff: how much longer.
-    pub(crate) lateness: Option<Duration>,
+    /// If a caller that may be a member has waited for long enough to matter at the cutoff: for how long.
+    pub(crate) long_wait: Option<Duration>,
 }
 
 impl Shed {

@@ -57,7 +57,7 @@ const BACKLOG_STANDING: Duration = Duration::from_secs(2);
 /// That is reported this often for as long as it lasts.
 const BETWEEN_STANDING_REPORTS: Duration = Duration::from_millis(500);
 /// Callers that wait too long are reported this often. Under a load that lasts, the queue is late at every turn.
-const BETWEEN_LATE_REPORTS: Duration = Duration::from_millis(50);
+const BETWEEN_LATE_REPORTS: Duration = Duration::from_millis(20);
 /// How often waiting debtors are offered a spare turn, if nothing else wakes the door.
 const SPARE_TICK: Duration = Duration::from_millis(5);
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
@@ -247,9 +247,9 @@ impl Door {
     /// wait, so an overload of those is reported as one connection, which marks the time.
     fn watch_queue(&mut self, now: Instant) {
         if now >= self.next_late_report
-            && let Some(lateness) = self.queue.lateness(now)
+            && let Some(long_wait) = self.queue.long_wait(now)
         {
-            self.members_shed.lateness = Some(lateness);
+            self.members_shed.long_wait = Some(long_wait);
             if self.queue.is_proxy_overloaded(now) {
                 self.members_shed.add(Dropped::LikelyMember);
             }
@@ -358,7 +358,7 @@ impl Door {
         for _ in 0..self.tables.intake.take_cut_short() {
             self.members_shed.add(Dropped::LikelyMember);
         }
-        if self.members_shed.connections > 0 || self.members_shed.lateness.is_some() {
+        if self.members_shed.connections > 0 || self.members_shed.long_wait.is_some() {
             (self.service.on_shed)(std::mem::take(&mut self.members_shed));
         }
         if self.debtors_shed > 0 && now >= self.next_flood_warning {
@@ -440,8 +440,8 @@ mod tests {
     #[tokio::test]
     async fn a_wait_is_reported_though_nobody_is_dropped_and_a_proxys_long_one_is_an_overload() {
         let cases = [
-            (Standing::Fresh, 200, (false, false)),
-            (Standing::Fresh, 300, (true, false)),
+            (Standing::Fresh, 90, (false, false)),
+            (Standing::Fresh, 100, (true, false)),
             (Standing::Good, 300, (true, false)),
             (Standing::Proxy, 300, (true, false)),
             (Standing::Proxy, 1000, (true, true)),
@@ -454,8 +454,8 @@ mod tests {
             let joined = Instant::now();
             door.queue.push(standing, caller, joined);
             door.watch_queue(joined + Duration::from_millis(waited_ms));
-            let Shed { lateness, is_overload, .. } = door.members_shed;
-            assert_eq!((lateness.is_some(), is_overload), wanted, "{standing:?}, {waited_ms} ms");
+            let Shed { long_wait, is_overload, .. } = door.members_shed;
+            assert_eq!((long_wait.is_some(), is_overload), wanted, "{standing:?}, {waited_ms} ms");
         }
     }
 

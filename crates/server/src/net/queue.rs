@@ -16,6 +16,8 @@ use super::accounts::Standing;
 
 /// The newest goes first once the oldest has waited this long.
 const SLOW: Duration = Duration::from_millis(50);
+/// A wait that is reported. A timely ballot has 250 ms, and also spends some in the kernel's backlog and in its request.
+const LONG: Duration = Duration::from_millis(100);
 /// The longest wait in a burst, or after the machine has stalled.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait in an overload. It ends before a page's hedge, so the page asks one more server and not three.
@@ -82,12 +84,12 @@ impl<T> Queue<T> {
         fresh.is_overloaded(now)
     }
 
-    /// If a caller that is no debtor has waited for longer than a ballot can spare at the cutoff: how much longer.
-    pub(super) fn lateness(&self, now: Instant) -> Option<Duration> {
+    /// If a caller that is no debtor has waited for long enough to matter at the cutoff: for how long.
+    pub(super) fn long_wait(&self, now: Instant) -> Option<Duration> {
         let lines = Standing::ALL.into_iter().zip(&self.lines);
         let oldest = lines.filter(|(standing, _)| !standing.is_debtor());
         let joined = oldest.filter_map(|(_, line)| Some(line.waiting.front()?.0)).min()?;
-        now.checked_duration_since(joined + TARGET)
+        Some(now.saturating_duration_since(joined)).filter(|&wait| wait >= LONG)
     }
 
     /// Whether a proxy's callers would be dropped for waiting too long, if they were anyone else's.

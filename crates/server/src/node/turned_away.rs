@@ -16,6 +16,10 @@ const MAX_SPELLS: usize = 16;
 /// shorter costs no ballot while the page has time to try again.
 const OVERLOADED_SECONDS: usize = 5;
 const SECONDS_WATCHED: u64 = 10;
+/// A ballot that is begun this long before the cutoff must count.
+const SPARE_MS: u64 = 250;
+/// The margin on that, for a caller's time before and after the queue, which the queue does not show.
+const UNSEEN_MS: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Spells(Mutex<Inner>);
@@ -52,8 +56,18 @@ impl Spells {
         inner.note(now_ms, 0, connections, is_overloaded);
     }
 
+    /// Notes that a caller has been waiting for its handshake for `wait_ms`, which is a tenth of a second or more.
+    pub(crate) fn note_wait(&self, now_ms: u64, wait_ms: u64, cutoff_ms: u64) {
+        let is_long = wait_ms >= SPARE_MS || now_ms + SPARE_MS - UNSEEN_MS >= cutoff_ms;
+        // A port that stood still over the cutoff finds its timely callers only afterwards.
+        let was_timely = now_ms.saturating_sub(wait_ms) + UNSEEN_MS < cutoff_ms;
+        if is_long && was_timely {
+            self.note_busy(now_ms.min(cutoff_ms - 1));
+        }
+    }
+
     /// Notes that the port could not keep up, though it may have turned nobody away.
-    pub(crate) fn note_busy(&self, at_ms: u64) {
+    fn note_busy(&self, at_ms: u64) {
         // The first since the last tick is kept, since a later one may be past the cutoff.
         self.0.lock().busy_ms.get_or_insert(at_ms);
     }
@@ -161,4 +175,21 @@ fn the_core_is_told_once_of_each_moment_at_which_the_port_could_not_keep_up() {
     assert_eq!([spells.take_busy_ms(), spells.take_busy_ms()], [Some(2000), None]);
     spells.note_ballots(3000, 1);
     assert_eq!(spells.take_busy_ms(), Some(3000));
+}
+
+#[test]
+fn a_short_wait_counts_only_if_it_may_make_a_timely_ballot_late() {
+    const C: u64 = 100_000;
+    let cases = [
+        (C - 1000, 240, None),
+        (C - 1000, 250, Some(C - 1000)),
+        (C - 100, 100, Some(C - 100)),
+        (C + 10, 200, Some(C - 1)),
+        (C + 1000, 1050, None),
+    ];
+    for (now_ms, wait_ms, busy_ms) in cases {
+        let spells = Spells::default();
+        spells.note_wait(now_ms, wait_ms, C);
+        assert_eq!(spells.take_busy_ms(), busy_ms, "{wait_ms} ms until {now_ms}");
+    }
 }
