@@ -22,6 +22,7 @@ A surge of 1 s and a pause of every node for 0.9 s each moved it too, and cost n
 600 browsers a second, meant as a control, also moved it: on that crowded host all nine ports dropped connections.
 
 The checker grants the new cause of load only to a server that kept one of its own browsers waiting, in a round with no fault just then.
+It sees a receipt of 500 ms and not the wait at the port, so it is a little looser on cause than it was.
 Tests that make their rounds with `propose` and step the clocks now say `auto_extend = "off"`, so that none of them gains an extension.
 
 **The cost.** A short flood can extend a vote, by 30 minutes in all by default. So can a host that stalls under a majority of the servers for a quarter of a second at the cutoff.
@@ -32,5 +33,5 @@ The result is later by the extension. Heartbeats and reports each have a new fie
 - Overload that outlasts the whole allowance still loses timely ballots. No rule can count them.
 - Far past capacity, a refusal can take over a minute, since it takes four handshakes. The tester lifted the limit on connections after the seal, and 500 members had no answer in place of 826. We tried nothing more.
 - A node does not see an overload of the proxy itself, or of the line before it.
-- It takes a majority. A burst that makes ballots late at only four servers moves nothing.
+- It takes a majority. A burst that makes ballots late at only four servers moves nothing: `known_issue_27_a_ballot_that_four_busy_servers_read_late_is_counted`.
 - A cut of the whole network for under half a second may go unseen.

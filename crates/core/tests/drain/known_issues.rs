@@ -1,5 +1,6 @@
 //! Open bugs. Each test asserts a promise, and is expected to fail.
 
+use parmix_conformance::{Plan, TIMES};
 use parmix_core::{
     Event,
     gossip::{Gossip, Outgoing},
@@ -27,6 +28,27 @@ fn mbit_s_sent(net: &Net, from_ms: u64, until_ms: u64) -> u64 {
         }
     }
     bytes as u64 * 8 / (until_ms - from_ms) / 1000
+}
+
+/// The member wrote to T + 1 servers in time, and a burst kept all four from reading the ballot until the cutoff. Four
+/// consents are no extension.
+#[test]
+#[should_panic(expected = "bug 27: a burst at four servers loses a timely ballot")]
+fn known_issue_27_a_ballot_that_four_busy_servers_read_late_is_counted() {
+    let mut net = Net::of(Plan { auto_extend_ms: TIMES.latest_cutoff_ms - C, ..Plan::nine(1) });
+    net.now_ms = TIMES.open_ms - 1000;
+    net.run_until(C - 1, &ALL);
+    let ballot = net.ballot(0, 0);
+    for server in 0..4 {
+        let _ = net.node(server).handle(Event::Busy { at_ms: C - 1 }, C - 1);
+        net.node(server).admit(&ballot, C + 10);
+    }
+    net.run_until(C + 100, &ALL);
+    for leader in ALL {
+        net.node(leader).admit(&ballot, net.now_ms);
+        net.view_of_quorum(leader, &ALL);
+    }
+    assert!(net.is_input(&ballot), "bug 27: a burst at four servers loses a timely ballot");
 }
 
 /// Each liar gives one honest server a block's worth of its own members' ballots. Promise 7 needs that server's
