@@ -36,6 +36,8 @@ pub(crate) struct Shared {
     /// A cache of certificates already verified: the hash of each header together with its proof of
     /// finality.
     pub certified: Mutex<HashSet<Digest>>,
+    /// Held while a record is being opened.
+    pub opening: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Client {
@@ -61,6 +63,7 @@ impl Client {
             clock,
             under_way,
             certified,
+            opening: Arc::default(),
         })))
     }
 

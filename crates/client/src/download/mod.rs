@@ -239,7 +239,14 @@ impl Client {
             let state = state.record_from(wanted.least_height());
             new_replay(if answers_only { state.answers_only() } else { state }, roll)
         };
-        Ok(off_thread(move || Writer::open(&dir, &round, roll, new_replay)).await?)
+        // A call that was dropped for a remix still runs on its thread. If the next one overtook it, it would wipe the
+        // board that the next has left as evidence.
+        let turn = self.0.opening.clone().lock_owned().await;
+        let open = move || {
+            let _turn = turn;
+            Writer::open(&dir, &round, roll, new_replay)
+        };
+        Ok(off_thread(open).await?)
     }
 }
 
