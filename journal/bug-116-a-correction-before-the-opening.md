@@ -11,3 +11,6 @@ No fix was tried. One would wait for that approval in both cases. It changes a r
 and an operator could then approve a round that the organiser has withdrawn.
 
 **Test.** `known_issue_116_a_latecomer_can_join_a_round_that_opens_although_it_was_corrected`.
+
+A tester of the repairs found a second way in. A latecomer whose clock is slow by under an hour takes a round that has just opened for one that has not, and erases its secret
+for a correction too. Waiting for the approval would end that as well.
