@@ -137,3 +137,127 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-federations-first-year](a-federations-first-year.md): the package and its guides, tried independently over four rounds
 - [a-first-annual-meeting](a-first-annual-meeting.md): regions, paper, an embargo and votes in the room, tried independently from the guides
 - [reading-as-a-newcomer](reading-as-a-newcomer.md): version 2 read independently: what was hard to understand, and which aims of the rearrangement are met
+
+## Bugs
+
+Those that are open are also in [the README](../README.md#known-issues).
+
+- [01](bug-01-declined-correction.md), fixed: after a declined correction, the issuer revokes another member
+- [02](bug-02-reissue-loses-codes.md), fixed: `reissue` voids codes before it has kept the new ones
+- [03](bug-03-the-answers-for-the-whole.md), fixed: the answers' record passed for the whole one
+- [04](bug-04-a-live-round-deleted.md), fixed: a node deleted a live round with its secret, and refused its backup
+- [05](bug-05-the-good-backup.md), fixed: `backup` and `approve` overwrote the only good backup
+- [06](bug-06-restarts-in-the-drain.md), fixed: two restarts in the drain let three liars seal out an accepted ballot
+- [07](bug-07-checker-least-points.md), fixed: a false ballot page passed the checker, and spoiled the votes that it disliked
+- [08](bug-08-a-number-for-a-text.md), fixed: `submit --answer 2` cast another option
+- [09](bug-09-the-earlier-answers.md), fixed: `submit` cast earlier answers in place of new ones
+- [10](bug-10-second-tab.md), fixed: a second tab turned green for the first tab's answers
+- [11](bug-11-a-stray-quote.md), fixed: a stray quote dropped members
+- [12](bug-12-retire-picks-a-round.md), fixed: `retire --remove` deleted another round
+- [13](bug-13-the-record-is-never-synced.md), fixed: `finish` synced nothing of the record
+- [14](bug-14-reference-rule.md), fixed: a ranked election seated another candidate than the specified rule
+- [15](bug-15-false-refutation.md), fixed: every honest node called a right record wrong
+- [16](bug-16-resumed-for-the-answers.md), fixed: a download that went on with `--answers` was called wrong
+- [17](bug-17-extend-believes-witnesses.md), fixed: `extend` called one signature certain
+- [18](bug-18-one-liar-speaks-for-the-round.md), fixed: one liar spoke for the round in `status` and `abort`
+- [19](bug-19-carried-online.md), fixed: the pages said "Carried" of a motion that the meeting defeated
+- [20](bug-20-local-crowds-and-aborts.md), fixed: the public page overstated anonymity, and the CSV files and the audit left out aborted local questions
+- [21](bug-21-page-beliefs.md), fixed: the ballot page told a wrong time left, "not confirmed" of a counted ballot, and "has not opened" during the vote
+- [22](bug-22-audit-offer-and-tar.md), fixed: the audit page said that there was nothing to check, and passed a tar that unpacked to a forged result
+- [23](bug-23-twice-corrected.md), fixed: a replaced round opens beside the right one
+- [24](bug-24-second-issuers-list.md), fixed: the second issuer never reads its own list
+- [25](bug-25-liars-take-turns.md), fixed: three liars held up the mix for ever
+- [26](bug-26-compressed-answer.md), partly fixed: one liar kept a member in Chromium from voting
+- [27](bug-27-overload-at-the-cutoff.md), partly fixed: overload at the cutoff loses timely ballots
+- [28](bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
+- [29](bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
+- [30](bug-30-blocks-that-are-not-final.md), open: liars who let no block become final keep an absent node from ever catching up
+- [31](bug-31-one-bad-address.md), open: one body's address stops every round
+- [32](bug-32-a-strict-round-without-keys.md), open: a strict round can neither decrypt nor abort
+- [33](bug-33-waiting-for-ever.md), fixed: a follower waited for ever
+- [34](bug-34-rankings-in-memory.md), open: a ranked question outgrows a node's memory
+- [35](bug-35-the-auditors-memory.md), open: the auditor needs more than 1 GiB
+- [36](bug-36-revocations-fill-memory.md), open: one issuer's revocations fill every node's memory
+- [37](bug-37-a-long-absence.md), open: a node that was cut off for days runs out of memory when its link returns
+- [38](bug-38-a-timeout-for-each-small-batch.md), open: one liar holds up a round with many constituencies
+- [39](bug-39-junk-fills-disks.md), open: liars fill honest disks with junk
+- [40](bug-40-remixes-in-turn.md), open: remixes come a few at a time
+- [41](bug-41-the-board-port.md), open: a stranger keeps the board's links down
+- [42](bug-42-page-crashes.md), fixed: the ballot page crashed on one liar's status, and in the language `zh-yue`
+- [43](bug-43-hidden-tab.md), fixed: a page in a background tab tried one server a minute
+- [44](bug-44-slow-phones.md), fixed: slow phones never got the result, and the public page offered a record too early
+- [45](bug-45-slow-links.md), open: `finish` and `propose` fail on a slow link
+- [46](bug-46-half-failures.md), open: receipts are slow when three nodes half fail
+- [47](bug-47-ready-while-behind.md), open: a node says "ready" while it is behind, and restored nodes wait in silence
+- [48](bug-48-a-round-that-cannot-end.md), open: a round that cannot end does not say so
+- [49](bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency
+- [50](bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
+- [51](bug-51-strangers-hide-the-record.md), open: strangers keep everyone from the record
+- [52](bug-52-a-secret-that-stays.md), open: a round's secret outlives its time
+- [53](bug-53-the-organiser-arranges-the-lot.md), open: the organiser can arrange who wins a tie
+- [54](bug-54-a-stranger-fills-the-node.md), open: a stranger fills the uplink and the kernel's memory
+- [55](bug-55-floods-from-shared-addresses.md), open: a flood from addresses that members share costs ballots
+- [56](bug-56-forged-time.md), open: forged time seals the board early, and no node warns
+- [57](bug-57-the-tolerance-is-not-shown.md), open: bodies approve a tolerance that they are not shown
+- [58](bug-58-link-in-history.md), open: an unused link survives "Start afresh" in the browser's history
+- [59](bug-59-liars-delay-relays.md), partly fixed: liars delay relays, or fill thin links in the drain
+- [60](bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
+- [61](bug-61-aborted-record.md), open: an aborted round's record can become unverifiable
+- [61](bug-61-already-submitted.md), fixed: `submit` said "already submitted" of a counted ballot
+- [61](bug-61-lost-changes.md), open: journals lost before the opening undo confirmed changes to the roll
+- [62](bug-62-failed-syncs.md), fixed: after a failed sync a node signed blocks that its disk lacked
+- [63](bug-63-late-slots-of-another-round.md), fixed: after a correction a moved member votes twice
+- [64](bug-64-correction-undoes-changes.md), partly fixed: a correction undoes every revocation, paper mark and addition
+- [65](bug-65-confirmed-letters-vanish.md), fixed: `reissue --out` confirms codes whose file a power cut then takes
+- [66](bug-66-two-commands-one-folder.md), fixed: of two commands with one `--out`, the second destroys the first one's letters
+- [67](bug-67-a-list-with-two-votes.md), fixed: a list gave one member two codes
+- [68](bug-68-many-candidates.md), fixed: one ballot for candidate 257 left every ranked election uncounted
+- [69](bug-69-winners-cut-short.md), fixed: outcomes were cut at 500 characters
+- [70](bug-70-namesakes.md), fixed: equal titles sent votes to the wrong place
+- [71](bug-71-replaces-is-ignored.md), fixed: `--replaces` is ignored, and `invite` writes letters for the wrong round
+- [72](bug-72-slips-in-adding.md), fixed: `add` confirms a wrong number, and added or moved members end with no vote
+- [73](bug-73-torn-late-member.md), fixed: a torn write gives a late member another member's vote
+- [74](bug-74-a-space-after-a-name.md), fixed: a constituency's settings were dropped
+- [75](bug-75-copied-totals.md), fixed: last year's totals are counted
+- [76](bug-76-aborts-with-enough-ballots.md), fixed: a round aborted with more ballots than it was said to need
+- [77](bug-77-one-track-for-all.md), fixed: `verify --known` gave one track's figure
+- [78](bug-78-twice-the-paper.md), fixed: two issuers hand out twice `paper_ballots`
+- [79](bug-79-letters.md), fixed: a letter loses its postcode, or gives a cutoff that has passed
+- [80](bug-80-an-older-record.md), partly fixed: a record of an older version is called wrong
+- [81](bug-81-dead-names.md), fixed: two names that timed out stopped nine healthy servers
+- [82](bug-82-a-slow-resolver.md), fixed: a node whose first resolver was down never joined a board
+- [83](bug-83-an-outage-after-a-hiccup.md), fixed: after a hiccup, `auto_extend` misses an outage of 4 to 10 s
+- [84](bug-84-a-poor-line.md), open: a node on a poor line never catches up after a restart
+- [85](bug-85-relays-fill-thin-links.md), open: the nodes fill their own links with relays
+- [86](bug-86-torn-letters-secret.md), fixed: a power cut in `invite` leaves an approved round without letters
+- [87](bug-87-the-first-mark.md), fixed: a power cut as a proposal arrived made a sound node count as restored
+- [88](bug-88-a-botched-certificate.md), open: a node with a bad certificate does not start
+- [89](bug-89-a-moved-peer.md), open: nodes call the wrong body after a new federation
+- [90](bug-90-an-old-identity-backup.md), open: a restored node never runs its live round
+- [91](bug-91-a-busy-year.md), open: a restored node refuses every new round
+- [92](bug-92-a-full-xfs-disk.md), fixed: a round could not be removed from a full XFS disk
+- [93](bug-93-a-dead-round-slows-auditors.md), open: a retired round slows every auditor
+- [94](bug-94-distant-nodes.md), open: receipts are slow when nodes are far apart
+- [95](bug-95-a-command-as-root.md), open: one command run as root keeps a round from retiring
+- [96](bug-96-a-cache-of-comments.md), open: a cache serves a removed round's comments
+- [97](bug-97-the-verifiers-own-files.md), fixed: a right record was called wrong on NTFS and other FUSE mounts
+- [98](bug-98-the-key-one-node-at-a-time.md), fixed: `submit` lost a timely ballot while it waited for the key
+- [99](bug-99-fetch-begins-again.md), fixed: `fetch` could not be resumed
+- [100](bug-100-a-folder-with-the-manifest.md), fixed: `verify --follow` said WRONG before any record existed
+- [101](bug-101-a-second-consent.md), fixed: a second `extend` erased the first consent
+- [102](bug-102-a-slow-clock-and-liars.md), partly fixed: liars and a slow clock together get late ballots counted
+- [103](bug-103-slow-after-a-bad-spell.md), open: after a bad minute the board stays slow
+- [104](bug-104-a-forgotten-vote-for-the-seal.md), fixed: `extend` called an extension of a sealed board certain
+- [105](bug-105-an-earlier-time-for-the-cutoff.md), fixed: `extend` called an earlier time the cutoff
+- [106](bug-106-no-consent-on-a-full-disk.md), fixed: a server with a full disk could not sign an extension
+- [107](bug-107-comments-of-another-round.md), fixed: `comments --withhold` acted on another round
+- [108](bug-108-keys-used-up.md), open: eight lost proposals use up every one-time key
+- [109](bug-109-a-correction-after-the-opening.md), fixed: a correction that nobody approved destroyed the secrets of an open round
+- [110](bug-110-a-wrong-date.md), fixed: two seconds with a wrong date cost a node its place in a coming round
+- [111](bug-111-letters-of-an-aborted-round.md), fixed: `invite` writes the letters of an aborted round
+- [112](bug-112-forget-misses-drafts.md), fixed: `forget` leaves working codes behind
+- [113](bug-113-local-questions-alone.md), fixed: with local questions alone, a short constituency's voter was told that part of the ballot was counted
+- [114](bug-114-signing-before-the-opening.md), fixed: the ballot page signed up to 10 s before the opening
+- [115](bug-115-ready-with-a-hung-disk.md), fixed: a node whose data disk hung said "ready", with none of the ballots
+- [116](bug-116-a-correction-before-the-opening.md), open: a correction that nobody approves costs latecomers a round that then opens
+- [117](bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
