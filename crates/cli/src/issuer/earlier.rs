@@ -8,8 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
 use parmix_client::{Client, Options, Slot, printable};
-use parmix_crypto::{RoundId, sign::VerifyingKey};
+use parmix_crypto::{MemberId, RoundId, sign::VerifyingKey};
 use parmix_protocol::Round;
 
 use super::{
@@ -22,6 +23,8 @@ use crate::{
     plan::Plan,
     source::block_on,
 };
+
+const LOOK_UPS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 #[group(id = "earlier")]
@@ -86,22 +89,42 @@ fn refuse_unknown_changes(chain: &[Source], events: &[Event]) -> Result<()> {
         let round = Arc::new(rounds.swap_remove(at));
         let issuers = &round.manifest().issuing.issuers;
         let Some(own) = issuers.iter().position(|it| it.key == source.key) else { continue };
-        let on_board = block_on(async {
+        let (made, unanswered) = history.sent_to(source.round);
+        let (on_board, noted) = block_on(async {
             let client = Client::new(round, vec![], Options::default())?;
             let statuses = client.statuses().await.into_iter();
-            Ok(client.attested(statuses.map(|status| status.ok()?.roll_changes.get(own).copied())))
+            let counts = statuses.map(|status| status.ok()?.roll_changes.get(own).copied());
+            let on_board = client.attested(counts).unwrap_or(0) as usize;
+            if on_board <= made {
+                return Ok((on_board, made));
+            }
+            let shown =
+                stream::iter(unanswered).map(|(slot, change)| is_shown(&client, own, slot, change));
+            let shown: Vec<_> = shown.buffered(LOOK_UPS_AT_ONCE).collect().await;
+            Ok((on_board, made + shown.into_iter().filter(|&it| it).count()))
         })?;
-        let (on_board, noted) = (on_board.unwrap_or(0), history.most_on_board(source.round));
         ensure!(
-            on_board as usize <= noted,
+            on_board <= noted,
             "the board of round {:.12} has {on_board} revocations, paper marks and additions of yours, and only \
-             {noted} are noted here. Name each copy of its folder that has made some with --changes-from FOLDER. \
-             If one is lost, list them there with `parmix issuer look-up --list`, give --without-changes, and \
+             {noted} are noted here. Name each copy of its folder that has made some with --changes-from FOLDER, \
+             and run again any `parmix issuer add` that got no answer. \
+             If a copy is lost, list them there with `parmix issuer look-up --list`, give --without-changes, and \
              make them again yourself",
             source.round
         );
     }
     Ok(())
+}
+
+/// Whether the board shows a change that got no answer. One that never arrived would make up for another copy's in
+/// the count. A filled slot shows no addition, since another copy may have given it to somebody else.
+async fn is_shown(client: &Client, issuer: usize, slot: MemberId, change: &Change) -> bool {
+    let Ok(Slot::Unused { halves, .. }) = client.look_up(slot).await else { return false };
+    halves.get(issuer).is_some_and(|half| match change {
+        Change::Revoke { .. } => half.revoked,
+        Change::Paper => half.paper,
+        Change::Add { .. } | Change::Drop => false,
+    })
 }
 
 /// The events in a folder, and the position of its round in the `chain`.
@@ -123,8 +146,15 @@ pub fn read_again(has_given_letters: bool) -> Result<Vec<Event>> {
         match map::history_in(&folder) {
             Ok((found, history)) if found.0 == key => events.extend(history.into_events()),
             Err(error) if !error.downcast_ref().is_some_and(is_gone) => {
-                return Err(error)
-                    .with_context(|| format!("cannot read the changes of round {round:.12}"));
+                let error = error.context(format!("cannot read the changes of round {round:.12}"));
+                if !has_given_letters {
+                    return Err(error);
+                }
+                // The running round must not depend on a folder that is no longer in use.
+                eprintln!(
+                    "Warning: {error}, in {}. Going on without any new ones.",
+                    folder.display()
+                );
             }
             _ if has_given_letters => {}
             _ => eprintln!(

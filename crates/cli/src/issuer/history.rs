@@ -156,18 +156,21 @@ impl History {
         balance
     }
 
-    /// How many changes this issuer can have on the board of `round`, if it has noted them all.
-    pub fn most_on_board(&self, round: RoundId) -> usize {
-        let (answers, mut changes) = (self.answers(), HashSet::new());
+    /// How many changes this issuer is known to have on the board of `round`, and the others that got no answer.
+    pub fn sent_to(&self, round: RoundId) -> (usize, Vec<(MemberId, &Change)>) {
+        let (answers, mut made, mut unanswered) = (self.answers(), HashSet::new(), HashSet::new());
         for event in &self.events {
             if let Event::Asked { round: of, run, id, slot: Some(slot), change, .. } = event
                 && *of == round
-                && answers.get(&(run, id)) != Some(&false)
             {
-                changes.insert((slot, change));
+                match answers.get(&(run, id)) {
+                    Some(true) => _ = made.insert((*slot, change)),
+                    Some(false) => {}
+                    None => _ = unanswered.insert((*slot, change)),
+                }
             }
         }
-        changes.len()
+        (made.len(), unanswered.difference(&made).copied().collect())
     }
 
     /// Whether each change was made, by its run and its member.

@@ -64,11 +64,16 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
         eprintln!("\nNothing was written.");
         return Ok(Exit::Unavailable.into());
     }
-    ensure!(
-        map.has_letters() || !roll::letters_are_forgotten()?,
-        "this folder has made no letters for this round, and their secret is gone. Any that it made were for \
-         another round, and do not work; begin again in a new folder"
-    );
+    if !map.has_letters() && roll::letters_are_forgotten()? {
+        // The map may be a backup from before the letters. The federation's folder knows of the organiser's.
+        ensure!(
+            is_organiser && Office::open(&plan.federation)?.proposed(round.id())?.has_letters,
+            "this folder has noted no letters for this round, and their secret is gone. If issuer.secret is from a \
+             backup, they may be sound: check whether they were made with this manifest.json. If they were for \
+             another round, they do not work; begin again in a new folder"
+        );
+        map.note_letters()?;
+    }
     // Letters may have been made while the replaced round still took changes, so this holds for them too.
     map.take_over(earlier_changes);
     map.save()?;

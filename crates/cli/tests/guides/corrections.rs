@@ -297,6 +297,54 @@ fn a_correction_is_refused_while_the_old_board_has_changes_from_another_desk() {
     );
 }
 
+/// A crash tears the last batch of notes, and with it the empty batch that follows.
+const LOSE_THE_ANSWER: &str = "truncate -s -50 issuer.secret";
+
+#[test]
+fn an_unanswered_change_counts_only_if_the_old_board_has_it() {
+    let (federation, mut organiser) = started_vote(toml::toml! { paper_ballots = 1 });
+    issuer(&organiser, 0, "revoke 4");
+    organiser.expect(0, LOSE_THE_ANSWER);
+    organiser.expect(0, "cp -r . ../desk && cd ../desk && parmix issuer paper 3");
+    await_all_servers(&federation);
+    issuer(&organiser, 3, "paper 5");
+    organiser.expect(0, LOSE_THE_ANSWER);
+    correct(&organiser);
+    assert!(propose(&mut organiser, 1, "").contains("only 1 are noted here"));
+    let said = propose(&mut organiser, 0, "--changes-from ../desk");
+    assert!(said.contains("3 was marked for paper") && said.contains("4 was revoked"));
+}
+
+#[test]
+fn an_unreadable_old_folder_stops_a_correction_only_until_it_has_letters() {
+    let (mut federation, old) = started_vote(toml::Table::new());
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    start(&mut federation, &new);
+    let damage = "mv issuer.secret kept && seq 999 > issuer.secret";
+    old.expect(0, damage);
+    assert!(new.expect(1, "parmix invite").contains("cannot read the changes"));
+    old.expect(0, "mv kept issuer.secret");
+    new.follow("invite");
+    old.expect(0, damage);
+    for command in ["issuer look-up 1", "issuer reissue 2", "issuer revoke 3", "invite"] {
+        assert!(new.expect(0, &format!("parmix {command}")).contains("cannot read the changes"));
+    }
+}
+
+#[test]
+fn a_secret_from_before_the_letters_does_not_condemn_them() {
+    let (_federation, first, second) = started_vote_with_two_issuers(toml::Table::new());
+    for desk in [&first, &second] {
+        desk.expect(0, "cp issuer.secret backup");
+        desk.follow("invite");
+        desk.answer(0, "forget", "yes");
+        desk.expect(0, "cp backup issuer.secret");
+    }
+    assert!(first.expect(0, "parmix invite").contains("The letters were made"));
+    assert!(second.expect(1, "parmix invite").contains("they may be sound"));
+}
+
 #[test]
 fn invite_fails_after_a_later_change_to_the_replaced_round() {
     let (federation, old) = started_vote(toml::Table::new());
