@@ -4,6 +4,7 @@ import { ensure } from "../crypto/bytes.ts";
 import type { SavedFiles } from "./messages.ts";
 
 const SECTOR = 512;
+const NEWLINE = 0x0a;
 const MOST_NAME_BYTES = 8192;
 const MOST_READ_BYTES = 1 << 20;
 const HARMLESS_KEYS =
@@ -100,6 +101,7 @@ function paxPath(bytes: Uint8Array): string | undefined {
     const [head = "", length, key = ""] = /^(\d+) ([\w.:-]+)=/.exec(untilZero(rest)) ?? [];
     const record = rest.subarray(0, Number(length));
     ensure(HARMLESS_KEYS.test(key) && record.length > head.length, "it may change the content");
+    ensure(rest[Number(length) - 1] === NEWLINE, "`tar` would drop this header");
     if (key === "path") path = untilZero(record.subarray(head.length, -1));
     rest = rest.subarray(record.length);
   }

@@ -102,12 +102,18 @@ export class Servers {
     return lookup;
   }
 
-  /** Each server's status, if it gives one. These are only its word, and may be malformed. */
+  /** Each server's status, in its short form, if it gives one. These are only its word, and may be malformed. */
   async statuses(): Promise<(Status | undefined)[]> {
     const ask = async ({ url }: { url: string }, server: number) => {
       const limit = { mostBytes: MOST_STATUS_BYTES };
       const unfinished = (this.#unfinished[server] ??= { count: 0 });
-      const asked = request(`${url}/v1/status`, limit, this.timing.lookUpMs, undefined, unfinished);
+      const asked = request(
+        `${url}/v1/overview`,
+        limit,
+        this.timing.lookUpMs,
+        undefined,
+        unfinished,
+      );
       const answer = await asked.catch(() => undefined);
       const status = answer && attempt(() => json<Status>(answer));
       return status?.round === toHex(this.round.id) ? status : undefined;

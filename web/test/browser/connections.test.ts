@@ -115,7 +115,7 @@ test("a page that can open no connection says so, asks for no status, and gets i
   await inspect(page, "no-connection");
   shedding = [];
   await heading(page, "Your ballot is cast");
-  assert.ok(!sent.some(({ url }) => url.endsWith("/v1/status")));
+  assert.ok(!sent.some(({ url }) => /\/v1\/(status|overview)$/.test(url)));
 });
 
 test("a page that was built before the key costs one connection more", async (t) => {

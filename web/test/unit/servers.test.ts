@@ -234,3 +234,10 @@ test("nothing in a status can make the page fail", async (t) => {
   const statuses = await new Servers(round, 0).statuses();
   assert.deepEqual([troubleIn(round, statuses).kind, newsIn(round, statuses)], ["slow", "unclear"]);
 });
+
+test("asking why reads no answer that grows with the round, which a slow phone would cancel", async (t) => {
+  const paths = new Set<string>();
+  serve(t, (_server, _lap, url) => (paths.add(new URL(url).pathname), "down"));
+  await new Servers(round, 0).statuses();
+  assert.deepEqual([...paths], ["/v1/overview"]);
+});
