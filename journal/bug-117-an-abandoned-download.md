@@ -12,4 +12,7 @@ The sync that [bug 13](bug-13-the-record-is-never-synced.md) added came before t
 
 **Test.** `a_download_that_was_given_up_does_not_wipe_the_evidence_of_the_next` in `client/tests/liars/following.rs` fails without the fix.
 
+A tester of the fix found that `verify --follow` then hung on the folder of a running node, which holds that lock. A locked folder that is no record is now refused at once, and
+`a_writer_does_not_wait_for_a_folder_that_another_program_has_locked` shows it.
+
 **Cost.** None.

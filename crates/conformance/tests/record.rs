@@ -177,6 +177,17 @@ fn a_writer_does_not_touch_a_folder_that_holds_something() {
 }
 
 #[test]
+fn a_writer_does_not_wait_for_a_folder_that_another_program_has_locked() {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("node.toml"), "").unwrap();
+    let lock = fs::File::open(dir.path()).unwrap();
+    lock.lock().unwrap();
+    let (play, (tell, told)) = (Play::new(Plan::SMALL), std::sync::mpsc::channel());
+    std::thread::spawn(move || tell.send(matches!(writer(&dir, &play), Err(Error::Io { .. }))));
+    assert_eq!(told.recv_timeout(std::time::Duration::from_secs(60)), Ok(true));
+}
+
+#[test]
 fn a_valid_record_of_an_unexpected_round_is_refused() {
     let play = finished(Plan::SMALL);
     let (dir, other) = (written(&play), Play::new(Plan::nine(1)).round().id());
