@@ -16,11 +16,14 @@ remains is a change from a copy of the folder that the count misses, because it 
 and that keeps its folder. The guide says to make changes from one copy. An id that changes otherwise than by leading zeros is only named, for the organiser to
 check.
 
-A second tester found three faults in those repairs, which are mended. An old folder that could not be read stopped the commands of a round that had its letters:
-they now warn. A change that got no answer and never reached the board made up for a copy's change in the count: such a revocation or mark now counts only if the
-board shows it, and such an addition only once it has been run again. With an `issuer.secret` from before the letters, `invite` said that sound letters did not
-work: it now asks the federation's folder, and tells the second issuer, who has none, what to check. The three scripts now pass. The price is that an addition
-which arrived without an answer stops `propose` until it is run again, or `--without-changes` is given.
+A second tester found three faults in those repairs. An old folder that could not be read stopped every command of a round that had its letters: the issuer's commands
+now warn. A change that got no answer and never reached the board made up for a copy's change in the count: it now counts only if the slot shows it. With an
+`issuer.secret` from before the letters, `invite` said that sound letters did not work: it now asks the federation's folder, and tells the second issuer, who has none,
+what to check.
+
+A third tester found that two of these went too far, and each let a revoked member vote. `invite` went on without an unreadable folder, and now stops again. An
+unanswered addition never counted, and the advice to run it again undid a later revocation. That is undone: it counts if its slot is filled. So one more case remains
+open: an addition that never arrived hides a copy's addition to the same slot. No tester has attacked this last change.
 
 **Tests.** `a_corrected_round_gets_no_letters_until_each_change_is_made_again_listed_or_dropped` and `a_correction_from_a_new_folder_takes_over_both_issuers_changes`
 failed before the fix, and `guides/corrections.rs` has a test for each of the testers' finds. The script passes, with and without a new folder.

@@ -106,8 +106,7 @@ fn refuse_unknown_changes(chain: &[Source], events: &[Event]) -> Result<()> {
         ensure!(
             on_board <= noted,
             "the board of round {:.12} has {on_board} revocations, paper marks and additions of yours, and only \
-             {noted} are noted here. Name each copy of its folder that has made some with --changes-from FOLDER, \
-             and run again any `parmix issuer add` that got no answer. \
+             {noted} are noted here. Name each copy of its folder that has made some with --changes-from FOLDER. \
              If a copy is lost, list them there with `parmix issuer look-up --list`, give --without-changes, and \
              make them again yourself",
             source.round
@@ -116,14 +115,27 @@ fn refuse_unknown_changes(chain: &[Source], events: &[Event]) -> Result<()> {
     Ok(())
 }
 
-/// Whether the board shows a change that got no answer. One that never arrived would make up for another copy's in
-/// the count. A filled slot shows no addition, since another copy may have given it to somebody else.
+/// Whether the board may have a change that got no answer. One that never arrived would make up for another copy's in
+/// the count.
 async fn is_shown(client: &Client, issuer: usize, slot: MemberId, change: &Change) -> bool {
-    let Ok(Slot::Unused { halves, .. }) = client.look_up(slot).await else { return false };
+    let halves = match client.look_up(slot).await {
+        Ok(Slot::Unused { halves, .. }) => halves,
+        // An added member can vote, and so can one whom only one of two issuers has revoked.
+        Ok(Slot::Used(_)) => {
+            let is_half = client.round().issuer_count() > 1;
+            return match change {
+                Change::Add { .. } => true,
+                Change::Revoke { .. } => is_half,
+                Change::Paper | Change::Drop => false,
+            };
+        }
+        Err(_) => return false,
+    };
     halves.get(issuer).is_some_and(|half| match change {
+        Change::Add { .. } => half.version > 0,
         Change::Revoke { .. } => half.revoked,
         Change::Paper => half.paper,
-        Change::Add { .. } | Change::Drop => false,
+        Change::Drop => false,
     })
 }
 
@@ -138,25 +150,26 @@ fn read_folder(chain: &[Source], folder: &Path) -> Result<(usize, Vec<Event>)> {
 }
 
 /// The old round goes on until the bodies have approved the new one, so its folder may have more changes by now.
-/// This must not be called with a [`Map`] open.
-pub fn read_again(has_given_letters: bool) -> Result<Vec<Event>> {
+/// This must not be called with a [`Map`] open. With `can_do_without`, a folder that cannot be read stops nothing.
+pub fn read_again(can_do_without: bool) -> Result<Vec<Event>> {
     let mut events = Vec::new();
     for (round, folder, key) in own_history()?.sources() {
         let is_gone = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
         match map::history_in(&folder) {
             Ok((found, history)) if found.0 == key => events.extend(history.into_events()),
             Err(error) if !error.downcast_ref().is_some_and(is_gone) => {
-                let error = error.context(format!("cannot read the changes of round {round:.12}"));
-                if !has_given_letters {
+                let error = error.context(format!(
+                    "cannot read the changes of round {round:.12} in {}; mend that folder, or check its changes \
+                     yourself and move it away",
+                    folder.display()
+                ));
+                if !can_do_without {
                     return Err(error);
                 }
                 // The running round must not depend on a folder that is no longer in use.
-                eprintln!(
-                    "Warning: {error}, in {}. Going on without any new ones.",
-                    folder.display()
-                );
+                eprintln!("Warning: {error:#}. Going on without any new ones.");
             }
-            _ if has_given_letters => {}
+            _ if can_do_without => {}
             _ => eprintln!(
                 "Warning: round {round:.12} is no longer in {}. Any change that was made there after this \
                  correction was proposed is not known here.",

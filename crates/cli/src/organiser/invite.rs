@@ -48,7 +48,8 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
     let _lock = files::lock_folder()?;
     let round = Arc::new(files::own_round()?);
     let has_given_letters = roll::has_given_letters()?;
-    let earlier_changes = earlier::read_again(has_given_letters)?;
+    // Letters may have been made before the approval, and the old round may have taken changes since.
+    let earlier_changes = earlier::read_again(false)?;
     let (mut map, hosts) = (Map::open(&round)?, plan.hosts(round.manifest())?);
     let is_organiser = map.id == IssuerId(0);
     let is_first_time = is_organiser && !has_given_letters;

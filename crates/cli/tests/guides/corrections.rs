@@ -301,6 +301,18 @@ fn a_correction_is_refused_while_the_old_board_has_changes_from_another_desk() {
 const LOSE_THE_ANSWER: &str = "truncate -s -50 issuer.secret";
 
 #[test]
+fn an_addition_that_got_no_answer_does_not_stop_a_correction_or_undo_a_revocation() {
+    let (federation, mut organiser) = started_vote(toml::Table::new());
+    issuer(&organiser, 0, "add eve --constituency North");
+    organiser.expect(0, LOSE_THE_ANSWER);
+    await_all_servers(&federation);
+    issuer(&organiser, 0, "revoke eve");
+    await_all_servers(&federation);
+    correct(&organiser);
+    assert!(!propose(&mut organiser, 0, "").contains("eve was added"));
+}
+
+#[test]
 fn an_unanswered_change_counts_only_if_the_old_board_has_it() {
     let (federation, mut organiser) = started_vote(toml::toml! { paper_ballots = 1 });
     issuer(&organiser, 0, "revoke 4");
@@ -316,7 +328,7 @@ fn an_unanswered_change_counts_only_if_the_old_board_has_it() {
 }
 
 #[test]
-fn an_unreadable_old_folder_stops_a_correction_only_until_it_has_letters() {
+fn an_unreadable_old_folder_stops_a_corrections_letters_and_no_other_command() {
     let (mut federation, old) = started_vote(toml::Table::new());
     let mut new = begin_again(&federation, &old, "again");
     propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
@@ -327,9 +339,10 @@ fn an_unreadable_old_folder_stops_a_correction_only_until_it_has_letters() {
     old.expect(0, "mv kept issuer.secret");
     new.follow("invite");
     old.expect(0, damage);
-    for command in ["issuer look-up 1", "issuer reissue 2", "issuer revoke 3", "invite"] {
+    for command in ["issuer look-up 1", "issuer reissue 2", "issuer revoke 3"] {
         assert!(new.expect(0, &format!("parmix {command}")).contains("cannot read the changes"));
     }
+    assert!(new.expect(1, "parmix invite").contains("cannot read the changes"));
 }
 
 #[test]
