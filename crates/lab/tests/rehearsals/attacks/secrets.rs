@@ -72,8 +72,11 @@ fn vote_from_own_address(nodes: &Nodes, url: &str) {
 /// Returns all that `parmix submit` printed.
 fn vote_by_command(nodes: &Nodes, url: &str, link: &str) -> String {
     let path = nodes.path("receipt.bin");
-    let output =
-        parmix().args(["submit", link, "--url", url, "--receipt"]).arg(&path).output().unwrap();
+    let output = parmix()
+        .args(["submit", link, "--url", url, "--message", "", "--receipt"])
+        .arg(&path)
+        .output()
+        .unwrap();
     let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success(), "{printed}");
     nodes.keep(Outcome::Receipt(Receipt::from_bytes(&fs::read(path).unwrap()).unwrap()));
