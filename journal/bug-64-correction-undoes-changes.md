@@ -23,7 +23,11 @@ what to check.
 
 A third tester found that two of these went too far, and each let a revoked member vote. `invite` went on without an unreadable folder, and now stops again. An
 unanswered addition never counted, and the advice to run it again undid a later revocation. That is undone: it counts if its slot is filled. So one more case remains
-open: an addition that never arrived hides a copy's addition to the same slot. No tester has attacked this last change.
+open: an addition that never arrived hides a copy's addition to the same slot.
+
+A fourth tester found that this change had also begun to count an unanswered revocation of a member who then voted, which hid a copy's revocation. That is undone, and
+with two issuers such a case needs `--without-changes`. Two more of that tester's finds are open, and have no test of their own. After `invite --unapproved`, an old
+folder that is moved away draws only a warning. And while a correction still owes a member's revocation, `reissue` gives that member a code that works until it is made.
 
 **Tests.** `a_corrected_round_gets_no_letters_until_each_change_is_made_again_listed_or_dropped` and `a_correction_from_a_new_folder_takes_over_both_issuers_changes`
 failed before the fix, and `guides/corrections.rs` has a test for each of the testers' finds. The script passes, with and without a new folder.

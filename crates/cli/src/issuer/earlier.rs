@@ -120,15 +120,8 @@ fn refuse_unknown_changes(chain: &[Source], events: &[Event]) -> Result<()> {
 async fn is_shown(client: &Client, issuer: usize, slot: MemberId, change: &Change) -> bool {
     let halves = match client.look_up(slot).await {
         Ok(Slot::Unused { halves, .. }) => halves,
-        // An added member can vote, and so can one whom only one of two issuers has revoked.
-        Ok(Slot::Used(_)) => {
-            let is_half = client.round().issuer_count() > 1;
-            return match change {
-                Change::Add { .. } => true,
-                Change::Revoke { .. } => is_half,
-                Change::Paper | Change::Drop => false,
-            };
-        }
+        // A used slot no longer shows whether one of two issuers had revoked it. Stopping is the safe guess.
+        Ok(Slot::Used(_)) => return matches!(change, Change::Add { .. }),
         Err(_) => return false,
     };
     halves.get(issuer).is_some_and(|half| match change {
