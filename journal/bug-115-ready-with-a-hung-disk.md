@@ -11,3 +11,5 @@ A tester of the core made one node's syncs hang, cast 20 ballots, and left the b
 **Test.** `a_node_that_cannot_apply_a_final_block_stops_calling_itself_voting`. Run again, the first case gives 503 for both `/readyz` and the look-up.
 
 **Cost.** A node that takes over 5 s for one block turns members to other servers meanwhile.
+
+The test first held a lock that every call of its app needs. In one run that stopped the node before it heard of the final block, and the test hung. It now holds up only the applying of a block, as a hung disk does.

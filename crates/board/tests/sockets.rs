@@ -189,7 +189,7 @@ fn a_node_that_cannot_apply_a_final_block_stops_calling_itself_voting() {
     let cluster = Cluster::voting(5);
     cluster.finalize(1);
     let stuck = &cluster.running[&0];
-    let hanging = stuck.app.applied.lock();
+    let hanging = stuck.app.disk.lock();
     cluster.offer(1);
     cluster.until(|| stuck.board.health().mode == Mode::CatchingUp);
     drop(hanging);

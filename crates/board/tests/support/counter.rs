@@ -37,6 +37,8 @@ pub struct Counter {
     /// While set, the app always wants a block.
     pub imagines_work: AtomicBool,
     pub applied: Mutex<Applied>,
+    /// While this is held, the app cannot apply a block, but answers all else.
+    pub disk: Mutex<()>,
     me: u64,
     pub gossip: Mutex<Vec<(NodeId, Bytes)>>,
 }
@@ -115,6 +117,7 @@ impl App for Counter {
     }
 
     fn finalize(&self, block: Arc<Block>) {
+        drop(self.disk.lock());
         let mut applied = self.applied.lock();
         assert_eq!(block.header().height, applied.headers.len() as u64 + 1);
         assert!(counts_from(applied.entries, &block), "an invalid block became final");

@@ -243,16 +243,12 @@ impl Door {
         self.backlog_report_at = has_callers.then_some(report_at);
     }
 
-    /// A wait loses a ballot at the cutoff as surely as a reset does. And a proxy's callers are never reset for their
-    /// wait, so an overload of those is reported as one connection, which marks the time.
+    /// A wait loses a ballot at the cutoff as surely as a reset does.
     fn watch_queue(&mut self, now: Instant) {
         if now >= self.next_late_report
             && let Some(long_wait) = self.queue.long_wait(now)
         {
             self.members_shed.long_wait = Some(long_wait);
-            if self.queue.is_proxy_overloaded(now) {
-                self.members_shed.add(Dropped::LikelyMember);
-            }
             self.next_late_report = now + BETWEEN_LATE_REPORTS;
         }
     }
@@ -438,13 +434,13 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_wait_is_reported_though_nobody_is_dropped_and_a_proxys_long_one_is_an_overload() {
+    async fn a_wait_is_reported_though_nobody_is_dropped() {
         let cases = [
             (Standing::Fresh, 90, (false, false)),
             (Standing::Fresh, 100, (true, false)),
             (Standing::Good, 300, (true, false)),
             (Standing::Proxy, 300, (true, false)),
-            (Standing::Proxy, 1000, (true, true)),
+            (Standing::Proxy, 1000, (true, false)),
             (Standing::Bad, 1000, (false, false)),
         ];
         for (standing, waited_ms, wanted) in cases {

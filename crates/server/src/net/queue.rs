@@ -92,11 +92,6 @@ impl<T> Queue<T> {
         Some(now.saturating_duration_since(joined)).filter(|&wait| wait >= LONG)
     }
 
-    /// Whether a proxy's callers would be dropped for waiting too long, if they were anyone else's.
-    pub(super) fn is_proxy_overloaded(&self, now: Instant) -> bool {
-        self.lines.get(Standing::Proxy as usize).is_some_and(|line| line.is_stale(now))
-    }
-
     /// The best standing that anyone waits with.
     pub(super) fn best(&self) -> Option<Standing> {
         let mut lines = Standing::ALL.into_iter().zip(&self.lines);
