@@ -194,7 +194,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [50](bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
 - [51](bug-51-strangers-hide-the-record.md), open: strangers keep everyone from the record
 - [52](bug-52-a-secret-that-stays.md), open: a round's secret outlives its time
-- [53](bug-53-the-organiser-arranges-the-lot.md), open: the organiser can arrange who wins a tie
+- [53](bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
 - [54](bug-54-a-stranger-fills-the-node.md), open: a stranger fills the uplink and the kernel's memory
 - [55](bug-55-floods-from-shared-addresses.md), open: a flood from addresses that members share costs ballots
 - [56](bug-56-forged-time.md), open: forged time seals the board early, and no node warns

@@ -13,8 +13,8 @@ verifier needs. We use its arithmetic on big integers, since its 64-bit one pani
 the cutoff and the result. They follow from the rankings, which are verified. A node counts when first asked, once.
 
 **Ties go by lot.** The library's default excludes whoever is listed first, which lets the organiser choose the loser. A lot from the round's id alone
-could be ground by the organiser too. Ours also hashes the first preferences, which nobody knows before the count. The coin would have done as well, but a
-result does not hold it.
+could be ground by the organiser too. Ours also hashes the first preferences, which nobody knows before the count. That was not enough, since a tie has few
+likely counts, so it now [takes in the coin](bug-53-the-organiser-arranges-the-lot.md) too.
 
 **Checked** against `meeks-prf-js`, which implements the Proportional Representation Foundation's reference rule and shares nothing with the library.
 It reads our BLT files. On 6,000 random elections, a third of them small enough to be full of ties and a third with millions of ballots, the two elected the same

@@ -31,7 +31,8 @@ def the_answers_record_is_of_the_same_board(run):
 def the_answers_record_gives_the_same_answers(run):
     if run.answers:
         whole, short = run.record.result, run.answers.result
-        names = ["round", "inputs", "outcome", "constituencies", "tally", "declarations", "changes", "extensions"]
+        names = ["round", "inputs", "outcome", "coin", "constituencies", "tally", "declarations"]
+        names += ["changes", "extensions"]
         # A later remix changes the anonymity.
         names += ["anonymity", "by_track"] * (len(run.answers.remixes) == len(run.record.remixes))
         yield from (f"the answers' record has another {name}" for name in names if short.get(name) != whole.get(name))

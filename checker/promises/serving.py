@@ -25,7 +25,7 @@ def is_from_before_a_remix(run, result):
 def totals(result):
     """What a remix must leave as it was."""
     tallies = [part.get("tally") for part in (result, result.get("comments", {}), *result.get("by_track", []))]
-    return result.get("round"), result.get("inputs"), result.get("declarations"), tallies
+    return result.get("round"), result.get("inputs"), result.get("coin"), result.get("declarations"), tallies
 
 
 @check("2")
@@ -40,7 +40,7 @@ def every_node_serves_the_records_result(run):
 @check("2")
 def the_answers_served_first_are_the_records(run):
     for node, result in answers(run, "answers"):
-        names = ("round", "inputs", "tally", "constituencies", "declarations")
+        names = ("round", "inputs", "coin", "tally", "constituencies", "declarations")
         names += () if is_from_before_a_remix(run, result) else ("anonymity", "by_track")
         if any(result.get(name) != run.record.result.get(name) for name in names):
             yield f"node {node} served other answers than the record has"

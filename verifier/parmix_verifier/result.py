@@ -56,6 +56,7 @@ def _published(state, mixes, counts):
     result = {
         "outcome": "published",
         "tracks": list(dict.fromkeys(track.kind for track in reports)),
+        "coin": mixes[0].coin.hex(),
         "tally": tally(form.common.form, together),
         "anonymity": reports[min(common, key=lambda track: track.layout.inputs)]["anonymity"],
     }

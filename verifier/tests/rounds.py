@@ -52,6 +52,8 @@ class Round:
         p = self.parties.manifest.form.short_points if short else None
         path = write_record(self.new_path(), blocks, self.parties.text, p)
         usual = {"round": self.parties.round.hex(), "inputs": len(self.inputs), "outcome": "published", "blamed": []}
+        if result.get("outcome") != "aborted":
+            usual["coin"] = self.coin.hex()
         (path / "result.json").write_text(json.dumps(usual | result))
         (path / "blobs").mkdir()
         for offer in recorded:

@@ -10,6 +10,7 @@ use parmix_protocol::{
     Blob, State, Statement, anonymity,
     chain::{Block, Finality},
     layout::Layout,
+    result::Outcome,
 };
 use parmix_record::{
     Check, Error, Flaw, Known, KnownError, NotMixed, Page, Recognized, Record, Verified, Verifier,
@@ -327,4 +328,20 @@ fn known_issue_61_an_aborted_round_can_be_verified_after_a_blob_is_lost() {
         does_without || is_replaced,
         "bug 61: an aborted round has lost a blob, and no record of it verifies"
     );
+}
+
+/// The lot of a ranked count takes in the coin, so another coin could seat another candidate.
+#[test]
+fn no_remix_and_no_kind_of_record_changes_the_coin() {
+    let mut play = Play::new(Plan::APART);
+    let answers = play.finish_track().short_files();
+    let whole = play.finish().files();
+    let remixed = play.remix(0).finish().files();
+    let opened = play.state().progress().mix().unwrap().coin();
+    for files in [answers, whole, remixed] {
+        let dir = tempdir().unwrap();
+        files.write(dir.path()).unwrap();
+        let outcome = verified(&dir).result().outcome.clone();
+        assert!(matches!(outcome, Outcome::Published { coin, .. } if coin == opened));
+    }
 }

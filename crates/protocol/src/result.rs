@@ -212,6 +212,8 @@ pub enum Outcome {
     Published {
         /// The kinds of track that this result covers. The answers have a result before the comments are decrypted.
         tracks: Vec<Track>,
+        /// The round's one coin, which no remix changes. The lot of a ranked count takes it in.
+        coin: Digest,
         /// The counts of the common questions, over all constituencies.
         tally: Tally,
         /// The [`anonymity::report`] of their track. If they have several, it is that of the smallest.
@@ -243,12 +245,13 @@ impl Outcome {
     /// A copy whose size does not grow with the turnout.
     #[must_use]
     pub fn without_rankings(&self) -> Self {
-        let Self::Published { tracks, tally, anonymity, comments, by_track } = self else {
+        let Self::Published { tracks, coin, tally, anonymity, comments, by_track } = self else {
             return self.clone();
         };
         let (tracks, anonymity, comments) = (tracks.clone(), anonymity.clone(), comments.clone());
         let by_track = by_track.iter().map(TrackReport::without_rankings).collect();
-        Self::Published { tracks, tally: tally.without_rankings(), anonymity, comments, by_track }
+        let tally = tally.without_rankings();
+        Self::Published { tracks, coin: *coin, tally, anonymity, comments, by_track }
     }
 
     fn published<B: AsRef<[u8]>, E>(
@@ -284,7 +287,14 @@ impl Outcome {
         let mut tracks = Vec::from_iter(mix.published_tracks().map(MixTrack::name));
         tracks.dedup();
         let anonymity = smallest.map(|(_, anonymity)| anonymity).unwrap_or_default();
-        Ok(Self::Published { tracks, tally: total, anonymity, comments, by_track })
+        Ok(Self::Published {
+            tracks,
+            coin: mix.coin(),
+            tally: total,
+            anonymity,
+            comments,
+            by_track,
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use parmix_protocol::{
     ballot::{Form, Question},
     constituency::ConstituencyId,
     outcome::Finding,
-    result::RoundResult,
+    result::{Outcome, RoundResult},
     tally::QuestionTally,
 };
 use serde::Serialize;
@@ -52,7 +52,7 @@ pub fn count_all(form: &Form, result: &RoundResult) -> Result<Vec<Count>, Uncoun
         let tally = result.outcome.tally_of(constituency).and_then(|it| it.questions.get(number));
         let question = form.questions_of(constituency).get(number);
         let (question, tally) = question.zip(tally).ok_or(Uncountable(number))?;
-        let lot = draw_lot(result.round, number, &tally.counts);
+        let lot = lot_of(result, constituency, number).ok_or(Uncountable(number))?;
         counts.push(Count { constituency, ..count(number, question, tally, lot)? });
     }
     Ok(counts)
@@ -94,13 +94,32 @@ impl Count {
     }
 }
 
-/// Nobody knows the first preferences before the count, so nobody can arrange the lot.
-pub fn draw_lot(round: RoundId, question: usize, first_preferences: &[u64]) -> Vec<u16> {
+/// The lot of a common or local question, unless the result has no counts for it.
+pub fn lot_of(
+    result: &RoundResult,
+    constituency: Option<ConstituencyId>,
+    question: usize,
+) -> Option<Vec<u16>> {
+    let Outcome::Published { coin, .. } = result.outcome else { return None };
+    let tally = result.outcome.tally_of(constituency)?.questions.get(question)?;
+    Some(draw_lot(result.round, coin, question, &tally.counts))
+}
+
+/// Orders the options by lot. Nobody knows the coin before the inputs are sealed, so nobody can arrange the order.
+pub fn draw_lot(
+    round: RoundId,
+    coin: Digest,
+    question: usize,
+    first_preferences: &[u64],
+) -> Vec<u16> {
     let counts = Vec::from_iter(first_preferences.iter().flat_map(|count| count.to_le_bytes()));
     let question = (question as u32).to_le_bytes();
     let mut options = Vec::from_iter(0..first_preferences.len() as u16);
     options.sort_by_cached_key(|option| {
-        Digest::tagged("parmix v3 lot", &[&round.0.0, &question, &option.to_le_bytes(), &counts])
+        Digest::tagged(
+            "parmix v3 lot",
+            &[&round.0.0, &coin.0, &question, &option.to_le_bytes(), &counts],
+        )
     });
     options
 }

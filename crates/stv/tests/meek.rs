@@ -67,11 +67,11 @@ impl Election {
     }
 
     fn count(&self, round: u8) -> Count {
-        self.count_in(RoundId(Digest([round; 32])))
+        self.count_in(RoundId(Digest([round; 32])), Digest::of(b"the coin"))
     }
 
     /// Counts as nodes and the audit page do, so that the vectors fix their lot too.
-    fn count_in(&self, round: RoundId) -> Count {
+    fn count_in(&self, round: RoundId, coin: Digest) -> Count {
         let (constituency, finding) = (None, Finding::Transferable);
         let result = RoundResult {
             round,
@@ -79,6 +79,7 @@ impl Election {
             constituencies: vec![],
             outcome: Outcome::Published {
                 tracks: vec![Track::Ballots],
+                coin,
                 tally: self.tally.clone(),
                 anonymity: vec![],
                 comments: None,
@@ -204,21 +205,37 @@ fn the_stages_elect_just_the_winners() {
 }
 
 /// The organiser picks the nonce that the round's id follows from, and two candidates can tie in only a few ways.
-/// Once the lot takes in the coin, the search must guess one coin, and the count must have another.
+/// But it has to guess the coin.
 #[test]
-#[should_panic(expected = "bug 53: the organiser has chosen who wins every likely tie")]
-fn known_issue_53_the_organiser_cannot_choose_a_round_id_that_wins_every_likely_tie() {
+fn the_organiser_cannot_choose_a_round_id_that_wins_every_likely_tie() {
     let ties = 10..=25;
+    let (guess, coin) = (Digest::of(b"a guess"), Digest::of(b"the coin"));
     let favours_the_first = |&round: &RoundId| {
-        ties.clone().all(|each| parmix_stv::draw_lot(round, 0, &[each, each]) == [1, 0])
+        ties.clone().all(|each| parmix_stv::draw_lot(round, guess, 0, &[each, each]) == [1, 0])
     };
     let mut ids = (0..u32::MAX).map(|nonce| RoundId(Digest::of(&nonce.to_le_bytes())));
     let round = ids.find(favours_the_first).unwrap();
-    let winners = |each| Election::new(2, 1, &[(each, &[0]), (each, &[1])]).count_in(round).winners;
+    let winners =
+        |each| Election::new(2, 1, &[(each, &[0]), (each, &[1])]).count_in(round, coin).winners;
     assert!(
         ties.clone().any(|each| winners(each) != [0]),
-        "bug 53: the organiser has chosen who wins every likely tie"
+        "the organiser has chosen who wins every likely tie"
     );
+}
+
+#[test]
+fn the_lot_takes_in_the_round_the_coin_the_question_and_the_counts() {
+    let (round, coin, counts) =
+        (RoundId(Digest([1; 32])), Digest([2; 32]), [7, 7, 7, 7, 7, 7, 7, 300]);
+    let hash = |option: &u16| {
+        let mut bytes = [[1; 32], [2; 32]].concat();
+        bytes.extend(3u32.to_le_bytes());
+        bytes.extend(option.to_le_bytes());
+        bytes.extend(counts.iter().flat_map(|count: &u64| count.to_le_bytes()));
+        Digest::tagged("parmix v3 lot", &[&bytes])
+    };
+    let lot = parmix_stv::draw_lot(round, coin, 3, &counts);
+    assert!(lot.len() == counts.len() && lot.iter().map(hash).is_sorted());
 }
 
 /// `UPDATE_VECTORS=1` writes the file anew, with `STV_ELECTIONS` elections if that is set.

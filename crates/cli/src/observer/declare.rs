@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use parmix_crypto::RoundId;
 use parmix_protocol::{
     Progress, Round,
     ballot::Question,
@@ -34,6 +33,9 @@ pub struct Item<'a> {
     pub added: BTreeMap<Counted, Counts>,
     /// The online ballots together with the added ones, if there are any.
     pub total: Option<Decided>,
+    /// The lot of the online count. It serves the sum too, so that no total given by hand can steer it.
+    #[serde(skip)]
+    lot: Vec<u16>,
 }
 
 /// Some ballots, and what the question's rule makes of them.
@@ -73,9 +75,10 @@ pub fn items<'a>(round: &'a Round, result: &RoundResult) -> Vec<Item<'a>> {
                 online: None,
                 added: BTreeMap::new(),
                 total: None,
+                lot: parmix_stv::lot_of(result, constituency, number).unwrap_or_default(),
             };
             let counts = tally.and_then(|tally| counts_of(tally, number));
-            item.online = counts.map(|counts| item.decide(round.id(), counts));
+            item.online = counts.map(|counts| item.decide(counts));
             items.push(item);
         }
     }
@@ -101,7 +104,7 @@ pub fn items_with<'a>(
             .with_context(|| format!("table {place} of the totals cannot be added"))?;
     }
     for item in &mut items {
-        item.add_up(round.id()).with_context(|| {
+        item.add_up().with_context(|| {
             format!("the totals for {:?} cannot be right", &*item.question.title)
         })?;
     }
@@ -155,7 +158,7 @@ pub const ABORTED: &str = "Too few voted in this constituency to keep their answ
                            question was never decrypted.";
 
 impl Item<'_> {
-    fn decide(&self, round: RoundId, counts: Counts) -> Decided {
+    fn decide(&self, counts: Counts) -> Decided {
         let finding = Finding::of(
             self.question,
             &counts.tally,
@@ -165,10 +168,8 @@ impl Item<'_> {
         );
         let mut transfers = None;
         if finding == Some(Finding::Transferable) {
-            // The lot is that of the online count, so that no total given by hand can steer it.
-            let online = self.online.as_ref().map_or(&counts, |online| &online.counts);
-            let lot = parmix_stv::draw_lot(round, self.number, &online.tally.counts);
-            let count = parmix_stv::count(self.number, self.question, &counts.tally, lot);
+            let count =
+                parmix_stv::count(self.number, self.question, &counts.tally, self.lot.clone());
             transfers = count.inspect_err(|error| eprintln!("Warning: {error}.")).ok();
         }
         let transfers = transfers.map(|count| Count { constituency: self.constituency, ..count });
@@ -176,7 +177,7 @@ impl Item<'_> {
     }
 
     /// Checks the added totals against the record, and declares the outcome of the sum.
-    fn add_up(&mut self, round: RoundId) -> Result<()> {
+    fn add_up(&mut self) -> Result<()> {
         let Some(online) = self.online.as_ref().filter(|_| !self.added.is_empty()) else {
             return Ok(());
         };
@@ -197,7 +198,7 @@ impl Item<'_> {
 
         let mut sum = online.counts.clone();
         self.added.values().for_each(|counts| sum.add(counts));
-        self.total = Some(self.decide(round, sum));
+        self.total = Some(self.decide(sum));
         Ok(())
     }
 

@@ -32,7 +32,7 @@ impl fmt::Display for Words<'_> {
                     writeln!(f, "  {who}: {}", printable(&request.reason))?;
                 }
             }
-            Outcome::Published { tracks, tally, anonymity, comments: apart, by_track } => {
+            Outcome::Published { tracks, tally, anonymity, comments: apart, by_track, .. } => {
                 self.write_turnout(f, tracks, tally)?;
                 self.write_outcomes(f)?;
                 for item in items.iter().filter(|item| item.constituency.is_none()) {

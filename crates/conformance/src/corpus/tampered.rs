@@ -199,6 +199,7 @@ fn results(files: &Files) -> Vec<Case> {
         edited("entropy-changed", ".entropy_bits is", "/anonymity/2/batches/1/entropy_bits", nudge),
         edited("blame-missing", ".blamed has 0", "/blamed", shorten),
         edited("blame-moved", ".server is 2", "/blamed/0/server", more),
+        edited("coin-changed", ".coin is", "/coin", |coin| *coin = json!("00".repeat(32))),
         edited("field-added", "too many", "", |result| result["winner"] = json!(2)),
         Case::refused("result", "field-repeated", "duplicate field", repeated),
     ]

@@ -96,7 +96,7 @@ impl Play {
         tracks.dedup();
         let anonymity = common.iter().min_by_key(|(inputs, ..)| *inputs)?.2.clone();
         let tally = common.into_iter().map(|(_, tally, _)| tally).reduce(Tally::merge)?;
-        Some(Outcome::Published { tracks, tally, anonymity, comments, by_track })
+        Some(Outcome::Published { tracks, coin: mixing.coin, tally, anonymity, comments, by_track })
     }
 
     fn aborted(&self) -> Outcome {
