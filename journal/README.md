@@ -172,8 +172,8 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [28](bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
 - [29](bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
 - [30](bug-30-blocks-that-are-not-final.md), open: liars who let no block become final keep an absent node from ever catching up
-- [31](bug-31-one-bad-address.md), open: one body's address stops every round
-- [32](bug-32-a-strict-round-without-keys.md), open: a strict round can neither decrypt nor abort
+- [31](bug-31-one-bad-address.md), fixed: one body's address stops every round
+- [32](bug-32-a-strict-round-without-keys.md), fixed: a strict round can neither decrypt nor abort
 - [33](bug-33-waiting-for-ever.md), fixed: a follower waited for ever
 - [34](bug-34-rankings-in-memory.md), open: a ranked question outgrows a node's memory
 - [35](bug-35-the-auditors-memory.md), open: the auditor needs more than 1 GiB

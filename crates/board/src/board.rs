@@ -222,8 +222,7 @@ impl Launch {
         if config.peers.len() != config.committee.keys().len() {
             return Err(Error::Config("there must be one address for each node".into()));
         }
-        let addresses = config.peers.iter().map(|peer| mesh::parse_address(peer));
-        let addresses = addresses.collect::<Result<_, _>>()?;
+        let addresses = config.peers.iter().map(|peer| mesh::address_of_peer(peer)).collect();
         let blocks = OsFile::open(&config.data_dir.join("board/blocks"))?;
         let synced = OsFile::open(&config.data_dir.join("board/synced"))?;
         // A missing mark becomes an empty one, which means the same.

@@ -90,5 +90,6 @@ pub use config::{Config, Timeouts};
 pub use error::Error;
 pub use health::{Health, Mode};
 pub use links::MAX_GOSSIP_BYTES;
+pub use mesh::can_be_called;
 pub use names::resolve;
 pub use port::{Listening, Port};

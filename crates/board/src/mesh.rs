@@ -32,16 +32,27 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 /// already prevent replays.
 const ANY_SKEW: Duration = Duration::from_hours(24 * 365 * 100);
 
-/// Reads `host:port`.
-pub(crate) fn parse_address(text: &str) -> Result<Address, Error> {
+/// Whether a board can call this `host:port`.
+pub fn can_be_called(address: &str) -> bool {
+    parse_address(address).is_some()
+}
+
+/// Where to call a peer. Each body chooses its own address, so one that makes no sense must cost only that peer.
+pub(crate) fn address_of_peer(text: &str) -> Address {
+    parse_address(text).unwrap_or_else(|| {
+        tracing::warn!("{text:?} is not a host:port, so this node cannot call that peer");
+        // Nothing can listen on port 0.
+        Address::Symmetric(SocketAddr::from(([127, 0, 0, 1], 0)))
+    })
+}
+
+fn parse_address(text: &str) -> Option<Address> {
     if let Ok(socket) = text.parse() {
-        return Ok(Address::Symmetric(socket));
+        return Some(Address::Symmetric(socket));
     }
-    let named = text.rsplit_once(':').and_then(|(host, port)| {
-        Some(Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? })
-    });
-    let ingress = named.ok_or_else(|| Error::Config(format!("{text:?} is not a host:port")))?;
-    Ok(Address::Asymmetric { ingress, egress: SocketAddr::from(([0, 0, 0, 0], 0)) })
+    let (host, port) = text.rsplit_once(':')?;
+    let ingress = Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? };
+    Some(Address::Asymmetric { ingress, egress: SocketAddr::from(([0, 0, 0, 0], 0)) })
 }
 
 /// Starts the network. Returns its sending side, and a function that passes all it receives to a replica.

@@ -196,3 +196,13 @@ fn a_node_that_cannot_apply_a_final_block_stops_calling_itself_voting() {
     cluster.finalize(1);
     cluster.await_all(Mode::Voting);
 }
+
+#[test]
+fn a_peer_whose_address_cannot_be_called_counts_as_down() {
+    let mut cluster = Cluster::new(5);
+    for config in &mut cluster.configs {
+        config.peers[4] = "vote_1.example.org:7100".into();
+    }
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.finalize(10);
+}

@@ -39,4 +39,5 @@ pub use http::{gzip, static_page};
 pub use net::Access;
 pub use node::{Driver, Node, WatchedLedger};
 pub use open_files::make_room_for_files;
+pub use parmix_board::can_be_called;
 pub use transfer::PASS_HEADER;

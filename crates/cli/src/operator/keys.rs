@@ -5,7 +5,10 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::Digest;
 use parmix_protocol::federation::Federation;
-use parmix_server::folder::{Listen, NewNode, Settings};
+use parmix_server::{
+    can_be_called,
+    folder::{Listen, NewNode, Settings},
+};
 use serde_json::json;
 
 use super::{backup, place::NodeDir, tls};
@@ -53,14 +56,15 @@ pub struct Join {
 pub fn init(args: Init) -> Result<ExitCode> {
     let Init { name, witness, port, .. } = args;
     let is_ipv6 = args.host.parse::<std::net::Ipv6Addr>().is_ok();
-    ensure!(
-        is_ipv6 || !(args.host.is_empty() || args.host.contains([':', '/', ' '])),
-        "--host takes a bare name or address, such as vote.example.org"
-    );
     let host = if is_ipv6 { format!("[{}]", args.host) } else { args.host };
     let url = args.url.map_or(format!("https://{host}"), |url| url.trim_end_matches('/').into());
     ensure!(url.starts_with("https://") || url.starts_with("http://"), "--url must begin https://");
     let (board, blobs) = (format!("{host}:{port}"), format!("{host}:{}", port + 1));
+    ensure!(
+        can_be_called(&board),
+        "--host takes a bare name or address, such as vote.example.org, and {host:?} is none. A name has only \
+         ASCII letters, digits and hyphens, with dots between its parts"
+    );
 
     let listen = Listen::as_published(&board, &blobs, &url).context("--url has no valid port")?;
     let mut settings = Settings::new(listen);

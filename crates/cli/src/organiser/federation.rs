@@ -26,6 +26,7 @@ use parmix_protocol::{
     manifest::{VERSION, witnesses_fit},
 };
 use parmix_server::{
+    can_be_called,
     durable::{create_dir_durably, write_durably},
     folder::PublicFile,
 };
@@ -119,6 +120,13 @@ fn public_file(path: &Path, is_witness: bool) -> Result<PublicFile> {
         .with_context(|| format!("{name} is not a public.json from `parmix init`"))?;
     let role = if is_witness { "server" } else { "witness" };
     ensure!(public.node.witness == is_witness, "{name} is that of a {role}; list it as one");
+    for address in [&public.node.board, &public.node.blobs] {
+        ensure!(
+            can_be_called(address),
+            "{name} gives the address {address:?}, which no node can call; ask that body to run `parmix init` \
+             again, in a new folder"
+        );
+    }
     Ok(public)
 }
 

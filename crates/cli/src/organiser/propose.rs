@@ -256,6 +256,7 @@ fn ask_about_new_round(
     let mut terms = Terms::of(&office.federation, proposed.keys.clone(), &round);
     terms.replaces = replaces.map(|old| office.last_not_refused(old)).transpose()?;
     terms.check(&office.federation)?;
+    terms.check_manifest(&office.federation, &round)?;
     proposed.terms = Some(terms);
     plan.hosts(round.manifest())?;
     let mut notes = pages::warnings(&pages::read_translations(plan, &round)?, &round);

@@ -61,6 +61,11 @@ pub enum BadProposal {
     )]
     TooFewKeys,
     #[error(
+        "with strict_secrecy {0} servers must confirm the mix, and fewer have a one-time key that lasts until \
+         the round ends; start their nodes, or end the round within half a year"
+    )]
+    TooFewToConfirm(usize),
+    #[error(
         "the manifest changes the federation's nodes, keys or tolerance, or is not the one proposed"
     )]
     OtherManifest,
@@ -109,9 +114,8 @@ impl Terms {
             return Err(BadProposal::TooLong);
         }
         let (keys, servers) = (&self.keys.of_nodes, federation.server_count());
-        let with_key = keys.iter().take(servers).flatten().count();
         if keys.len() != federation.nodes.len()
-            || with_key + usize::from(federation.tolerate) < servers
+            || self.servers_with_key(federation) + usize::from(federation.tolerate) < servers
         {
             return Err(BadProposal::TooFewKeys);
         }
@@ -123,7 +127,8 @@ impl Terms {
         Ok(())
     }
 
-    /// Checks that `round` is the one proposed, and that its board is the federation's, with these keys.
+    /// Checks that `round` is the one proposed, that its board is the federation's, with these keys, and that
+    /// they are enough for it to end.
     pub fn check_manifest(
         &self,
         federation: &Federation,
@@ -136,7 +141,18 @@ impl Terms {
             && manifest.servers == servers
             && manifest.witnesses == witnesses
             && manifest.times.latest_cutoff_ms == self.latest_cutoff_ms;
-        if fits { Ok(()) } else { Err(BadProposal::OtherManifest) }
+        if !fits {
+            return Err(BadProposal::OtherManifest);
+        }
+        // A server without a key never confirms a mix, and by then it is too late to abort.
+        if self.servers_with_key(federation) < round.confirmations_needed() {
+            return Err(BadProposal::TooFewToConfirm(round.confirmations_needed()));
+        }
+        Ok(())
+    }
+
+    fn servers_with_key(&self, federation: &Federation) -> usize {
+        self.keys.of_nodes.iter().take(federation.server_count()).flatten().count()
     }
 
     fn digest(&self) -> Digest {

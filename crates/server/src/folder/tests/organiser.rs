@@ -75,6 +75,21 @@ fn a_manifest_must_have_the_federations_board_and_the_proposed_keys() {
 }
 
 #[test]
+fn a_strict_round_needs_a_key_of_each_server_that_must_confirm() {
+    let mut bodies = Bodies::new();
+    bodies.federation.nodes[3].witness = true;
+    let check = |keyless: usize, is_strict| {
+        let mut keys = bodies.new_keys();
+        keys.of_nodes[keyless] = None;
+        let sent = bodies.propose_with(keys, None, |it| it.strict_secrecy = is_strict);
+        sent.proposal.check(&bodies.federation)?;
+        sent.proposal.terms.check_manifest(&bodies.federation, &Round::new(sent.manifest).unwrap())
+    };
+    assert_eq!(check(2, true), Err(BadProposal::TooFewToConfirm(3)));
+    assert_eq!([check(2, false), check(WITNESS, true)], [Ok(()), Ok(())]);
+}
+
+#[test]
 fn a_one_time_key_serves_one_round_even_if_its_owner_never_hears_of_it() {
     let bodies = Bodies::new();
     let first = bodies.propose();
