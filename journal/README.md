@@ -171,7 +171,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [27](bug-27-overload-at-the-cutoff.md), partly fixed: overload at the cutoff loses timely ballots
 - [28](bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
 - [29](bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
-- [30](bug-30-blocks-that-are-not-final.md), open: liars who let no block become final keep an absent node from ever catching up
+- [30](bug-30-blocks-that-are-not-final.md), fixed: liars who let no block become final keep an absent node from ever catching up
 - [31](bug-31-one-bad-address.md), fixed: one body's address stops every round
 - [32](bug-32-a-strict-round-without-keys.md), fixed: a strict round can neither decrypt nor abort
 - [33](bug-33-waiting-for-ever.md), fixed: a follower waited for ever
@@ -227,7 +227,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [81](bug-81-dead-names.md), fixed: two names that timed out stopped nine healthy servers
 - [82](bug-82-a-slow-resolver.md), fixed: a node whose first resolver was down never joined a board
 - [83](bug-83-an-outage-after-a-hiccup.md), fixed: after a hiccup, `auto_extend` misses an outage of 4 to 10 s
-- [84](bug-84-a-poor-line.md), open: a node on a poor line never catches up after a restart
+- [84](bug-84-a-poor-line.md), fixed: a node on a poor line never catches up after a restart
 - [85](bug-85-relays-fill-thin-links.md), open: the nodes fill their own links with relays
 - [86](bug-86-torn-letters-secret.md), fixed: a power cut in `invite` leaves an approved round without letters
 - [87](bug-87-the-first-mark.md), fixed: a power cut as a proposal arrived made a sound node count as restored

@@ -1,11 +1,21 @@
 # Bug 30: liars who let no block become final keep an absent node from ever catching up
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-A reviewer of the board had liars vote for blocks and withhold their votes to finalize, while one honest node was away. After 699 s a node held 937 MiB, and the absent one never caught up.
+**How it showed.** A reviewer of the board had liars vote for blocks and withhold their votes to finalize, while one honest node was away. After 699 s a node held 937 MiB, and the absent one never caught up.
 
-**Cause.** Each block's proof holds every later header up to the certified one. So room grows with the square of the wait, and in the end a proof fits in no message.
+**The cause.** Each block was stored and sent with a proof that held every later header up to the certified one. So room grew with the square of the wait, and in the end a proof fitted in no message.
 
-No fix was tried, for lack of time. One would store a certificate once for each run of blocks, and send a block apart from its proof.
+**The fix.**
 
-**Test.** `known_issue_30_liars_who_let_no_block_become_final_while_a_node_is_away_cost_little_room` shows the growth: 310 empty blocks take 4.6 MB. It does not go on until the node is lost.
+- The store keeps one certificate for a run of blocks, and puts a proof together when it is wanted. Replays read blocks without proofs.
+- History carries no lists of headers. A run that fits in no answer is sent from its end backwards, so that each block is proved by its child (`board/history.rs`).
+- Past 64 blocks that are not final, the pause between blocks grows to 4 s (spec 2.5). A hard limit would stop the board for good, since only a new block can make the others final.
+  Those pauses do not count as rest, so status still says that the board has stopped.
+
+**Tests.** `liars_who_let_no_block_become_final_while_a_node_is_away_cost_little_room`, `a_board_whose_blocks_do_not_become_final_slows_down_says_so_and_recovers`,
+and `a_node_catches_up_across_a_run_of_fifteen_thousand_blocks_with_one_certificate`.
+
+**The cost.** The nodes' messages for history changed. Such an outage ends up to 4 s later, and the returning node needs a round trip for each block that is not final.
+The published format stays, so a receipt or a page of blocks from such a run still lists the later headers. That is at most 130 kB for each hour of the outage, where it was over 1.3 MB.
+After eight hours, receipts from the run's first blocks can be longer than the ballot page takes. Those ballots are counted.

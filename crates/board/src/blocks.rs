@@ -9,21 +9,20 @@ use std::{
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Committee, Finality, Header, MAX_BLOCK_BYTES, NodeId};
+use parmix_protocol::chain::{Block, Committee, Finality, Header, NodeId};
 
 use crate::{
     backoff::Backoff,
     error::Error,
+    history,
     links::{Channel, Links},
-    message::{Control, History, encode},
+    message::{Control, encode},
     store::Store,
     tasks::Tasks,
     watched::Watched,
 };
 
 const BLOCKS_PER_PEER: usize = 4;
-/// The most blocks in one answer. Checking their certificates takes some tenths of a second.
-const HISTORY_BLOCKS: u64 = 256;
 /// The least time for which a request holds one of its peer's permits. That bounds the rate at which a peer can
 /// draw blocks.
 const SERVING_TIME: Duration = Duration::from_millis(5);
@@ -43,8 +42,14 @@ pub(crate) struct Blocks {
 #[derive(Default)]
 pub(crate) struct Arrivals {
     blocks: BTreeMap<NodeId, VecDeque<Arrival>>,
-    /// The peer that was asked for history, and its answer.
-    history: Option<(NodeId, Option<Bytes>)>,
+    /// The peers that have been asked for history, and whose answers have not been read.
+    history: BTreeMap<NodeId, Reply>,
+}
+
+enum Reply {
+    Awaited,
+    Follows,
+    Arrived(Bytes),
 }
 
 struct Arrival {
@@ -63,9 +68,16 @@ impl Arrivals {
     }
 
     fn add_history(&mut self, from: NodeId, bytes: Bytes) {
-        if let Some((_, answer)) = self.history.as_mut().filter(|(asked, _)| *asked == from) {
-            *answer = Some(bytes);
-        }
+        self.history.entry(from).and_modify(|reply| *reply = Reply::Arrived(bytes));
+    }
+
+    fn take_history(&mut self) -> Option<(NodeId, Bytes)> {
+        let (peer, answer) = self.history.iter().find_map(|(peer, reply)| match reply {
+            Reply::Arrived(answer) => Some((*peer, answer.clone())),
+            Reply::Awaited | Reply::Follows => None,
+        })?;
+        self.history.remove(&peer);
+        Some((peer, answer))
     }
 
     fn forget_through(&mut self, view: u64) {
@@ -132,9 +144,15 @@ impl Blocks {
     /// Gets a block that a quorum has voted for, and makes it durable.
     pub async fn fetch(self: &Arc<Self>, digest: Digest) -> Result<Arc<Block>, Error> {
         let ask_around = async {
+            let (mut pause, mut asked) = (self.grace(), 0);
             loop {
-                self.tasks.sleep(self.grace()).await;
+                self.tasks.sleep(pause).await;
                 self.request(digest);
+                // By now an honest peer has been asked. Its copy may be slow, and more would only make it slower.
+                asked += 1;
+                if asked > self.committee.keys().len() - self.committee.quorum() {
+                    pause = (pause * 2).min(self.backoff.current() * 2);
+                }
             }
         };
         let block = tokio::select! {
@@ -146,7 +164,7 @@ impl Blocks {
         Ok(block)
     }
 
-    /// Makes `chain` the next final blocks, durably.
+    /// See [`Store::commit`].
     pub async fn commit(self: &Arc<Self>, chain: Vec<(Arc<Block>, Finality)>) -> Result<(), Error> {
         self.blocking(move |blocks| blocks.store.commit(&chain)).await?;
         let view = self.store.tip().view;
@@ -164,20 +182,32 @@ impl Blocks {
             .await
     }
 
-    /// The final blocks from `height` on that `peer` supplies within `limit`, checked.
-    pub async fn fetch_history(
-        self: &Arc<Self>,
-        peer: NodeId,
-        height: u64,
-        limit: Duration,
-    ) -> Result<Vec<(Arc<Block>, Finality)>, Error> {
-        self.received.with(|received| received.history = Some((peer, None)));
-        self.links.send_control(peer, &Control::WantHistory(height));
-        let answer = self.received.until(|received| received.history.as_mut()?.1.take());
-        let answer = self.tasks.within(limit, answer).await;
-        self.received.with(|received| received.history = None);
-        let Some(answer) = answer else { return Ok(Vec::new()) };
-        self.blocking(move |blocks| Ok(check_history(&blocks.committee, height, &answer))).await
+    pub fn request_history(&self, peer: NodeId, first: u64, last: u64) {
+        self.received.with(|received| {
+            let reply = received.history.entry(peer).or_insert(Reply::Awaited);
+            if matches!(reply, Reply::Follows) {
+                *reply = Reply::Awaited;
+            }
+        });
+        self.links.send_control(peer, &Control::WantHistory { first, last });
+    }
+
+    pub fn note_history_follows(&self, from: NodeId) {
+        self.received.with(|received| {
+            if let Some(reply @ Reply::Awaited) = received.history.get_mut(&from) {
+                *reply = Reply::Follows;
+            }
+        });
+    }
+
+    /// Whether `peer` has said that its answer is on the way.
+    pub fn history_follows(&self, peer: NodeId) -> bool {
+        self.received.with(|received| matches!(received.history.get(&peer), Some(Reply::Follows)))
+    }
+
+    /// Waits for an answer of any peer that was asked, however long ago. It is unchecked.
+    pub async fn next_history(&self) -> (NodeId, Bytes) {
+        self.received.until(Arrivals::take_history).await
     }
 
     /// How long to wait for a block that is probably on its way.
@@ -198,9 +228,12 @@ impl Blocks {
         self.serve(peer, Channel::Blocks, move |store| store.encoded(&digest));
     }
 
-    pub fn serve_history(self: &Arc<Self>, peer: NodeId, from: u64) {
+    pub fn serve_history(self: &Arc<Self>, peer: NodeId, first: u64, last: u64) {
+        let links = self.links.clone();
         self.serve(peer, Channel::History, move |store| {
-            Ok(Some(encode(&read_history(store, from)?)))
+            let answer = encode(&history::read(store, first, last)?);
+            links.send_control(peer, &Control::HistoryFollows);
+            Ok(Some(answer))
         });
     }
 
@@ -234,58 +267,9 @@ impl Blocks {
     }
 }
 
-fn read_history(store: &Store, from: u64) -> Result<History, Error> {
-    let mut history = History::new();
-    let mut len = 0;
-    for height in from..from.saturating_add(HISTORY_BLOCKS) {
-        let Some((block, finality)) = store.encoded_final(height)? else { break };
-        len += block.len() + encode(&finality).len();
-        if len > MAX_BLOCK_BYTES && !history.is_empty() {
-            break;
-        }
-        history.push((block.into(), finality));
-    }
-    Ok(history)
-}
-
-/// The leading blocks of an answer that are final and at the heights asked for.
-fn check_history(committee: &Committee, from: u64, answer: &[u8]) -> Vec<(Arc<Block>, Finality)> {
-    let history: History = borsh::from_slice(answer).unwrap_or_default();
-    let mut checked = Vec::new();
-    for ((bytes, finality), height) in history.into_iter().zip(from..) {
-        let Ok(block) = Block::from_bytes(&bytes.into()) else { break };
-        if block.header().height != height || finality.verify(committee, block.header()).is_err() {
-            break;
-        }
-        checked.push((Arc::new(block), finality));
-    }
-    checked
-}
-
 #[cfg(test)]
 mod tests {
-    use parmix_crypto::sign::SigningKey;
-    use parmix_protocol::chain::Certificate;
-    use proptest::prelude::*;
-
     use super::*;
-    use crate::counter::{committee, entry};
-
-    fn history() -> History {
-        let (committee, key) = (committee(1), SigningKey::from_seed(&[0; 32]));
-        let certified = |height| {
-            let block = Block::new(height, Digest::default(), 0, vec![entry(height)]);
-            let certificate = Certificate::sign(&committee, block.header(), &[(NodeId(0), &key)]);
-            (encode(&block).into(), Finality { descendants: vec![], certificate })
-        };
-        (5..8).map(certified).collect()
-    }
-
-    #[test]
-    fn history_is_taken_only_from_the_height_that_was_asked_for() {
-        let taken = |from| check_history(&committee(1), from, &encode(&history())).len();
-        assert_eq!([4, 5, 6].map(taken), [0, 3, 0]);
-    }
 
     #[test]
     fn a_peer_that_floods_blocks_pushes_out_only_its_own() {
@@ -295,14 +279,5 @@ mod tests {
         (1..100).for_each(|height| arrivals.add_block(NodeId(2), encode(&block(height))));
         assert_eq!(arrivals.copies(block(0).digest()).count(), 1);
         assert_eq!(arrivals.blocks[&NodeId(2)].len(), BLOCKS_PER_PEER);
-    }
-
-    proptest! {
-        #[test]
-        fn changed_history_is_not_taken_whole(at: prop::sample::Index, flip in 1..=255u8) {
-            let mut answer = encode(&history()).to_vec();
-            *at.get_mut(&mut answer) ^= flip;
-            prop_assert!(check_history(&committee(1), 5, &answer).len() < 3);
-        }
     }
 }

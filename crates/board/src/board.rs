@@ -180,6 +180,11 @@ impl Board {
             .ok()?
     }
 
+    /// As [`Board::finalized`], without the proof, which can be long.
+    pub async fn block(&self, height: u64) -> Option<Arc<Block>> {
+        self.replica()?.blocks.blocking(move |blocks| blocks.store.block_at(height)).await.ok()?
+    }
+
     /// How the board is doing. A board that has ended is never `Voting`.
     pub fn health(&self) -> Health {
         self.replica().map(|replica| replica.health()).unwrap_or_default()

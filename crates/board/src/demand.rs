@@ -23,6 +23,15 @@ const GATHERING_POLL: Duration = Duration::from_millis(75);
 const IDLE_POLL: Duration = Duration::from_secs(1);
 /// Only a final block lets the engine forget earlier views. So one is made after this many views with none.
 const MAX_UNSETTLED_VIEWS: u64 = 64;
+/// Each block beyond that many that is not final adds this to the pause before the next.
+const PAUSE_STEP: Duration = Duration::from_millis(50);
+/// Only a new block can make the others final, so this is also what the pause can add to an outage.
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+
+/// Whether a block is needed in `view` only because none has become final for so long.
+pub(crate) fn is_unsettled(view: u64, final_view: u64) -> bool {
+    view > final_view + MAX_UNSETTLED_VIEWS
+}
 
 pub(crate) struct Demand {
     pub app: AppCalls,
@@ -65,6 +74,11 @@ impl Demand {
         let pending = self.follower.ancestry(parent).await?.pending;
         let follows_empty_block = tip.is_none_or(|tip| tip.entries == 0);
         loop {
+            let pause = left_of(self.pause_after(&pending));
+            if !pause.is_zero() {
+                tasks.sleep(pause.min(GATHERING_POLL)).await;
+                continue;
+            }
             let idle_for = match self.work(view, follows_empty_block, &pending).await? {
                 Work::Urgent | Work::Gather if is_skipped => return Ok(Cause::Skip),
                 Work::Urgent => return Ok(Cause::Work),
@@ -88,6 +102,15 @@ impl Demand {
         }
     }
 
+    /// While a node is away, liars can vote for every block and let none become final. A receipt for the first will
+    /// have to list all the others, so the board slows down. Liars cannot hurry the views that others lead.
+    fn pause_after(&self, pending: &[Arc<Block>]) -> Duration {
+        let final_view = self.follower.certificates.final_view();
+        let settled = pending.partition_point(|block| block.header().view <= final_view);
+        let excess = ((pending.len() - settled) as u64).saturating_sub(MAX_UNSETTLED_VIEWS);
+        PAUSE_STEP.saturating_mul(excess.try_into().unwrap_or(u32::MAX)).min(MAX_PAUSE)
+    }
+
     /// The app's work after `pending`, or else what the board itself has left unfinished.
     async fn work(
         &self,
@@ -108,7 +131,7 @@ impl Demand {
             let has_entries = open.iter().any(|block| block.header().count > 0);
             let is_needed =
                 has_entries || (!open.is_empty() && app.work(settled, now_ms).is_waiting());
-            if is_needed || view > final_view + MAX_UNSETTLED_VIEWS { Work::Gather } else { work }
+            if is_needed || is_unsettled(view, final_view) { Work::Gather } else { work }
         };
         self.app.call(judge).await
     }

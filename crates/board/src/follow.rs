@@ -2,13 +2,20 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Certificate, FinalHeader, Finality, Fork, NodeId};
+use parmix_protocol::chain::{Block, Certificate, FinalHeader, Finality, Fork, Header, NodeId};
 use tokio::sync::Notify;
 
 use crate::{
-    app::App, backoff::Backoff, blocks::Blocks, error::Error, store::Tip, tasks::Tasks,
-    votes::Certificates, watched::Watched,
+    app::App,
+    backoff::Backoff,
+    blocks::Blocks,
+    error::Error,
+    history::{self, Checked},
+    tasks::Tasks,
+    votes::Certificates,
+    watched::Watched,
 };
 
 /// Up to this many views behind, a node asks for single blocks by digest.
@@ -19,6 +26,9 @@ const MAX_UNAPPLIED_BLOCKS: u64 = 8;
 /// The most blocks that are read in one go, and the bytes after which no more are.
 const DELIVERED_TOGETHER: usize = 128;
 const DELIVERED_BYTES: usize = 4 << 20;
+/// The longest wait for one peer's history, in usual timeouts: if it has not said that an answer follows, and if it has.
+const SILENT_PATIENCE: u32 = 4;
+const SENDING_PATIENCE: u32 = 32;
 
 /// Stores the final blocks in order, and gives them to the app.
 pub(crate) struct BlockFollower {
@@ -58,6 +68,25 @@ pub(crate) struct Ancestry {
 struct Download {
     good_peer: Option<NodeId>,
     took: Duration,
+    /// The end of a run that is being fetched backwards.
+    goal: Option<(Header, Certificate)>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Outcome {
+    Advanced,
+    /// The peer has nothing of use, or does not say that it has.
+    NoneThere,
+    /// An answer is on its way, and is taken whenever it comes.
+    Slow,
+}
+
+/// A final block that is not stored.
+#[derive(Clone, Copy)]
+struct Missing {
+    digest: Digest,
+    /// Known if its child is stored.
+    height: Option<u64>,
 }
 
 impl BlockFollower {
@@ -83,6 +112,10 @@ impl BlockFollower {
         let mut pending = Vec::new();
         let mut next = parent;
         while next != genesis && !is_applied(&next) {
+            // Only the newest block can still be on its way.
+            if !pending.is_empty() && blocks.find(next).await?.is_none() {
+                blocks.request(next);
+            }
             let block = blocks.fetch(next).await?;
             next = block.header().parent;
             pending.push(block);
@@ -105,25 +138,26 @@ impl BlockFollower {
     /// Stores every block that the node knows to be final, in order.
     pub async fn follow(self: Arc<Self>) -> Result<(), Error> {
         let (blocks, mut download) = (&self.blocks, Download::default());
+        let mut download_through = 0;
         loop {
             let tip = blocks.store.tip();
             let (digest, certificate) = self.certificates.next_final_after(tip.view).await;
-            let missing = match self.trace(digest, tip).await? {
-                Ok(chain) => {
-                    self.commit(prove(chain, &certificate)).await?;
-                    continue;
-                }
-                Err(missing) => missing,
+            let Some(Missing { digest: missing, .. }) = self.advance(digest, certificate).await?
+            else {
+                continue;
             };
             // Fetching block by block is for short gaps. The gap is measured to the latest finalization, because the
             // next one that the node has heard of is always near its tip, however far behind it is.
-            if self.certificates.final_view() <= tip.view + NEAR {
-                let fetch = self.tasks.within(self.backoff.current(), blocks.fetch(missing));
+            let final_view = self.certificates.final_view();
+            if final_view <= tip.view + NEAR && tip.view >= download_through {
+                let fetch = self.tasks.within(self.backoff.base() / 2, blocks.fetch(missing));
                 if fetch.await.transpose()?.is_some() {
                     continue;
                 }
+                // That asks several peers at once, which a poor line cannot afford for each block.
+                download_through = final_view;
             }
-            if !self.download(&mut download).await? {
+            if self.download(&mut download).await? == Outcome::NoneThere {
                 // After a crash, peers may hold the block without knowing that it is final.
                 blocks.request(missing);
                 self.tasks.within(blocks.grace(), blocks.wait_for(missing)).await.transpose()?;
@@ -131,20 +165,111 @@ impl BlockFollower {
         }
     }
 
-    /// Stores the next stretch of one peer's final blocks, and says whether it had any.
-    async fn download(&self, last: &mut Download) -> Result<bool, Error> {
-        let peer = last.good_peer.unwrap_or_else(|| self.blocks.next_peer());
-        let timeout = self.backoff.current();
-        let limit = last.took.saturating_mul(2).clamp(timeout, timeout * 4);
-        let (height, asked) = (self.stored_height() + 1, self.tasks.now());
-        let history = self.blocks.fetch_history(peer, height, limit).await?;
-        let took = self.tasks.since(asked);
-        tracing::debug!(%peer, height, blocks = history.len(), ?took, "fetched history");
-        // A peer that answers slowly or a block at a time must not set the pace.
-        let bytes: usize = history.iter().map(|(block, _)| block.encoded_len()).sum();
-        let generous = history.len() >= 64 || bytes >= Block::MAX_LEN / 2;
-        *last = Download { good_peer: (generous && took < timeout / 2).then_some(peer), took };
-        if history.is_empty() { Ok(false) } else { self.commit(history).await.map(|()| true) }
+    /// Asks one peer for the next stretch of final blocks.
+    async fn download(&self, last: &mut Download) -> Result<Outcome, Error> {
+        let (blocks, first) = (&self.blocks, self.stored_height() + 1);
+        last.goal.take_if(|(goal, _)| goal.height < first);
+        let mut missing = None;
+        if let Some((goal, certificate)) = &last.goal {
+            missing = self.advance(goal.digest(), certificate.clone()).await?;
+            if missing.is_none() {
+                return Ok(Outcome::Advanced);
+            }
+        }
+        let peer = last.good_peer.take().unwrap_or_else(|| blocks.next_peer());
+        // If no peer is heard, earlier answers may be filling every link.
+        let is_heard = blocks.links.heard_within(peer, self.backoff.current());
+        if is_heard {
+            blocks.request_history(
+                peer,
+                first,
+                missing.and_then(|it| it.height).unwrap_or(u64::MAX),
+            );
+        }
+
+        // The wait starts short and doubles, so a slow liar holds up only a node whose honest peers are as slow.
+        let (timeout, asked) = (self.backoff.base(), self.tasks.now());
+        loop {
+            let is_sending = is_heard && blocks.history_follows(peer);
+            let patience = if is_sending { SENDING_PATIENCE } else { SILENT_PATIENCE };
+            let limit = last.took.saturating_mul(2).clamp(timeout, timeout * patience);
+            let left = limit.saturating_sub(self.tasks.since(asked));
+            if left.is_zero() {
+                last.took = last.took.max(limit);
+                return Ok(if is_sending || !is_heard {
+                    Outcome::Slow
+                } else {
+                    Outcome::NoneThere
+                });
+            }
+            let Some((from, answer)) = self.tasks.within(left, blocks.next_history()).await else {
+                continue;
+            };
+            let history = self.check(answer, missing).await?;
+            let took = self.tasks.since(asked);
+            tracing::debug!(peer = %from, first, blocks = history.len(), ?took, "fetched history");
+            // A peer that answers slowly or a block at a time must not set the pace.
+            let bytes: usize = history.iter().map(|(block, _)| block.encoded_len()).sum();
+            let generous = history.len() >= 64 || bytes >= Block::MAX_LEN / 2;
+            let has_advanced = self.take(history, missing, &mut last.goal).await?;
+            if has_advanced {
+                last.took = if from == peer { took } else { took.saturating_add(last.took) };
+                // Nor may one that sends no certificates, or this node's receipts would be long.
+                let is_good = from == peer && generous && took < timeout / 2;
+                last.good_peer = (is_good && last.goal.is_none()).then_some(peer);
+            }
+            // An earlier peer's copy of what is already stored is no reason to ask for more.
+            if has_advanced || from == peer {
+                return Ok(if has_advanced { Outcome::Advanced } else { Outcome::NoneThere });
+            }
+        }
+    }
+
+    async fn check(&self, answer: Bytes, missing: Option<Missing>) -> Result<Vec<Checked>, Error> {
+        let (tip, missing) = (self.stored_height(), missing.map(|missing| missing.digest));
+        let check =
+            move |blocks: &Blocks| Ok(history::check(&blocks.committee, tip, missing, &answer));
+        self.blocks.blocking(check).await
+    }
+
+    /// Stores what is of use in `history`, and says whether there was any.
+    async fn take(
+        &self,
+        history: Vec<Checked>,
+        missing: Option<Missing>,
+        goal: &mut Option<(Header, Certificate)>,
+    ) -> Result<bool, Error> {
+        let (tip, Some((first, _))) = (self.blocks.store.tip(), history.first()) else {
+            return Ok(false);
+        };
+        let follows_tip = tip.is_parent_of(first.header());
+        let (mut kept, mut certified, mut is_of_use) = (Vec::new(), Vec::new(), follows_tip);
+        for (block, certificate) in history {
+            let header = *block.header();
+            is_of_use |= missing.is_some_and(|missing| missing.digest == block.digest());
+            match certificate {
+                Some(certificate) if follows_tip => {
+                    certified.push((block, Finality { descendants: Vec::new(), certificate }));
+                    continue;
+                }
+                // The nearest certificate makes the shortest proofs.
+                Some(certificate)
+                    if goal.as_ref().is_none_or(|(goal, _)| header.height < goal.height) =>
+                {
+                    (*goal, is_of_use) = (Some((header, certificate)), true);
+                }
+                _ => {}
+            }
+            kept.push(block);
+        }
+        if is_of_use && !kept.is_empty() {
+            self.blocks.blocking(move |blocks| blocks.store.keep_all(&kept)).await?;
+            self.blocks.received.wake();
+        }
+        if !certified.is_empty() {
+            self.commit(certified).await?;
+        }
+        Ok(is_of_use)
     }
 
     /// Gives the app each stored final block, from height 1.
@@ -177,7 +302,7 @@ impl BlockFollower {
         let read = move |blocks: &Blocks| {
             let (mut read, mut bytes) = (Vec::new(), 0);
             while read.len() < DELIVERED_TOGETHER && bytes < DELIVERED_BYTES {
-                let Some((block, _)) = blocks.store.final_block(first + read.len() as u64)? else {
+                let Some(block) = blocks.store.block_at(first + read.len() as u64)? else {
                     break;
                 };
                 bytes += block.encoded_len();
@@ -197,41 +322,49 @@ impl BlockFollower {
         self.work.notify_one();
     }
 
-    /// The blocks above `tip` up to the final block `digest`, newest first, or the first one missing.
-    /// If that chain bypasses `tip`, it ends with a block that conflicts with a stored one.
-    async fn trace(
+    /// Makes the certified block `digest` final with its ancestors, or else returns the newest of them that is missing.
+    async fn advance(
         &self,
-        mut digest: Digest,
-        tip: Tip,
-    ) -> Result<Result<Vec<Arc<Block>>, Digest>, Error> {
-        let mut chain = Vec::new();
-        while digest != tip.digest {
-            let Some(block) = self.blocks.find(digest).await? else { return Ok(Err(digest)) };
-            if block.header().height <= tip.height {
-                chain.push(block);
-                break;
-            }
-            digest = block.header().parent;
-            if digest != tip.digest {
-                // Received blocks may be evicted before the rest of the chain is here.
-                self.blocks.keep(&block).await?;
-            }
-            chain.push(block);
+        digest: Digest,
+        certificate: Certificate,
+    ) -> Result<Option<Missing>, Error> {
+        let (blocks, tip) = (&self.blocks, self.blocks.store.tip());
+        let Some(certified) = blocks.find(digest).await? else {
+            return Ok(Some(Missing { digest, height: None }));
+        };
+        // A run can be long, so only its headers are held.
+        let (mut oldest, mut descendants) = (*certified.header(), Vec::new());
+        if oldest.height > tip.height + 1 {
+            // Received blocks may be evicted before the rest of the run is here.
+            blocks.keep(&certified).await?;
         }
-        Ok(Ok(chain))
-    }
-
-    async fn commit(&self, chain: Vec<(Arc<Block>, Finality)>) -> Result<(), Error> {
-        let tip = self.blocks.store.tip();
-        if let Some((rival, finality)) = chain.first()
-            && rival.header().parent != tip.digest
-        {
-            self.report_fork(FinalHeader { header: *rival.header(), finality: finality.clone() })
-                .await?;
+        while oldest.height > tip.height + 1 {
+            descendants.push(oldest);
+            if let Some(parent) = blocks.store.header(&oldest.parent) {
+                oldest = parent;
+            } else if let Some(parent) = blocks.find(oldest.parent).await? {
+                blocks.keep(&parent).await?;
+                oldest = *parent.header();
+            } else {
+                return Ok(Some(Missing {
+                    digest: oldest.parent,
+                    height: Some(oldest.height - 1),
+                }));
+            }
+        }
+        if !tip.is_parent_of(&oldest) {
+            descendants.reverse();
+            let finality = Finality { descendants, certificate };
+            self.report_fork(FinalHeader { header: oldest, finality }).await?;
             // The node follows neither side, but stays up so that its app can spread the evidence.
             return std::future::pending().await;
         }
-        self.blocks.commit(chain).await?;
+        self.commit(vec![(certified, Finality { descendants: Vec::new(), certificate })]).await?;
+        Ok(None)
+    }
+
+    async fn commit(&self, certified: Vec<(Arc<Block>, Finality)>) -> Result<(), Error> {
+        self.blocks.commit(certified).await?;
         self.applied.wake();
         Ok(())
     }
@@ -250,18 +383,4 @@ impl BlockFollower {
         };
         self.tasks.blocking(report).await
     }
-}
-
-/// Gives each block of `chain`, whose first is certified, its proof. Returns them oldest first.
-fn prove(chain: Vec<Arc<Block>>, certificate: &Certificate) -> Vec<(Arc<Block>, Finality)> {
-    let mut descendants = Vec::new();
-    let mut proved = Vec::new();
-    for block in chain {
-        let finality =
-            Finality { descendants: descendants.clone(), certificate: certificate.clone() };
-        descendants.insert(0, *block.header());
-        proved.push((block, finality));
-    }
-    proved.reverse();
-    proved
 }

@@ -38,6 +38,7 @@
 //! | `rivals` | notices a fork whose sides both rest in the same view |
 //! | `compact` | sends a large block as the digests of entries that gossip has already spread |
 //! | `blocks` | fetches blocks from peers, and serves them |
+//! | `history` | chooses and checks the final blocks that a node is sent when it is behind |
 //! | `pacemaker`, `reputation` | let a view rest until a block is due, and give up on a leader that is slow or has failed before |
 //! | `votes` | keys, votes and certificates |
 //! | `guard` | keeps a node that lost its vote journal from contradicting itself |
@@ -61,6 +62,7 @@ mod follow;
 mod guard;
 mod health;
 mod heartbeat;
+mod history;
 mod join;
 #[cfg(feature = "lab")]
 pub mod lab;

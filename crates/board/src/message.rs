@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{FinalHeader, Finality};
+use parmix_protocol::chain::{Certificate, FinalHeader};
 
 /// A message on the control channel.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,11 +17,16 @@ pub(crate) enum Control {
     Status(Status),
     /// Asks for one recent block, final or not.
     WantBlock(Digest),
-    /// Asks for a [`History`] from this height on.
-    WantHistory(u64),
+    /// Asks for a [`History`], within these heights.
+    WantHistory {
+        first: u64,
+        last: u64,
+    },
     Heartbeat(Heartbeat),
     /// The sender's last final block, for a peer whose heartbeat named another in the same view.
     Rival(FinalHeader),
+    /// Goes ahead of a [`History`], which may take long on a poor line.
+    HistoryFollows,
 }
 
 /// Where a node stands whose engine runs.
@@ -54,8 +59,8 @@ pub(crate) struct Status {
     pub your_vote: Option<Vec<u8>>,
 }
 
-/// Consecutive final blocks, encoded, each with its proof.
-pub(crate) type History = Vec<(Vec<u8>, Finality)>;
+/// Consecutive final blocks, encoded, each with its own certificate if it has one.
+pub(crate) type History = Vec<(Vec<u8>, Option<Certificate>)>;
 
 pub(crate) fn encode(value: &impl BorshSerialize) -> Bytes {
     // Writing to memory fails only for a list of 2^32 items.

@@ -20,7 +20,7 @@ use crate::{
     blocks::Blocks,
     compact::CompactBlocks,
     config::Config,
-    demand::Demand,
+    demand::{Demand, is_unsettled},
     engine::{self, AppCalls, Automaton, Context, Environment, Network},
     error::Error,
     follow::BlockFollower,
@@ -216,7 +216,10 @@ impl Replica {
                 }
                 Ok(Control::Status(status)) => self.joiner.note_status(from, status),
                 Ok(Control::WantBlock(digest)) => self.blocks.serve_block(from, digest),
-                Ok(Control::WantHistory(height)) => self.blocks.serve_history(from, height),
+                Ok(Control::WantHistory { first, last }) => {
+                    self.blocks.serve_history(from, first, last)
+                }
+                Ok(Control::HistoryFollows) => self.blocks.note_history_follows(from),
                 Ok(Control::Heartbeat(heartbeat)) => {
                     // The stored block counts. A node that lost its journal has its certificates from its peers.
                     let tip = self.blocks.store.tip();
@@ -263,11 +266,13 @@ impl Replica {
         };
         let not_voting =
             self.links.others().filter(|n| !self.links.voted_within(*n, lately)).collect();
+        // Far from its last final block the board pauses between blocks, and that is no rest.
+        let is_block_owed = is_unsettled(view + 1, self.certificates.final_view());
         Health {
             mode,
             view,
             height: applied.height,
-            last_seen_resting: self.heartbeats.last_seen_resting(),
+            last_seen_resting: self.heartbeats.last_seen_resting().filter(|_| !is_block_owed),
             received: self.links.received(),
             unheard,
             not_voting,

@@ -17,6 +17,7 @@ use super::{
     world::{World, simulate},
 };
 use crate::{
+    counter::entry,
     guard::Guard,
     links::Channel,
     message::encode,
@@ -31,20 +32,25 @@ fn mib(field: &str) -> u64 {
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() / 1024
 }
 
-/// Stands for `views` views that all but node 0 have been through: they get one final block at the end of those.
-fn hurry_on(world: &mut World, views: u64) {
-    let last = *world.referee.board.last().unwrap();
-    let block = Block::new(last.height + 1, last.digest(), world.unix_ms(), vec![]);
-    let block = block.in_view(last.view + views);
+/// The votes of all but node 0 to finalize `block`, as the engine sends them.
+fn finalization(world: &World, block: &Block, parent_view: u64) -> Bytes {
     let round = Round::new(EPOCH, View::new(block.header().view));
-    let proposal = Proposal::new(round, View::new(last.view), payload(block.digest()));
+    let proposal = Proposal::new(round, View::new(parent_view), payload(block.digest()));
     let signers = Vec::from_iter(world.machines[1..].iter().map(|machine| {
         Keys::new(&machine.config).unwrap().signer(Arc::new(Guard::new(0, NODES, 0)))
     }));
     let votes = signers.iter().map(|signer| Finalize::sign(signer, proposal.clone()).unwrap());
     let finalization =
         Finalization::from_owned_finalizes(&signers[0], non_empty![@votes], &Sequential).unwrap();
-    let certificate: Bytes = AnyCertificate::Finalization(finalization).encode();
+    AnyCertificate::Finalization(finalization).encode()
+}
+
+/// Stands for `views` views that all but node 0 have been through: they get one final block at the end of those.
+fn hurry_on(world: &mut World, views: u64) {
+    let last = *world.referee.board.last().unwrap();
+    let block = Block::new(last.height + 1, last.digest(), world.unix_ms(), vec![]);
+    let block = block.in_view(last.view + views);
+    let certificate = finalization(world, &block, last.view);
     for (index, process) in world.running().enumerate().skip(1) {
         let from = NodeId(if index == 1 { 2 } else { 1 });
         process.node.receive(from, Channel::Blocks, encode(&block));
@@ -92,8 +98,7 @@ fn known_issue_37_a_node_that_was_cut_off_for_hours_returns_in_little_memory() {
 
 /// The 2 MB that it has missed would take 20 s on its line.
 #[test]
-#[should_panic(expected = "bug 84: a node on a poor line never catches up")]
-fn known_issue_84_a_node_on_a_poor_line_catches_up_after_a_restart() {
+fn a_node_on_a_poor_line_catches_up_after_a_restart() {
     simulate(0, 5, async |world| {
         world.start_all();
         world.finalize(1, A_WHILE).await;
@@ -105,6 +110,63 @@ fn known_issue_84_a_node_on_a_poor_line_catches_up_after_a_restart() {
         world.start(4);
         world.pass(A_WHILE * 3).await;
         let has_all = world.running().all(|process| process.app.entries() == world.offered());
-        assert!(has_all, "bug 84: a node on a poor line never catches up");
+        assert!(has_all, "a node on a poor line never catches up");
+    });
+}
+
+/// The line is shared by all its links, so every needless copy of a block delays the one that is needed.
+#[test]
+fn a_node_on_a_poor_line_fetches_full_blocks_in_little_more_than_the_time_that_they_take() {
+    simulate(0, NODES, async |world| {
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.crash(0);
+        // 10 MB, or 100 s on its line.
+        world.finalize(30_000, A_WHILE).await;
+        world.network.thin_line = Some((0, 100_000.0));
+        world.start(0);
+        world.finalize(0, A_WHILE * 4).await;
+    });
+}
+
+/// A proof of the first of these blocks would fit in no message, and nor would the first two blocks together.
+#[test]
+fn a_node_catches_up_across_a_run_of_fifteen_thousand_blocks_with_one_certificate() {
+    simulate(0, 4, async |world| {
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.pass(Duration::from_secs(2)).await;
+        world.crash(0);
+        let (mut last, mut run) = (*world.referee.board.last().unwrap(), Vec::new());
+        for number in 0..15_000 {
+            let entries = if number < 2 { 1 + 3000 * number..3001 + 3000 * number } else { 0..0 };
+            let block = Block::new(last.height + 1, last.digest(), 0, entries.map(entry).collect());
+            let block = Arc::new(block.in_view(last.view + 1));
+            last = *block.header();
+            run.push(block);
+        }
+        let certificate = finalization(world, run.last().unwrap(), last.view - 1);
+        for process in world.running() {
+            process.node.blocks.store.keep_all(&run).unwrap();
+            process.node.receive(NodeId(0), Channel::Certificates, certificate.clone());
+        }
+        world.finalize(6000, A_WHILE).await;
+        // The run's end is then too old for its peers to find by its digest.
+        for _ in 0..300 {
+            world.finalize(1, A_WHILE).await;
+        }
+
+        // It is restarted half way.
+        world.network.delay = Duration::from_millis(20);
+        world.start(0);
+        world.pass(Duration::from_millis(1500)).await;
+        world.crash(0);
+        world.start(0);
+        world.crash(1);
+        world.finalize(1, A_WHILE).await;
+        let store = &world.running().next().unwrap().node.blocks.store;
+        let (block, finality) = store.final_block(run[0].header().height).unwrap().unwrap();
+        assert_eq!(finality.descendants.len(), run.len() - 1);
+        finality.verify(&world.machines[0].config.committee, block.header()).unwrap();
     });
 }

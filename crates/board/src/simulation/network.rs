@@ -1,7 +1,7 @@
 //! Links with delay and limited bandwidth, which can be cut, stalled or made to lose messages.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -44,6 +44,8 @@ pub struct Network {
     /// Up to this much is added to each message's delay.
     pub jitter: Duration,
     pub link_bytes_a_second: f64,
+    /// All that is sent to this node shares one line, of so many bytes a second.
+    pub thin_line: Option<(usize, f64)>,
     pub loss: f64,
     /// More jitter, until the network is healed.
     pub lag: Duration,
@@ -59,6 +61,9 @@ pub struct Network {
     /// For each link, when it has sent all that it was given, and when the last of that arrives.
     busy: BTreeMap<(usize, usize), (Duration, Duration)>,
     in_flight: BTreeMap<Duration, Vec<Packet>>,
+    /// By sender, the messages that wait for the thin line, and how many bytes of each have yet to pass.
+    on_thin_line: BTreeMap<usize, VecDeque<(Packet, f64)>>,
+    last_tick: Duration,
 }
 
 impl Network {
@@ -67,6 +72,7 @@ impl Network {
             delay: Duration::ZERO,
             jitter: Duration::ZERO,
             link_bytes_a_second: 1e9,
+            thin_line: None,
             loss: 0.0,
             lag: Duration::ZERO,
             withholds_blocks: None,
@@ -76,6 +82,8 @@ impl Network {
             stalled: BTreeMap::new(),
             busy: BTreeMap::new(),
             in_flight: BTreeMap::new(),
+            on_thin_line: BTreeMap::new(),
+            last_tick: Duration::ZERO,
         }
     }
 
@@ -107,6 +115,22 @@ impl Network {
 
     pub fn arrived(&mut self, now: Duration) -> Vec<Packet> {
         let later = self.in_flight.split_off(&now);
-        std::mem::replace(&mut self.in_flight, later).into_values().flatten().collect()
+        let arrived = std::mem::replace(&mut self.in_flight, later).into_values().flatten();
+        let passed = now - std::mem::replace(&mut self.last_tick, now);
+        let Some((node, bytes_a_second)) = self.thin_line else { return arrived.collect() };
+        let (slow, mut arrived): (Vec<_>, Vec<_>) = arrived.partition(|packet| packet.to == node);
+        for packet in slow {
+            let len = packet.bytes.len() as f64;
+            self.on_thin_line.entry(packet.from).or_default().push_back((packet, len));
+        }
+        self.on_thin_line.retain(|_, queue| !queue.is_empty());
+        let share = bytes_a_second * passed.as_secs_f64() / self.on_thin_line.len() as f64;
+        for queue in self.on_thin_line.values_mut() {
+            queue[0].1 -= share;
+            if queue[0].1 <= 0.0 {
+                arrived.extend(queue.pop_front().map(|(packet, _)| packet));
+            }
+        }
+        arrived
     }
 }

@@ -255,11 +255,9 @@ fn leaders_cannot_hold_an_entry_up_by_being_quiet() {
     });
 }
 
-/// One entry waits, and a node is away for a minute and a half. Each block's proof holds every later header, so
-/// memory and disk grow with the square of that time. After twelve minutes a proof no longer fits in a message.
+/// One entry waits, and a node is away for a minute and a half.
 #[test]
-#[should_panic(expected = "bug 30: the blocks' proofs grow with the square of the wait")]
-fn known_issue_30_liars_who_let_no_block_become_final_while_a_node_is_away_cost_little_room() {
+fn liars_who_let_no_block_become_final_while_a_node_is_away_cost_little_room() {
     simulate(0, 11, async |world| {
         let liars = [0, 1, 2].map(|_| Arc::new(Liar::truthful()));
         (0..3).for_each(|node| world.machines[node].liar = Some(liars[node].clone()));
@@ -275,7 +273,32 @@ fn known_issue_30_liars_who_let_no_block_become_final_while_a_node_is_away_cost_
         let stored = world.machines[5].data.file("blocks").len().unwrap();
         assert!(
             stored < blocks * 2000,
-            "bug 30: the blocks' proofs grow with the square of the wait: {blocks} take {stored} bytes"
+            "the blocks' proofs grow with the square of the wait: {blocks} take {stored} bytes"
         );
+    });
+}
+
+/// When the node is back the liars fall silent, so no block is made until it holds all those that are not final.
+#[test]
+fn a_board_whose_blocks_do_not_become_final_slows_down_says_so_and_recovers() {
+    simulate(0, 4, async |world| {
+        let liar = Arc::new(Liar::truthful());
+        world.machines[0].liar = Some(liar.clone());
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.crash(3);
+        liar.withholds_finality.store(true, SeqCst);
+        world.offer(1);
+        world.pass(A_WHILE * 5).await;
+        for _ in 0..100 {
+            world.pass(SECOND / 10).await;
+            assert!(!seems_well(world, 1));
+        }
+        world.crash(0);
+        world.start(3);
+        world.finalize(1, SECOND * 10).await;
+        let blocks = world.referee.board.len();
+        assert!((100..300).contains(&blocks), "{blocks}");
+        world.finalize(1, SECOND * 2).await;
     });
 }

@@ -1,8 +1,9 @@
 //! The stored blocks, and which of them are final.
 //!
 //! A block is written once, when the node is about to vote for it or has fetched it. A later
-//! record names it as the next final block and holds the proof. Nothing is visible here before it
-//! is synced.
+//! record names a block that has a certificate, which makes it final with all its ancestors. Those
+//! are a *run*, and their proofs are put together when they are wanted. Nothing is visible here
+//! before it is synced.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,7 +14,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Finality, Header};
+use parmix_protocol::chain::{Block, Certificate, Finality, Header};
 
 use super::{
     file::File,
@@ -44,11 +45,13 @@ pub(crate) struct Store {
 
 struct Index {
     tip: Tip,
-    /// The final blocks and their proofs, from height 1.
+    /// The final blocks and the proofs of their runs, from height 1.
     finals: Vec<(Place, Place)>,
+    /// By height, the headers of the final blocks that are not the first of their runs.
+    descendants: BTreeMap<u64, Header>,
     named: BTreeMap<Digest, (Header, Place)>,
     /// The blocks written last, newest first.
-    cache: VecDeque<Arc<Block>>,
+    cache: VecDeque<(Arc<Block>, Place)>,
 }
 
 impl Store {
@@ -61,6 +64,7 @@ impl Store {
         let mut index = Index {
             tip: Tip { height: 0, view: 0, digest: genesis },
             finals: Vec::new(),
+            descendants: BTreeMap::new(),
             named: BTreeMap::new(),
             cache: VecDeque::new(),
         };
@@ -81,7 +85,8 @@ impl Store {
 
     /// A stored block, if it needs no reading.
     pub fn cached(&self, digest: &Digest) -> Option<Arc<Block>> {
-        self.index.lock().cache.iter().find(|block| block.digest() == *digest).cloned()
+        let index = self.index.lock();
+        index.cached_at(index.named.get(digest)?.1)
     }
 
     /// The encoding of a stored block that is recent or not yet final.
@@ -90,21 +95,45 @@ impl Store {
         place.map(|place| self.content(place)).transpose()
     }
 
-    /// The encoding of the final block at `height`, with its proof.
-    pub fn encoded_final(&self, height: u64) -> Result<Option<(Bytes, Finality)>, Error> {
+    /// The height at which the run ends that holds the final block at `height`.
+    pub fn end_of_run(&self, height: u64) -> Option<u64> {
+        let (_, proof) = self.places(height)?;
+        Some(self.index.lock().finals.partition_point(|(_, other)| *other <= proof) as u64)
+    }
+
+    /// The encoding of the final block at `height`, with its own certificate if it has one.
+    pub fn encoded_final(
+        &self,
+        height: u64,
+    ) -> Result<Option<(Bytes, Option<Certificate>)>, Error> {
         let Some((block, proof)) = self.places(height) else { return Ok(None) };
-        Ok(Some((self.content(block)?, self.proof(proof)?.1)))
+        let mut certificate = None;
+        if self.end_of_run(height) == Some(height) {
+            let (_, finality) = self.proof(proof)?;
+            certificate = finality.descendants.is_empty().then_some(finality.certificate);
+        }
+        Ok(Some((self.content(block)?, certificate)))
+    }
+
+    /// The final block at `height`.
+    pub fn block_at(&self, height: u64) -> Result<Option<Arc<Block>>, Error> {
+        let Some((place, _)) = self.places(height) else { return Ok(None) };
+        let cached = self.index.lock().cached_at(place);
+        cached.map_or_else(|| self.decode(&self.content(place)?), Ok).map(Some)
     }
 
     /// The final block at `height`, with its proof.
     pub fn final_block(&self, height: u64) -> Result<Option<(Arc<Block>, Finality)>, Error> {
-        let Some((block, proof)) = self.places(height) else { return Ok(None) };
-        let (digest, finality) = self.proof(proof)?;
-        let block = match self.cached(&digest) {
-            Some(block) => block,
-            None => self.decode(&self.content(block)?)?,
+        let (Some((_, proof)), Some(end)) = (self.places(height), self.end_of_run(height)) else {
+            return Ok(None);
         };
-        Ok(Some((block, finality)))
+        let (_, mut finality) = self.proof(proof)?;
+        if height < end {
+            let index = self.index.lock();
+            let later = index.descendants.range(height + 1..=end).map(|(_, header)| *header);
+            finality.descendants.splice(..0, later);
+        }
+        Ok(self.block_at(height)?.map(|block| (block, finality)))
     }
 
     /// Decodes a block that was read from this store.
@@ -114,21 +143,32 @@ impl Store {
 
     /// Makes `block` durable, whether or not it ever becomes final.
     pub fn keep(&self, block: &Arc<Block>) -> Result<(), Error> {
+        self.keep_all(std::slice::from_ref(block))
+    }
+
+    /// As [`Store::keep`], with one sync.
+    pub fn keep_all(&self, blocks: &[Arc<Block>]) -> Result<(), Error> {
         let mut batch = self.log.batch()?;
-        if let Some(place) = self.push_if_new(&mut batch, block) {
+        let push = |block| Some((block, self.push_if_new(&mut batch, Arc::as_ref(block))?));
+        let places = Vec::from_iter(blocks.iter().filter_map(push));
+        if !places.is_empty() {
             batch.write_and_sync()?;
+        }
+        for (block, place) in places {
             self.index.lock().add(block, place);
         }
         Ok(())
     }
 
-    /// Makes `blocks` the next final ones, durably. Their proofs must have been checked.
+    /// Makes `blocks` the ends of the next runs, durably. Their proofs must have been checked, and the blocks
+    /// between them must be stored.
     pub fn commit(&self, blocks: &[(Arc<Block>, Finality)]) -> Result<(), Error> {
         let mut batch = self.log.batch()?;
         let mut tip = self.tip();
         let mut places = Vec::new();
         for (block, finality) in blocks {
-            tip = tip.followed_by(block.header()).ok_or(Error::Fork(tip.height))?;
+            self.index.lock().between(tip, block.header()).ok_or(Error::Fork(tip.height))?;
+            tip = Tip::at(block.header());
             let new = self.push_if_new(&mut batch, block);
             places.push((block, new, batch.push(&encode(&(FINAL, block.digest(), finality)))));
         }
@@ -161,12 +201,12 @@ impl Store {
 }
 
 impl Tip {
-    fn followed_by(&self, header: &Header) -> Option<Self> {
-        (header.parent == self.digest && header.height == self.height + 1).then(|| Self {
-            height: header.height,
-            view: header.view,
-            digest: header.digest(),
-        })
+    fn at(header: &Header) -> Self {
+        Self { height: header.height, view: header.view, digest: header.digest() }
+    }
+
+    pub fn is_parent_of(&self, header: &Header) -> bool {
+        header.parent == self.digest && header.height == self.height + 1
     }
 }
 
@@ -186,14 +226,38 @@ impl Index {
     fn add(&mut self, block: &Arc<Block>, place: Place) {
         self.named.insert(block.digest(), (*block.header(), place));
         self.cache.truncate(CACHED_BLOCKS - 1);
-        self.cache.push_front(block.clone());
+        self.cache.push_front((block.clone(), place));
+    }
+
+    fn cached_at(&self, place: Place) -> Option<Arc<Block>> {
+        self.cache.iter().find(|(_, at)| *at == place).map(|(block, _)| block.clone())
+    }
+
+    /// The stored blocks between `tip` and its descendant `last`, oldest first, unless one is missing.
+    fn between(&self, tip: Tip, last: &Header) -> Option<Vec<(Header, Place)>> {
+        let (mut between, mut child) = (Vec::new(), *last);
+        while !tip.is_parent_of(&child) {
+            let (parent, place) = *self.named.get(&child.parent)?;
+            if parent.height <= tip.height || child.height.checked_sub(1) != Some(parent.height) {
+                return None;
+            }
+            between.push((parent, place));
+            child = parent;
+        }
+        between.reverse();
+        Some(between)
     }
 
     fn finalize(&mut self, digest: &Digest, proof: Place) -> Option<()> {
-        let (header, block) = self.named.get(digest)?;
-        self.tip = self.tip.followed_by(header)?;
-        self.finals.push((*block, proof));
-        if self.tip.height.is_multiple_of(NAMED_DEPTH) {
+        let (before, last) = (self.tip, *self.named.get(digest)?);
+        for (header, block) in self.between(before, &last.0)?.into_iter().chain([last]) {
+            self.finals.push((block, proof));
+            if !before.is_parent_of(&header) {
+                self.descendants.insert(header.height, header);
+            }
+        }
+        self.tip = Tip::at(&last.0);
+        if self.tip.height / NAMED_DEPTH > before.height / NAMED_DEPTH {
             self.named.retain(|_, (header, _)| header.height > self.tip.height - NAMED_DEPTH);
         }
         Some(())
@@ -202,7 +266,6 @@ impl Index {
 
 #[cfg(test)]
 mod tests {
-    use parmix_protocol::chain::Certificate;
     use proptest::prelude::*;
 
     use super::*;
@@ -237,6 +300,26 @@ mod tests {
         }
         assert!(folder.file("blocks").len().unwrap() < 300 * 1500);
         assert_eq!(stored(&open(&folder.synced())), chain);
+    }
+
+    #[test]
+    fn a_run_is_stored_with_one_proof_and_each_of_its_blocks_gets_its_own() {
+        let (folder, chain) = (Folder::empty(), chain(300));
+        let store = open(&folder);
+        store.keep_all(&Vec::from_iter(chain.iter().map(|(block, _)| block.clone()))).unwrap();
+        let ends = [1, 298, 300];
+        store.commit(&ends.map(|height| chain[height - 1].clone())).unwrap();
+        assert!(folder.file("blocks").len().unwrap() < 300 * 1500);
+        for stored in [stored(&store), stored(&open(&folder.synced()))] {
+            assert_eq!(stored.len(), 300);
+            for (height, (block, finality)) in (1..).zip(stored) {
+                let end = ends.into_iter().find(|end| *end >= height).unwrap();
+                let later = chain[height..end].iter().map(|(block, _)| *block.header());
+                assert_eq!(block, chain[height - 1].0);
+                assert_eq!(finality.descendants, Vec::from_iter(later));
+                assert_eq!(finality.certificate, chain[end - 1].1.certificate);
+            }
+        }
     }
 
     #[test]

@@ -22,7 +22,7 @@ const MAX_RECORD_LEN: usize = 1 << 24;
 const PIECE_LEN: usize = 1 << 20;
 
 /// Where a record starts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place(u64);
 
 pub(super) struct Log {

@@ -6,6 +6,6 @@ mod log;
 #[cfg(test)]
 pub(crate) mod simulated;
 
-pub(crate) use blocks::{Store, Tip};
+pub(crate) use blocks::Store;
 pub(crate) use file::{File, OsFile, replace, sync_folder};
 pub(crate) use log::store_again;

@@ -167,8 +167,8 @@ impl BoardLog {
         try_stream! {
             let mut log = LogWriter::new(Vec::new(), Extent::Whole)?;
             for height in 1..=end_height {
-                let found = node.board.finalized(height).await;
-                log.push(&found.ok_or(io::ErrorKind::NotFound)?.0)?;
+                let found = node.board.block(height).await.ok_or(io::ErrorKind::NotFound)?;
+                log.push(&found)?;
                 yield log.drain().into();
             }
             log.end(&finality)?;

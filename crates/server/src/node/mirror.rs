@@ -217,9 +217,7 @@ impl Mirror {
         heights: RangeInclusive<u64>,
     ) -> Result<Verifier, Stop> {
         let (board, runtime) = (self.board.clone(), Handle::current());
-        let block = move |height| {
-            runtime.block_on(board.finalized(height)).map(|(block, _)| block).ok_or_else(damaged)
-        };
+        let block = move |height| runtime.block_on(board.block(height)).ok_or_else(damaged);
         self.in_background(move || verifier.replay(heights.map(block)).map(|()| verifier)).await
     }
 
