@@ -1,4 +1,4 @@
-//! The whole record as one tar file, for a browser. It is made as it is sent, a block at a time.
+//! The whole record as one tar file, for a browser. It is made as it is sent, a small piece at a time.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -15,10 +15,7 @@ use futures::{
     Stream, StreamExt,
     stream::{self, BoxStream},
 };
-use parmix_protocol::{
-    Held, Roll,
-    chain::{Extent, Finality},
-};
+use parmix_protocol::{Held, Progress, Roll, chain::Extent};
 use parmix_record::{
     folder::{BOARD, MANIFEST, RESULT, ROLL, blob_name},
     log::LogWriter,
@@ -27,14 +24,15 @@ use tokio::{fs::File, sync::Mutex, time::timeout};
 use tokio_util::io::ReaderStream;
 
 use super::{
-    BUSY, Binary, Origin, Quota, Shared, Unavailable,
-    record::{NO_RESULT, obtain, roll_content},
+    Api, BUSY, Binary, Origin, Quota, Shared, Unavailable,
+    parts::{Part, in_chunks},
+    record::NO_RESULT,
 };
 use crate::Node;
 
-const MOST_AT_ONCE: usize = 16;
+/// Only each address has a bound, or a few addresses that ask and never read could keep everyone from the record.
 const MAX_PER_ADDRESS: usize = 2;
-const READ_BYTES: usize = 1 << 18;
+const READ_BYTES: usize = 32 << 10;
 /// The download breaks off if no holder has sent a blob by then.
 const FETCH_WAIT: Duration = Duration::from_secs(300);
 const SECTOR: u64 = 512;
@@ -42,21 +40,23 @@ const SECTOR: u64 = 512;
 /// Serves the record as a tar file. Such downloads may take hours, so they have a quota of their own.
 pub(super) struct Archives {
     quota: Quota<Origin>,
-    board: Mutex<Option<BoardLog>>,
+    layout: Mutex<Option<Arc<Layout>>>,
 }
 
 impl Archives {
     pub(super) fn new() -> Self {
-        Self { quota: Quota::new(MOST_AT_ONCE, MAX_PER_ADDRESS), board: Mutex::default() }
+        Self { quota: Quota::new(usize::MAX, MAX_PER_ADDRESS), layout: Mutex::default() }
     }
 
-    /// The log up to `end_height`, which is measured once. A remix leads to a longer one.
-    async fn board_log(&self, node: &Arc<Node>, end_height: u64) -> Result<BoardLog, Unavailable> {
-        let mut kept = self.board.lock().await;
-        match kept.as_ref().filter(|log| log.end_height == end_height) {
-            Some(log) => Ok(log.clone()),
-            None => Ok(kept.insert(BoardLog::measure(node, end_height).await?).clone()),
+    /// The layout of the record that `progress` ends, which is made once. A remix leads to a longer record.
+    async fn layout(&self, node: &Node, progress: &Progress) -> Result<Arc<Layout>, Unavailable> {
+        let end_height = progress.end_height().ok_or(NO_RESULT)?;
+        let mut kept = self.layout.lock().await;
+        if let Some(layout) = kept.as_ref().filter(|it| it.block_lens.len() as u64 == end_height) {
+            return Ok(layout.clone());
         }
+        let layout = Layout::measure(node, progress, end_height).await.map_err(|_| BUSY)?;
+        Ok(kept.insert(Arc::new(layout)).clone())
     }
 }
 
@@ -71,27 +71,26 @@ pub(super) async fn record(
 ) -> Result<Response, Unavailable> {
     let (node, permit) = (api.ready()?, api.archives.quota.take(origin).ok_or(BUSY)?);
     let published = node.results.published.get().ok_or(NO_RESULT)?;
-    let (result, end_height) =
-        (published.json.clone(), published.progress.end_height().ok_or(NO_RESULT)?);
-    let board = api.archives.board_log(node, end_height).await?;
-    let mut blobs = published.progress.record_blobs();
-    blobs.sort_by_key(|held| held.blob);
-    blobs.dedup_by_key(|held| held.blob);
-
-    let mut files = vec![
-        Entry::whole(MANIFEST, node.round().manifest().to_bytes().into()),
-        Entry::new(ROLL, Roll::file_len(node.round()), roll_content(node)),
-        Entry::whole(RESULT, result),
-        Entry::new(BOARD, board.len, board.content(node.clone())),
+    let layout = api.archives.layout(node, &published.progress).await?;
+    let roll_len = Roll::file_len(node.round());
+    let files = [
+        Entry::whole(MANIFEST, layout.manifest.clone()),
+        Entry::new(ROLL, roll_len, api.record.roll_content(0..roll_len, origin)),
+        Entry::whole(RESULT, published.json.clone()),
+        Entry::new(BOARD, layout.log_len(), layout.clone().log(&api, origin)),
     ];
-    let blob = |held: Held| {
-        Entry::new(&blob_name(held.blob.digest), held.blob.len, blob_content(node.clone(), held))
-    };
-    files.extend(blobs.into_iter().map(blob));
+    let lens = files.iter().map(|file| file.len).chain(layout.blobs.iter().map(|it| it.blob.len));
+    let len = lens.map(|len| SECTOR + len.next_multiple_of(SECTOR)).sum::<u64>() + 2 * SECTOR;
 
-    let len = files.iter().map(Entry::packed_len).sum::<u64>() + 2 * SECTOR;
+    // There may be thousands of blobs, so each gets its entry only when the archive reaches it.
+    let shared = api.clone();
+    let blobs = (0..layout.blobs.len()).map(move |number| {
+        let held = layout.blobs[number].clone();
+        Entry::new(&blob_name(held.blob.digest), held.blob.len, blob_content(shared.clone(), held))
+    });
+    let entries = stream::iter(files.into_iter().chain(blobs));
     let end = stream::iter([Ok(zeros(2 * SECTOR))]);
-    let body = stream::iter(files).flat_map(Entry::packed).chain(end).inspect(move |_| {
+    let body = entries.flat_map(Entry::packed).chain(end).inspect(move |_| {
         let _held_to_the_end = &permit;
     });
     let headers = [
@@ -118,11 +117,7 @@ impl Entry {
     }
 
     fn whole(name: &str, bytes: Bytes) -> Self {
-        Self::new(name, bytes.len() as u64, stream::iter([Ok(bytes)]))
-    }
-
-    fn packed_len(&self) -> u64 {
-        SECTOR + self.len.next_multiple_of(SECTOR)
+        Self::new(name, bytes.len() as u64, in_chunks(bytes))
     }
 
     fn packed(self) -> impl Stream<Item = io::Result<Bytes>> {
@@ -141,47 +136,56 @@ impl Entry {
     }
 }
 
-/// `board.log` as a file of the archive. A tar file gives a length before the content, so the log is made
+/// What all downloads of one record share. A tar file gives a length before the content, so the log is made
 /// twice: once to measure it, and once to send it.
-#[derive(Clone)]
-struct BoardLog {
-    end_height: u64,
-    /// Kept, because the board may later hold another proof, of another length.
-    finality: Finality,
-    len: u64,
+struct Layout {
+    manifest: Bytes,
+    log_start: Vec<u8>,
+    /// How long each block is in the log, from the first.
+    block_lens: Vec<usize>,
+    /// Kept, because the board may later hold another proof of finality, of another length.
+    log_end: Bytes,
+    blobs: Vec<Held>,
 }
 
-impl BoardLog {
-    async fn measure(node: &Arc<Node>, end_height: u64) -> Result<Self, Unavailable> {
-        let (_, finality) = node.board.finalized(end_height).await.ok_or(BUSY)?;
-        let mut log = Self { end_height, finality, len: 0 };
-        let mut content = log.content(node.clone()).boxed();
-        while let Some(chunk) = content.next().await {
-            log.len += chunk.map_err(|_| BUSY)?.len() as u64;
+impl Layout {
+    async fn measure(node: &Node, progress: &Progress, end_height: u64) -> io::Result<Self> {
+        let mut log = LogWriter::new(Vec::new(), Extent::Whole)?;
+        let (log_start, mut block_lens) = (log.drain(), Vec::new());
+        for height in 1..=end_height {
+            log.push(&node.board.block(height).await.ok_or(io::ErrorKind::NotFound)?)?;
+            block_lens.push(log.drain().len());
         }
-        Ok(log)
+        let (_, finality) =
+            node.board.finalized(end_height).await.ok_or(io::ErrorKind::NotFound)?;
+        log.end(&finality)?;
+        let mut blobs = progress.record_blobs();
+        blobs.sort_by_key(|held| held.blob);
+        blobs.dedup_by_key(|held| held.blob);
+        let manifest = node.round().manifest().to_bytes().into();
+        Ok(Self { manifest, log_start, block_lens, log_end: log.drain().into(), blobs })
     }
 
-    fn content(&self, node: Arc<Node>) -> impl Stream<Item = io::Result<Bytes>> + use<> {
-        let Self { end_height, finality, .. } = self.clone();
-        try_stream! {
-            let mut log = LogWriter::new(Vec::new(), Extent::Whole)?;
-            for height in 1..=end_height {
-                let found = node.board.block(height).await.ok_or(io::ErrorKind::NotFound)?;
-                log.push(&found)?;
-                yield log.drain().into();
-            }
-            log.end(&finality)?;
-            yield log.drain().into();
-        }
+    fn log_len(&self) -> u64 {
+        (self.log_start.len() + self.block_lens.iter().sum::<usize>() + self.log_end.len()) as u64
+    }
+
+    fn log(
+        self: Arc<Self>,
+        api: &Api,
+        origin: Origin,
+    ) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+        let (start, end) = (self.log_start.clone(), self.log_end.clone());
+        let spans = (0..self.block_lens.len())
+            .map(move |index| (Part::Logged(index as u64 + 1), 0..self.block_lens[index]));
+        api.record.parts.clone().send(start, spans, origin).chain(stream::iter([Ok(end)]))
     }
 }
 
-fn blob_content(node: Arc<Node>, held: Held) -> impl Stream<Item = io::Result<Bytes>> {
+fn blob_content(api: Arc<Api>, held: Held) -> impl Stream<Item = io::Result<Bytes>> {
     try_stream! {
-        timeout(FETCH_WAIT, obtain(&node, &held)).await??;
-        let file = File::open(node.files.path(held.blob.digest)).await?;
-        for await chunk in ReaderStream::with_capacity(file, READ_BYTES) {
+        let file = timeout(FETCH_WAIT, api.record.open(&api.node, held)).await??;
+        for await chunk in ReaderStream::with_capacity(File::from_std(file), READ_BYTES) {
             yield chunk?;
         }
     }

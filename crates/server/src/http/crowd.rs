@@ -1,12 +1,14 @@
 //! What the public may cost a node, however many look at once.
 //!
-//! While members vote, all that strangers read shares one rate, so that receipts have the rest of the link.
+//! While members vote or servers mix, all that strangers read shares one rate, so that the round has the rest of the
+//! link. At other times the record is free of that rate, and nothing else is. Addresses take turns.
 //! The public page and what it fetches share one rate, and the large downloads that it links to share another.
 //! Both fall while the mix needs the link, and neither holds back an auditor.
 //! New connections have a rate too, once no round is open.
 
 use std::{
     collections::VecDeque,
+    hash::{BuildHasher, RandomState},
     num::NonZeroU32,
     sync::{
         Arc,
@@ -25,7 +27,7 @@ use axum::{
 };
 use futures::{TryStreamExt, stream};
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, MutexGuard},
     time::{Instant, sleep_until},
 };
 
@@ -35,6 +37,10 @@ const PAGES: [&str; 6] =
     ["/", "/v1/overview", "/v1/summary", "/v1/winners", "/v1/result.csv", "/v1/comments"];
 const DOWNLOADS: [&str; 4] =
     ["/v1/record.tar", "/v1/result.json", "/v1/result/{file}", "/v1/comments.csv"];
+const RECORD: [&str; 4] = ["/v1/roll", "/v1/blocks", "/v1/result", "/v1/answers"];
+/// What a client asks before anything else, and does not wait long for.
+const BRIEF: [&str; 6] =
+    ["/v1/status", "/v1/manifest", "/v1/records", "/v1/rounds", "/healthz", "/readyz"];
 
 /// Downloads may take this many times the pages' rate, when nothing else needs the link.
 const DOWNLOADS_FACTOR: u64 = 6;
@@ -44,9 +50,10 @@ const YIELDING_DIVISOR: u64 = 4;
 const LEAST_BYTES: u64 = 1000;
 /// Downloads give way for this long after an auditor has been sent part of the record.
 const AUDITOR_MS: u64 = 2000;
-/// A reader who waits cannot be evicted, so these must be few beside the port's connections.
-const MAX_WAITING: usize = 64;
+/// Only each address has a bound. With one for all together, a few addresses could keep every reader out.
 const MAX_WAITING_PER_ADDRESS: usize = 4;
+/// Addresses are spread at random over this many places in a line.
+const PLACES_IN_A_LINE: usize = 1024;
 /// New connections a second while no round is open. Their handshakes take about a tenth of a core.
 const VISITORS_PER_SECOND: u32 = 300;
 /// The addresses that last asked for a part of the record are let in besides those.
@@ -58,57 +65,150 @@ const BURST: Duration = Duration::from_secs(1);
 
 /// Lets work through at a bounded rate, in the order of arrival.
 pub(super) struct Pace {
+    line: Mutex<()>,
     /// When all that has been let through is paid for. A caller that hangs up leaves no debt.
-    paid_at: Mutex<Instant>,
+    paid_at: parking_lot::Mutex<Instant>,
 }
 
 impl Pace {
     pub(super) fn new() -> Self {
-        Self { paid_at: Mutex::new(Instant::now()) }
+        Self { line: Mutex::new(()), paid_at: Instant::now().into() }
     }
 
     /// Waits until earlier callers have been paid for, and then charges `bytes` at `rate`.
     pub(super) async fn admit(&self, bytes: u64, rate: u64) {
-        let mut paid_at = self.paid_at.lock().await;
-        let now = Instant::now();
-        if *paid_at > now + BURST {
-            sleep_until(*paid_at - BURST).await;
+        let _first = self.line.lock().await;
+        loop {
+            let paid_at = *self.paid_at.lock();
+            if paid_at <= Instant::now() + BURST {
+                return self.charge(bytes, rate);
+            }
+            sleep_until(paid_at - BURST).await;
         }
-        *paid_at = now.max(*paid_at) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+    }
+
+    /// Charges `bytes` at `rate` without waiting. Those who come next wait for it.
+    fn charge(&self, bytes: u64, rate: u64) {
+        let mut paid_at = self.paid_at.lock();
+        *paid_at =
+            Instant::now().max(*paid_at) + Duration::from_secs_f64(bytes as f64 / rate as f64);
     }
 }
 
-/// The part of a host's link that strangers may have for reading while a round is open.
+/// A line in which an address has one place, however many connections it has.
+struct Line {
+    places: Vec<Mutex<()>>,
+    hasher: RandomState,
+    front: Mutex<()>,
+}
+
+impl Line {
+    fn new() -> Self {
+        let places = Vec::from_iter((0..PLACES_IN_A_LINE).map(|_| Mutex::new(())));
+        Self { places, hasher: RandomState::new(), front: Mutex::new(()) }
+    }
+
+    /// Waits until `origin` is at the front. It stays there until the guards are dropped.
+    async fn turn(&self, origin: Origin) -> [MutexGuard<'_, ()>; 2] {
+        let place = &self.places[self.hasher.hash_one(origin) as usize % PLACES_IN_A_LINE];
+        [place.lock().await, self.front.lock().await]
+    }
+}
+
+/// The part of a host's link that strangers may have for reading.
 pub(super) struct Uplink {
     pace: Pace,
     /// In bytes a second.
     rate: u64,
+    /// The two lines take turns, so a flood of long answers does not delay a status.
+    brief: Line,
+    others: Line,
 }
 
 impl Uplink {
     pub(super) fn new(mbit_s: NonZeroU32) -> Self {
-        Self { pace: Pace::new(), rate: bytes_per_second(mbit_s) }
+        let rate = bytes_per_second(mbit_s);
+        Self { pace: Pace::new(), rate, brief: Line::new(), others: Line::new() }
     }
+}
+
+/// What a stranger asks for, as far as the uplink is concerned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Read {
+    Brief,
+    /// It has a bound of its own during the mix.
+    Blob,
+    /// Other parts of the record, of which an address may have only a few at once, and what has a rate in [`Crowd`].
+    Bounded,
+    Other,
+}
+
+impl Read {
+    /// `path` is within a running round if `is_in_round`, and otherwise the host's.
+    pub(super) fn of(path: &str, is_in_round: bool) -> Self {
+        let is_listed = [&RECORD[..], &PAGES, &DOWNLOADS].iter().any(|paths| paths.contains(&path));
+        if BRIEF.contains(&path) {
+            Self::Brief
+        } else if is_in_round && path.starts_with("/v1/blobs/") {
+            Self::Blob
+        } else if is_in_round && (is_listed || path.starts_with("/v1/result/")) {
+            Self::Bounded
+        } else {
+            Self::Other
+        }
+    }
+}
+
+/// What a host's rounds need its link for, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    Nothing,
+    Mix,
+    Ballots,
 }
 
 pub(super) fn bytes_per_second(mbit_s: NonZeroU32) -> u64 {
     u64::from(mbit_s.get()) * 1_000_000 / 8
 }
 
-/// Marks a request whose answer must share the [`Uplink`], and says whether a round is still open.
+/// Marks a request whose answer must share the [`Uplink`].
 #[derive(Clone)]
 pub(super) struct Shares {
     pub(super) uplink: Arc<Uplink>,
-    pub(super) any_is_open: Arc<dyn Fn() -> bool + Send + Sync>,
+    pub(super) read: Read,
+    pub(super) need: Arc<dyn Fn() -> Need + Send + Sync>,
+}
+
+impl Shares {
+    fn is_body_paced(&self) -> bool {
+        match self.read {
+            Read::Brief | Read::Other => true,
+            Read::Bounded => (self.need)() >= Need::Mix,
+            Read::Blob => (self.need)() == Need::Ballots,
+        }
+    }
+
+    async fn admit(&self, origin: Origin, bytes: u64) {
+        let Uplink { pace, rate, brief, others } = &*self.uplink;
+        let line = if self.read == Read::Brief { brief } else { others };
+        let _turn = line.turn(origin).await;
+        pace.admit(bytes.max(LEAST_BYTES), *rate).await;
+    }
 }
 
 /// Sends the answer to a request that is marked with [`Shares`] no faster than the uplink allows.
 pub(super) async fn share_uplink(request: Request, next: Next) -> Response {
     let shares = request.extensions().get::<Shares>().cloned();
+    let Some((shares, &origin)) = shares.zip(request.extensions().get::<Origin>()) else {
+        return next.run(request).await;
+    };
+    // Every request pays for its head, and does so first, so that a reader who waits holds no answer.
+    shares.admit(origin, LEAST_BYTES).await;
     let mut response = next.run(request).await;
-    let Some(shares) = shares.filter(|_| !response.body().is_end_stream()) else { return response };
-    if let Some(len) = response.body().size_hint().exact() {
-        response.headers_mut().insert(header::CONTENT_LENGTH, len.into());
+    match response.body().size_hint().exact() {
+        Some(..=LEAST_BYTES) => return response,
+        Some(len) => _ = response.headers_mut().insert(header::CONTENT_LENGTH, len.into()),
+        None => {}
     }
     response.map(|body| {
         let pieces = body.into_data_stream().map_ok(|chunk| {
@@ -118,11 +218,11 @@ pub(super) async fn share_uplink(request: Request, next: Next) -> Response {
             )
         });
         Body::from_stream(pieces.try_flatten().and_then(move |piece| {
-            let Shares { uplink, any_is_open } = shares.clone();
+            let shares = shares.clone();
             async move {
                 // An auditor's download that began before the seal must not stay slow after it.
-                if any_is_open() {
-                    uplink.pace.admit(LEAST_BYTES.max(piece.len() as u64), uplink.rate).await;
+                if shares.is_body_paced() {
+                    shares.admit(origin, piece.len() as u64).await;
                 }
                 Ok::<_, axum::Error>(piece)
             }
@@ -167,6 +267,7 @@ pub(super) struct Crowd {
     /// The pages' usual rate, in bytes a second.
     rate: u64,
     pages: Pace,
+    readers: Line,
     downloads: Pace,
     waiting: Quota<Origin>,
     /// Until when downloads give way to an auditor, by the node's steady clock.
@@ -176,10 +277,11 @@ pub(super) struct Crowd {
 impl Crowd {
     pub(super) fn new(mbit_s: NonZeroU32) -> Self {
         let rate = bytes_per_second(mbit_s);
-        let waiting = Quota::new(MAX_WAITING, MAX_WAITING_PER_ADDRESS);
+        let waiting = Quota::new(usize::MAX, MAX_WAITING_PER_ADDRESS);
         Self {
             rate,
             pages: Pace::new(),
+            readers: Line::new(),
             downloads: Pace::new(),
             waiting,
             auditor_until_ms: 0.into(),
@@ -219,24 +321,26 @@ pub(super) async fn pace(
     request: Request,
     next: Next,
 ) -> Response {
-    let response = next.run(request).await;
-    if DOWNLOADS.contains(&route.as_str()) && response.status().is_success() {
-        return response.map(|body| paced_download(body, api));
-    }
     // A request with no origin is the host's own.
     let Some(Extension(origin)) = origin.filter(|_| PAGES.contains(&route.as_str())) else {
-        return response;
+        let response = next.run(request).await;
+        let is_download = DOWNLOADS.contains(&route.as_str()) && response.status().is_success();
+        return if is_download { response.map(|body| paced_download(body, api)) } else { response };
     };
-    let Some(_waiting) = api.crowd.waiting.take(origin) else {
+    let Some(waiting) = api.crowd.waiting.take(origin) else {
         // Refusals must have a bound too. The reader has to come through the door again, which has one.
         return ([(header::CONNECTION, "close")], BUSY).into_response();
     };
-    let bytes = LEAST_BYTES + response.body().size_hint().lower();
-    api.crowd.pages.admit(bytes, api.pages_rate()).await;
+    // The answer is made after the wait, so that readers who wait hold no memory.
+    let turn = api.crowd.readers.turn(origin).await;
+    api.crowd.pages.admit(LEAST_BYTES, api.pages_rate()).await;
+    drop((turn, waiting));
+    let response = next.run(request).await;
+    api.crowd.pages.charge(response.body().size_hint().lower(), api.pages_rate());
     response
 }
 
-/// The handler's quota bounds how many of these there are.
+/// The handler's quota bounds how many of these an address has.
 fn paced_download(body: Body, api: Arc<Api>) -> Body {
     Body::from_stream(body.into_data_stream().and_then(move |chunk| {
         let api = api.clone();
@@ -267,19 +371,92 @@ mod tests {
         assert_eq!(admitted(), 150);
     }
 
+    /// A port that has 1 Mbit/s for strangers.
+    struct Port {
+        uplink: Arc<Uplink>,
+        need: Arc<dyn Fn() -> Need + Send + Sync>,
+    }
+
+    impl Port {
+        fn new(need: impl Fn() -> Need + Send + Sync + 'static) -> Self {
+            Self { uplink: Arc::new(Uplink::new(NonZeroU32::MIN)), need: Arc::new(need) }
+        }
+
+        /// Has the address `number` read an answer of `len` bytes. Returns how long that took.
+        fn read(
+            &self,
+            number: u32,
+            path: &str,
+            len: usize,
+        ) -> impl Future<Output = Duration> + use<> {
+            let (uplink, need) = (self.uplink.clone(), self.need.clone());
+            let mut request = Request::new(Body::empty());
+            request.extensions_mut().insert(Shares { uplink, read: Read::of(path, true), need });
+            request
+                .extensions_mut()
+                .insert(Origin::of(std::net::Ipv4Addr::from_bits(number).into()));
+            let router =
+                Router::new().fallback(async move || vec![0_u8; len]).layer(from_fn(share_uplink));
+            async move {
+                let began = Instant::now();
+                let body = router.oneshot(request).await.unwrap().into_body();
+                assert_eq!(to_bytes(body, usize::MAX).await.unwrap().len(), len);
+                began.elapsed()
+            }
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_download_that_began_while_the_round_was_open_is_not_paced_after_the_seal() {
         let began = Instant::now();
-        let uplink = Arc::new(Uplink::new(NonZeroU32::MIN));
         let is_open = move || began.elapsed() < Duration::from_secs(10);
-        let mut request = Request::new(Body::empty());
-        request.extensions_mut().insert(Shares { uplink, any_is_open: Arc::new(is_open) });
+        let port = Port::new(move || if is_open() { Need::Ballots } else { Need::Mix });
         // At 1 Mbit/s, the whole would take 80 s.
-        let router =
-            Router::new().fallback(async || vec![0_u8; 10_000_000]).layer(from_fn(share_uplink));
-        let body = router.oneshot(request).await.unwrap().into_body();
-        assert_eq!(to_bytes(body, usize::MAX).await.unwrap().len(), 10_000_000);
-        assert_eq!(began.elapsed().as_secs(), 10);
+        assert_eq!(port.read(0, "/v1/blobs/00", 10_000_000).await.as_secs(), 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_record_is_ever_free_of_the_rate_and_only_blobs_in_the_mix() {
+        let cases = [
+            (Need::Nothing, "/v1/roll", false),
+            (Need::Nothing, "/v1/result/1.blt", false),
+            (Need::Nothing, "/v1/openapi.json", true),
+            (Need::Nothing, "/v1/status", true),
+            (Need::Mix, "/v1/roll", true),
+            (Need::Mix, "/v1/blocks", true),
+        ];
+        for (need, path, is_paced) in cases {
+            let took = Port::new(move || need).read(0, path, 1_000_000).await;
+            assert_eq!(took > Duration::from_secs(6), is_paced, "{path} with {need:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn empty_answers_have_a_rate_too() {
+        let (port, began) = (Port::new(|| Need::Nothing), Instant::now());
+        for _ in 0..1000 {
+            port.read(0, "/v1/roll", 0).await;
+        }
+        assert!(began.elapsed() > Duration::from_secs(6));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_reads_does_not_keep_a_status_waiting() {
+        // One address with many connections in the same line, and many addresses in the other.
+        for (path, addresses) in [("/v1/status", 1), ("/v1/openapi.json", 500)] {
+            let port = Port::new(|| Need::Ballots);
+            for connection in 0..500 {
+                tokio::spawn(port.read(connection % addresses, path, 100_000));
+            }
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            // An address may have drawn the flood's place, so three ask.
+            let mut waits = futures::future::join_all(
+                [1000, 1001, 1002].map(|number| port.read(number, "/v1/status", 2000)),
+            )
+            .await;
+            waits.sort();
+            assert!(waits[0] < Duration::from_secs(2), "{waits:?} behind {path}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

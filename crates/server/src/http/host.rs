@@ -49,8 +49,7 @@ impl Site {
     pub(crate) fn public(self: &Arc<Self>) -> Service {
         let own = Router::from(routes()).route("/", get(front_page));
         let own = own.route("/v1/openapi.json", get(super::document));
-        let own = own.layer(axum::middleware::from_fn(super::crowd::share_uplink));
-        self.public_with(own.layer(super::any_origin()).with_state(self.clone()))
+        self.public_with(super::for_the_public(own.with_state(self.clone())))
     }
 
     fn entry(&self, served: &Served) -> ListedRound {

@@ -140,6 +140,11 @@ fn any_origin() -> CorsLayer {
     CorsLayer::permissive().max_age(Duration::from_secs(3600))
 }
 
+/// Makes `router` fit for the public port. The uplink's layer is the outer one, since the other answers by itself.
+fn for_the_public(router: Router) -> Router {
+    router.layer(any_origin()).layer(middleware::from_fn(crowd::share_uplink))
+}
+
 /// One round's routes.
 pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Router {
     // A connection whose request is being handled cannot be evicted, so submissions may take only part of the
@@ -166,13 +171,12 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         traffic: monitoring::Traffic::new(),
     };
     let api = Arc::new(api);
-    Router::from(routes())
+    let router = Router::from(routes())
         .route("/", get(pages::public))
         .route_layer(middleware::from_fn_with_state(api.clone(), crowd::pace))
         .route_layer(middleware::from_fn_with_state(api.clone(), monitoring::count))
-        .layer(middleware::from_fn(crowd::share_uplink))
-        .layer(any_origin())
-        .with_state(api)
+        .with_state(api);
+    for_the_public(router)
 }
 
 /// Each handler's annotation gives both its route and its description, so the two cannot differ.

@@ -12,9 +12,10 @@ use std::{
 
 use async_stream::try_stream;
 use bytes::Bytes;
-use futures::Stream;
+use futures::{Stream, stream};
 use parking_lot::Mutex;
 use parmix_protocol::chain::Extent;
+use parmix_record::log::LogWriter;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use super::{Origin, crowd::Pace};
@@ -33,6 +34,8 @@ const RECENT_BLOCKS: u64 = 16;
 pub(super) enum Part {
     /// A final block and its finality, as they are sent.
     Block { height: u64, is_short: bool },
+    /// A final block, as `board.log` has it.
+    Logged(u64),
     /// A piece of the roll, by its number.
     Roll(u64),
 }
@@ -145,6 +148,13 @@ impl Parts {
     }
 }
 
+/// Bytes that all readers share, a piece at a time.
+pub(super) fn in_chunks(mut bytes: Bytes) -> impl Stream<Item = io::Result<Bytes>> {
+    stream::iter(std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| Ok(bytes.split_to(bytes.len().min(PIECE_BYTES))))
+    }))
+}
+
 fn append(part: Bytes, range: Range<usize>, piece: &mut Vec<u8>) -> io::Result<()> {
     piece.reserve_exact(PIECE_BYTES - piece.len());
     piece.extend_from_slice(part.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
@@ -158,6 +168,14 @@ async fn read(node: &Node, part: Part) -> io::Result<Vec<u8>> {
             let (block, finality) =
                 node.board.finalized(height).await.ok_or(io::ErrorKind::NotFound)?;
             let mut bytes = borsh::to_vec(&(block.shortened(extent), finality))?;
+            bytes.shrink_to_fit();
+            Ok(bytes)
+        }
+        Part::Logged(height) => {
+            let block = node.board.block(height).await.ok_or(io::ErrorKind::NotFound)?;
+            let mut log = LogWriter::resume(Vec::new());
+            log.push(&block)?;
+            let mut bytes = log.drain();
             bytes.shrink_to_fit();
             Ok(bytes)
         }

@@ -34,7 +34,7 @@ use super::{
     Api, BUSY, Origin, Permit, Quota, Shared, Unavailable,
     cached::{File, Lifetime, Reader, Version},
     openapi::{Binary, JSON},
-    parts::{Part, Parts},
+    parts::{Part, Parts, in_chunks},
     range::Wanted,
 };
 use crate::{Node, node::Published};
@@ -68,7 +68,7 @@ pub(super) struct Downloads {
     /// Only each address has a bound. With one for all together, a few addresses that ask and never read could keep
     /// every auditor out. The readers' table bounds the connections, and evicts the one that has stood still longest.
     quota: Quota<Origin>,
-    parts: Arc<Parts>,
+    pub(super) parts: Arc<Parts>,
     /// For each blob that has been asked for. The lock lets one request at a time check or fetch it.
     checks: Mutex<HashMap<Digest, Arc<tokio::sync::Mutex<Option<Check>>>>>,
 }
@@ -91,8 +91,24 @@ impl Downloads {
         }
     }
 
+    /// These bytes of the roll.
+    pub(super) fn roll_content(
+        &self,
+        range: Range<u64>,
+        origin: Origin,
+    ) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+        let numbers = range.start / Roll::PIECE_BYTES..range.end.div_ceil(Roll::PIECE_BYTES);
+        let spans = numbers.map(move |number| {
+            let within = |at: u64| {
+                at.saturating_sub(number * Roll::PIECE_BYTES).min(Roll::PIECE_BYTES) as usize
+            };
+            (Part::Roll(number), within(range.start)..within(range.end))
+        });
+        self.parts.clone().send(Vec::new(), spans, origin)
+    }
+
     /// Opens a sound copy of a blob. A check or a fetch that has begun outlives the request.
-    async fn open(&self, node: &Arc<Node>, held: Held) -> io::Result<fs::File> {
+    pub(super) async fn open(&self, node: &Arc<Node>, held: Held) -> io::Result<fs::File> {
         let lock = self.checks.lock().entry(held.blob.digest).or_default().clone();
         let (mut last, node) = (lock.lock_owned().await, node.clone());
         let opening = async move {
@@ -149,34 +165,20 @@ pub(super) async fn roll(
         return Ok(unchanged);
     }
     let permit = api.download(origin)?;
-    let content = |range: Range<u64>| {
-        let numbers = range.start / Roll::PIECE_BYTES..range.end.div_ceil(Roll::PIECE_BYTES);
-        let spans = numbers.map(move |number| {
-            let within = |at: u64| {
-                at.saturating_sub(number * Roll::PIECE_BYTES).min(Roll::PIECE_BYTES) as usize
-            };
-            (Part::Roll(number), within(range.start)..within(range.end))
-        });
-        holding(permit, api.record.parts.clone().send(Vec::new(), spans, origin))
-    };
+    let content = |range| holding(permit, api.record.roll_content(range, origin));
     Ok(version.label(wanted.answer(Roll::file_len(api.node.round()), content)))
-}
-
-/// The roll, read and checked a piece at a time.
-pub(super) fn roll_content(node: &Node) -> impl Stream<Item = io::Result<Bytes>> + use<> {
-    stream::try_unfold(node.ledger.roll().pieces(), |mut pieces| async move {
-        let (piece, pieces) = spawn_blocking(move || (pieces.next(), pieces)).await?;
-        let piece = piece.transpose().map_err(io::Error::other)?;
-        Ok(piece.map(|piece| (Bytes::from(piece), pieces)))
-    })
 }
 
 /// `result.json`.
 #[utoipa::path(get, path = "/v1/result", tag = "result",
     responses((status = OK, body = RoundResult), Unavailable),
 )]
-pub(super) async fn result(State(api): Shared, reader: Reader) -> Result<Response, Unavailable> {
-    send_result(&api, api.node.results.published.get(), &reader)
+pub(super) async fn result(
+    State(api): Shared,
+    Extension(origin): Extension<Origin>,
+    reader: Reader,
+) -> Result<Response, Unavailable> {
+    send_result(&api, api.node.results.published.get(), origin, &reader)
 }
 
 /// The `result.json` of the answers alone, which comes before the comments are mixed. With comments
@@ -184,14 +186,19 @@ pub(super) async fn result(State(api): Shared, reader: Reader) -> Result<Respons
 #[utoipa::path(get, path = "/v1/answers", tag = "result",
     responses((status = OK, body = RoundResult), Unavailable),
 )]
-pub(super) async fn answers(State(api): Shared, reader: Reader) -> Result<Response, Unavailable> {
+pub(super) async fn answers(
+    State(api): Shared,
+    Extension(origin): Extension<Origin>,
+    reader: Reader,
+) -> Result<Response, Unavailable> {
     let first = api.node.results.answers.get().or(api.node.results.published.get());
-    send_result(&api, first, &reader)
+    send_result(&api, first, origin, &reader)
 }
 
 fn send_result(
     api: &Api,
     result: Option<&Published>,
+    origin: Origin,
     reader: &Reader,
 ) -> Result<Response, Unavailable> {
     let Published { json, digest, .. } = match unrefuted(&api.node, result) {
@@ -202,8 +209,10 @@ fn send_result(
     if let Some(unchanged) = version.unchanged(reader) {
         return Ok(unchanged);
     }
-    // All who are sent it share these bytes, so it needs no permit.
-    Ok(version.label((JSON, json.clone())))
+    // All who are sent it share these bytes. The permit keeps one address from taking the whole link with them.
+    let permit = api.record.quota.take(origin).ok_or(BUSY)?;
+    let len = [(header::CONTENT_LENGTH, json.len())];
+    Ok(version.label((JSON, len, holding(permit, in_chunks(json.clone())))))
 }
 
 /// The result, unless this node has verified the record and found it wrong, which takes more than T
@@ -367,7 +376,7 @@ fn may_send(node: &Node, task: Task, bytes: u64) -> bool {
 }
 
 /// Makes sure that this node has a sound copy of a blob.
-pub(super) async fn obtain(node: &Node, held: &Held) -> io::Result<()> {
+async fn obtain(node: &Node, held: &Held) -> io::Result<()> {
     let (files, digest) = (node.files.clone(), held.blob.digest);
     tokio::task::spawn_blocking(move || files.scrub(digest)).await?;
     node.fetch(held).await

@@ -16,7 +16,6 @@ use bytes::Bytes;
 use futures::{
     FutureExt, Stream, StreamExt,
     future::{self, BoxFuture},
-    stream,
 };
 use parmix_api::Problem;
 use parmix_core::disk::Disk;
@@ -44,6 +43,7 @@ use super::{
     cached::{File, Kept, Lifetime, Reader, Version},
     comments::{self, Comments, Found, MAX_PAGE},
     openapi::JSON,
+    parts::in_chunks,
     record::{FETCH_WAIT, NO_RESULT, NOT_HERE, unrefuted},
 };
 use crate::{
@@ -60,9 +60,8 @@ const MAX_SEARCHES: usize = 8;
 const MAX_SEARCHES_PER_ADDRESS: usize = 2;
 /// A search is followed by a rest of this many times its length, so that searches take a quarter of a core.
 const REST_FACTOR: u32 = 3;
-const MAX_EXPORTS: usize = 8;
+/// Only each address has a bound, or a few addresses that ask and never read could keep everyone from the result.
 const MAX_EXPORTS_PER_ADDRESS: usize = 2;
-const EXPORT_CHUNK_BYTES: usize = 64 << 10;
 const CSV: &str = "text/csv; charset=utf-8";
 
 /// A file that takes long to make. It is begun when first asked for, and made even if that reader hangs up.
@@ -95,7 +94,7 @@ impl Results {
             waiting: Semaphore::new(MAX_WAITING),
             searches: Quota::new(MAX_SEARCHES, MAX_SEARCHES_PER_ADDRESS),
             turn: Arc::new(Semaphore::new(1)),
-            exports: Quota::new(MAX_EXPORTS, MAX_EXPORTS_PER_ADDRESS),
+            exports: Quota::new(usize::MAX, MAX_EXPORTS_PER_ADDRESS),
         }
     }
 }
@@ -441,12 +440,6 @@ async fn in_turn<T: Send + 'static>(
         drop(turn);
     });
     answered.await.map_err(|_| NoAnswer::Busy)?
-}
-
-fn in_chunks(mut bytes: Bytes) -> impl Stream<Item = io::Result<Bytes>> {
-    stream::iter(std::iter::from_fn(move || {
-        (!bytes.is_empty()).then(|| Ok(bytes.split_to(bytes.len().min(EXPORT_CHUNK_BYTES))))
-    }))
 }
 
 fn export_body(

@@ -17,7 +17,8 @@ use tokio::runtime::Handle;
 
 use super::{
     BUSY, PortLimits, Unavailable, any_origin,
-    crowd::{Shares, Uplink, bytes_per_second},
+    crowd::{Need, Read, Shares, Uplink, bytes_per_second},
+    for_the_public,
 };
 use crate::{
     exchange::Exchange,
@@ -38,6 +39,8 @@ const NO_METRICS: &str = "this node shows metrics only to its own machine, and t
 const SPARE_BODY_BYTES: usize = 4096;
 /// Members begin to come this long before a round opens.
 const EARLY_MS: u64 = 3_600_000;
+/// A round that has not ended this long after its cutoff, or its embargo, may never end, and no longer holds back readers.
+const LATE_MS: u64 = 2 * 3_600_000;
 /// Room for one server's consent to an extension, in JSON.
 const CONSENT_BYTES: usize = 256;
 
@@ -62,6 +65,23 @@ pub(crate) struct Served {
     pub node: Arc<Node>,
     pub public: Router,
     pub blobs: Router,
+}
+
+impl Served {
+    fn need(&self) -> Need {
+        let (times, now_ms) = (self.round.manifest().times, self.node.clock.now_ms());
+        let (cutoff_ms, progress) =
+            (self.node.ledger.cutoff_ms(), self.node.ledger.snapshot().progress);
+        let mix_begins_ms = cutoff_ms.max(times.reveal_ms);
+        if !progress.closed() && now_ms + EARLY_MS >= times.open_ms && now_ms < cutoff_ms + LATE_MS
+        {
+            Need::Ballots
+        } else if progress.stage().is_busy() && now_ms < mix_begins_ms + LATE_MS {
+            Need::Mix
+        } else {
+            Need::Nothing
+        }
+    }
 }
 
 /// A round is served until this is dropped.
@@ -133,12 +153,13 @@ impl Site {
 
     /// What the public port does, where `own` are the host's routes.
     pub(super) fn public_with(self: &Arc<Self>, own: Router) -> Service {
-        let (site, finder) = (self.clone(), Finder::new(self.clone(), own));
+        let (site, finder) = (self.clone(), Finder::new(self.clone(), own, for_the_public));
         let (no_bundles, no_metrics) = (forbidden(NO_BUNDLES), forbidden(NO_METRICS));
         let (uplink, host) = (Arc::new(Uplink::new(self.access.readers_mbit_s)), self.clone());
-        let shares = Shares { uplink, any_is_open: Arc::new(move || host.any_is_open()) };
+        let shares = Shares { uplink, read: Read::Other, need: Arc::new(move || host.need()) };
         let routes = move |head: &mut Parts, rights: Rights| {
             let (served, router) = finder.find(head, |served| &served.public);
+            let read = Read::of(head.uri.path(), served.is_some());
             let route = |lane, body| Route { router, lane, body };
             let may_read_metrics =
                 rights.is_monitor || (rights.is_local && !site.has_unnamed_proxy);
@@ -175,8 +196,8 @@ impl Site {
             };
             // One stranger who reads without pause could fill a thin link, and leave none of it for receipts.
             let is_stranger = !may_read_metrics && !rights.may_send_bundles;
-            if chosen.lane == Lane::Reading && is_stranger && site.any_is_open() {
-                head.extensions.insert(shares.clone());
+            if chosen.lane == Lane::Reading && is_stranger {
+                head.extensions.insert(Shares { read, ..shares.clone() });
             }
             chosen
         };
@@ -200,7 +221,8 @@ impl Site {
 
     /// What the port where nodes fetch blobs and proposals does, on the caller's threads.
     pub(crate) fn for_peers(self: &Arc<Self>) -> Service {
-        let finder = Finder::new(self.clone(), self.exchange.router());
+        // Any success earns credit on this port, so no layer may answer a stranger's OPTIONS.
+        let finder = Finder::new(self.clone(), self.exchange.router(), |router| router);
         let routes = move |head: &mut Parts, _| {
             let (_, router) = finder.find(head, |served| &served.blobs);
             Route { router, lane: Lane::Peer, body: RequestBody::Whole(0) }
@@ -232,11 +254,11 @@ impl Site {
 
     /// Whether members may be coming to vote in some round.
     fn any_is_open(&self) -> bool {
-        self.running.read().values().any(|served| {
-            let (node, times) = (&served.node, served.round.manifest().times);
-            node.clock.now_ms() + EARLY_MS >= times.open_ms
-                && !node.ledger.snapshot().progress.closed()
-        })
+        self.need() == Need::Ballots
+    }
+
+    fn need(&self) -> Need {
+        self.running.read().values().map(|served| served.need()).max().unwrap_or(Need::Nothing)
     }
 
     /// A connection that is dropped before its handshake has named no round, so it counts in each that is open.
@@ -263,13 +285,14 @@ struct Finder {
 }
 
 impl Finder {
-    fn new(site: Arc<Site>, own: Router) -> Self {
-        let absent = Router::new().fallback(async || NO_SUCH_ROUND).layer(any_origin());
+    /// `with_layers` adds the port's layers to a router.
+    fn new(site: Arc<Site>, own: Router, with_layers: fn(Router) -> Router) -> Self {
+        let absent = with_layers(Router::new().fallback(async || NO_SUCH_ROUND));
         // The round's page has relative links, so its address must end with a slash.
         let to_page = Router::new().fallback(async |uri: Uri| {
             Redirect::permanent(&format!("./{}/", uri.path().trim_start_matches("/rounds/")))
         });
-        Self { site, own, absent, to_page }
+        Self { site, own, absent, to_page: with_layers(to_page) }
     }
 
     /// If the request is for a running round, this returns that too, and takes its name off the path.
@@ -295,7 +318,7 @@ impl Finder {
 
 fn forbidden(why: &'static str) -> Router {
     let answer = async move || (StatusCode::FORBIDDEN, Json(Problem { error: why.to_owned() }));
-    Router::new().fallback(answer).layer(any_origin())
+    for_the_public(Router::new().fallback(answer))
 }
 
 /// The longest body of a POST, other than a bundle.

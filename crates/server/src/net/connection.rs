@@ -178,7 +178,7 @@ impl Connection {
         let serving = async move {
             let _ = socket.readable().await;
             drop(turn.permit);
-            let mut socket = TimeoutStream::new(Metered { socket, meter: this.meter.clone() });
+            let mut socket = TimeoutStream::new(Metered::new(socket, this.meter.clone()));
             socket.set_write_timeout(Some(PATIENCE));
             let socket = Box::pin(socket);
             // The boxes keep a connection from holding memory for the stages that it is not in.
@@ -282,7 +282,10 @@ impl Connection {
         if !(is_kept && has_place) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
-        self.meter.place().waits_for_client(standing, now);
+        // A stranger who reads gets a later place by taking data, and not by asking.
+        if is_protected || caller.is_listed() {
+            self.meter.place().waits_for_client(standing, now);
+        }
         response
     }
 
@@ -330,7 +333,7 @@ impl Connection {
         }
         let (table, now) = (self.tables.of(threads), Instant::now());
         let Some(place) = table.take(self.standing(lane, now), now) else { return false };
-        self.meter.change_place(place);
+        self.meter.change_place(place, lane == Lane::Reading);
         *self.threads.lock() = threads;
         self.changed_lane.notify_one();
         // The task that polls this next is on the other threads.
@@ -459,6 +462,24 @@ mod tests {
         assert!(tables.intake.take(Standing::Bad, Instant::now()).is_some());
         let _newcomer = tables.readers.take(Standing::Doubtful, Instant::now()).unwrap();
         assert_eq!(timeout(PATIENCE, client.read(&mut [0])).await.unwrap().unwrap(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_reader_does_not_keep_its_place_by_asking_for_next_to_nothing() {
+        let router = Router::new().fallback(async || "<>");
+        let connection = connection(router, |_| Lane::Reading, Handle::current());
+        let (tables, this) = (connection.tables.clone(), connection.clone());
+        let (mut client, stream) = duplex(BUFFER_BYTES);
+        connection.spawn(async move { this.serve(stream).await }.boxed());
+        let mut ask = async || {
+            client.write_all(b"GET / HTTP/1.1\r\nhost: x\r\n\r\n").await.unwrap();
+            while client.read_u8().await.unwrap() != b'>' {}
+        };
+        ask().await;
+        let between = Instant::now();
+        ask().await;
+        // A newcomer evicts only a connection that has stood still since before it came.
+        assert!(tables.readers.take(Standing::Doubtful, between).is_some());
     }
 
     #[tokio::test]

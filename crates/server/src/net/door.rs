@@ -14,6 +14,7 @@ use rustix::{
     net::{SocketFlags, acceptfrom_with, listen},
     process::{Resource, getrlimit},
 };
+use socket2::SockRef;
 use tokio::{
     io::{Interest, unix::AsyncFd},
     net::{TcpSocket, TcpStream},
@@ -37,6 +38,8 @@ const SHORT_BACKLOG: u16 = 128;
 /// The backlog stays short for this long after an overload. If it grew whenever the queue ran empty for a moment, it
 /// would fill with seconds' worth of callers.
 const SHORT_BACKLOG_KEPT: Duration = Duration::from_secs(5);
+/// The kernel takes no more for a connection while this much waits to be sent. By default it takes megabytes.
+const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// The queue holds one connection for every so many in the table.
 const QUEUE_SHARE: usize = 4;
 /// The same for the readers' table.
@@ -110,8 +113,9 @@ impl Door {
     ) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
-        // Accepted sockets inherit this.
+        // Accepted sockets inherit these.
         socket.set_nodelay(true)?;
+        SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         socket.bind(address)?;
         // Tokio's own listener would register each connection with the runtime, also those that are then shed.
         #[expect(

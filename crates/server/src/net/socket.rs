@@ -5,14 +5,18 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
 
 use super::table::Place;
 
@@ -20,6 +24,9 @@ use super::table::Place;
 const HEAD_BYTES: usize = 24 << 10;
 /// Each read counts as at least this many bytes, since waking for one byte costs as much as for a packet.
 const LEAST_READ: usize = 512;
+/// A reader has moved once it has taken this much. If any answer counted, connections that only chatter would
+/// outlast every download.
+const READERS_STEP: usize = 16 << 10;
 
 /// What a connection's socket and its requests share.
 pub(super) struct Meter {
@@ -27,23 +34,64 @@ pub(super) struct Meter {
     place: Mutex<Arc<Place>>,
     /// How much more the client may send before it has made a whole request.
     allowance: AtomicUsize,
+    is_reader: AtomicBool,
+    /// What has been written since the connection last counted as having moved.
+    written: AtomicUsize,
 }
 
 pub(super) struct Metered<S> {
-    pub(super) socket: S,
-    pub(super) meter: Arc<Meter>,
+    socket: S,
+    meter: Arc<Meter>,
+    /// Whether the last write found no room.
+    is_stalled: bool,
+    /// Makes closing the socket discard what it has not sent.
+    discard: fn(&S),
+}
+
+impl Metered<TcpStream> {
+    pub(super) fn new(socket: TcpStream, meter: Arc<Meter>) -> Self {
+        let discard =
+            |socket: &TcpStream| _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
+        Self { socket, meter, is_stalled: false, discard }
+    }
+}
+
+impl<S> Metered<S> {
+    fn wrote(&mut self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        self.is_stalled = written.is_pending();
+        if let Poll::Ready(Ok(len)) = written {
+            self.meter.wrote(len, Instant::now());
+        }
+        written
+    }
+}
+
+/// Otherwise the kernel would keep an evicted reader's bytes for minutes, outside any table.
+impl<S> Drop for Metered<S> {
+    fn drop(&mut self) {
+        if self.is_stalled {
+            (self.discard)(&self.socket);
+        }
+    }
 }
 
 impl Meter {
     pub(super) fn new(place: Place) -> Arc<Self> {
-        Arc::new(Self { place: Arc::new(place).into(), allowance: HEAD_BYTES.into() })
+        let (is_reader, written) = Default::default();
+        Arc::new(Self {
+            place: Arc::new(place).into(),
+            allowance: HEAD_BYTES.into(),
+            is_reader,
+            written,
+        })
     }
 
     pub(super) fn place(&self) -> Arc<Place> {
         self.place.lock().clone()
     }
 
-    pub(super) fn change_place(&self, place: Place) {
+    pub(super) fn change_place(&self, place: Place, is_reader: bool) {
+        self.is_reader.store(is_reader, Relaxed);
         *self.place.lock() = Arc::new(place);
     }
 
@@ -52,11 +100,12 @@ impl Meter {
         self.allowance.store(bytes.saturating_mul(2).saturating_add(HEAD_BYTES), Relaxed);
     }
 
-    fn wrote(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        if written.is_ready() {
-            self.place.lock().has_progressed(Instant::now());
+    fn wrote(&self, len: usize, now: Instant) {
+        let written = self.written.fetch_add(len, Relaxed) + len;
+        if written >= READERS_STEP || !self.is_reader.load(Relaxed) {
+            self.written.store(0, Relaxed);
+            self.place.lock().has_progressed(now);
         }
-        written
     }
 }
 
@@ -84,7 +133,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.socket).poll_write(context, bytes);
-        self.meter.wrote(written)
+        self.wrote(written)
     }
 
     fn poll_write_vectored(
@@ -93,7 +142,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
-        self.meter.wrote(written)
+        self.wrote(written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -117,9 +166,29 @@ async fn a_client_that_sends_a_byte_at_a_time_is_soon_cut_off() {
     use super::{accounts::Standing, table::Table};
 
     let meter = Meter::new(Table::new(1).take(Standing::Fresh, Instant::now()).unwrap());
-    let mut socket = Metered { socket: &[0; 1000][..], meter };
+    let mut socket = Metered { socket: &[0; 1000][..], meter, is_stalled: false, discard: |_| {} };
     for _ in 0..HEAD_BYTES / LEAST_READ {
         socket.read_u8().await.unwrap();
     }
     assert_eq!(socket.read_u8().await.unwrap_err().kind(), io::ErrorKind::QuotaExceeded);
+}
+
+#[cfg(test)]
+#[test]
+fn a_download_outlasts_readers_that_only_chatter() {
+    use futures::FutureExt;
+
+    use super::{accounts::Standing, table::Table};
+
+    let (table, start) = (Table::new(2), Instant::now());
+    let [download, chatter] = [(); 2].map(|()| {
+        let meter = Meter::new(Table::new(1).take(Standing::Fresh, start).unwrap());
+        meter.change_place(table.take(Standing::Doubtful, start).unwrap(), true);
+        meter
+    });
+    download.wrote(READERS_STEP, start + Duration::from_secs(1));
+    chatter.wrote(200, start + Duration::from_secs(2));
+    let _newcomer = table.take(Standing::Doubtful, start + Duration::from_secs(2)).unwrap();
+    let is_evicted = |meter: Arc<Meter>| meter.place().evicted().now_or_never().is_some();
+    assert_eq!([download, chatter].map(is_evicted), [false, true]);
 }

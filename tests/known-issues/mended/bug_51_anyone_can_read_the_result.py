@@ -1,0 +1,45 @@
+"""A few addresses ask for the result and read none of it, and then 80 read the public page without pause."""
+
+import http.client
+import subprocess
+import threading
+
+from rig import program, promise, until
+from rig.strangers import Rehearsal, request, stranger
+
+run = Rehearsal("-n 3000 --window-s 10 --servers 3 --tolerate 1 --steady --tidy --full-comments", flags="--keep-nodes --wait-for-mirrors")
+run.finish()
+node = run.nodes[0]
+subprocess.run([program("parmix"), "comments", node.folder, "--show"], check=True, capture_output=True)
+subprocess.Popen([program("parmix"), "serve", node.folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+until("the comments", lambda: node.get(stranger(1000), "/v1/comments.csv")[0] == 200)
+
+held = []
+for number in [0, 0, 1, 1, 2, 2, 3, 4]:
+    held.append(node.connect(stranger(number), window=4096))
+    held[-1].sendall(request("GET", node.prefix + "/v1/comments.csv") * 20)
+    # The first byte shows that the node has dealt with the request.
+    held[-1].recv(1)
+statuses = [node.get(stranger(2000 + number), "/v1/result.json")[0] for number in range(5)]
+promise(statuses == [200] * 5, f"newcomers who asked for result.json were answered {statuses}")
+
+visits = []
+
+
+def visit(number):
+    with node.connect(stranger(number)) as stream:
+        while True:
+            stream.sendall(request("GET", node.prefix + "/"))
+            answer = http.client.HTTPResponse(stream)
+            answer.begin()
+            answer.read()
+            visits.append(answer.status)
+            if answer.will_close:
+                return
+
+
+for number in range(100, 180):
+    threading.Thread(target=visit, args=[number], daemon=True).start()
+until("the crowd to use up the first second's rate", lambda: len(visits) > 400)
+statuses = [node.get(stranger(3000 + number), "/v1/summary")[0] for number in range(5)]
+promise(set(statuses + visits) == {200}, f"newcomers were answered {statuses}, and the crowd {set(visits)}")
