@@ -78,6 +78,7 @@ groups:
 
       - alert: CertificateNotRenewed
         expr: time() - parmix_certificate_renewal_seconds > 86400
+        for: 10m
         labels: {severity: warn}
         annotations: {summary: "The certificate of {{ $labels.instance }} should have been renewed. Its log says why not."}
 

@@ -192,13 +192,13 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [48](bug-48-a-round-that-cannot-end.md), open: a round that cannot end does not say so
 - [49](bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency
 - [50](bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
-- [51](bug-51-strangers-hide-the-record.md), open: strangers keep everyone from the record
-- [52](bug-52-a-secret-that-stays.md), open: a round's secret outlives its time
+- [51](bug-51-strangers-hide-the-record.md), fixed: strangers kept everyone from the record
+- [52](bug-52-a-secret-that-stays.md), fixed: a round's secret outlived its time
 - [53](bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
-- [54](bug-54-a-stranger-fills-the-node.md), open: a stranger fills the uplink and the kernel's memory
+- [54](bug-54-a-stranger-fills-the-node.md), fixed: a stranger filled the uplink and the kernel's memory
 - [55](bug-55-floods-from-shared-addresses.md), open: a flood from addresses that members share costs ballots
 - [56](bug-56-forged-time.md), open: forged time seals the board early, and no node warns
-- [57](bug-57-the-tolerance-is-not-shown.md), open: bodies approve a tolerance that they are not shown
+- [57](bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
 - [58](bug-58-link-in-history.md), open: an unused link survives "Start afresh" in the browser's history
 - [59](bug-59-liars-delay-relays.md), partly fixed: liars delay relays, or fill thin links in the drain
 - [60](bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
@@ -231,15 +231,15 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [85](bug-85-relays-fill-thin-links.md), open: the nodes fill their own links with relays
 - [86](bug-86-torn-letters-secret.md), fixed: a power cut in `invite` leaves an approved round without letters
 - [87](bug-87-the-first-mark.md), fixed: a power cut as a proposal arrived made a sound node count as restored
-- [88](bug-88-a-botched-certificate.md), open: a node with a bad certificate does not start
-- [89](bug-89-a-moved-peer.md), open: nodes call the wrong body after a new federation
-- [90](bug-90-an-old-identity-backup.md), open: a restored node never runs its live round
-- [91](bug-91-a-busy-year.md), open: a restored node refuses every new round
+- [88](bug-88-a-botched-certificate.md), fixed: a node with a bad certificate did not start
+- [89](bug-89-a-moved-peer.md), fixed: nodes called the wrong body after a new federation
+- [90](bug-90-an-old-identity-backup.md), fixed: a restored node never ran its live round
+- [91](bug-91-a-busy-year.md), fixed: a restored node refused every new round
 - [92](bug-92-a-full-xfs-disk.md), fixed: a round could not be removed from a full XFS disk
-- [93](bug-93-a-dead-round-slows-auditors.md), open: a retired round slows every auditor
+- [93](bug-93-a-dead-round-slows-auditors.md), fixed: a retired round slowed every auditor
 - [94](bug-94-distant-nodes.md), open: receipts are slow when nodes are far apart
-- [95](bug-95-a-command-as-root.md), open: one command run as root keeps a round from retiring
-- [96](bug-96-a-cache-of-comments.md), open: a cache serves a removed round's comments
+- [95](bug-95-a-command-as-root.md), fixed: one command run as root kept a round from retiring
+- [96](bug-96-a-cache-of-comments.md), fixed: a cache served a removed round's comments
 - [97](bug-97-the-verifiers-own-files.md), fixed: a right record was called wrong on NTFS and other FUSE mounts
 - [98](bug-98-the-key-one-node-at-a-time.md), fixed: `submit` lost a timely ballot while it waited for the key
 - [99](bug-99-fetch-begins-again.md), fixed: `fetch` could not be resumed
@@ -251,7 +251,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [105](bug-105-an-earlier-time-for-the-cutoff.md), fixed: `extend` called an earlier time the cutoff
 - [106](bug-106-no-consent-on-a-full-disk.md), fixed: a server with a full disk could not sign an extension
 - [107](bug-107-comments-of-another-round.md), fixed: `comments --withhold` acted on another round
-- [108](bug-108-keys-used-up.md), open: eight lost proposals use up every one-time key
+- [108](bug-108-keys-used-up.md), fixed: eight lost proposals used up every one-time key
 - [109](bug-109-a-correction-after-the-opening.md), fixed: a correction that nobody approved destroyed the secrets of an open round
 - [110](bug-110-a-wrong-date.md), fixed: two seconds with a wrong date cost a node its place in a coming round
 - [111](bug-111-letters-of-an-aborted-round.md), fixed: `invite` writes the letters of an aborted round
@@ -261,3 +261,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [115](bug-115-ready-with-a-hung-disk.md), fixed: a node whose data disk hung said "ready", with none of the ballots
 - [116](bug-116-a-correction-before-the-opening.md), open: a correction that nobody approves costs latecomers a round that then opens
 - [117](bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
+- [121](bug-121-the-checker-bans-honest-servers.md), fixed: the checker stopped asking honest servers

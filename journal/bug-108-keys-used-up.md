@@ -1,12 +1,13 @@
-# Bug 108: eight lost proposals use up every one-time key
+# Bug 108: eight lost proposals used up every one-time key
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-**How it showed.** With all nodes running, `propose` says that too few servers have a key. By the code that lasts for half a year. Found by a tester
-of the operator's tools.
+**How it showed.** With all nodes running, `propose` said that too few servers have a key. By the code that lasted for half a year. A tester of the operator's tools found it.
 
-**Cause.** The organiser counts a key as taken once it is in a proposal. A node that never heard of that goes on offering the same eight.
+**The cause.** The organiser counts a key as taken once it is in a proposal. A node that never heard of that went on offering the same eight.
 
-**State.** Not attempted yet. `propose` should tell the nodes of the proposals that they missed.
+**The fix.** If all that a node offers is taken, `propose` tells the nodes of one such proposal, and waits for the new key. A key is never used again, since a lost proposal may have arrived somewhere.
 
-**Test.** `tests/known-issues/bug_108_a_healthy_federation_takes_a_round.py` is expected to fail.
+**Test.** `mended/bug_108_a_healthy_federation_takes_a_round.py`, which is the tester's case, failed before the fix.
+
+**The cost.** That `propose` takes up to 12 s longer, and the nodes list the lost proposal as "fetching" until it is over.

@@ -1,12 +1,14 @@
-# Bug 52: a round's secret outlives its time
+# Bug 52: a round's secret outlived its time
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-**How it showed.** A killed `restore` leaves a copy that `retire` misses. A clock that was fast at the end puts off retiring by as much. Found by a
-reviewer of the commands, and the checker of the promises.
+**How it showed.** A killed `restore` left a copy that `retire` missed. A clock that was fast at the end put off retiring by as much. A reviewer of the commands and the checker of the promises found them.
 
-**Cause.** Drafts are not destroyed with the secret, and `ended.json` keeps a time in the future.
+**The cause.** Only the secret's own file was destroyed, and `ended.json` kept a time in the future.
 
-**State.** Not attempted yet. Drafts should go with the secret, and that time be lowered to the present.
+**The fix.** Retiring destroys every file in the round's `secrets`. A node that finds its noted ending in the future dates it anew, but only if T + 1 peers agree with its clock, and never before the
+embargo's end. Otherwise a moment with a slow clock would shorten the week. The guide now says to destroy a folder that was moved aside.
 
-**Test.** `tests/known-issues/bug_52_a_secret_is_destroyed_a_week_after_the_end.py` is expected to fail.
+**Tests.** `retiring_destroys_the_draft_that_a_killed_restore_left`, and `mended/bug_52_a_secret_is_destroyed_a_week_after_the_end.py`, which failed before the fix. Both finders' scripts pass.
+
+**The cost.** None. The week begins when the node first runs with its clock right and its peers in reach.

@@ -1,12 +1,13 @@
-# Bug 96: a cache serves a removed round's comments
+# Bug 96: a cache served a removed round's comments
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-**How it showed.** Behind `deploy/nginx.conf`, the blob with the comments is still handed out after `retire --remove`. Found by a tester of the
-operator's tools.
+**How it showed.** Behind `deploy/nginx.conf`, the blob with the comments was still handed out after `retire --remove`. A tester of the operator's tools found it.
 
-**Cause.** Every blob is marked immutable.
+**The cause.** Every blob was marked immutable.
 
-**State.** Not attempted yet. Outputs that hold comments should have a short life in caches.
+**The fix.** A cache may keep an output for five seconds, as it may the result, and can then ask by its tag. The shipped file keeps outputs off nginx's disk altogether.
 
-**Test.** `tests/known-issues/bug_96_a_removed_round_is_not_served_from_a_cache.py` is expected to fail.
+**Test.** `mended/bug_96_a_removed_round_is_not_served_from_a_cache.py` failed before the fix. The tester's script passes.
+
+**The cost.** Behind nginx, each auditor gets the outputs from the node.

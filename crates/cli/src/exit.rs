@@ -2,6 +2,8 @@
 
 use std::{io, mem, process::ExitCode};
 
+use parmix_client::printable;
+
 pub const HELP: &str = "\
 Exit codes:
   0  done
@@ -32,7 +34,9 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     mem::forget(io::stderr().lock());
     let reader_left = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     if !error.downcast_ref().is_some_and(reader_left) {
-        eprintln!("error: {error:#}");
+        // An error may quote a file that someone else wrote.
+        let lines = Vec::from_iter(format!("{error:#}").lines().map(printable));
+        eprintln!("error: {}", lines.join("\n"));
     }
     match error.downcast_ref() {
         Some(parmix_client::Error::Unavailable { .. }) => Exit::Unavailable.into(),

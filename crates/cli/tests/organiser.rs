@@ -858,3 +858,24 @@ fn a_long_address_is_printed_whole_and_named() {
     let style = letters.lines().find(|line| line.starts_with("address {")).unwrap();
     assert!(!style.contains("overflow") && !style.contains(" height"), "{style}");
 }
+
+#[test]
+fn the_tolerance_is_shown_and_a_hostile_manifest_cannot_steer_the_terminal() {
+    let desk = Desk::with_manifest();
+    let manifest = desk.read("manifest.json");
+    desk.write("late.json", &manifest.replace("\"tolerance_ms\": 1000", "\"tolerance_ms\": 60000"));
+    assert!(desk.run("explain late.json").unwrap().contains("up to 60 s after the cutoff"));
+    desk.write("hostile.json", &manifest.replace("\"tolerance_ms\"", "\"\\u001b[2Jx\""));
+    let complaint = desk.run("explain hostile.json").unwrap_err();
+    assert!(complaint.contains("[2Jx") && !complaint.contains('\u{1b}'), "{complaint:?}");
+}
+
+#[test]
+fn the_organiser_is_told_how_few_ballots_read_a_voter_of_the_smallest_constituency() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.write("members.csv", &regional_list(&[("South", 200), ("Isles", 6)]));
+    desk.write("candidates.csv", "Region;name\nSouth;A\nIsles;C\nSouth;B\nIsles;D\n");
+    let plan = PLAN.replace("fewest_ballots = 1", "") + REGIONS;
+    let shown = desk.propose(&(plan + "[constituency.Isles]\nfewest_ballots = 4\n")).unwrap();
+    assert!(shown.contains("Whoever casts 3 in Isles"), "{shown}");
+}

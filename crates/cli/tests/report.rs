@@ -201,3 +201,10 @@ fn the_report_tells_of_an_extension_a_remix_and_a_liar() {
         ],
     );
 }
+
+#[test]
+fn whoever_adds_a_few_paper_ballots_is_told_that_they_are_not_secret() {
+    let desk = Desk::with_record(&MEETING);
+    assert!(desk.run("result record --add totals", &[PAPER]).1.contains("NOT secret"));
+    assert!(!desk.run("result record", &[]).1.contains("NOT secret"));
+}

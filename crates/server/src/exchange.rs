@@ -215,18 +215,22 @@ impl Exchange {
         if self.is_sure_of(now_ms) { Today::sure(now_ms) } else { Today::unsure(now_ms) }
     }
 
-    /// Whether secrets may be destroyed by this reading of the clock: T+1 peers agree, so an honest one does.
+    /// Whether secrets may be destroyed by this reading of the clock.
     fn is_sure_of(&self, now_ms: u64) -> bool {
-        let federation = &self.membership.federation;
-        let needed = (usize::from(federation.tolerate) + 1).min(federation.nodes.len() - 1);
-        let clocks = self.peers_clocks.lock();
-        let agreeing = clocks.values().filter(|ms| ms.abs_diff(now_ms) <= SAME_DATE_MS);
         let uptime_ms = self.clock.uptime_ms();
-        if agreeing.count() >= needed {
+        if self.peers_agree_with(now_ms) {
             self.agreed_at_ms.store(uptime_ms, Relaxed);
             return true;
         }
         uptime_ms >= self.agreed_at_ms.load(Relaxed) + ALONE_AFTER_MS
+    }
+
+    /// Whether T+1 peers agree with this reading of the clock, so that an honest one does.
+    pub(crate) fn peers_agree_with(&self, now_ms: u64) -> bool {
+        let federation = &self.membership.federation;
+        let needed = (usize::from(federation.tolerate) + 1).min(federation.nodes.len() - 1);
+        let clocks = self.peers_clocks.lock();
+        clocks.values().filter(|ms| ms.abs_diff(now_ms) <= SAME_DATE_MS).count() >= needed
     }
 
     fn offer_keys(&self) -> Result<(), FolderError> {

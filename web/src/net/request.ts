@@ -42,8 +42,10 @@ export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().de
  * cancelled. With about 25 that never end, it reads no other answer.
  */
 const MAX_UNFINISHED = 5;
+/** An answer that is no longer wanted gets this long to end, so that an honest one does not count. */
+const ENDING_MS = 2000;
 
-/** How many of one server's answers have begun, and are unfinished or were cancelled. */
+/** How many of one server's answers have begun, and are unfinished or were broken off. */
 export interface Unfinished {
   count: number;
 }
@@ -59,8 +61,9 @@ export async function request(
   const dropped = new AbortController();
   const drop = () => dropped.abort();
   const timer = setTimeout(drop, timeoutMs);
-  cancelled?.addEventListener("abort", drop);
   let hasBegun = false;
+  const cancel = () => (hasBegun ? setTimeout(drop, ENDING_MS) : drop());
+  cancelled?.addEventListener("abort", cancel);
   try {
     const response = await fetchUncompressed(url, {
       ...(body && { method: "POST", body: body.slice() }),
@@ -79,6 +82,6 @@ export async function request(
   } finally {
     if (hasBegun && !dropped.signal.aborted) unfinished.count--;
     clearTimeout(timer);
-    cancelled?.removeEventListener("abort", drop);
+    cancelled?.removeEventListener("abort", cancel);
   }
 }

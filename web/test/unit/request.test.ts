@@ -69,3 +69,21 @@ test("an audit that surveys again and again stops asking a node whose answers ne
   // Each survey asks twice at once, so the fifth request has a sixth beside it.
   assert.equal(asked, 6);
 });
+
+test("a server whose answers are no longer wanted once they have begun is still asked", async (t) => {
+  let cancelled = new AbortController();
+  t.mock.method(globalThis, "fetch", async (_: string, { signal }: RequestInit) => {
+    const pull = (body: ReadableStreamDefaultController) => {
+      cancelled.abort();
+      if (signal!.aborted) body.error();
+      else body.close();
+    };
+    return new Response(new ReadableStream({ pull }, { highWaterMark: 0 }));
+  });
+  const unfinished = { count: 0 };
+  for (let asked = 0; asked < 20; asked++) {
+    cancelled = new AbortController();
+    await request("url", { mostBytes: 1 }, 60_000, cancelled.signal, unfinished).catch(() => {});
+  }
+  assert.equal(unfinished.count, 0);
+});

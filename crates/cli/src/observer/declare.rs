@@ -153,11 +153,20 @@ pub fn percent(part: u64, whole: u64) -> String {
     format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
 }
 
+/// Fewer paper ballots than this hardly hide each other.
+const FEWEST_SECRET_ON_PAPER: u64 = 10;
+
 /// Why an aborted local question has no counts.
 pub const ABORTED: &str = "Too few voted in this constituency to keep their answers secret, so this \
                            question was never decrypted.";
 
 impl Item<'_> {
+    /// Whether so few ballots are on paper that their totals show how the marked members voted.
+    pub fn exposes_paper(&self) -> bool {
+        let paper = self.added.get(&Counted::Paper).map_or(0, Counts::turnout);
+        (1..FEWEST_SECRET_ON_PAPER).contains(&paper)
+    }
+
     fn decide(&self, counts: Counts) -> Decided {
         let finding = Finding::of(
             self.question,

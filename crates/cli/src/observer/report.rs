@@ -261,7 +261,7 @@ fn crowds(round: &Round, result: &RoundResult) -> Vec<Value> {
             })
         };
         let known = scenario(None).map_or(0, |it| it.figures.known_inputs);
-        json!({"name": name, "inputs": inputs, "known": known, "crowds": ([None, Some(0), Some(90)].map(crowd))})
+        json!({"name": name, "inputs": inputs, "known": known, "crowds": ([None, Some(0), Some(40), Some(90)].map(crowd))})
     };
     let mut rows = Vec::new();
     for track in by_track {

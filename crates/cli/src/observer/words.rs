@@ -119,6 +119,12 @@ impl Words<'_> {
                 "Marked as voting on paper: {marked}. Their ballots may change an outcome; see `parmix report --help`."
             )?;
         }
+        if items.iter().any(Item::exposes_paper) {
+            writeln!(
+                f,
+                "So few voted on paper that these totals are NOT secret: the record has those members' voter numbers."
+            )?;
+        }
         if items.iter().any(|item| item.total.is_some()) {
             writeln!(
                 f,

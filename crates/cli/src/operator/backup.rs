@@ -57,9 +57,16 @@ pub fn backup(args: &Args) -> Result<ExitCode> {
 
 pub fn restore(args: &Restore) -> Result<ExitCode> {
     let (backup, key) = read_with_key(&args.file)?;
-    Folder::new(&args.dir).restore(&backup, &key)?;
+    let folder = Folder::new(&args.dir);
+    folder.restore(&backup, &key)?;
+    let federation = folder.membership().map_or(String::new(), |it| {
+        format!(
+            "It is in federation {:.12}. If that is not the present one, run `parmix join`.\n",
+            it.federation.id()
+        )
+    });
     let words = format!(
-        "Restored \"{}\". Make sure that the old node can never run again.\n\
+        "Restored \"{}\". Make sure that the old node can never run again.\n{federation}\
          Next: restore the backup of any other round that has not ended, and start the node. It catches up \
          before it votes.",
         backup.label
@@ -73,7 +80,7 @@ pub fn describe(WrittenBackup { file, label, key }: &WrittenBackup) -> (Value, S
         Some(_) => {
             "Destroy the paper when the round has ended. That makes every copy of the file useless."
         }
-        None => "Keep the paper for as long as the node exists.",
+        None => "Keep the paper until the node joins another federation.",
     };
     let words = format!(
         "Write these two lines on a paper of their own, and lock it away. The key is stored nowhere.\n\n    \

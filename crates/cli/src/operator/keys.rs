@@ -99,7 +99,7 @@ pub fn join(args: &Join) -> Result<ExitCode> {
     let (backup, keep) = backup::describe(&args.node.folder().back_up(None)?);
     let words = format!(
         "{}\nJoined as node {me}. Check with each body that its key begins as above, before you approve any round.\n\
-         \n{keep}\n\n\
+         \n{keep} An earlier paper with that heading is out of date: destroy it.\n\n\
          Next: start the node, and leave it running.",
         describe(&federation),
     );

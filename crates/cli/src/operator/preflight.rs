@@ -96,6 +96,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
                 Ok(more) => findings.extend(more),
                 Err(error) => findings.push(("round", Err(error))),
             }
+        } else if round.state() == RoundState::Fetching
+            && round.is_approved()
+            && !round.is_retired()
+        {
+            findings.push(("round", Ok(unfetched(&round, running))));
         }
     }
     let mut code = ExitCode::SUCCESS;
@@ -128,6 +133,21 @@ async fn of_round(folder: &RoundFolder) -> Result<[(&'static str, Result<Finding
         ("link", Ok(link(&node.round))),
         ("speed", speed(&node)),
     ])
+}
+
+/// A restored node has approved a round, and has yet to get its manifest and its roll.
+fn unfetched(folder: &RoundFolder, is_running: bool) -> Finding {
+    let fact = format!("round {:.12} lacks its manifest or its roll, and cannot run", folder.id());
+    if is_running {
+        (
+            Grade::Fail,
+            format!(
+                "{fact}; if that lasts, check `peers`, and that this node is in the round's federation"
+            ),
+        )
+    } else {
+        (Grade::Warn, format!("{fact}; start the node, which fetches them"))
+    }
 }
 
 /// A finding: just `fact` if the check passed, and otherwise `fact` with advice.

@@ -74,12 +74,20 @@ pub async fn list(args: &List) -> Result<ExitCode> {
     rounds.sort_by_cached_key(|round| round.proposal().map(|it| it.terms.latest_cutoff_ms));
     for (round, stage) in rounds.iter().zip(join_all(rounds.iter().map(stage)).await) {
         let state = round.state();
-        let line =
-            json!({"round": round.id(), "state": state, "stage": stage, "folder": round.path()});
+        let line = json!({
+            "round": round.id(),
+            "state": state,
+            "stage": stage,
+            "folder": round.path(),
+            "secret_gone": round.is_secret_gone(),
+        });
         let name = format!("{state:?}").to_lowercase();
         let words = match (is_over(round, stage), stage) {
             (Some(how), _) => format!("{how}: remove it"),
             (None, Some(stage)) => format!("{name}, {}", standing(stage)),
+            (None, None) if round.is_retired() && !round.is_secret_gone() => {
+                "NOT retired: run `parmix retire`".into()
+            }
             (None, None) => name,
         };
         args.output.print(line, line_with(round, &format!("{words:<22}")))?;

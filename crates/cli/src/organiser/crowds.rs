@@ -48,6 +48,17 @@ pub fn write_constituencies(f: &mut fmt::Formatter<'_>, manifest: &Manifest) -> 
             "  If one is short of ballots, its own questions are never opened, and decide nothing."
         )?;
     }
+    let cheapest =
+        form.constituencies.iter().filter(|it| form.by_constituency || !it.questions.is_empty());
+    if let Some(Constituency { name, min_inputs, .. }) = cheapest.min_by_key(|it| it.min_inputs) {
+        writeln!(
+            f,
+            "  What is counted within a constituency is not secret from an attacker with two fifths of the round's ballots.\n  \
+             Whoever casts {} in {}, and keeps all but one of its other members from voting, reads that one.",
+            min_inputs.saturating_sub(1),
+            printable(name)
+        )?;
+    }
     writeln!(f, "  Ballots of late members count, but do not keep it from being short.")
 }
 

@@ -253,10 +253,19 @@ impl fmt::Display for Explanation<'_> {
                 f,
                 "  Paper           each issuer may void up to {paper} codes, for {total} paper ballots in all"
             )?;
+            writeln!(
+                f,
+                "                  Their totals and voter numbers are public, so a few of them are not secret."
+            )?;
         }
         writeln!(f, "  Approve by      {}", utc(times.deal_by_ms))?;
         writeln!(f, "  Opens           {}", utc(times.open_ms))?;
         writeln!(f, "  Cutoff          {}", utc(times.cutoff_ms))?;
+        let tolerance_s = times.tolerance_ms as f64 / 1000.0;
+        writeln!(
+            f,
+            "  Tolerance       what reaches a server up to {tolerance_s} s after the cutoff may still count"
+        )?;
         let (latest, majority) = (utc(times.latest_cutoff_ms), self.of.majority());
         if times.latest_cutoff_ms > times.cutoff_ms {
             writeln!(f, "  At the latest   {latest}, if {majority} servers agree to extend it")?;

@@ -13,6 +13,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -22,7 +23,7 @@ use parmix_crypto::{
     sign::{SigningKey, VerifyingKey},
 };
 use parmix_protocol::{
-    federation::{Federation, OneTimeKey, RoundKeys, Terms},
+    federation::{Federation, OneTimeKey, RoundKeys, RoundProposal, Terms},
     manifest::{VERSION, witnesses_fit},
 };
 use parmix_server::{
@@ -37,6 +38,8 @@ use zeroize::Zeroizing;
 use crate::{files, output::Output, source::block_on};
 
 const FEDERATION: &str = "federation.json";
+/// A node makes new one-time keys every five seconds.
+const NEW_KEY_WAIT: Duration = Duration::from_secs(12);
 const KEY: &str = "organiser.key";
 const BOX_KEYS: &str = "box-keys.json";
 const PROPOSED: &str = "proposed";
@@ -186,7 +189,7 @@ impl Office {
     pub fn choose_keys(&self, until_ms: u64) -> Result<RoundKeys> {
         let federation = &self.federation;
         let client = FederationClient::new(federation)?;
-        let answers = block_on(async { Ok(client.offered_keys().await) })?;
+        let answers = block_on(self.offered_keys(&client))?;
         let mut known: Vec<Vec<OneTimeKey>> = read_json(&self.dir.join(BOX_KEYS))?;
         known.resize(federation.nodes.len(), Vec::new());
         let proposed = self.taken()?;
@@ -210,6 +213,43 @@ impl Office {
         }
         write_json(&self.dir.join(BOX_KEYS), &known)?;
         Ok(RoundKeys { salt: Digest(*files::random_seed()?), of_nodes })
+    }
+
+    /// Each node's word for the keys on offer. A node whose whole stock went to proposals that never reached it is told
+    /// of one of them, since only that makes it offer a new key.
+    async fn offered_keys(
+        &self,
+        client: &FederationClient<'_>,
+    ) -> Result<Vec<Vec<Vec<OneTimeKey>>>> {
+        let (taken, mut lost) = (self.taken()?, self.all_proposed()?);
+        lost.retain(|(_, proposed)| proposed.reception == Reception::Unknown);
+        // A correction would take effect, so one that corrects nothing is preferred.
+        lost.sort_by_key(|(_, proposed)| (proposed.replaces.is_some(), proposed.at_ms));
+        let (began, mut mentioned) = (Instant::now(), BTreeSet::new());
+        loop {
+            let (answers, mut is_new_key_due) = (client.offered_keys().await, false);
+            for (number, answer) in answers.iter().enumerate() {
+                let stock =
+                    answer.get(number).filter(|keys| keys.iter().all(|key| taken.contains(key)));
+                let took_one = |(_, proposed): &&(RoundId, Proposed)| {
+                    let key = proposed.keys.of_nodes.get(number).copied().flatten();
+                    key.zip(stock).is_some_and(|(key, stock)| stock.contains(&key))
+                };
+                let Some((_, Proposed { terms: Some(terms), .. })) = lost.iter().find(took_one)
+                else {
+                    continue;
+                };
+                is_new_key_due = true;
+                if mentioned.insert(number) {
+                    let key = self.key()?;
+                    client.mention(&RoundProposal::new(terms.clone(), &key), &key).await;
+                }
+            }
+            if !is_new_key_due || began.elapsed() > NEW_KEY_WAIT {
+                return Ok(answers);
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
     }
 
     pub fn proposed(&self, round: RoundId) -> Result<Proposed> {

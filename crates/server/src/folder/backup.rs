@@ -86,7 +86,7 @@ impl Folder {
         let contents = Contents::open(backup, key)?;
         match self.damaged_secrets(backup, &contents)?.pop() {
             Some(path) => Err(FolderError::DamagedSecret(path)),
-            None => Ok(()),
+            None => self.check_same_federation(&contents),
         }
     }
 
@@ -99,7 +99,12 @@ impl Folder {
         let contents = Contents::open(backup, key)?;
         let mut damaged = Vec::new();
         if self.key_file().try_exists().at(&self.key_file())? {
+            self.check_owner()?;
             damaged = self.damaged_secrets(backup, &contents)?;
+            // Any backup of the identity can mend the key, but a round runs only in its own federation.
+            if backup.label.round.is_some() {
+                self.check_same_federation(&contents)?;
+            }
         } else {
             let _lock = self.create()?;
             let node = serde_json::from_str(&contents.identity);
@@ -137,6 +142,19 @@ impl Folder {
         }
         round.sync()?;
         round.mark(APPROVED)
+    }
+
+    /// Nothing tells which of two federations is the later, so neither replaces the other. The earlier one's
+    /// organiser may have had its key stolen.
+    fn check_same_federation(&self, contents: &Contents) -> Result<(), FolderError> {
+        match (&contents.federation, read_if_there(&self.federation_file())?) {
+            (Some(kept), Some(held)) if *kept != held => {
+                let held = Federation::parse(&held)
+                    .map_err(|_| FolderError::Damaged(self.federation_file()))?;
+                Err(FolderError::OtherFederation(Federation::parse(kept)?.id(), held.id()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks that `federation` lists the node as it describes itself, and is the one that `round` was proposed to.

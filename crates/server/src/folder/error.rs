@@ -5,9 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use parmix_crypto::RoundId;
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     WrongRoll,
+    chain::NodeId,
     federation::{BadFederation, BadProposal},
     manifest::ManifestError,
 };
@@ -30,6 +31,22 @@ pub enum FolderError {
     NotJoined(PathBuf),
     #[error("another process is using {0}; stop it first")]
     InUse(PathBuf),
+    #[error(
+        "{0} belongs to the user with id {1}, and the node could not use what another user leaves there; \
+         run this as that user, for example with `sudo -u parmix`"
+    )]
+    OtherUser(PathBuf, u32),
+    #[error(
+        "{0} has a [peers.{1}], and that number means another body in the new federation; delete that setting, \
+         and join again{put_back}",
+        put_back = .2.map(|it| format!(". If the new file has that body's old address, then add it as [peers.{it}]")).unwrap_or_default()
+    )]
+    Renumbered(PathBuf, NodeId, Option<NodeId>),
+    #[error(
+        "this backup is from federation {0:.12}, and the node's folder from federation {1:.12}. If the backup's is \
+         the present one, restore it first, into a new folder. If not, it is out of date: use a newer one"
+    )]
+    OtherFederation(Digest, Digest),
     #[error("{0} is damaged; restore the backup into a new folder")]
     Damaged(PathBuf),
     #[error("this is not a node's backup, or it is damaged; try another copy")]

@@ -25,7 +25,7 @@ mod tests;
 
 use std::{
     fs::{self, DirBuilder},
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -154,7 +154,8 @@ impl Folder {
         }
         let _lock = self.lock()?;
         let earlier = read_if_there(&self.federation_file())?;
-        if earlier.is_some_and(|bytes| bytes != federation.to_bytes()) {
+        if let Some(earlier) = earlier.filter(|bytes| *bytes != federation.to_bytes()) {
+            self.check_peers(Federation::parse(&earlier).ok().as_ref(), federation)?;
             let mut proposals = Vec::new();
             for round in self.rounds()? {
                 if !round.was_approved()? {
@@ -166,6 +167,18 @@ impl Folder {
             proposals.iter().try_for_each(RoundFolder::remove)?;
         }
         write(&self.federation_file(), &federation.to_bytes()).map(|()| me)
+    }
+
+    /// Refuses a change of federation after which a `[peers.N]` would send calls to another body's machine.
+    fn check_peers(&self, old: Option<&Federation>, new: &Federation) -> Result<(), FolderError> {
+        for id in self.settings()?.peers.into_keys() {
+            let node = old.and_then(|old| old.nodes.get(id.index()));
+            let number = node.and_then(|node| new.number_of(node.key));
+            if number != Some(id) {
+                return Err(FolderError::Renumbered(self.settings_file(), id, number));
+            }
+        }
+        Ok(())
     }
 
     /// What the node has published about itself.
@@ -209,11 +222,24 @@ impl Folder {
     /// Waits until nobody else is changing the one-time keys or the state of a round. The running node and
     /// the operator's commands both do.
     fn lock_rounds(&self) -> Result<Lock, FolderError> {
+        self.check_owner()?;
         let dir = self.rounds_dir();
         if !dir.is_dir() {
             create_dir_durably(&dir).at(&dir)?;
         }
         Lock::wait_for(&dir)
+    }
+
+    /// Refuses any user but the node's. Root could read and write everything, and would leave files that the node can
+    /// neither read nor destroy.
+    fn check_owner(&self) -> Result<(), FolderError> {
+        // Where there are no secrets, or they cannot be seen, the caller's own step gives the better error.
+        match fs::metadata(self.secrets_dir()).map(|secrets| secrets.uid()) {
+            Ok(owner) if owner != rustix::process::geteuid().as_raw() => {
+                Err(FolderError::OtherUser(self.0.clone(), owner))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn create(&self) -> Result<Lock, FolderError> {
@@ -233,6 +259,7 @@ impl Folder {
     }
 
     fn key_seed(&self) -> Result<Seed, FolderError> {
+        self.check_owner()?;
         read_seed(&self.key_file())?.ok_or_else(|| FolderError::NoKeys(self.0.clone()))
     }
 

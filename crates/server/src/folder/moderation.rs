@@ -57,6 +57,7 @@ impl RoundFolder {
 
     /// A running node follows it from its next request.
     pub fn set_moderation(&self, moderation: &Moderation) -> Result<(), FolderError> {
+        self.node.check_owner()?;
         write_json(&self.moderation_file(), moderation)
     }
 

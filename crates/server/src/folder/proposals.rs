@@ -30,8 +30,10 @@ use crate::durable::{Draft, create_dir_durably, move_durably};
 pub const KEPT_AFTER_CUTOFF_MS: u64 = 7 * 24 * 3_600_000;
 /// The most proposals that wait for approval, each with its manifest and roll.
 pub(super) const MOST_WAITING: usize = 8;
-/// The most proposals that are remembered although they were never approved.
+/// The most proposals that are taken although they were never approved: of those that are over, and of the others.
 const MOST_UNAPPROVED: usize = 256;
+/// The most of both together. Every proposal is over in the end, so without this a stolen key could fill the disk.
+const MOST_REMEMBERED: usize = 4 * MOST_UNAPPROVED;
 
 impl Folder {
     /// Checks a proposal and stores it, unless it is known already. Its round is then
@@ -220,7 +222,11 @@ impl Folder {
         let waiting = unapproved.clone().filter(|(round, _)| stays(round)).count();
         let would_wait =
             !is_over(terms, now_ms) && corrections(terms.round, &known).next().is_none();
-        if unapproved.count() >= MOST_UNAPPROVED || (waiting >= MOST_WAITING && would_wait) {
+        // A restored node hears again of a year's proposals, and those must not keep out a new one.
+        let alike =
+            unapproved.clone().filter(|(_, it)| is_over(it, now_ms) == is_over(terms, now_ms));
+        let is_full = alike.count() >= MOST_UNAPPROVED || unapproved.count() >= MOST_REMEMBERED;
+        if is_full || (waiting >= MOST_WAITING && would_wait) {
             return Err(FolderError::TooMany);
         }
         Ok(())

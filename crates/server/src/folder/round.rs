@@ -47,7 +47,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
 #[derive(Clone, Debug)]
 pub struct RoundFolder {
-    node: Folder,
+    pub(super) node: Folder,
     id: RoundId,
     dir: PathBuf,
 }
@@ -62,7 +62,7 @@ pub struct Joined {
     pub key_seed: Zeroizing<[u8; 32]>,
     /// None for a witness, and once it is retired or lost.
     pub round_secret: Option<RoundSecret>,
-    /// Its local settings.
+    /// Its local settings, with the peers numbered as in the round.
     pub settings: Settings,
 }
 
@@ -166,6 +166,11 @@ impl RoundFolder {
         self.secret_file().exists()
     }
 
+    /// Whether it is certain that no copy of the round secret is here.
+    pub fn is_secret_gone(&self) -> bool {
+        list(&self.secrets_dir()).is_ok_and(|files| files.is_empty())
+    }
+
     /// Whether the node has its record of its own votes. After a restore it has none.
     pub fn has_journal(&self) -> Result<bool, FolderError> {
         let journal = self.journal_dir();
@@ -201,7 +206,11 @@ impl RoundFolder {
         if round_secret.as_ref().is_some_and(|secret| node.box_key != Some(secret.box_key())) {
             return Err(FolderError::Damaged(self.secret_file()));
         }
-        Ok(Joined { round, me, key_seed, round_secret, settings: self.node.settings()? })
+        let mut settings = self.node.settings()?;
+        if !settings.peers.is_empty() {
+            settings.renumber_peers(&self.node.membership()?.federation, &round);
+        }
+        Ok(Joined { round, me, key_seed, round_secret, settings })
     }
 
     /// The round, this node's number in it, and its signing key. A statement needs no more, so damage to the round
@@ -267,6 +276,11 @@ impl RoundFolder {
             return Ok(at_ms);
         }
         write_json(&self.dir.join(ENDED), &(height, now_ms)).map(|()| now_ms)
+    }
+
+    /// Dates the ending anew, for a node whose clock was fast when it saw it.
+    pub(crate) fn redate_ending(&self, height: u64, now_ms: u64) -> Result<(), FolderError> {
+        write_json(&self.dir.join(ENDED), &(height, now_ms))
     }
 
     /// The height and the time of the last ending that was noted.
@@ -340,7 +354,11 @@ impl RoundFolder {
         // A restored node drops proposals that it never approved. Their backups are from its lost disk, and may be
         // about to be restored.
         let is_own_backup = self.try_has(APPROVED)? || self.try_has(RETIRED)?;
-        let destroyed = destroy_seed(&self.secret_file())?;
+        // A `restore` that was killed leaves a draft of the secret beside it.
+        let mut destroyed = false;
+        for path in list(&self.secrets_dir())? {
+            destroyed |= destroy_seed(&path)?;
+        }
         if is_own_backup || destroyed {
             destroy_seed(&self.node.backup_file(Some(self.id)))?;
         }

@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
 };
 
-use parmix_protocol::{Round, chain::NodeId, manifest::NodeInfo};
+use parmix_protocol::{Round, chain::NodeId, federation::Federation, manifest::NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::net::Access;
@@ -94,6 +94,15 @@ impl Settings {
             port: Access::default(),
             tls: None,
             peers: BTreeMap::new(),
+        }
+    }
+
+    /// `peers` goes by the numbers of `federation`. A round of an earlier federation has other numbers.
+    pub(super) fn renumber_peers(&mut self, federation: &Federation, round: &Round) {
+        let mut by_federation = std::mem::take(&mut self.peers);
+        for (id, node) in round.nodes().zip(round.manifest().nodes()) {
+            let moved = federation.number_of(node.key).and_then(|it| by_federation.remove(&it));
+            self.peers.extend(moved.map(|moved| (id, moved)));
         }
     }
 

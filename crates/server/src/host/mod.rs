@@ -80,10 +80,11 @@ pub fn serve_with(
     let _ = rayon::ThreadPoolBuilder::new().num_threads(cores.min(io_threads)).build_global();
     let clock = Arc::new(Clock::new());
     let exchange = Arc::new(Exchange::new(folder.clone(), membership, clock.clone()));
-    let certificate = settings.tls.as_ref().map(|tls| Certificate::load(folder.path(), tls));
+    let certificate =
+        settings.tls.as_ref().map(|tls| Certificate::load_or_do_without(folder.path(), tls));
     let (budget, port) =
         (Budget::new(settings.memory_mib), PortThreads::new(io_threads).map_err(Error::Start)?);
-    let site = Site::new(exchange.clone(), certificate.transpose()?, &settings, budget, &port);
+    let site = Site::new(exchange.clone(), certificate, &settings, budget, &port);
     let resources = Resources {
         clock,
         threads: Arc::new(Threads::new(cores).map_err(Error::Start)?),

@@ -17,6 +17,7 @@ use crate::{
     Error,
     clock::{Clock, RoundClock},
     disk::Files,
+    exchange::Exchange,
     folder::{Joined, KEPT_AFTER_CUTOFF_MS, RoundFolder},
     http::{self, Served, Site},
     memory::Budget,
@@ -27,6 +28,7 @@ use crate::{
 };
 
 const CALM_BEFORE_RETIRING_S: u32 = 3;
+const RETIRE_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 type Wire = dyn Fn(&Joined) -> Box<dyn Wiring> + Send + Sync;
 
@@ -176,7 +178,7 @@ impl RunningRound {
         node.driver.start(unread, &mut tasks);
         tasks.spawn(watch_stores(alarm));
         tasks.spawn(watch_consent(folder.clone(), node.clone()));
-        tasks.spawn(retire_in_time(folder.clone(), node.clone()));
+        tasks.spawn(retire_in_time(folder.clone(), node.clone(), resources.site.exchange.clone()));
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
         tasks.spawn(node.fetcher.clone().run());
@@ -232,29 +234,53 @@ impl Drop for RunningRound {
 
 /// Destroys the secret of a round that has ended, a week after its latest cutoff or its last publication,
 /// whichever is later. Until then the secret may be needed to compute a lost part of the record again, or for a remix.
-async fn retire_in_time(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error> {
-    let latest_cutoff_ms = node.round().manifest().times.latest_cutoff_ms;
-    let (mut noted_height, mut due_ms) = (None, u64::MAX);
+async fn retire_in_time(
+    folder: RoundFolder,
+    node: Arc<Node>,
+    exchange: Arc<Exchange>,
+) -> Result<(), Error> {
+    let times = node.round().manifest().times;
+    let (mut noted_height, mut ended_ms) = (None, u64::MAX);
+    let due_ms =
+        |ended_ms: u64| times.latest_cutoff_ms.max(ended_ms).saturating_add(KEPT_AFTER_CUTOFF_MS);
     // A node that has just started needs a moment to hear of a remix, or of a blob that others lack.
     let mut calm_s = 0;
-    while calm_s < CALM_BEFORE_RETIRING_S || node.clock.now_ms() < due_ms {
+    while calm_s < CALM_BEFORE_RETIRING_S || node.clock.now_ms() < due_ms(ended_ms) {
         tokio::time::sleep(Duration::from_secs(1)).await;
         let is_calm = node.results.published.get().is_some() && node.health().may_retire;
         calm_s = if is_calm { calm_s + 1 } else { 0 };
-        let end_height = node.ledger.snapshot().progress.end_height();
-        if let Some(height) = end_height.filter(|_| end_height != noted_height) {
-            // The node's own clock dates a publication, since a block's time is only its leader's word. If that
-            // cannot be saved, a restart merely begins the week again.
-            let (folder, now_ms) = (folder.clone(), node.clock.now_ms());
-            let ended_ms = spawn_blocking(move || folder.note_ending(height, now_ms)).await?;
-            due_ms = latest_cutoff_ms.max(ended_ms.unwrap_or(now_ms)) + KEPT_AFTER_CUTOFF_MS;
-            noted_height = end_height;
+        let Some(height) = node.ledger.snapshot().progress.end_height() else { continue };
+        // The node's own clock dates a publication, since a block's time is only its leader's word. If that
+        // cannot be saved, a restart merely begins the week again.
+        let (folder, now_ms) = (folder.clone(), node.clock.now_ms());
+        if noted_height != Some(height) {
+            ended_ms =
+                spawn_blocking(move || folder.note_ending(height, now_ms)).await?.unwrap_or(now_ms);
+            noted_height = Some(height);
+        } else if now_ms.max(times.reveal_ms) < ended_ms && exchange.peers_agree_with(now_ms) {
+            // The clock was fast then, or is slow now. A slow one must not shorten the week, so the peers decide.
+            ended_ms = now_ms.max(times.reveal_ms);
+            _ = spawn_blocking(move || folder.redate_ending(height, ended_ms)).await?;
         }
     }
-    if spawn_blocking(move || folder.retire()).await?? {
-        tracing::info!("retired: the round secret is destroyed; now destroy the key of its backup");
+    // The record is served whether or not the secret can be destroyed.
+    loop {
+        let folder = folder.clone();
+        match spawn_blocking(move || folder.retire()).await? {
+            Ok(was_there) => {
+                if was_there {
+                    tracing::info!(
+                        "retired: the round secret is destroyed; now destroy the key of its backup"
+                    );
+                }
+                return Ok(());
+            }
+            Err(error) => {
+                tracing::error!(%error, "cannot destroy the round secret or its backup; trying again in a minute")
+            }
+        }
+        tokio::time::sleep(RETIRE_AGAIN_AFTER).await;
     }
-    Ok(())
 }
 
 /// Ends the run once the inputs or the roll cannot be read. Until then the ledger leaves undecided whatever depends

@@ -84,8 +84,7 @@ pub(super) async fn record(
 
     // There may be thousands of blobs, so each gets its entry only when the archive reaches it.
     let shared = api.clone();
-    let blobs = (0..layout.blobs.len()).map(move |number| {
-        let held = layout.blobs[number].clone();
+    let blobs = (0..).map_while(move |number| layout.blobs.get(number).cloned()).map(move |held| {
         Entry::new(&blob_name(held.blob.digest), held.blob.len, blob_content(shared.clone(), held))
     });
     let entries = stream::iter(files.into_iter().chain(blobs));
@@ -153,7 +152,8 @@ impl Layout {
         let mut log = LogWriter::new(Vec::new(), Extent::Whole)?;
         let (log_start, mut block_lens) = (log.drain(), Vec::new());
         for height in 1..=end_height {
-            log.push(&node.board.block(height).await.ok_or(io::ErrorKind::NotFound)?)?;
+            let block = node.board.block(height).await.ok_or(io::ErrorKind::NotFound)?;
+            log.push(&block)?;
             block_lens.push(log.drain().len());
         }
         let (_, finality) =
@@ -176,8 +176,8 @@ impl Layout {
         origin: Origin,
     ) -> impl Stream<Item = io::Result<Bytes>> + use<> {
         let (start, end) = (self.log_start.clone(), self.log_end.clone());
-        let spans = (0..self.block_lens.len())
-            .map(move |index| (Part::Logged(index as u64 + 1), 0..self.block_lens[index]));
+        let lens = (0..).map_while(move |index| self.block_lens.get(index).copied());
+        let spans = lens.zip(1..).map(|(len, height)| (Part::Logged(height), 0..len));
         api.record.parts.clone().send(start, spans, origin).chain(stream::iter([Ok(end)]))
     }
 }

@@ -109,6 +109,7 @@ impl Line {
     }
 
     /// Waits until `origin` is at the front. It stays there until the guards are dropped.
+    #[expect(clippy::indexing_slicing, reason = "the index is a remainder of the length")]
     async fn turn(&self, origin: Origin) -> [MutexGuard<'_, ()>; 2] {
         let place = &self.places[self.hasher.hash_one(origin) as usize % PLACES_IN_A_LINE];
         [place.lock().await, self.front.lock().await]

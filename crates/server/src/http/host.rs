@@ -213,10 +213,10 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
                    # TYPE parmix_running gauge\n"
         .to_owned();
     let mut pages = Vec::new();
-    if let Some(validity) = site.certificate.as_ref().and_then(|it| it.validity()) {
+    if let Some(certificate) = &site.certificate {
         let name = "parmix_certificate_renewal_seconds";
-        let help = "When two thirds of the TLS certificate's life have passed.";
-        let due = validity.renew_at_ms() / 1000;
+        let help = "When two thirds of the TLS certificate's life have passed; 0 if there is none.";
+        let due = certificate.validity().map_or(0, |it| it.renew_at_ms() / 1000);
         pages.push(format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {due}\n"));
     }
     for (id, served) in site.expected() {

@@ -304,7 +304,7 @@ pub(super) async fn fork(State(api): Shared) -> Result<Bytes, StatusCode> {
 }
 
 /// A blob of the record, from the moment that its offer is accepted, or the bytes of it that a `Range` names. Any
-/// cache may keep it for ever.
+/// cache may keep it for ever, unless it holds plaintexts.
 #[utoipa::path(get, path = "/v1/blobs/{digest}", tag = "record",
     params(("digest" = String, Path, description = "Its hash, in hexadecimal.")),
     responses(
@@ -318,6 +318,7 @@ pub(super) async fn blob(
     Extension(origin): Extension<Origin>,
     method: Method,
     Path(digest): Path<Digest>,
+    reader: Reader,
     wanted: Wanted,
 ) -> Result<Response, Unavailable> {
     let (node, permit) = (api.ready()?, api.download(origin)?);
@@ -336,6 +337,12 @@ pub(super) async fn blob(
     if method == Method::HEAD {
         return Ok(no_length());
     }
+    // An operator who removes the round must be rid of its comments.
+    let is_plain = matches!(held.task, Task::Output { .. });
+    let version = Version(digest, if is_plain { Lifetime::Revocable } else { Lifetime::ForEver });
+    if let Some(unchanged) = version.unchanged(&reader) {
+        return Ok(unchanged);
+    }
     if !node.files.holds(held.blob) && !may_fetch_for_public(&progress, held.task) {
         return Err(MIXING);
     }
@@ -343,7 +350,7 @@ pub(super) async fn blob(
         return Err(NOT_HERE);
     };
     let content = |range| holding(permit, blob_content(api.clone(), held.task, file, range));
-    Ok(Version(digest, Lifetime::ForEver).label(wanted.answer(held.blob.len, content)))
+    Ok(version.label(wanted.answer(held.blob.len, content)))
 }
 
 /// Reads each chunk of a blob once the reader has made room for it, and the link can spare it.

@@ -46,7 +46,7 @@ const CONSENT_BYTES: usize = 256;
 
 /// All that a host's two HTTP ports answer.
 pub(crate) struct Site {
-    pub(super) exchange: Arc<Exchange>,
+    pub(crate) exchange: Arc<Exchange>,
     pub(crate) certificate: Option<Arc<Certificate>>,
     pub(super) limits: Arc<PortLimits>,
     pub(super) access: Access,

@@ -25,7 +25,7 @@ pub struct Access {
     /// Each address counts as this many, for load tests from a few machines.
     pub address_scale: NonZeroU32,
     /// The most that a round's public page may send, in Mbit/s. It gets a quarter of that during the mix.
-    /// While a round is open, it is also the most for all that strangers read.
+    /// While a round is open or mixing, it is also the most for all that strangers read.
     pub readers_mbit_s: NonZeroU32,
 }
 

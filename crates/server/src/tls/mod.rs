@@ -7,6 +7,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::RwLock;
@@ -30,12 +31,14 @@ use crate::{Error, folder::Tls};
 
 /// The protocol that a certificate authority asks for when it checks a name (RFC 8737).
 const CHALLENGE_PROTOCOL: &[u8] = b"acme-tls/1";
+/// A node that has no certificate reads its PEM files this often.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// The public port's certificate, which is replaced while the node runs.
 #[derive(Debug)]
 pub struct Certificate {
     source: CertificateSource,
-    /// None until an ACME authority has issued the first. Handshakes fail until then.
+    /// None until an ACME authority has issued the first, or the PEM files can be used. Handshakes fail until then.
     current: RwLock<Option<Issued>>,
     /// What an ACME authority is shown, while it checks that this machine has its name.
     challenge: RwLock<Option<Arc<CertifiedKey>>>,
@@ -66,20 +69,36 @@ pub struct Validity {
 impl Certificate {
     /// Reads the PEM files, or what ACME has left in `folder`. It asks nothing of the network.
     pub fn load(folder: &Path, tls: &Tls) -> Result<Arc<Self>, Error> {
-        let (current, source) = match tls {
+        let (certificate, outcome) = Self::try_load(folder, tls);
+        outcome.map(|()| certificate)
+    }
+
+    /// As [`load`](Self::load), for a node that starts. If the files cannot be used it has no certificate until
+    /// they can, and meanwhile mixes and votes.
+    pub(crate) fn load_or_do_without(folder: &Path, tls: &Tls) -> Arc<Self> {
+        let (certificate, outcome) = Self::try_load(folder, tls);
+        if let Err(error) = outcome {
+            tracing::error!(%error, "members cannot reach this node until it has a TLS certificate");
+        }
+        certificate
+    }
+
+    fn try_load(folder: &Path, tls: &Tls) -> (Arc<Self>, Result<(), Error>) {
+        let (read, source) = match tls {
             Tls::Files { certificate, key } => {
                 let (certificate, key) = (folder.join(certificate), folder.join(key));
                 (
-                    Some(Issued::read(&certificate, &key)?),
+                    Issued::read(&certificate, &key).map(Some),
                     CertificateSource::Files { certificate, key },
                 )
             }
             Tls::Acme { domain, directory } => {
                 let renewer = acme::Renewer::new(folder, domain, directory);
-                (renewer.cached(), CertificateSource::Acme(renewer))
+                (Ok(renewer.cached()), CertificateSource::Acme(renewer))
             }
         };
-        Ok(Arc::new(Self { source, current: RwLock::new(current), challenge: RwLock::default() }))
+        let current = RwLock::new(read.as_ref().ok().cloned().flatten());
+        (Arc::new(Self { source, current, challenge: RwLock::default() }), read.map(drop))
     }
 
     /// A certificate like those that a node orders, which nobody trusts.
@@ -120,12 +139,18 @@ impl Certificate {
         match &self.source {
             CertificateSource::Acme(renewer) => renewer.run(self, hangup).await,
             CertificateSource::Files { certificate, key } => loop {
-                hangup.notified().await;
+                let is_missing = self.validity().is_none();
+                let is_asked = tokio::select! {
+                    () = hangup.notified() => true,
+                    () = tokio::time::sleep(READ_AGAIN_AFTER), if is_missing => false,
+                };
                 match Issued::read(certificate, key) {
                     Ok(issued) => {
                         *self.current.write() = Some(issued);
                         tracing::info!("read the TLS certificate again");
                     }
+                    Err(_) if !is_asked => {}
+                    Err(error) if is_missing => tracing::error!(%error, "still no TLS certificate"),
                     Err(error) => tracing::error!(%error, "keeping the old TLS certificate"),
                 }
             },

@@ -172,3 +172,28 @@ fn a_node_joins_only_as_it_described_itself_and_changes_federation_only_between_
     assert!(round.open().is_ok() && !waiting.has_secret());
     assert!(bodies.deliver(&bodies.propose(), folder).is_err());
 }
+
+#[test]
+fn a_moved_peer_is_called_at_its_own_machine_in_the_rounds_of_both_federations() {
+    let bodies = Bodies::new();
+    let (folder, old) = (&bodies.folders[0], bodies.approve(&bodies.propose(), 0));
+    old.retire().unwrap();
+    let moved = Peer { board: "moved:1".into(), blobs: "moved:2".into() };
+    let note_move = |numbers: &[u16]| {
+        let peers = numbers.iter().map(|&number| (NodeId(number), moved.clone())).collect();
+        folder.set_settings(&Settings { peers, ..settings() }).unwrap();
+    };
+    let mut next = bodies.federation.clone();
+    next.nodes.swap(1, 2);
+    note_move(&[2]);
+    assert!(matches!(
+        folder.join(&next),
+        Err(FolderError::Renumbered(_, NodeId(2), Some(NodeId(1))))
+    ));
+    note_move(&[3]);
+    folder.join(&next).unwrap();
+
+    note_move(&[1]);
+    let Joined { round, settings, .. } = old.read().unwrap();
+    assert_eq!(settings.addresses(&round).iter().position(|peer| *peer == moved), Some(2));
+}

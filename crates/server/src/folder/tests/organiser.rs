@@ -178,8 +178,7 @@ fn a_replacement_removes_an_approved_round_only_with_approval_and_before_it_open
 
 /// A restored node hears again of last year's proposals, which it then holds as never approved.
 #[test]
-#[should_panic(expected = "bug 91: proposals that are over keep out a new one")]
-fn known_issue_91_a_restored_node_takes_a_new_round_after_a_busy_year() {
+fn a_restored_node_takes_a_new_round_after_a_busy_year() {
     let mut bodies = Bodies::new();
     let last_years = Vec::from_iter((0..256).map(|_| bodies.propose()));
     bodies.now_ms += 30 * DAY_MS;
@@ -189,7 +188,7 @@ fn known_issue_91_a_restored_node_takes_a_new_round_after_a_busy_year() {
     let taken = bodies.deliver(&bodies.propose(), &bodies.folders[0]);
     assert!(
         !matches!(taken, Err(FolderError::TooMany)),
-        "bug 91: proposals that are over keep out a new one"
+        "proposals that are over keep out a new one"
     );
     taken.unwrap();
 }

@@ -313,3 +313,36 @@ fn a_backup_with_a_wrong_secret_or_none_passes_no_check() {
         assert!(folder.restore(&useless, &key).is_err() && !round.has_secret());
     }
 }
+
+#[test]
+fn retiring_destroys_the_draft_that_a_killed_restore_left() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let round = bodies.approve(&sent, 0);
+    let draft = round.secrets_dir().join(format!("{}x", crate::durable::UNFINISHED));
+    fs::copy(round.secret_file(), draft).unwrap();
+    assert_eq!(copies(folder, &sent).len(), 2);
+    assert!(!round.is_secret_gone() && round.retire().unwrap() && round.is_secret_gone());
+    assert!(copies(folder, &sent).is_empty());
+}
+
+#[test]
+fn a_backup_from_another_federation_passes_no_check_and_adds_no_round() {
+    let mut bodies = Bodies::new();
+    let (folder, old) = (bodies.folders[0].clone(), bodies.approve(&bodies.propose(), 0));
+    let (identity, old_round) = (back_up(&folder, None), back_up(&folder, Some(old.id())));
+    old.retire().unwrap();
+    bodies.federation.name = "Renamed".into();
+    folder.join(&bodies.federation).unwrap();
+    let live_round = back_up(&folder, Some(bodies.approve(&bodies.propose(), 0).id()));
+    let is_refused = |outcome| matches!(outcome, Err(FolderError::OtherFederation(..)));
+    assert!(is_refused(folder.check_backup(&identity.0, &identity.1)));
+
+    for (name, first, second) in [("a", &identity, &live_round), ("b", &live_round, &old_round)] {
+        let restored = Folder::new(bodies.temp.path().join(name));
+        restored.restore(&first.0, &first.1).unwrap();
+        let before = all_files(restored.path());
+        assert!(is_refused(restored.restore(&second.0, &second.1)));
+        assert_eq!(all_files(restored.path()), before);
+    }
+}

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from rig import promise, until
+from rig import promise, until, within
 from rig.cluster import Cluster
 
 
@@ -30,3 +30,5 @@ with WithTls() as cluster:
     until("n0 to return or exit", lambda: has_exited() or 0 not in cluster.status("n1", "vote").get("absent", [0]))
     assert not has_exited() or "for TLS" in cluster.log("n0").splitlines()[-1], cluster.log("n0")
     promise(not has_exited(), "a node whose certificate cannot be used does not start, so it neither votes nor mixes")
+    (cluster.dir / "forgotten.pem").rename(cluster.dir / "privkey.pem")
+    promise(within(60, lambda: cluster.get("n0", "/healthz") is not None), "the node does not take up the mended files by itself")
