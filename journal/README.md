@@ -200,7 +200,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [56](bug-56-forged-time.md), open: forged time seals the board early, and no node warns
 - [57](bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
 - [58](bug-58-link-in-history.md), open: an unused link survives "Start afresh" in the browser's history
-- [59](bug-59-liars-delay-relays.md), partly fixed: liars delay relays, or fill thin links in the drain
+- [59](bug-59-liars-delay-relays.md), fixed: liars delay relays, or fill thin links in the drain
 - [60](bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
 - [61](bug-61-aborted-record.md), open: an aborted round's record can become unverifiable
 - [61](bug-61-already-submitted.md), fixed: `submit` said "already submitted" of a counted ballot
@@ -228,7 +228,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [82](bug-82-a-slow-resolver.md), fixed: a node whose first resolver was down never joined a board
 - [83](bug-83-an-outage-after-a-hiccup.md), fixed: after a hiccup, `auto_extend` misses an outage of 4 to 10 s
 - [84](bug-84-a-poor-line.md), fixed: a node on a poor line never catches up after a restart
-- [85](bug-85-relays-fill-thin-links.md), open: the nodes fill their own links with relays
+- [85](bug-85-relays-fill-thin-links.md), fixed: the nodes fill their own links with relays
 - [86](bug-86-torn-letters-secret.md), fixed: a power cut in `invite` leaves an approved round without letters
 - [87](bug-87-the-first-mark.md), fixed: a power cut as a proposal arrived made a sound node count as restored
 - [88](bug-88-a-botched-certificate.md), fixed: a node with a bad certificate did not start

@@ -98,6 +98,19 @@ impl Pool {
         self.number_of.contains_key(&submission.digest())
     }
 
+    pub(super) fn number_of(&self, submission: &Submission) -> Option<u64> {
+        self.number_of.get(&submission.digest()).copied()
+    }
+
+    /// Whether a submission waits in the queue of another server.
+    pub(super) fn was_relayed_here(&self, submission: &Submission) -> bool {
+        let Some(number) = self.number_of(submission) else { return false };
+        self.queues.iter().any(|(&queue_id, queue)| {
+            let is_peers = queue_id != QueueId::Block && Some(queue_id) != self.own;
+            is_peers && queue.numbers.contains(&number)
+        })
+    }
+
     /// How many more submissions a queue takes.
     pub(super) fn room(&self, queue_id: QueueId) -> usize {
         let blocks = if Some(queue_id) == self.own { OWN_QUOTA_BLOCKS } else { PEER_QUOTA_BLOCKS };

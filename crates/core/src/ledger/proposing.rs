@@ -159,7 +159,7 @@ impl Builder<'_> {
     /// that voters surely have go first, in blocks of their own. A leader whose last block was refused proposes
     /// no submissions once, because the grace is counted in final blocks and would otherwise never end.
     fn add_submissions_late(&mut self, intake: &Intake) -> Vec<Digest> {
-        let Intake { pool, holdings, proposed_late, .. } = intake;
+        let Intake { pool, holdings, relay, proposed_late, .. } = intake;
         let mut last_proposed = proposed_late.iter().filter_map(|&digest| pool.get(digest));
         let was_refused = last_proposed.any(|pooled| self.draft.admits(&pooled.submission));
         if was_refused {
@@ -170,7 +170,7 @@ impl Builder<'_> {
             added = self.add_submissions(intake, |digest| holdings.is_attested(digest));
         }
         if added.is_empty() {
-            added = self.add_submissions(intake, |_| true);
+            added = self.add_submissions(intake, |digest| !relay.is_unechoed(digest));
         }
         added
     }

@@ -136,7 +136,8 @@ impl Ledger {
         if intake.prune.is_due(now_ms, if is_draining { DRAIN_PRUNE_MS } else { PRUNE_MS }) {
             intake.pool.retain(|submission| state.refusal(submission).is_none());
         }
-        let mut outgoing = intake.relay.just_accepted();
+        let mut outgoing =
+            intake.relay.just_accepted(&intake.pool, state.progress().cutoff_ms(), now_ms);
         if is_draining {
             outgoing.extend(self.drain(intake, state, tick));
         } else {

@@ -4,31 +4,10 @@ use parmix_conformance::{Plan, TIMES};
 use parmix_core::{
     Event,
     gossip::{Gossip, Outgoing},
-    ledger::Admission,
 };
-use parmix_protocol::{
-    Submission,
-    chain::{ENTRY_OVERHEAD, MAX_BLOCK_BYTES, NodeId},
-};
-use rayon::prelude::*;
+use parmix_protocol::chain::NodeId;
 
-use crate::net::{ALL, C, DELTA, HONEST, LIARS, Net};
-
-fn ballots(net: &Net, count: u32) -> Vec<Submission> {
-    (0..count).into_par_iter().map(|member| net.ballot(member, 0)).collect()
-}
-
-/// The Mbit/s that server 0 sends to its peers between two times, in which no block comes.
-fn mbit_s_sent(net: &Net, from_ms: u64, until_ms: u64) -> u64 {
-    let mut bytes = 0;
-    for now_ms in (from_ms..until_ms).step_by(10) {
-        let sent = net.node(0).handle(Event::Tick { caught_up: true }, now_ms).send;
-        for Outgoing { to, gossip } in sent {
-            bytes += gossip.to_bytes().len() * if to.is_some() { 1 } else { ALL.len() - 1 };
-        }
-    }
-    bytes as u64 * 8 / (until_ms - from_ms) / 1000
-}
+use crate::net::{ALL, C, HONEST, LIARS, Net};
 
 /// The member wrote to T + 1 servers in time, and a burst kept all four from reading the ballot until the cutoff. Four
 /// consents are no extension.
@@ -49,35 +28,6 @@ fn known_issue_27_a_ballot_that_four_busy_servers_read_late_is_counted() {
         net.view_of_quorum(leader, &ALL);
     }
     assert!(net.is_input(&ballot), "bug 27: a burst at four servers loses a timely ballot");
-}
-
-/// Each liar gives one honest server a block's worth of its own members' ballots. Promise 7 needs that server's
-/// relays to arrive within δ, and its echoes are in their way.
-#[test]
-#[should_panic(expected = "bug 59: liars make a server fill its link in the drain")]
-fn known_issue_59_the_drain_fits_a_link_of_100_mbit_s_whatever_liars_relay() {
-    let block_len = MAX_BLOCK_BYTES / (Submission::len(Net::new(1).play.round()) + ENTRY_OVERHEAD);
-    let members = (LIARS.len() * block_len) as u32;
-    let net = Net::new(members);
-    for (liar, hoard) in LIARS.into_iter().zip(ballots(&net, members).chunks(block_len)) {
-        net.hand(liar, 0, hoard);
-    }
-    let mbit_s = mbit_s_sent(&net, C, C + 2 * DELTA);
-    assert!(mbit_s <= 100, "bug 59: liars make a server fill its link in the drain: {mbit_s}");
-}
-
-/// The board has stood still for ten seconds, in which 200 members a second have each come to ask every server. All
-/// has been relayed once. Copies that come faster than the link takes them keep the next block from getting through.
-#[test]
-#[should_panic(expected = "bug 85: a server fills its own link with relays")]
-fn known_issue_85_relaying_a_backlog_again_fits_a_link_of_10_mbit_s() {
-    const BACKLOG: u32 = 2000;
-    let (net, from_ms) = (Net::new(BACKLOG), C - 20_000);
-    let admit = |ballot| net.node(0).admit(ballot, from_ms);
-    assert!(ballots(&net, BACKLOG).par_iter().all(|ballot| admit(ballot) == Admission::Accepted));
-    let _ = net.node(0).handle(Event::Tick { caught_up: true }, from_ms);
-    let mbit_s = mbit_s_sent(&net, from_ms + 10, from_ms + 10_000);
-    assert!(mbit_s <= 10, "bug 85: a server fills its own link with relays: {mbit_s}");
 }
 
 /// The network keeps the others' heartbeats from the slow server, so it lists the ballot in good faith. With the liars'

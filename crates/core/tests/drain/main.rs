@@ -7,6 +7,7 @@ mod extensions;
 mod known_issues;
 mod net;
 mod outages;
+mod rations;
 mod seal;
 mod submissions;
 #[path = "../support/mod.rs"]
