@@ -196,8 +196,8 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [52](bug-52-a-secret-that-stays.md), fixed: a round's secret outlived its time
 - [53](bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
 - [54](bug-54-a-stranger-fills-the-node.md), fixed: a stranger filled the uplink and the kernel's memory
-- [55](bug-55-floods-from-shared-addresses.md), open: a flood from addresses that members share costs ballots
-- [56](bug-56-forged-time.md), open: forged time seals the board early, and no node warns
+- [55](bug-55-floods-from-shared-addresses.md), partly fixed: a flood from addresses that members share costs ballots
+- [56](bug-56-forged-time.md), partly fixed: forged time seals the board early, and no node warns
 - [57](bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
 - [58](bug-58-link-in-history.md), open: an unused link survives "Start afresh" in the browser's history
 - [59](bug-59-liars-delay-relays.md), fixed: liars delay relays, or fill thin links in the drain
@@ -245,7 +245,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [99](bug-99-fetch-begins-again.md), fixed: `fetch` could not be resumed
 - [100](bug-100-a-folder-with-the-manifest.md), fixed: `verify --follow` said WRONG before any record existed
 - [101](bug-101-a-second-consent.md), fixed: a second `extend` erased the first consent
-- [102](bug-102-a-slow-clock-and-liars.md), partly fixed: liars and a slow clock together get late ballots counted
+- [102](bug-102-a-slow-clock-and-liars.md), fixed: liars and a slow clock together get late ballots counted
 - [103](bug-103-slow-after-a-bad-spell.md), open: after a bad minute the board stays slow
 - [104](bug-104-a-forgotten-vote-for-the-seal.md), fixed: `extend` called an extension of a sealed board certain
 - [105](bug-105-an-earlier-time-for-the-cutoff.md), fixed: `extend` called an earlier time the cutoff

@@ -1,6 +1,6 @@
 # Bug 102: liars and a slow clock together get late ballots counted
 
-2027-01-06. In force. Open, and fixed in part.
+2027-01-06. In force. Fixed.
 
 **How it showed.** With three liars and one honest clock 4 s slow, 27 of 50 ballots that were first sent 1.3 to 4 s after the cutoff were counted. One liar and three slow clocks did the same. A tester of the core found it.
 
@@ -11,5 +11,13 @@
 
 **The cost.** The error stands for the whole drain. So a node whose clock is slow only after the cutoff stops listing some timely ballots, even once it is mended. It still votes for them. A tester read that in the code.
 
-**What is open.** Whoever also holds the network can keep those heartbeats back, and the node then cannot tell its clock from a right one. It also forgets the error if it is both mended and restarted.
-Asking for more lists would not do: three liars and three slow clocks make six, and of a quorum's eight only five are sure to reach a voter. `known_issue_102_three_liars_and_a_slow_clock_get_no_late_ballot_in` shows it.
+**The second fix.** Whoever also holds the network could keep those heartbeats back, and the node forgot the error if it was both mended and restarted. So the proof now lies with the lister.
+The network can make a message late, but cannot make a slow clock look right. A list counts towards T + 1 only if it arrived in time, or if its signer's next pulse shows a right clock.
+A node whose clock has jumped since the cutoff, or that started after it, says in its pulses that they prove nothing. Other lists count only if there are seven, which is more than three liars and three slow clocks.
+A quorum's eight lists are still enough, and are passed on if the seal waits for them.
+
+`three_liars_and_a_slow_clock_get_no_late_ballot_in` failed before. `late_lists_count_only_if_a_clock_is_shown_to_be_right_or_they_are_too_many_to_be_wrong` and
+`a_slow_clock_that_is_mended_after_the_cutoff_lends_no_credit_to_what_it_listed` are its siblings.
+
+**Its cost.** There is a new message. And an accepted ballot can now be left out in one more case beyond three faults: only four to six nodes held it at the cutoff, and they die or restart before the others return.
+With `auto_extend`, such an outage moves the cutoff instead. A clock that is slow by less than δ still passes for right.

@@ -28,12 +28,19 @@ Tests that make their rounds with `propose` and step the clocks now say `auto_ex
 **The cost.** A short flood can extend a vote, by 30 minutes in all by default. So can a host that stalls under a majority of the servers for a quarter of a second at the cutoff.
 The result is later by the extension. Heartbeats and reports each have a new field.
 
-**What is open.** Two timed cases in `tests/known-issues` show the first two.
+**Four narrower gaps, closed later.**
+
+| the gap | the fix | the test |
+|---|---|---|
+| A member asks only T + 1 servers at the end, and a burst at just those four moved nothing | Once T + 1 servers say that they had trouble in the last 2 s, all consent | `a_ballot_that_four_busy_servers_read_late_is_counted`, `no_seal_overtakes_the_news_that_four_servers_were_busy` |
+| A cut of under half a second could fall between heartbeats | Around the cutoff nodes send a pulse each 50 ms, and 250 ms without a quorum's are cause | `a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballot_late` |
+| A node did not see its proxy's own overload | In the last 5 s it calls its own public URL, and times that | `a_proxy_is_behind_only_if_it_once_answered_and_now_does_not`, with no real nginx |
+| Status did not show a proxy's slow line | It has a field of its own. Counting it as dropped connections was tried and undone, since none was dropped | `a_slow_line_is_shown_as_a_wait_and_not_as_members_turned_away` |
+
+They cost a new message, and three liars now need only one honest server with trouble to extend a vote. The checker allows for that. A node that can never reach its own public address still does not see its proxy,
+and no node sees a line before the proxy that its own calls do not cross.
+
+**What is open.** Two timed cases in `tests/known-issues` show it.
 
 - Overload that outlasts the whole allowance still loses timely ballots. No rule can count them.
 - Far past capacity, a refusal can take over a minute, since it takes four handshakes. The tester lifted the limit on connections after the seal, and 500 members had no answer in place of 826. We tried nothing more.
-- A proxy's line that is merely slow is cause only in the last 5 s, and status does not show it. Counting it as dropped connections was tried and undone: on a crowded host,
-  `behind_a_named_proxy_the_limits_apply…` then rightly failed, since status reported members turned away when none was.
-- A node does not see an overload of the proxy itself, or of the line before it.
-- It takes a majority. A burst that makes ballots late at only four servers moves nothing: `known_issue_27_a_ballot_that_four_busy_servers_read_late_is_counted`.
-- A cut of the whole network for under half a second may go unseen.

@@ -1,9 +1,19 @@
 # Bug 55: a flood from addresses that members share costs ballots
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Open, and fixed in part.
 
 A tester of the port sent 13,000 hellos a second to each of three servers. From the twenty addresses that members share, that cost 349 of 4,052 timely ballots. From one, it used up `auto_extend`, and 12 were still lost.
 The tester also read that forged bundles from an address in `bundles_from` count as ballots turned away, which is cause for an extension.
 
-There is no full fix: before the handshake a member looks like the flood. Two partial ones are untried: letting a caller whose hello is late go first when it comes back, and not counting forged bundles.
-`tests/known-issues/timed/bug_55_a_flood_from_shared_addresses_costs_no_ballot.py` shows it.
+**Fixed in part.**
+
+- A caller whose hello was a moment late had to win a second draw, which the flood did not. It now goes first in its own line when it comes back, and no further, or silent callers could be saved up to overtake members.
+  The test is `a_caller_that_is_back_goes_first_in_its_own_line_and_is_the_last_to_make_room`.
+- A bundle that is turned away unchecked counts as ballots only if its sender's last checked bundle brought a new one: `forged_bundles_that_are_told_busy_do_not_count_as_ballots_turned_away`.
+  The cost is that a sender's first bundles go uncounted. A full pool counts as before.
+
+The log says "flooded" or "overloaded", status shows it, and the README says what to do.
+
+**Why no more is possible.** Before the handshake a server has only an address and a hello, and a browser's hello can be copied. So any rule treats a member and a flood from the same address alike, and with finite
+handshakes a fast enough flood makes each try as unlikely to win as it likes. A token from an earlier visit would need the handshake that it is meant to win. For the same reason, an alarm that ignores such a flood
+ignores its victims, so the flood must stay cause for an extension, and can use it up. `tests/known-issues/timed/bug_55_a_flood_from_shared_addresses_costs_no_ballot.py` shows it.

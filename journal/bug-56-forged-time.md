@@ -1,9 +1,26 @@
 # Bug 56: forged time seals the board early, and no node warns
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed for a clock that jumps. The rest is open.
 
-A tester of the port stepped every clock 30 s ahead, as whoever holds the network can with plain NTP. The board sealed 30 s early, and 497 timely ballots were lost. The same can end an embargo.
+**How it showed.** A tester of the port stepped every clock 30 s ahead, as whoever holds the network can with plain NTP. The board sealed 30 s early, and 497 timely ballots were lost. The same could end an embargo.
 
-To a node, a step of over 2 s into or past the last minute looks like a pause. That is cause for an extension, which is now on by default. But the extension is counted by the same false clocks, and a step past its top leaves none.
-No node compares its time of day with its monotonic clock, and `preflight` does not ask whether the time is authenticated. Neither has been tried.
-`tests/known-issues/bug_56_forged_time_does_not_close_a_round.py` shows it.
+**The cause.** No node compared its time of day with anything but other times of day.
+
+**The fix.** A node watches its time of day against the raw monotonic clock, which NTP can neither step nor slew, and keeps the anchor across restarts. Small steps add up.
+[Section 3.13](../docs/spec.md#313-the-drain) has the rules.
+
+- It logs a jump either way. Status shows one ahead, and it and `preflight` warn if the time is not authenticated.
+- A jump ahead is cause for an extension once the clock is in the last minute, until the members have their time back.
+- The seal and the end of an embargo wait for the older clock: for the jump, at most. No ballot is accepted by that clock. But none is refused either, so voting goes on if operators put the clocks back.
+- A true correction looks the same. A node accepts it if T + 1 other servers' older clocks agree, or if its operator deletes `clock-anchor.json`.
+
+Tests set `--clock-offset-file` to let time pass. So that offset counts as a jump only while the round can still extend itself. A step of the machine's own clock always counts.
+
+**Tests.** `mended/bug_56_forged_time_does_not_close_a_round.py` failed before. `forged_time_ends_no_embargo_even_after_a_restart_until_the_operators_accept_it` and
+`a_node_whose_slow_clock_is_mended_takes_the_others_word_for_it` step the time of real processes. The rules are in `core/tests/drain/clocks.rs`, and in `a_jump_of_the_clocks_is_cause_until_the_members_have_their_time_back`.
+
+**The cost.** If most clocks are rightly put forward together, the seal and the result are late by as much, unless operators act. Heartbeats and status have new fields, and the folder a new file.
+
+**What is open.** A machine that starts with a forged time has nothing to compare it with: `bug_56_time_forged_from_the_start_closes_no_round.py`. Nor can a node tell 200 ppm, which is 17 s a day, from drift.
+A jump beyond the whole of `auto_extend` keeps members out until the clocks are put back, since accepting by the older clock would count late ballots after a true correction. Only NTS cures these.
+The warning goes by the daemons' files, and does not show that one is running.

@@ -18,4 +18,6 @@ That peer may be a liar who told nobody else. So five seconds before the cutoff 
 | the board's lag behind the members at the end | 30 s | 1 s |
 | relays that a witness received | 45 MB | 16 MB |
 
+In the tester's surge of 400 a second on 5 Mbit/s, the board counted 229 a second, where it had counted 16 to 21. It had caught up 30 s after the surge, with pauses of 15 s between blocks until then.
+
 **The cost.** If many first relays are lost, their repeats take longer, and those ballots may wait until their own server leads. A backlog that lasts until the cutoff is relayed once more, in one burst.

@@ -23,6 +23,7 @@ LADDER_MINUTES = (1, 2, 4, 8, 15, 30, 45, 60)
 PLAIN_OUTAGE_MS, PLAIN_CLOSING_OUTAGE_MS = 3000, 1000
 # So near the cutoff, a port that keeps a caller waiting for 250 ms has cause. That caller's receipt takes longer still.
 LAST_CALL_MS, LAST_CALL_WAIT_MS = 5000, 500
+LAST_MOMENTS_MS = 2000
 
 
 def in_time_ms(run):
@@ -90,6 +91,14 @@ def servers_behind_at_the_last_call(run, cutoff_ms):
     return {run.requests[line["id"]]["via"] for line in slow}
 
 
+def servers_that_share_the_trouble(run, cutoff_ms):
+    """Every server, if T + 1 of them may have said that they had trouble in the last moments."""
+    servers = set(range(run.round["servers"]))
+    faulty = servers & run.outages.faulty_nodes(cutoff_ms - LAST_MOMENTS_MS, cutoff_ms)
+    troubled = faulty | run.lies.keys() | servers_behind_at_the_last_call(run, cutoff_ms)
+    return servers if len(troubled) > run.tolerate else set()
+
+
 @check("7")
 def only_a_majority_moves_the_cutoff_and_in_public(run):
     if not run.record:
@@ -100,7 +109,8 @@ def only_a_majority_moves_the_cutoff_and_in_public(run):
         listed.append({"cutoff_ms": extension.cutoff_ms, "servers": sorted(signers)})
         willing = {line["server"] for line in extend_commands(run) if line["cutoff_ms"] == cutoff_ms}
         if cutoff_ms in ladder(run):
-            willing |= servers_with_cause(run, before_ms) | servers_behind_at_the_last_call(run, before_ms)
+            troubled = servers_with_cause(run, before_ms) | servers_behind_at_the_last_call(run, before_ms)
+            willing |= troubled | servers_that_share_the_trouble(run, before_ms)
         before_ms = cutoff_ms
         if 2 * len(signers) <= run.round["servers"] or signers - willing - run.lies.keys():
             yield f"servers {sorted(signers)} signed an extension that only {sorted(willing)} had reason to"

@@ -139,6 +139,10 @@ pub struct TurnedAway {
     pub overloaded: bool,
 }
 
+/// What it means that a node's clock has jumped ahead, and what its operator should do.
+pub const CLOCK_JUMP: &str = "the clock has jumped ahead, so the seal and the end of any embargo wait for the old time; mend \
+                              NTP, or if the new time is right, delete clock-anchor.json in the node's folder";
+
 /// One node's view of the round.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Status {
@@ -178,6 +182,14 @@ pub struct Status {
     /// How far its clock is ahead of most other nodes' (behind, if negative), if that is more than
     /// half the manifest's tolerance.
     pub clock_error_ms: Option<i64>,
+    /// How far its time of day has jumped ahead of its monotonic clock, if nobody has confirmed the new time. It puts
+    /// off its vote for the seal, and for the end of an embargo, by that much.
+    pub clock_jump_ms: Option<u64>,
+    /// Whether it found no NTP daemon, when it started, that takes the time only from authenticated sources.
+    #[serde(default)]
+    pub time_unauthenticated: bool,
+    /// When a caller, or a proxy's caller, last had to wait a quarter of a second for the port, by its clock.
+    pub kept_waiting_ms: Option<u64>,
     /// The latest spells in which it was too busy for some members, oldest first.
     pub turned_away: Vec<TurnedAway>,
     /// Set while it lacks blobs of the record that it signed for. It votes all the same.

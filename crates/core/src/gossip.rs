@@ -8,7 +8,7 @@ use parmix_protocol::{
 };
 
 use crate::{
-    drain::{holdings::HeldList, reports::Report},
+    drain::{holdings::HeldList, pulse::Pulse, reports::Report},
     peers::{Announcement, Appeal, EarlyOutput},
 };
 
@@ -44,6 +44,8 @@ pub enum Gossip {
     Appeal(Appeal),
     /// The sender, a server, serves the output of a shuffle that it is still proving.
     EarlyOutput(EarlyOutput),
+    /// How the sender is doing around the cutoff.
+    Pulse(Pulse),
 }
 
 impl Gossip {
@@ -79,6 +81,8 @@ pub struct Heartbeat {
     pub gave_up: Option<Signed<GiveUp>>,
     /// Its clock.
     pub clock_ms: u64,
+    /// Its [older clock](crate::clock_jump).
+    pub older_clock_ms: u64,
     /// Since when the board has had a quorum without a break, by that clock and as far as the node knows.
     pub quorum_since_ms: u64,
     /// The nodes whose clocks it finds too far ahead of its own, and by how many milliseconds.

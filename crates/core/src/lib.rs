@@ -61,6 +61,7 @@
 //! `judge/mod.rs` in `parmix-lab`, and `checker/promises/board.py`.
 
 mod clock_check;
+pub mod clock_jump;
 pub mod disk;
 pub mod drain;
 mod fork;

@@ -19,6 +19,7 @@ pub mod durable;
 pub mod folder;
 pub mod tls;
 
+mod anchor;
 mod clock;
 mod error;
 mod exchange;
@@ -30,6 +31,7 @@ mod node;
 mod open_files;
 mod peers;
 mod threads;
+mod time_source;
 mod transfer;
 
 pub use clock::unix_ms;
@@ -40,4 +42,5 @@ pub use net::Access;
 pub use node::{Driver, Node, WatchedLedger};
 pub use open_files::make_room_for_files;
 pub use parmix_board::can_be_called;
+pub use time_source::is_time_authenticated;
 pub use transfer::PASS_HEADER;

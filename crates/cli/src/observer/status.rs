@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, process::ExitCode, time::Duration};
 
 use anyhow::Result;
-use parmix_api::{LOST_SECRET, Mirror, NOT_RUNNING, Status, TaskStatus};
+use parmix_api::{CLOCK_JUMP, LOST_SECRET, Mirror, NOT_RUNNING, Status, TaskStatus};
 use parmix_client::{Client, Error, NodeError, excerpt, printable};
 use parmix_protocol::{
     Round, Stage,
@@ -123,6 +123,13 @@ async fn show(args: Args) -> Result<ExitCode> {
                 words += &format!("  {} says: {loss}\n", node_name(client.round(), own.node));
             }
         }
+        let unauthenticated =
+            statuses.iter().flatten().filter(|own| own.time_unauthenticated).count();
+        if unauthenticated > 0 && status.stage <= Stage::Embargoed {
+            words += &format!(
+                "  The time is not authenticated on {unauthenticated} of the nodes; `--nodes` names them.\n"
+            );
+        }
         if words != last {
             args.output.print(&status, &words)?;
             last = words;
@@ -136,10 +143,14 @@ async fn show(args: Args) -> Result<ExitCode> {
     }
 }
 
-/// What a node says that it has lost. Only that node knows it, so the overview would not show it.
+/// What a node says that it has lost, or that its clock has jumped. Only that node knows it, so the overview would not show it.
 fn losses(status: &Status) -> impl Iterator<Item = String> {
     let secret = status.lost_secret.then(|| LOST_SECRET.to_owned());
-    secret.into_iter().chain(status.lost_blobs.as_ref().map(|lost| excerpt(&lost.message)))
+    let jump = status.clock_jump_ms.map(|ms| format!("{CLOCK_JUMP} (it jumped {} s)", ms / 1000));
+    secret
+        .into_iter()
+        .chain(status.lost_blobs.as_ref().map(|lost| excerpt(&lost.message)))
+        .chain(jump)
 }
 
 fn report_fork(round: &Round, node: NodeId, fork: &Fork, output: Output) -> Result<()> {
@@ -185,9 +196,18 @@ async fn list_nodes(client: &Client, output: Output) -> Result<ExitCode> {
                         if spell.overloaded { "OVERLOADED" } else { "dropped some connections" };
                     format!(", {what} until {}", utc(spell.until_ms))
                 });
+                let wait = status
+                    .kept_waiting_ms
+                    .map(|ms| format!(", kept callers waiting until {}", utc(ms)));
+                let time = if status.time_unauthenticated {
+                    ", its time is not authenticated"
+                } else {
+                    ""
+                };
+                let wait = wait.unwrap_or_default();
                 let stage = stage_name(*stage);
                 let mut words = format!(
-                    "{name}: {ready}, {stage}, block {height}, {inputs} {cast}{record}{overload}"
+                    "{name}: {ready}, {stage}, block {height}, {inputs} {cast}{record}{overload}{wait}{time}"
                 );
                 for loss in losses(status) {
                     words += &format!("\n  {loss}");

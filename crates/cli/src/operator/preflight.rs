@@ -23,6 +23,7 @@ use parmix_server::{
     disk::free_bytes,
     durable::write_durably,
     folder::{Folder, FolderError, Joined, Listen, Membership, RoundFolder, RoundState, Settings},
+    is_time_authenticated,
     memory::Budget,
     tls::{Certificate, Validity},
     unix_ms,
@@ -88,6 +89,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         ("peers", Ok(peers(&membership, &settings).await)),
         ("sync", sync(&folder)),
         ("files", Ok(open_files())),
+        ("time", Ok(time_source())),
         ("members", members(&folder, &settings).await),
     ];
     for round in folder.rounds()? {
@@ -153,6 +155,14 @@ fn unfetched(folder: &RoundFolder, is_running: bool) -> Finding {
 /// A finding: just `fact` if the check passed, and otherwise `fact` with advice.
 fn grade(is_well: bool, otherwise: Grade, fact: String, advice: &str) -> Finding {
     if is_well { (Grade::Ok, fact) } else { (otherwise, format!("{fact}; {advice}")) }
+}
+
+fn time_source() -> Finding {
+    if is_time_authenticated() {
+        return (Grade::Ok, "NTP is set to take the time only from authenticated sources".into());
+    }
+    let advice = "the time is not authenticated, so whoever holds the network can move it; in chrony, put `nts` after each server";
+    (Grade::Warn, advice.into())
 }
 
 fn secrets(folder: &RoundFolder, node: &Joined) -> Finding {
@@ -319,7 +329,7 @@ async fn clock(node: &Joined, client: &Client) -> Finding {
     };
     let fact = format!("{ahead:+} ms from the median of {} other nodes", offsets.len());
     let allowed = node.round.manifest().times.tolerance_ms / 2;
-    grade(ahead.unsigned_abs() <= allowed.into(), Grade::Fail, fact, "turn on NTP")
+    grade(ahead.unsigned_abs() <= allowed.into(), Grade::Fail, fact, "turn on NTP, with NTS")
 }
 
 fn space(folder: &RoundFolder, node: &Joined) -> Result<Finding> {

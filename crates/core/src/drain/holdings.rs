@@ -3,9 +3,12 @@
 //! From the cutoff on, each node signs lists of the undecided submissions that it held by C + 2δ. They
 //! tell the others what they need not relay to it. They also let a node that was away at the cutoff vote
 //! for what enough others have listed.
+//!
+//! A node whose clock is slow lists late submissions in good faith. So a list counts fully only if it is *timed*: it
+//! came by C + 2δ, or it came from its signer, whose [pulse](super::pulse) then showed a clock that is not slow.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -71,6 +74,17 @@ fn signed_digest(round: &Round, node: NodeId, cutoff_ms: u64, submissions: &[Dig
     Digest::tagged("parmix v3 held", &parts)
 }
 
+/// How a list came to this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Arrival {
+    /// By C + 2δ, or it is this node's own.
+    InTime,
+    /// Later, on its signer's link. A pulse that follows it there was sent after it was signed.
+    FromSigner,
+    /// Later from another node, or from the disk.
+    Otherwise,
+}
+
 /// The lists and echoes for one cutoff. Each node has its own quota of each, so a liar can crowd out
 /// only itself.
 pub(crate) struct Holdings {
@@ -78,6 +92,8 @@ pub(crate) struct Holdings {
     cutoff: Cutoff,
     quota: usize,
     listed_by: HashMap<Digest, Nodes>,
+    /// The same, by timed lists alone.
+    timed_by: HashMap<Digest, Nodes>,
     from: BTreeMap<NodeId, FromNode>,
 }
 
@@ -87,6 +103,8 @@ struct FromNode {
     echoed: HashMap<Digest, u64>,
     /// How many different submissions it has listed.
     listed: usize,
+    /// The submissions in lists that have come on its own link, and that its next timely pulse will make timed.
+    untimed: HashSet<Digest>,
     /// This peer's lists, to pass on to nodes that lack them.
     lists: Vec<HeldList>,
     /// The number of digests in those lists, with repeats.
@@ -96,7 +114,14 @@ struct FromNode {
 impl Holdings {
     /// `quota` is the most submissions that an honest node can have in its pool.
     pub(crate) fn new(round: Arc<Round>, cutoff: Cutoff, quota: usize) -> Self {
-        Self { round, cutoff, quota, listed_by: HashMap::new(), from: BTreeMap::new() }
+        Self {
+            round,
+            cutoff,
+            quota,
+            listed_by: HashMap::new(),
+            timed_by: HashMap::new(),
+            from: BTreeMap::new(),
+        }
     }
 
     /// Notes that the bytes of a submission arrived, without keeping or checking them. That is done
@@ -113,7 +138,7 @@ impl Holdings {
     }
 
     /// Takes an authentic list. It counts only if it is kept, so that this node can prove what it believes.
-    pub(crate) fn note_list(&mut self, list: HeldList) {
+    pub(crate) fn note_list(&mut self, list: HeldList, arrival: Arrival) {
         if list.cutoff_ms != self.cutoff.at_ms {
             return;
         }
@@ -129,11 +154,24 @@ impl Holdings {
             let nodes = self.listed_by.entry(submission).or_default();
             signer.listed += usize::from(*nodes & bit == 0);
             *nodes |= bit;
+            match arrival {
+                Arrival::InTime => *self.timed_by.entry(submission).or_default() |= bit,
+                Arrival::FromSigner => _ = signer.untimed.insert(submission),
+                Arrival::Otherwise => {}
+            }
         }
         // Nodes repeat their lists every second, so one that adds nothing is not kept.
         if signer.listed > before {
             signer.digests_kept += list.submissions.len();
             signer.lists.push(list);
+        }
+    }
+
+    /// Notes that the clock of `node` was not slow when it sent the lists that have come from it so far.
+    pub(crate) fn note_right_clock(&mut self, node: NodeId) {
+        let Some(signer) = self.from.get_mut(&node) else { return };
+        for submission in signer.untimed.drain() {
+            *self.timed_by.entry(submission).or_default() |= bit(node);
         }
     }
 
@@ -146,11 +184,16 @@ impl Holdings {
         self.listers(submission) & bit(node) != 0
     }
 
-    /// Whether an honest node must have held `submission` in time: T+1 servers have listed it, or as many nodes
-    /// as it would take to fork the board.
+    /// Whether an honest node must have held `submission` in time: T+1 servers have it in timed lists, or as many
+    /// nodes as it would take to fork the board, or more nodes have listed it than T liars and T slow clocks.
     pub(crate) fn is_attested(&self, submission: Digest) -> bool {
         let servers = Nodes::MAX >> (Nodes::BITS as usize - self.round.server_count());
-        let (listers, threshold) = (self.listers(submission), self.round.threshold());
+        let threshold = self.round.threshold();
+        let enough_untimed = (2 * threshold - 1).min(self.round.committee().quorum());
+        if self.listers(submission).count_ones() as usize >= enough_untimed {
+            return true;
+        }
+        let listers = self.timed_by.get(&submission).copied().unwrap_or(0);
         let overlap = overlap_for(self.round.manifest().node_count());
         (listers & servers).count_ones() as usize >= threshold
             || listers.count_ones() as usize >= overlap.max(threshold)

@@ -21,6 +21,7 @@
 pub mod extensions;
 pub mod holdings;
 pub mod outage;
+pub mod pulse;
 pub mod reports;
 
 /// A cutoff, with the two thresholds that follow from it.

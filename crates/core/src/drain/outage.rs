@@ -6,6 +6,8 @@
 //! is cause too. The server wants the first rung of a fixed ladder that is a minute ahead. As
 //! time passes it moves up the ladder, so servers that return at different moments sign the same rung.
 //!
+//! In the last moments a member writes to T + 1 servers only. So if that many had trouble then, all have cause.
+//!
 //! The first nodes to return could seal before the other signers are back. So a signer holds back. A
 //! majority of the servers meets every quorum, and so no seal passes until some signer stops waiting. It waits for a
 //! minute if the board may have been down, or if its operator signed. Otherwise the silent servers are ordinary
@@ -13,13 +15,14 @@
 
 use std::collections::BTreeMap;
 
+use parmix_crypto::ServerId;
 use parmix_protocol::{
     Round,
     chain::{NodeId, overlap_for},
     manifest::Times,
 };
 
-use super::Cutoff;
+use super::{Cutoff, pulse::Pulse};
 
 const MINUTE_MS: u64 = 60_000;
 /// The rungs, in minutes after the manifest's cutoff. A longer outage earns a longer extension.
@@ -43,6 +46,8 @@ const BRIEFLY_SILENT_MS: u64 = 500;
 /// In this time before the cutoff, a port that falls behind is cause however soon it recovers. Earlier than that, a
 /// page that is turned away has time to try again.
 const LAST_CALL_MS: u64 = 5000;
+/// A member who begins earlier than this before the cutoff has time to ask more than T + 1 servers.
+const LAST_MOMENTS_MS: u64 = 2000;
 /// A server that wakes from a pause has this long to find a consent that its operator gave meanwhile.
 const WAKING_MS: u64 = 2000;
 /// The longest that a server holds back its vote for the seal, counted while it has a quorum.
@@ -87,6 +92,14 @@ pub(crate) struct Outage {
     woke_ms: Option<u64>,
     /// For how long it has had a quorum since the cutoff.
     waited_ms: u64,
+    /// The cutoff in whose last moments it had trouble itself.
+    troubled_at_ms: Option<u64>,
+    /// The same of the other servers, by their pulses.
+    others_troubled_at_ms: BTreeMap<ServerId, u64>,
+    /// When each peer's last pulse came.
+    pulses_ms: BTreeMap<NodeId, u64>,
+    /// How far its clock has [jumped](crate::clock_jump) ahead.
+    jump_ms: u64,
 }
 
 impl Outage {
@@ -103,6 +116,10 @@ impl Outage {
             self.note_absence(now_ms);
         } else if let Some(last) = self.last.filter(|last| last.now_ms >= cutoff_ms) {
             self.waited_ms += now_ms.saturating_sub(last.now_ms);
+        }
+        if now_ms < cutoff_ms {
+            // The clock may have been set back.
+            self.waited_ms = 0;
         }
         // What is shed after the cutoff was late anyway.
         let shed_ms = reading.shed_ms.filter(|&ms| ms < cutoff_ms);
@@ -121,14 +138,63 @@ impl Outage {
         {
             // It is too brief to be an outage of the board, and so is no reason for the long hold.
             self.trouble_ms = Some(now_ms);
+            self.troubled_at_ms = Some(cutoff.at_ms);
         }
         self.ticked_ms = Some(now_ms);
+    }
+
+    /// Looks for a cut that is too short for heartbeats to show, but long enough to make a timely ballot late.
+    pub(crate) fn check_pulses(&mut self, round: &Round, now_ms: u64, cutoff: Cutoff) {
+        if now_ms + SPARE_MS <= cutoff.at_ms || now_ms > cutoff.propose_by_ms() {
+            return;
+        }
+        let mut heard_ms = Vec::from_iter(self.pulses_ms.values().copied());
+        heard_ms.push(now_ms);
+        heard_ms.sort_unstable();
+        let Some(&quorum_ms) = heard_ms.iter().nth_back(round.committee().quorum() - 1) else {
+            return;
+        };
+        if quorum_ms < cutoff.at_ms && now_ms >= quorum_ms + round.spread_ms(SPARE_MS) {
+            self.trouble_ms = Some(now_ms);
+            self.troubled_at_ms = Some(cutoff.at_ms);
+        }
+    }
+
+    /// Takes a peer's pulse, which concerns the cutoff in force.
+    pub(crate) fn hear_pulse(&mut self, round: &Round, from: NodeId, pulse: Pulse, now_ms: u64) {
+        self.pulses_ms.insert(from, now_ms);
+        let Some(server) = round.as_server(from).filter(|_| pulse.had_trouble) else { return };
+        let is_news =
+            self.others_troubled_at_ms.insert(server, pulse.cutoff_ms) != Some(pulse.cutoff_ms);
+        if is_news && self.is_trouble_shared(round, pulse.cutoff_ms) {
+            self.trouble_ms = self.trouble_ms.max(Some(now_ms.min(pulse.cutoff_ms - 1)));
+        }
+    }
+
+    /// Whether T + 1 servers had trouble in the last moments before `cutoff_ms`. One of so many is honest. This node
+    /// counts itself, since the answer matters only to a server.
+    pub(crate) fn is_trouble_shared(&self, round: &Round, cutoff_ms: u64) -> bool {
+        let others = self.others_troubled_at_ms.values().filter(|&&ms| ms == cutoff_ms);
+        others.count() + usize::from(self.had_last_trouble(cutoff_ms)) >= round.threshold()
+    }
+
+    /// Whether this node had trouble itself in the last moments before `cutoff_ms`.
+    pub(crate) fn had_last_trouble(&self, cutoff_ms: u64) -> bool {
+        self.troubled_at_ms == Some(cutoff_ms)
+    }
+
+    /// Notes how far the node's clock has jumped ahead.
+    pub(crate) fn note_jump(&mut self, jump_ms: u64) {
+        self.jump_ms = jump_ms;
     }
 
     /// Notes that the node's port had fallen behind its callers at `at_ms`.
     pub(crate) fn note_busy(&mut self, at_ms: u64, cutoff_ms: u64) {
         if (cutoff_ms.saturating_sub(LAST_CALL_MS)..cutoff_ms).contains(&at_ms) {
             self.trouble_ms = self.trouble_ms.max(Some(at_ms));
+        }
+        if (cutoff_ms.saturating_sub(LAST_MOMENTS_MS)..cutoff_ms).contains(&at_ms) {
+            self.troubled_at_ms = Some(cutoff_ms);
         }
     }
 
@@ -166,6 +232,7 @@ impl Outage {
     /// Starts the wait afresh, because the cutoff has moved.
     pub(crate) fn restart_wait(&mut self) {
         self.waited_ms = 0;
+        self.pulses_ms.clear();
     }
 
     /// Whether this node has waited for the other signers for `limit_ms`.
@@ -183,6 +250,8 @@ impl Outage {
     pub(crate) fn rung_wanted(&self, times: Times, cutoff_ms: u64, now_ms: u64) -> Option<u64> {
         // A vote may be asked for before the first reading or tick after a start or a pause.
         let is_unnoted = self.was_down(now_ms) || self.has_stalled(now_ms, cutoff_ms);
+        // A jump has taken time from the members, and is cause until the extensions have given that back.
+        let is_unnoted = is_unnoted || cutoff_ms < times.cutoff_ms.saturating_add(self.jump_ms);
         let trouble_ms = if is_unnoted { now_ms } else { self.trouble_ms? };
         let from_ms = last_minute_ms(times, cutoff_ms);
         if trouble_ms < from_ms {

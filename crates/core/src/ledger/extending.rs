@@ -55,6 +55,7 @@ impl Ledger {
     pub(crate) fn note_tick(&self, now_ms: u64, silence_ms: u64) {
         let Intake { outage, cutoff, .. } = &mut *self.intake.lock();
         outage.note_tick(now_ms, silence_ms, *cutoff);
+        outage.check_pulses(&self.round, now_ms, *cutoff);
     }
 
     /// Notes that this node's port had fallen behind its callers at `at_ms`.
@@ -82,8 +83,8 @@ impl Ledger {
         }
         tracing::warn!(
             cutoff_ms,
-            "this server was down, had no quorum or turned members away near the cutoff, and consents \
-             to a later one"
+            "this server was down, had no quorum or turned members away near the cutoff, or others did, \
+             or its clock has jumped, and it consents to a later one"
         );
         let consent = Signed::new(self.round.id(), me, tick.key, Consent { cutoff_ms });
         intake.update_extensions(|extensions| extensions.add(&self.round, &[consent]));

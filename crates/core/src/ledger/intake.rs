@@ -41,6 +41,8 @@ pub(super) struct Intake {
     pub(super) has_overflowed: bool,
     /// The most by which this node has known its clock to be behind, since the cutoff truly passed.
     pub(super) behind_ms: u64,
+    /// Whether this process ran before the cutoff. If not, it cannot know how good a clock stamped what it has saved.
+    pub(super) has_run_before_cutoff: bool,
     /// The submissions in this node's last proposal after C + δ.
     pub(super) proposed_late: Vec<Digest>,
     /// The block that this node could not yet approve, and since when.
@@ -69,6 +71,7 @@ impl Intake {
             prune: Timer::default(),
             has_overflowed: false,
             behind_ms: 0,
+            has_run_before_cutoff: false,
             proposed_late: Vec::new(),
             doubted: None,
         }
@@ -112,9 +115,10 @@ impl Intake {
 
     /// Whether this server neither proposes the seal nor votes for it, so that other signers can return.
     pub(super) fn holds_back_seal(&self, now_ms: u64) -> bool {
-        self.wants_extension(now_ms)
-            && self.reports.extension_is_possible(now_ms)
-            && !self.outage.has_waited(self.hold_ms(now_ms))
+        // Others that are about to hear of shared trouble have not yet reported that they want an extension.
+        let is_possible = self.reports.extension_is_possible(now_ms)
+            || self.outage.is_trouble_shared(&self.round, self.cutoff.at_ms);
+        self.wants_extension(now_ms) && is_possible && !self.outage.has_waited(self.hold_ms(now_ms))
     }
 
     /// For how long this server waits for other signers. They may be long in coming after an outage of the board,

@@ -5,6 +5,7 @@
 
 mod admission;
 mod changes;
+mod clocks;
 mod early;
 mod extending;
 mod intake;
@@ -19,7 +20,10 @@ mod tick;
 mod view;
 mod voting;
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 pub use admission::{Admission, Retry};
 use intake::Intake;
@@ -70,6 +74,8 @@ pub(crate) struct Ledger {
     pool_file: Mutex<()>,
     intake: Mutex<Intake>,
     snapshot: RwLock<Snapshot>,
+    /// How far the time of day is ahead of the [older clock](crate::clock_jump).
+    ahead_ms: AtomicU64,
 }
 
 impl Ledger {
@@ -82,6 +88,7 @@ impl Ledger {
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
             pool_file: Mutex::default(),
+            ahead_ms: AtomicU64::new(0),
             intake: Mutex::new(Intake::new(&round, me)),
             round,
             roll,

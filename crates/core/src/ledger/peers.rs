@@ -7,9 +7,13 @@ use parmix_crypto::MemberId;
 use parmix_protocol::{Signed, Statement, Submission, chain::NodeId};
 use rayon::prelude::*;
 
-use super::{Ledger, pool::QueueId};
+use super::{Ledger, intake::Intake, pool::QueueId};
 use crate::{
-    drain::{holdings::HeldList, reports::Report},
+    drain::{
+        holdings::{Arrival, HeldList},
+        pulse::Pulse,
+        reports::Report,
+    },
     gossip::{Gossip, Incoming},
 };
 
@@ -36,11 +40,32 @@ impl Ledger {
         self.intake.lock().reports.hear(from, report, now_ms);
     }
 
+    /// Takes a peer's pulse.
+    pub(crate) fn hear_pulse(&self, from: NodeId, pulse: Pulse, now_ms: u64) {
+        let Intake { cutoff, outage, holdings, .. } = &mut *self.intake.lock();
+        if pulse.cutoff_ms != cutoff.at_ms {
+            return;
+        }
+        outage.hear_pulse(&self.round, from, pulse, now_ms);
+        // The network can make a pulse late, but cannot make a slow clock look right.
+        if pulse.trusts_stamps && pulse.clock_ms.saturating_add(cutoff.delta_ms()) >= now_ms {
+            holdings.note_right_clock(from);
+        }
+    }
+
     /// Takes a list of held submissions. Returns whether it is authentic.
-    pub(crate) fn hear_held(&self, list: HeldList) -> bool {
+    pub(crate) fn hear_held(&self, from: NodeId, list: HeldList, now_ms: u64) -> bool {
         let authentic = list.is_authentic(&self.round);
         if authentic {
-            self.intake.lock().holdings.note_list(list);
+            let intake = &mut *self.intake.lock();
+            let arrival = if now_ms <= intake.cutoff.approve_by_ms() {
+                Arrival::InTime
+            } else if from == list.node {
+                Arrival::FromSigner
+            } else {
+                Arrival::Otherwise
+            };
+            intake.holdings.note_list(list, arrival);
         }
         authentic
     }

@@ -29,6 +29,7 @@ impl Ledger {
         let pending = above(pending, height);
         let passed = |deadline| pending.clone().any(|block| block.header().time_ms >= deadline);
         let deadline = progress.next_deadline_ms().filter(|&deadline| !passed(deadline));
+        let deadline = deadline.map(|deadline| self.due_ms(deadline));
         if deadline.is_some_and(|deadline| deadline <= now_ms) {
             return Work::Urgent;
         }
@@ -67,8 +68,14 @@ impl Ledger {
         intake.follow(draft.progress());
         let cutoff_ms = draft.progress().cutoff_ms();
         let mut time_ms = now_ms;
+        for deadline in [cutoff_ms, self.round.manifest().times.reveal_ms] {
+            if deadline > draft.progress().passed_ms() && now_ms < self.due_ms(deadline) {
+                time_ms = time_ms.min(deadline - 1);
+            }
+        }
         if !draft.progress().closed() {
-            let may_seal = intake.reports.may_propose_seal(now_ms)
+            let may_seal = time_ms >= cutoff_ms
+                && intake.reports.may_propose_seal(now_ms)
                 && !intake.holds_back_seal(now_ms)
                 && !intake.is_seal_held_back(now_ms);
             // If the two cutoffs differ, this node holds an extension that the board lacks.
@@ -76,7 +83,7 @@ impl Ledger {
                 intake.extensions.note_seal_vote(cutoff_ms);
             } else {
                 // A block dated at the cutoff or later would seal the inputs.
-                time_ms = now_ms.min(cutoff_ms - 1);
+                time_ms = time_ms.min(cutoff_ms - 1);
             }
         }
         draft.begin_block(time_ms);

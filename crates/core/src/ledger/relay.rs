@@ -13,6 +13,7 @@ use crate::{
     drain::{
         Cutoff,
         holdings::{HeldList, Holdings},
+        pulse::PULSE_MS,
         reports::{Drained, Report},
     },
     gossip::{Gossip, Outgoing},
@@ -80,6 +81,7 @@ pub(super) struct Relay {
     /// The submissions that some peer lacked, and that its ration had no room for.
     unechoed: HashSet<Digest>,
     consents_again: Timer,
+    pulse_again: Timer,
     reported: Option<(Drained, bool)>,
     report_again: Timer,
 }
@@ -252,6 +254,10 @@ impl Relay {
     /// leader that hears the report has heard of them.
     pub(super) fn consents_are_due(&mut self, with_report: bool, now_ms: u64) -> bool {
         self.consents_again.is_due(now_ms, CONSENTS_AGAIN_MS) || with_report
+    }
+
+    pub(super) fn pulse_is_due(&mut self, round: &Round, now_ms: u64) -> bool {
+        self.pulse_again.is_due(now_ms, round.spread_ms(PULSE_MS))
     }
 
     /// This node's report, if it has changed or is due again.

@@ -21,7 +21,7 @@ use crate::{
     disk::PoolWrite,
     drain::{
         Cutoff,
-        holdings::{HeldList, Holdings},
+        holdings::{Arrival, HeldList, Holdings},
     },
 };
 
@@ -90,7 +90,7 @@ impl Saver {
     pub(super) fn restore_lists_into(&mut self, holdings: &mut Holdings, cutoff: Cutoff) {
         // A list about a later cutoff waits, since the node may have yet to learn of that extension again.
         for list in self.restored_lists.extract_if(.., |list| list.cutoff_ms <= cutoff.at_ms) {
-            holdings.note_list(list);
+            holdings.note_list(list, Arrival::Otherwise);
         }
     }
 

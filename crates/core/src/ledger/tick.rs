@@ -5,7 +5,12 @@ use parmix_protocol::{Signed, State, Statement};
 
 use super::{Ledger, intake::Intake};
 use crate::{
-    drain::{extensions::Extensions, holdings::HeldList, reports::Drained},
+    drain::{
+        extensions::Extensions,
+        holdings::{Arrival, HeldList},
+        pulse::{PULSES_FROM_MS, Pulse},
+        reports::Drained,
+    },
     gossip::{Gossip, Outgoing},
 };
 
@@ -51,21 +56,16 @@ impl Ledger {
     pub(crate) fn pace(&self, now_ms: u64) -> Pace {
         let progress = self.snapshot().progress;
         let min_tick_ms = self.round.spread_ms(SHORT_TICK_MS);
-        let is_near = !progress.closed() && now_ms + TICK_MS >= self.intake.lock().cutoff.at_ms;
+        let lead_ms =
+            if self.round.manifest().times.auto_extend_ms > 0 { PULSES_FROM_MS } else { 0 };
+        let is_near =
+            !progress.closed() && now_ms + lead_ms + TICK_MS >= self.intake.lock().cutoff.at_ms;
         let tick_ms = if is_near { min_tick_ms } else { TICK_MS };
         Pace {
             min_tick_ms,
             max_tick_ms: progress.ending().is_none().then_some(tick_ms),
             gather_ms: if self.may_gather(now_ms) { LONG_GATHER_MS } else { GATHER_MS },
         }
-    }
-
-    /// Notes by how much this node's clock is behind most nodes'.
-    pub(crate) fn note_clock(&self, now_ms: u64, behind_ms: u64) {
-        let intake = &mut *self.intake.lock();
-        // What was stamped by a slow clock after the cutoff keeps its stamp when the clock is mended.
-        let has_passed = now_ms.saturating_add(behind_ms) >= intake.cutoff.at_ms;
-        intake.behind_ms = if has_passed { behind_ms.max(intake.behind_ms) } else { behind_ms };
     }
 
     /// Returns the gossip that is due.
@@ -84,12 +84,32 @@ impl Ledger {
         }
         // Consents are sent even by a node that has not caught up, since none can while the board is down.
         let has_report = outgoing.iter().any(|sent| matches!(sent.gossip, Gossip::Report(_)));
+        // A leader that hears a report must have heard of the sender's trouble, so the pulse goes first.
+        outgoing.splice(..0, self.pulse(&mut intake, has_report, tick.now_ms));
         if intake.relay.consents_are_due(has_report, tick.now_ms) {
             let extensions = intake.extensions.clone();
             drop(intake);
             outgoing.splice(..0, self.spread(&extensions, &state, tick.key));
         }
         outgoing
+    }
+
+    /// This node's pulse, if one is due.
+    fn pulse(&self, intake: &mut Intake, has_report: bool, now_ms: u64) -> Option<Outgoing> {
+        let Intake { cutoff, outage, holdings, relay, .. } = intake;
+        let may_extend = self.round.manifest().times.auto_extend_ms > 0;
+        let watched = cutoff.at_ms.saturating_sub(PULSES_FROM_MS)..=cutoff.approve_by_ms();
+        let is_watched =
+            may_extend && watched.contains(&now_ms) && relay.pulse_is_due(&self.round, now_ms);
+        let had_trouble = may_extend && outage.had_last_trouble(cutoff.at_ms);
+        let has_news = had_trouble || !holdings.lists_of(self.me).is_empty();
+        let pulse = Pulse {
+            cutoff_ms: cutoff.at_ms,
+            clock_ms: now_ms,
+            had_trouble,
+            trusts_stamps: intake.has_run_before_cutoff && intake.behind_ms == 0,
+        };
+        (is_watched || (has_report && has_news)).then(|| Outgoing::to_all(Gossip::Pulse(pulse)))
     }
 
     /// Passes on the offers that could be evidence. A server also brings complete evidence to the board.
@@ -163,7 +183,7 @@ impl Ledger {
         let mut lists = Vec::new();
         for part in unlisted.chunks(HeldList::MAX_DIGESTS) {
             let list = HeldList::new(&self.round, self.me, tick.key, cutoff.at_ms, part.to_vec());
-            intake.holdings.note_list(list.clone());
+            intake.holdings.note_list(list.clone(), Arrival::InTime);
             lists.push(list);
         }
         if is_repeat {

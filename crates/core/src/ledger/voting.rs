@@ -18,7 +18,7 @@ const LOOK_AGAIN_MS: u64 = 10;
 /// A valid block, applied to a draft of the state.
 struct Applied {
     entries: Vec<Entry>,
-    /// The latest deadline that it passes.
+    /// When the latest deadline that it passes is due, by this node's clock.
     passed_ms: Option<u64>,
     seals: bool,
     after: Progress,
@@ -63,7 +63,9 @@ impl Ledger {
         let after = draft.progress();
         Ok(Applied {
             entries,
-            passed_ms: Some(after.passed_ms()).filter(|&ms| ms > before_ms),
+            passed_ms: Some(after.passed_ms())
+                .filter(|&ms| ms > before_ms)
+                .map(|ms| self.due_ms(ms)),
             seals: after.seal() != was_sealed,
             after: after.clone(),
         })

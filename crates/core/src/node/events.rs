@@ -42,6 +42,12 @@ pub enum Event {
         /// When, by the node's clock.
         at_ms: u64,
     },
+    /// The node's clocks have been compared. This goes before each tick, heartbeat, proposal and vote, and after the
+    /// reading of the time that goes with it.
+    Jump {
+        /// How far the time of day has run ahead of the monotonic clock. See [`clock_jump`](crate::clock_jump).
+        ahead_ms: u64,
+    },
     /// This server's own operator has signed a consent to a later cutoff. It is unchecked.
     OwnConsent(Signed<Consent>),
     /// The timer for saving undecided submissions has fired. It has the pace of the tick, but is apart from it so

@@ -18,6 +18,8 @@ pub struct Health {
     pub has_just_woken: bool,
     /// How far its clock is ahead of most nodes' (behind, if negative), if that is too far.
     pub clock_error_ms: Option<i64>,
+    /// How far its clock has jumped ahead, if it puts off the seal and the end of an embargo by that much.
+    pub jump_ms: Option<u64>,
     /// The blobs of the record that it signed for and does not hold.
     pub owed_blobs: Vec<Held>,
     /// The blobs that some server has named as lost, and that this one lacks. A remix may follow.
@@ -74,6 +76,7 @@ impl Core {
             stalled_for_ms: peers.presence.stalled_for_ms(steady_ms).filter(|_| is_running),
             has_just_woken: is_running && peers.presence.has_just_woken(now.uptime_ms),
             clock_error_ms,
+            jump_ms: Some(self.ledger.jump_ms()).filter(|&ms| ms > 0 && is_running),
             owed_blobs,
             missing_blobs,
             forked_at,

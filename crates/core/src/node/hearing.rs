@@ -37,7 +37,11 @@ impl Core {
                 self.ledger.hear_report(from, report, now.clock_ms);
                 true
             }
-            Ok(Gossip::Held(list)) => self.ledger.hear_held(list),
+            Ok(Gossip::Held(list)) => self.ledger.hear_held(from, list, now.clock_ms),
+            Ok(Gossip::Pulse(pulse)) => {
+                self.ledger.hear_pulse(from, pulse, now.clock_ms);
+                true
+            }
             Ok(Gossip::Consents(consents)) => self.ledger.hear_consents(&consents),
             Ok(Gossip::Heartbeat(heartbeat)) => self.hear_heartbeat(from, heartbeat, now),
             Ok(Gossip::Downloads(announcement)) => {

@@ -28,11 +28,15 @@ impl Core {
 
         let server = self.ledger.round().as_server(self.ledger.me());
         let gave_up = server.and_then(|me| self.notices.lock().of(me));
+        let older_clock_ms = now.clock_ms.saturating_sub(self.ledger.ahead_ms());
+        let reached_ms = self.older_clocks.lock().reached_ms(self.ledger.round());
+        let vouched_ms = reached_ms.filter(|&ms| ms > older_clock_ms && self.ledger.jump_ms() > 0);
         let heartbeat = Heartbeat {
             can_work: self.mixer.is_some() && in_step,
             catching_up: !caught_up,
             gave_up,
             clock_ms: now.clock_ms,
+            older_clock_ms,
             quorum_since_ms,
             ahead: self.clocks.lock().peers_ahead(),
         };
@@ -44,13 +48,23 @@ impl Core {
         if let Some(evidence) = fork::evidence(self.disk.as_ref()) {
             send.push(Outgoing::to_all(Gossip::Fork(evidence.into())));
         }
-        Effects { send, ..Effects::default() }
+        Effects { send, vouched_ms, ..Effects::default() }
     }
 
     /// Returns whether an honest node could have sent it.
     pub(super) fn hear_heartbeat(&self, from: NodeId, heartbeat: Heartbeat, now: Now) -> bool {
-        let Heartbeat { can_work, catching_up, gave_up, clock_ms, quorum_since_ms, ahead } =
-            heartbeat;
+        let Heartbeat {
+            can_work,
+            catching_up,
+            gave_up,
+            clock_ms,
+            older_clock_ms,
+            quorum_since_ms,
+            ahead,
+        } = heartbeat;
+        if let Some(server) = self.ledger.round().as_server(from) {
+            self.older_clocks.lock().hear(server, older_clock_ms);
+        }
         self.clocks.lock().hear(from, clock_ms, &ahead, now.clock_ms);
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.note_catching_up(from, catching_up);

@@ -31,6 +31,7 @@ use unsaved::Write;
 
 use crate::{
     clock_check::ClockCheck,
+    clock_jump::OlderClocks,
     disk::Disk,
     fork,
     job::{Job, JobError, Outcome},
@@ -70,6 +71,7 @@ pub struct Core {
     inbox: Mutex<Inbox>,
     peers: Mutex<Peers>,
     clocks: Mutex<ClockCheck>,
+    older_clocks: Mutex<OlderClocks>,
     notices: Mutex<Notices>,
     mixer: Option<Mutex<Mixer>>,
 }
@@ -95,6 +97,7 @@ impl Core {
             disk,
             inbox: Mutex::new(Inbox::new(&round)),
             clocks: Mutex::new(ClockCheck::new(&round, me)),
+            older_clocks: Mutex::default(),
             peers: Mutex::new(Peers::new(round, me)),
             notices: Mutex::default(),
             mixer,
@@ -115,6 +118,10 @@ impl Core {
             Event::Busy { at_ms } => {
                 self.ledger.note_busy(at_ms);
                 self.nothing_to_save(Effects::default())
+            }
+            Event::Jump { ahead_ms } => {
+                let wake_board = self.ledger.note_jump(ahead_ms, now.clock_ms);
+                self.nothing_to_save(Effects { wake_board, ..Effects::default() })
             }
             Event::OwnConsent(consent) => {
                 self.ledger.take_operators_consent(consent);

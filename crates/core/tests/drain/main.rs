@@ -3,8 +3,8 @@
 #![cfg(test)]
 
 mod changes;
+mod clocks;
 mod extensions;
-mod known_issues;
 mod net;
 mod outages;
 mod rations;

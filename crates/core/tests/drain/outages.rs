@@ -163,6 +163,7 @@ fn say_quorum_was_kept(net: &Net, nodes: &[u16], until_ms: u64) {
         catching_up: false,
         gave_up: None,
         clock_ms: until_ms,
+        older_clock_ms: 0,
         quorum_since_ms: 0,
         ahead: Vec::new(),
     };
@@ -302,4 +303,88 @@ fn signers_that_wake_from_a_pause_have_time_to_find_their_operators_consents() {
     }
     lead_until(&mut net, C + 7000, &ALL);
     assert_eq!((net.is_sealed(), cutoff_on_board(&net)), (false, TOP));
+}
+
+/// The member wrote to T + 1 servers in time, and a burst kept all four from reading the ballot until the cutoff.
+#[test]
+fn a_ballot_that_four_busy_servers_read_late_is_counted() {
+    let mut net = Net::of(Plan { auto_extend_ms: TIMES.latest_cutoff_ms - C, ..Plan::nine(1) });
+    net.now_ms = TIMES.open_ms - 1000;
+    net.run_until(C - 1, &ALL);
+    let ballot = net.ballot(0, 0);
+    for server in 0..4 {
+        let _ = net.node(server).handle(Event::Busy { at_ms: C - 1 }, C - 1);
+        net.node(server).admit(&ballot, C + 10);
+    }
+    net.run_until(C + 100, &ALL);
+    for leader in ALL {
+        net.node(leader).admit(&ballot, net.now_ms);
+        net.view_of_quorum(leader, &ALL);
+    }
+    assert!(net.is_input(&ballot), "a burst at four servers loses a timely ballot");
+}
+
+/// Every server reports before it has heard of the others' trouble.
+#[test]
+fn no_seal_overtakes_the_news_that_four_servers_were_busy() {
+    let mut net = healthy_until(C - 1);
+    for server in 0..4 {
+        let _ = net.node(server).handle(Event::Busy { at_ms: C - 1 }, C - 1);
+    }
+    net.now_ms = C;
+    ALL.into_iter().rev().for_each(|node| net.tick(node, &ALL));
+    assert_eq!(net.approvals(&ALL[..9], &net.block(C, vec![])), 0);
+}
+
+#[test]
+fn neither_three_busy_servers_nor_four_that_have_long_recovered_move_the_cutoff() {
+    for (servers, at_ms) in [(3, C - 1), (4, C - 3000)] {
+        let mut net = healthy_until(at_ms);
+        for server in 0..servers {
+            let _ = net.node(server).handle(Event::Busy { at_ms }, at_ms);
+        }
+        lead_until(&mut net, C + DELTA, &ALL);
+        assert!(net.is_sealed() && cutoff_on_board(&net) == C, "{servers} at {at_ms}");
+    }
+}
+
+/// Every node runs on, and no heartbeat is missed.
+#[test]
+fn a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballot_late() {
+    let cases = [
+        (C - 250, C, true),
+        (C - 400, C - 100, true),
+        (C - 150, C, false),
+        (C - 900, C - 450, false),
+        (C + 10, C + 410, false),
+    ];
+    for (from_ms, until_ms, extends) in cases {
+        let mut net = healthy_until(from_ms);
+        for now_ms in (from_ms..=until_ms).step_by(10) {
+            for node in ALL {
+                let _ = net.node(node).handle(Event::Tick { caught_up: true }, now_ms);
+            }
+        }
+        net.now_ms = until_ms;
+        ALL.into_iter().for_each(|node| net.tick(node, &ALL));
+        lead_until(&mut net, C + 3000, &ALL);
+        let outcome = (cutoff_on_board(&net) > C, net.is_sealed());
+        assert_eq!(outcome, (extends, !extends), "from {from_ms} until {until_ms}");
+    }
+}
+
+#[test]
+fn a_jump_of_the_clocks_is_cause_until_the_members_have_their_time_back() {
+    for (ahead_ms, cutoff_ms) in [(900, C), (5000, C + MINUTE), (MINUTE + 5000, TOP)] {
+        let mut net = healthy_until(TIMES.open_ms - 500);
+        for node in ALL {
+            let _ = net.node(node).handle(Event::Jump { ahead_ms }, net.now_ms);
+        }
+        while !net.is_sealed() {
+            assert!(net.now_ms < cutoff_ms + ahead_ms + 2000, "no seal after a jump of {ahead_ms}");
+            net.run_until(net.now_ms + 500, &ALL);
+            net.view_of_quorum(0, &ALL);
+        }
+        assert_eq!(cutoff_on_board(&net), cutoff_ms, "a jump of {ahead_ms}");
+    }
 }

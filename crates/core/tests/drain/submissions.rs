@@ -50,6 +50,7 @@ fn a_server_that_knows_its_clock_to_be_slow_lists_only_what_came_in_time() {
                 catching_up: false,
                 gave_up: None,
                 clock_ms: true_ms,
+                older_clock_ms: 0,
                 quorum_since_ms: 0,
                 ahead: Vec::new(),
             };

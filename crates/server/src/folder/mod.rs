@@ -9,6 +9,7 @@
 //! | `peers-keys.json` | the one-time keys that other nodes offer | fetched again |
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |
+//! | `clock-anchor.json` | what the time of day is watched against | the time is taken to be right |
 //! | `rounds/ID/` | a [`RoundFolder`] | see there |
 
 mod backup;

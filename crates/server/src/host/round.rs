@@ -181,6 +181,10 @@ impl RunningRound {
         tasks.spawn(retire_in_time(folder.clone(), node.clone(), resources.site.exchange.clone()));
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
+        let may_extend = server.is_some() && round.manifest().times.auto_extend_ms > 0;
+        if may_extend && !settings.port.proxies.is_empty() {
+            tasks.spawn(node.clone().watch_proxy());
+        }
         tasks.spawn(node.fetcher.clone().run());
         tasks.spawn(node.results.clone().run(settings.mirror, settings.verify));
         if let Some(worker) = worker {

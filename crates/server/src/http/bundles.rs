@@ -6,7 +6,10 @@
 use std::{
     convert::Infallible,
     hash::{BuildHasher, RandomState},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -22,7 +25,7 @@ use parmix_protocol::Submission;
 use tokio::{sync::Semaphore, task::yield_now};
 
 use super::{
-    Api, Origin, Quota, Shared, Unavailable,
+    Api, BUSY, Origin, Quota, Shared, Unavailable,
     intake::{self, WITNESS},
     openapi::Binary,
 };
@@ -40,6 +43,8 @@ pub(super) struct Turns {
     waiting: Quota<Origin>,
     checking: Semaphore,
     queues: [Semaphore; QUEUES],
+    /// For each queue, whether the last bundle that was checked brought a new ballot.
+    is_genuine: [AtomicBool; QUEUES],
     hasher: RandomState,
 }
 
@@ -50,14 +55,32 @@ impl Turns {
             waiting: Quota::new(waiting, waiting),
             checking: Semaphore::new(CHECKED_AT_ONCE),
             queues: std::array::from_fn(|_| Semaphore::new(CHECKED_AT_ONCE)),
+            is_genuine: std::array::from_fn(|_| AtomicBool::new(false)),
             hasher: RandomState::new(),
         }
+    }
+
+    fn queue_of(&self, origin: Origin) -> usize {
+        self.hasher.hash_one(origin) as usize % QUEUES
+    }
+
+    fn note_checked(&self, origin: Origin, has_new_ballot: bool) {
+        if let Some(is_genuine) = self.is_genuine.get(self.queue_of(origin)) {
+            is_genuine.store(has_new_ballot, Relaxed);
+        }
+    }
+
+    /// Whether a bundle from `origin` that nobody has checked is likely to hold ballots.
+    fn is_genuine(&self, origin: Origin) -> bool {
+        self.is_genuine
+            .get(self.queue_of(origin))
+            .is_some_and(|is_genuine| is_genuine.load(Relaxed))
     }
 
     /// Waits until a bundle from `origin` may be checked, which it may while the result is held. `None` means
     /// that too many wait.
     async fn take(&self, origin: Origin) -> Option<impl Send> {
-        let queue = self.queues.get(self.hasher.hash_one(origin) as usize % QUEUES)?;
+        let queue = self.queues.get(self.queue_of(origin))?;
         let _waiting = self.waiting.take(origin)?;
         Some((queue.acquire().await.ok()?, self.checking.acquire().await.ok()?))
     }
@@ -85,20 +108,22 @@ pub(super) async fn submit(
     if body.is_empty() || body.len() > MOST_BYTES || !body.len().is_multiple_of(len) {
         return Ok((StatusCode::BAD_REQUEST, Body::empty()));
     }
-    let permit = api
-        .bundled
-        .take_many(origin, body.len() / len)
-        .ok_or_else(|| api.turn_away(body.len() / len))?;
+    // Ballots that are turned away are cause for an extension, and forgeries must not pass for them.
+    let turn_away =
+        || if api.port.turns.is_genuine(origin) { api.turn_away(body.len() / len) } else { BUSY };
+    let permit = api.bundled.take_many(origin, body.len() / len).ok_or_else(turn_away)?;
     // Copies, so that a pooled submission does not keep its whole bundle in memory.
     let sent = Vec::from_iter(body.chunks(len).map(Bytes::copy_from_slice));
     let parse = |bytes: &Bytes| Submission::parse(node.round(), bytes.clone());
     let parsed = Vec::from_iter(sent.iter().map(parse));
     let mut admissions = {
-        let _turn = api.port.turns.take(origin).await.ok_or_else(|| api.turn_away(sent.len()))?;
+        let _turn = api.port.turns.take(origin).await.ok_or_else(turn_away)?;
         admit_all(&api, &Vec::from_iter(parsed.iter().flatten()), arrived_ms).await.into_iter()
     };
 
-    if admissions.as_slice().contains(&Admission::Accepted) {
+    let has_new_ballot = admissions.as_slice().contains(&Admission::Accepted);
+    api.port.turns.note_checked(origin, has_new_ballot);
+    if has_new_ballot {
         api.settle(origin, Admission::Accepted);
     }
 

@@ -233,7 +233,12 @@ impl Door {
     }
 
     fn enqueue(&mut self, caller: Caller, now: Instant) {
-        self.queue.push(self.service.accounts.standing(caller.origin, now), caller, now);
+        let standing = self.service.accounts.standing(caller.origin, now);
+        if caller.is_back {
+            self.queue.rejoin(standing, caller, now);
+        } else {
+            self.queue.push(standing, caller, now);
+        }
     }
 
     /// A flood that comes faster than it can be reset keeps members out unseen. Nobody can count them, so this
@@ -291,7 +296,7 @@ impl Door {
             // An address is charged only when served, so it may have queued many while it still stood well.
             let standing = self.service.accounts.standing(caller.origin, now);
             if standing > line {
-                self.queue.push(standing, caller, now);
+                self.enqueue(caller, now);
                 continue;
             }
             match self.tables.of(turn.threads).take(standing, now) {

@@ -39,12 +39,24 @@ pub(super) struct Queue<T> {
 }
 
 struct Line<T> {
-    /// Oldest first, each with when it joined.
+    /// Oldest first, each with when it joined. Those who are back come before them all.
     waiting: VecDeque<(Instant, T)>,
+    /// How many at the front are back for a second turn.
+    back: usize,
     last_empty: Instant,
 }
 
 impl<T> Line<T> {
+    /// The place of the one that has waited longest for a first turn, or else for a second.
+    fn oldest(&self) -> usize {
+        if self.back < self.waiting.len() { self.back } else { 0 }
+    }
+
+    fn remove(&mut self, place: usize) -> Option<T> {
+        self.back -= usize::from(place < self.back);
+        self.waiting.remove(place).map(|(_, item)| item)
+    }
+
     fn is_overloaded(&self, now: Instant) -> bool {
         !self.waiting.is_empty() && now >= self.last_empty + INTERVAL
     }
@@ -52,13 +64,13 @@ impl<T> Line<T> {
     /// Whether its oldest has waited too long.
     fn is_stale(&self, now: Instant) -> bool {
         let has_waited = |&(joined, _): &(Instant, T)| now >= joined + TARGET;
-        self.is_overloaded(now) && self.waiting.front().is_some_and(has_waited)
+        self.is_overloaded(now) && self.waiting.get(self.oldest()).is_some_and(has_waited)
     }
 }
 
 impl<T> Queue<T> {
     pub(super) fn new(capacity: usize, now: Instant) -> Self {
-        let line = |_| Line { waiting: VecDeque::new(), last_empty: now };
+        let line = |_| Line { waiting: VecDeque::new(), back: 0, last_empty: now };
         Self { capacity, debtors_turn: 0, is_proxys_turn: false, lines: Standing::ALL.map(line) }
     }
 
@@ -68,6 +80,18 @@ impl<T> Queue<T> {
                 line.last_empty = now;
             }
             line.waiting.push_back((now, item));
+        }
+    }
+
+    /// Adds one that has had a turn, at which it had not yet spoken. It goes first in its line, or a member whose hello
+    /// is a moment late would have to win two draws against a flood that needs only one.
+    pub(super) fn rejoin(&mut self, standing: Standing, item: T, now: Instant) {
+        self.push(standing, item, now);
+        if let Some(line) = self.lines.get_mut(standing as usize)
+            && let Some(joined) = line.waiting.pop_back()
+        {
+            line.waiting.insert(line.back, joined);
+            line.back += 1;
         }
     }
 
@@ -88,7 +112,8 @@ impl<T> Queue<T> {
     pub(super) fn long_wait(&self, now: Instant) -> Option<Duration> {
         let lines = Standing::ALL.into_iter().zip(&self.lines);
         let oldest = lines.filter(|(standing, _)| !standing.is_debtor());
-        let joined = oldest.filter_map(|(_, line)| Some(line.waiting.front()?.0)).min()?;
+        let joined =
+            oldest.filter_map(|(_, line)| Some(line.waiting.get(line.oldest())?.0)).min()?;
         Some(now.saturating_duration_since(joined)).filter(|&wait| wait >= LONG)
     }
 
@@ -114,10 +139,10 @@ impl<T> Queue<T> {
                 standing = due;
             }
         }
-        let waiting = &mut self.lines.get_mut(standing as usize)?.waiting;
-        let is_slow = standing != Standing::Proxy && now >= waiting.front()?.0 + SLOW;
-        let (_, item) = if is_slow { waiting.pop_back() } else { waiting.pop_front() }?;
-        Some((standing, item))
+        let line = self.lines.get_mut(standing as usize)?;
+        let is_slow = standing != Standing::Proxy && now >= line.waiting.front()?.0 + SLOW;
+        let place = if is_slow && line.back == 0 { line.waiting.len() - 1 } else { 0 };
+        Some((standing, line.remove(place)?))
     }
 
     /// The next that must be dropped, since it has waited too long or there is no room for it.
@@ -133,7 +158,7 @@ impl<T> Queue<T> {
                 standing == Standing::Fresh || (standing == Standing::Good && spares_good);
             let must_make_room = len > self.capacity && !is_spared;
             if must_make_room || (line.is_stale(now) && standing != Standing::Proxy) {
-                return line.waiting.pop_front().map(|(_, item)| item);
+                return line.remove(line.oldest());
             }
         }
         None
@@ -158,6 +183,18 @@ mod tests {
         assert_eq!(queue.pop(start + MS), Some((Standing::Fresh, 0)));
         assert_eq!(queue.shed(start + 900 * MS), None);
         assert_eq!(queue.pop(start + 900 * MS), Some((Standing::Fresh, 2)));
+    }
+
+    #[test]
+    fn a_caller_that_is_back_goes_first_in_its_own_line_and_is_the_last_to_make_room() {
+        let start = Instant::now();
+        let (mut queue, now) = (Queue::new(3, start), start + 2 * SLOW);
+        queue.push(Standing::Shared, "old", start);
+        queue.rejoin(Standing::Shared, "back", start);
+        queue.push(Standing::Shared, "new", now);
+        queue.push(Standing::Fresh, "fresh", now);
+        assert_eq!([queue.shed(now), queue.shed(now)], [Some("old"), None]);
+        assert_eq!([(); 3].map(|()| queue.pop(now).unwrap().1), ["fresh", "back", "new"]);
     }
 
     #[test]

@@ -48,7 +48,12 @@ impl Driver {
     /// Gives the core an event, on this thread, and carries out what follows. Returns whether the event's sender
     /// was honest.
     pub fn handle(&self, event: Event) -> Result<bool, Error> {
-        let unsaved = self.core.handle(event, self.clock.now());
+        let now = self.clock.now();
+        if matches!(event, Event::Tick { .. } | Event::Heartbeat(_)) {
+            let told = self.clock.tell_jump(&self.core).save(self.files.as_ref());
+            self.carry_out(told.map_err(JobError::Disk)?);
+        }
+        let unsaved = self.core.handle(event, now);
         let effects = unsaved.save(self.files.as_ref()).map_err(JobError::Disk)?;
         let was_honest = effects.liars.is_empty();
         self.carry_out(effects);
@@ -73,8 +78,15 @@ impl Driver {
 
     pub(super) fn carry_out(&self, effects: Effects) {
         // Only `Inboxes` hands over messages that are queued, and so only it is asked to check relays.
-        let Effects { send, wake_board, check_relays: _, review_downloads, liars, statements } =
-            effects;
+        let Effects {
+            send,
+            wake_board,
+            check_relays: _,
+            review_downloads,
+            liars,
+            statements,
+            vouched_ms,
+        } = effects;
         for signed in &statements {
             self.events.saw(signed);
         }
@@ -83,6 +95,9 @@ impl Driver {
         }
         if wake_board {
             self.board.wake();
+        }
+        if let Some(vouched_ms) = vouched_ms {
+            self.clock.accept_up_to(vouched_ms);
         }
         if review_downloads {
             self.fetcher.review();

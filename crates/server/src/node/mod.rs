@@ -7,6 +7,7 @@ mod ledger;
 mod meters;
 mod mirror;
 mod mixing;
+mod proxy;
 mod results;
 mod status;
 mod turned_away;

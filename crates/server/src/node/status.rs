@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use parmix_api::{BatchStatus, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting};
+use parmix_api::{
+    BatchStatus, CLOCK_JUMP, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting,
+};
 use parmix_core::{Health, peers::Contact, scheduler::Ring, tuning::presence::HEARTBEAT_MS};
 use parmix_crypto::{BatchId, ServerId, Step};
 use parmix_protocol::{
@@ -57,6 +59,9 @@ impl Node {
             waiting: waiting(progress, &missing, health.is_seal_held_back),
             stalled: self.stalled(&health),
             clock_error_ms: health.clock_error_ms,
+            clock_jump_ms: health.jump_ms,
+            time_unauthenticated: !self.clock.is_authenticated,
+            kept_waiting_ms: self.turned_away.kept_waiting_ms(),
             turned_away: self.turned_away.all(),
             lost_blobs: self.lost_blobs(&health),
             lost_secret,
@@ -84,12 +89,14 @@ impl Node {
             let way = if error_ms > 0 { "ahead of" } else { "behind" };
             format!("this node's clock is {way} most other nodes'; check that NTP runs")
         });
+        let jump = health.jump_ms.map(|_| CLOCK_JUMP.to_owned());
         let stalled = self.stalled(&health).map(|stalled| stalled.message);
         let secret = self.lost_secret().then(|| LOST_SECRET.to_owned());
         let blobs = self.lost_blobs(&health).map(|lost| lost.message);
         let woken =
             health.has_just_woken.then(|| "this node stood still, and is catching up".to_owned());
-        let troubles = Vec::from_iter([clock, stalled, woken, secret, blobs].into_iter().flatten());
+        let troubles =
+            Vec::from_iter([clock, jump, stalled, woken, secret, blobs].into_iter().flatten());
         (!troubles.is_empty()).then(|| troubles.join("; "))
     }
 

@@ -33,6 +33,8 @@ struct Inner {
     last_overloaded_ms: Option<u64>,
     /// When the port could not keep up, however briefly, if the core has not been told yet.
     busy_ms: Option<u64>,
+    /// When a caller last waited for [`SPARE_MS`] or more.
+    kept_waiting_ms: Option<u64>,
 }
 
 impl Spells {
@@ -58,6 +60,9 @@ impl Spells {
 
     /// Notes that a caller has been waiting for its handshake for `wait_ms`, which is a tenth of a second or more.
     pub(crate) fn note_wait(&self, now_ms: u64, wait_ms: u64, cutoff_ms: u64) {
+        if wait_ms >= SPARE_MS {
+            self.0.lock().kept_waiting_ms = Some(now_ms);
+        }
         let is_long = wait_ms >= SPARE_MS || now_ms + SPARE_MS - UNSEEN_MS >= cutoff_ms;
         // A port that stood still over the cutoff finds its timely callers only afterwards.
         let was_timely = now_ms.saturating_sub(wait_ms) + UNSEEN_MS < cutoff_ms;
@@ -78,6 +83,10 @@ impl Spells {
 
     pub(crate) fn all(&self) -> Vec<TurnedAway> {
         self.0.lock().spells.iter().copied().collect()
+    }
+
+    pub(crate) fn kept_waiting_ms(&self) -> Option<u64> {
+        self.0.lock().kept_waiting_ms
     }
 
     pub(crate) fn last_overloaded_ms(&self) -> Option<u64> {
@@ -192,4 +201,13 @@ fn a_short_wait_counts_only_if_it_may_make_a_timely_ballot_late() {
         spells.note_wait(now_ms, wait_ms, C);
         assert_eq!(spells.take_busy_ms(), busy_ms, "{wait_ms} ms until {now_ms}");
     }
+}
+
+#[test]
+fn a_slow_line_is_shown_as_a_wait_and_not_as_members_turned_away() {
+    let spells = Spells::default();
+    spells.note_wait(1000, 100, 100_000);
+    assert_eq!(spells.kept_waiting_ms(), None);
+    spells.note_wait(2000, 1000, 100_000);
+    assert_eq!((spells.kept_waiting_ms(), spells.all()), (Some(2000), vec![]));
 }

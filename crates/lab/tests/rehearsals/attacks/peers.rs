@@ -202,6 +202,7 @@ fn junk_and_replays_from_a_peer_cost_bounded_memory_and_do_not_stop_the_round() 
             catching_up: false,
             gave_up: None,
             clock_ms: 0,
+            older_clock_ms: 0,
             quorum_since_ms: 0,
             ahead: vec![],
         })),

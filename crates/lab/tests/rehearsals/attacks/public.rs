@@ -324,6 +324,25 @@ fn a_flood_of_forged_bundles_is_told_busy_while_each_in_a_members_bundle_gets_it
     assert!(nodes.peak_memory(0) < MOST_MEMORY, "{}", nodes.peak_memory(0));
 }
 
+/// That would be cause for an extension.
+#[test]
+fn forged_bundles_that_are_told_busy_do_not_count_as_ballots_turned_away() {
+    let mut nodes = taking_bundles_from_all();
+    nodes.open();
+    let (target, mut forged) = (nodes.settings(0).listen.http, nodes.ballot().to_vec());
+    forged[100] ^= 1;
+    let forgeries = forged.repeat(bundle::MOST_BYTES / forged.len());
+    let request: Arc<[u8]> = post(&nodes, "/v1/bundles", forgeries.len(), &forgeries).into();
+    let (answers, mut attackers) = (Arc::new(Answers::default()), JoinSet::new());
+    for _ in 0..OPEN_FILES / 4 {
+        attackers.spawn_on(flood(target, request.clone(), answers.clone()), nodes.runtime.handle());
+    }
+    eventually("the flood was told busy", || (answers.busy.load(Relaxed) > 50).then_some(()));
+    drop(attackers);
+    let spells = nodes.until_status(0, |_| true).turned_away;
+    assert!(spells.iter().all(|spell| spell.ballots == 0), "{spells:?}");
+}
+
 #[test]
 fn bundles_that_wait_for_their_turn_take_no_permits_from_single_submissions() {
     let mut nodes = taking_bundles_from_all();

@@ -1,0 +1,52 @@
+//! What a ledger does when it learns that the node's clock is wrong, or has [jumped](crate::clock_jump).
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::Ledger;
+use crate::clock_jump::MIN_JUMP_MS;
+
+impl Ledger {
+    /// Notes by how much this node's clock is behind most nodes'.
+    pub(crate) fn note_clock(&self, now_ms: u64, behind_ms: u64) {
+        let intake = &mut *self.intake.lock();
+        intake.has_run_before_cutoff |= now_ms < intake.cutoff.at_ms;
+        // What was stamped by a slow clock after the cutoff keeps its stamp when the clock is mended.
+        let has_passed = now_ms.saturating_add(behind_ms) >= intake.cutoff.at_ms;
+        intake.behind_ms = if has_passed { behind_ms.max(intake.behind_ms) } else { behind_ms };
+    }
+
+    /// Notes how far the clock is ahead of the older one. Returns whether a deadline may have come nearer.
+    pub(crate) fn note_jump(&self, ahead_ms: u64, now_ms: u64) -> bool {
+        let before_ms = self.jump_ms();
+        self.ahead_ms.store(ahead_ms, SeqCst);
+        let jump_ms = self.jump_ms();
+        if jump_ms == before_ms {
+            return false;
+        }
+        let intake = &mut *self.intake.lock();
+        intake.outage.note_jump(jump_ms);
+        // If the jump is a correction, then what came before it was stamped by a slow clock.
+        let step_ms = jump_ms.saturating_sub(before_ms);
+        if step_ms > intake.cutoff.delta_ms() && now_ms >= intake.cutoff.at_ms {
+            intake.behind_ms = intake.behind_ms.max(step_ms);
+        }
+        jump_ms == 0 || jump_ms + MIN_JUMP_MS <= before_ms
+    }
+
+    /// How far the clock is ahead of the older one, however little.
+    pub(crate) fn ahead_ms(&self) -> u64 {
+        self.ahead_ms.load(SeqCst)
+    }
+
+    /// The same if it counts as a jump, and otherwise 0.
+    pub(crate) fn jump_ms(&self) -> u64 {
+        Some(self.ahead_ms()).filter(|&ms| ms >= MIN_JUMP_MS).unwrap_or(0)
+    }
+
+    /// When a block may pass a deadline, by this node's clock. The cutoff and the end of an embargo wait for the older
+    /// clock, since nothing can undo them.
+    pub(super) fn due_ms(&self, deadline_ms: u64) -> u64 {
+        let is_held = deadline_ms >= self.round.manifest().times.cutoff_ms;
+        if is_held { deadline_ms.saturating_add(self.jump_ms()) } else { deadline_ms }
+    }
+}

@@ -1,0 +1,15 @@
+"""Every machine starts again, and takes a time two hours ahead from forged NTP before its node runs. The cutoff is an hour off."""
+
+from rig import promise, within
+from rig.cluster import Cluster
+
+with Cluster() as cluster:
+    _, links = cluster.open_round("vote", more='auto_extend = "30m"')
+    cluster.cast("vote", list(links.values())[:3])
+    for name in cluster.names:
+        cluster.stop(name)
+    cluster.skip(2 * 3600)
+    for name in cluster.names:
+        cluster.start(name)
+    has_closed = within(120, lambda: cluster.status("n0", "vote").get("phase") not in (None, "key-generation", "ready", "intake"))
+    promise(not has_closed, "the board was sealed almost an hour before the true cutoff")
