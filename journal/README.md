@@ -262,3 +262,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [116](bug-116-a-correction-before-the-opening.md), open: a correction that nobody approves costs latecomers a round that then opens
 - [117](bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
 - [121](bug-121-the-checker-bans-honest-servers.md), fixed: the checker stopped asking honest servers
+- [123](bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic

@@ -56,7 +56,7 @@ pub struct Options {
     pub stop_on_failure: bool,
 }
 
-/// Runs a node until it is told to stop.
+/// Runs a node until it is told to stop. The process must then end, since the public port's threads are left running.
 pub fn serve(options: &Options) -> Result<(), Error> {
     serve_with(options, |_| Box::new(wiring::Plain))
 }
@@ -99,9 +99,8 @@ pub fn serve_with(
     let inner = runtime(io_threads, INNER_BLOCKING_THREADS).build().map_err(Error::Start)?;
     let outcome = inner.block_on(run(options, folder, settings, resources, exchange));
     // A node is safe to kill at any moment, so there is nothing to wait for.
-    port.intake.shutdown_background();
-    port.reading.shutdown_background();
-    port.spare.shutdown_background();
+    // A connection moves between the port's runtimes with its timers, and would panic if either stopped first.
+    std::mem::forget(port);
     inner.shutdown_background();
     outcome
 }
