@@ -223,7 +223,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [77](bug-77-one-track-for-all.md), fixed: `verify --known` gave one track's figure
 - [78](bug-78-twice-the-paper.md), fixed: two issuers hand out twice `paper_ballots`
 - [79](bug-79-letters.md), fixed: a letter loses its postcode, or gives a cutoff that has passed
-- [80](bug-80-an-older-record.md), partly fixed: a record of an older version is called wrong
+- [80](bug-80-an-older-record.md), fixed: a record of an older version is called wrong
 - [81](bug-81-dead-names.md), fixed: two names that timed out stopped nine healthy servers
 - [82](bug-82-a-slow-resolver.md), fixed: a node whose first resolver was down never joined a board
 - [83](bug-83-an-outage-after-a-hiccup.md), fixed: after a hiccup, `auto_extend` misses an outage of 4 to 10 s

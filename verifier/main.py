@@ -7,13 +7,13 @@ from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
 
 from parmix_verifier.checks import confirm, verify
-from parmix_verifier.errors import Flaw, Refused
+from parmix_verifier.errors import Flaw, OtherVersion, Refused
 
 RIGHT, UNCHECKED, WRONG, NOT_COUNTED = 0, 1, 3, 5
 
 EXIT_CODES = """exit codes:
   0  the record is right, whether the round was published or aborted
-  1  it could not be checked; the message says why
+  1  it could not be checked, or claims another protocol version; do not rely on it
   2  the command line is wrong
   3  the record is wrong, or the receipt's submission is not in it
   5  the receipt's submission was not counted, because the round was aborted"""
@@ -151,6 +151,13 @@ def main(arguments):
     options = parse(arguments)
     try:
         code, answer, lines = judge(options)
+    except OtherVersion as version:
+        print(
+            f"The record is NOT verified: it claims protocol version {version}, and this program speaks version 3. "
+            "Do not rely on it unless a program of that version verifies it.",
+            file=sys.stderr,
+        )
+        return UNCHECKED
     except (OSError, MemoryError, BrokenProcessPool) as error:
         show_progress("")
         print(f"Could not check the record, which may still be right: {str(error) or 'out of memory'}", file=sys.stderr)

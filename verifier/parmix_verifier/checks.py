@@ -14,9 +14,10 @@ from .entries import (
     receipted,
     submission_failure,
 )
-from .errors import Flaw, checking, refusal, require
+from .errors import Flaw, OtherVersion, checking, refusal, require
 from .folder import Folder
-from .manifest import Manifest, parse_json
+from .hashing import tagged
+from .manifest import Manifest, other_version, parse_json
 from .offers import Offers
 from .result import check_agrees, result_of
 from .roll import Roll
@@ -35,7 +36,12 @@ def verify(path, round_id, progress):
 
     folder = Folder(path)
     with checking("manifest", "manifest.json"):
-        manifest = Manifest(folder.read("manifest.json"))
+        data = folder.read("manifest.json")
+        if version := other_version(data):
+            claimed = tagged(f"parmix v{version} manifest", data)
+            require(round_id in (None, claimed), f"it is of another round, {claimed.hex()}")
+            raise OtherVersion(version)
+        manifest = Manifest(data)
         require(round_id in (None, manifest.round), f"it is of another round, {manifest.round.hex()}")
     with checking("roll", "roll.bin"):
         roll = Roll(manifest, folder.read("roll.bin"))

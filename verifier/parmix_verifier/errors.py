@@ -15,6 +15,10 @@ class Flaw(Exception):
         self.check, self.message, self.signers = check, message, list(signers)
 
 
+class OtherVersion(Exception):
+    """The record claims this other protocol version, so nothing is decided."""
+
+
 def require(condition, otherwise):
     if not condition:
         raise Refused(otherwise)

@@ -144,6 +144,13 @@ def parse_json(data):
         raise Refused(f"it is not JSON ({error})") from None
 
 
+def other_version(data):
+    """The version that a manifest claims, if that is not 3 (4.3)."""
+    claim = re.match(rb'\{\n  "version": ([1-9][0-9]{0,9}),', data)
+    version = int(claim[1]) if claim and len(data) <= 2**24 else 3
+    return version if version != 3 and version < 2**32 else None
+
+
 def _parse_manifest(data):
     m = parse_json(data)
     require(type(m) is dict, "it is not an object")

@@ -6,7 +6,7 @@ import os
 import subprocess
 import tempfile
 import unittest
-from contextlib import redirect_stdout
+from contextlib import redirect_stderr, redirect_stdout
 from functools import cache
 from pathlib import Path
 
@@ -35,12 +35,14 @@ def verdict(verifier, record, *options):
     """The exit code and the JSON answer. The Python runs in this process, to save its start and the same deals."""
     arguments = [str(record), "--json", *map(str, options)]
     if verifier == "python":
-        with redirect_stdout(io.StringIO()) as printed:
+        with redirect_stdout(io.StringIO()) as printed, redirect_stderr(io.StringIO()) as complaints:
             code = main.main(arguments)
-        output, errors = printed.getvalue(), ""
+        output, errors = printed.getvalue(), complaints.getvalue()
     else:
         done = subprocess.run([*VERIFIERS[verifier], *arguments], capture_output=True, text=True, timeout=600)
         code, output, errors = done.returncode, done.stdout, done.stderr
+    if not output and "NOT verified: it claims protocol version" in errors:
+        return code, {"check": "version"}
     assert output, f"the {verifier} verifier exited with {code} on {record}:\n{errors}"
     return code, json.loads(output)
 

@@ -7,7 +7,7 @@ from multiprocessing import get_context
 
 from parmix_verifier.cores import cores
 from parmix_verifier.entries import receipted
-from parmix_verifier.hashing import digest
+from parmix_verifier.hashing import digest, tagged
 from parmix_verifier.manifest import Manifest
 from parmix_verifier.result import check_agrees
 
@@ -29,7 +29,7 @@ class Corpus(BothVerifiers):
 
     def test_each_record_gets_its_verdict_for_its_reason(self):
         cases = json.loads((self.corpus / "expected.json").read_bytes())
-        checks = {None, "manifest", "roll", "board", "entry", "ending", "files", "proof", "blame", "result"}
+        checks = {None, "version", "manifest", "roll", "board", "entry", "ending", "files", "proof", "blame", "result"}
         self.assertEqual({case["check"] for case in cases}, checks)
 
         records = [self.corpus / case["name"] for case in cases]
@@ -41,7 +41,7 @@ class Corpus(BothVerifiers):
     def assert_as_expected(self, case, answers):
         for verifier, (code, answer) in answers.items():
             first_signer = (answer.get("signers") or [None])[0]
-            expected = (3 if case["check"] else 0, case["check"], case["signer"])
+            expected = ({None: 0, "version": 1}.get(case["check"], 3), case["check"], case["signer"])
             self.assertEqual((code, answer.get("check"), first_signer), expected, f"{verifier}: {answer}")
         (_, python), (_, rust) = answers["python"], answers["rust"]
         self.assertEqual(python.get("signers"), rust.get("signers"))
@@ -54,6 +54,12 @@ class Corpus(BothVerifiers):
     def test_a_record_of_another_round_is_wrong(self):
         self.assert_both(0, None, self.small, "--round", self.pinned["round"])
         self.assert_both(3, "manifest", self.small, "--round", "00" * 32)
+
+    def test_a_claim_of_another_version_is_no_way_round_the_id(self):
+        older = self.corpus / "version-other-version"
+        own = tagged("parmix v2 manifest", (older / "manifest.json").read_bytes())
+        self.assert_both(1, "version", older, "--round", own.hex())
+        self.assert_both(3, "manifest", older, "--round", self.pinned["round"])
 
     def assert_receipt(self, code, record, receipt):
         (self.scratch / "receipt").write_bytes(receipt)

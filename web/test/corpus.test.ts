@@ -38,7 +38,7 @@ before(() => {
   for (const one of cases) {
     // A page is built for one round. A record with no valid manifest is shown to that of the first.
     const own = join(corpus, one.name, "manifest.json");
-    const isUsable = one.check !== "manifest" && existsSync(own);
+    const isUsable = one.check !== "manifest" && one.check !== "version" && existsSync(own);
     const manifest = readFileSync(isUsable ? own : join(corpus, cases[0]!.name, "manifest.json"));
     const page = pageOf.get(String(manifest)) ?? join(dir, `${one.name}.html`);
     if (!existsSync(page)) writeFileSync(page, auditPage(manifest));
@@ -61,6 +61,10 @@ async function verdictOn(page: Page, name: string): Promise<Case> {
   const title = await textOf(page, "h1");
   const report = JSON.parse(String(await page.evaluate("report.text()")));
   await press(page, "Start again");
+  if (report.verdict === "other-version") {
+    assert.equal(title, "Nothing is proved yet");
+    return { name, check: "version", signer: null };
+  }
   assert.equal(report.verdict, /right|called off/.test(title) ? "right" : "wrong", report.error);
   return { name, check: report.check ?? null, signer: report.signers?.[0] ?? null };
 }
@@ -99,6 +103,7 @@ test("a record's folder is read too, and each kind of flaw is put in a member's 
     [/^blame-/, "The count fails", /signed a false accusation/],
     [/^entry-submission-copied/, "The count fails", /It came from: Voter number 11\./],
     [/^files-shuffle-changed/, "This copy fails", /blames no server/],
+    [/^version-other-version/, "Nothing is proved yet", /another version.+not checked/],
     [/^valid-.*abort/, "The vote was called off", /This device has checked/],
   ] as const;
   const { page } = await device(t, browser, ["null"], PHONE);

@@ -13,6 +13,9 @@ pub enum Failure {
     /// No node gave a true copy of this file, which says nothing about the record.
     #[error("no node gave a true copy of {0}")]
     Unavailable(String),
+    /// The record claims another protocol version, and was not checked.
+    #[error("{0}")]
+    OtherVersion(String),
     /// This device failed, which says nothing about the record either.
     #[error("{0}")]
     Device(String),
@@ -22,6 +25,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
             Error::Flaw(flaw) => Self::Flaw(flaw),
+            Error::OtherVersion(_) => Self::OtherVersion(error.to_string()),
             Error::Io { .. } | Error::Store(_) => Self::Device(error.to_string()),
         }
     }
@@ -38,6 +42,8 @@ pub enum Verdict {
     Wrong { check: &'static str, signers: Vec<Signer>, task: Option<Task>, error: String },
     /// The nodes did not give all of it.
     Unavailable { error: String },
+    /// It claims another protocol version.
+    OtherVersion { error: String },
     /// This device could not check it.
     Unchecked { error: String },
 }
@@ -61,6 +67,7 @@ impl From<&Failure> for Verdict {
                 Self::Wrong { check: flaw.check(), signers: flaw.signers(), task, error }
             }
             Failure::Unavailable(_) => Self::Unavailable { error },
+            Failure::OtherVersion(_) => Self::OtherVersion { error },
             Failure::Device(_) => Self::Unchecked { error },
         }
     }

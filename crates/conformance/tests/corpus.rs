@@ -15,6 +15,9 @@ fn disagreement(case: &Case) -> Option<String> {
                 && case.signer.as_ref() == flaw.signers().first()
                 && flaw.to_string().contains(case.says)
         }
+        Err(error @ Error::OtherVersion(_)) => {
+            case.check == Some("version") && error.to_string().contains(case.says)
+        }
         Err(Error::Io { .. } | Error::Store(_)) => false,
     };
     (!agrees).then(|| format!("{}: {:?}", case.name, verdict.map_err(|error| error.to_string())))

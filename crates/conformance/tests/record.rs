@@ -5,7 +5,7 @@
 use std::{fs, sync::Arc};
 
 use parmix_conformance::{Plan, Play};
-use parmix_crypto::{BatchId, Digest, MemberId};
+use parmix_crypto::{BatchId, Digest, MemberId, RoundId};
 use parmix_protocol::{
     Blob, State, Statement, anonymity,
     chain::{Block, Finality},
@@ -344,4 +344,21 @@ fn no_remix_and_no_kind_of_record_changes_the_coin() {
         let outcome = verified(&dir).result().outcome.clone();
         assert!(matches!(outcome, Outcome::Published { coin, .. } if coin == opened));
     }
+}
+
+#[test]
+fn a_claim_of_another_version_is_no_way_round_the_id() {
+    let play = finished(Plan::SMALL);
+    let dir = written(&play);
+    let path = dir.path().join("manifest.json");
+    let older = fs::read_to_string(&path).unwrap().replace("\"version\": 3", "\"version\": 2");
+    fs::write(&path, &older).unwrap();
+    let verdict = |id| verify(dir.path(), id, |_, _, _| ()).map(drop);
+
+    let own_id = RoundId(Digest::tagged("parmix v2 manifest", &[older.as_bytes()]));
+    for id in [None, Some(own_id)] {
+        assert!(matches!(verdict(id), Err(Error::OtherVersion(other)) if other.version == 2));
+    }
+    let forged = verdict(Some(play.round().id()));
+    assert!(matches!(forged, Err(Error::Flaw(Flaw::OtherRound { .. }))));
 }

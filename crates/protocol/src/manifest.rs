@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use parmix_crypto::{BoxKey, Digest, sign::VerifyingKey};
+use parmix_crypto::{BoxKey, Digest, RoundId, sign::VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -240,6 +240,30 @@ pub enum ManifestError {
     Constituencies,
     #[error("batches must be from 1 to {MAX_BATCHES}, and min_cell at least 1")]
     Batches,
+}
+
+/// All that can be said of a manifest of another protocol version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OtherVersion {
+    /// The version that it claims.
+    pub version: u32,
+    /// Its round's id. That covers the version, so a forger cannot keep the id and change the version.
+    pub round: RoundId,
+}
+
+impl OtherVersion {
+    /// Goes by the first bytes alone, since each version has its own fields.
+    pub fn of(manifest: &[u8]) -> Option<Self> {
+        let rest = manifest.strip_prefix(b"{\n  \"version\": ")?;
+        let digits =
+            str::from_utf8(rest.get(..rest.iter().position(|&byte| byte == b',')?)?).ok()?;
+        let version: u32 = digits.parse().ok()?;
+        if version == 0 || version == VERSION || version.to_string() != digits {
+            return None;
+        }
+        let tag = format!("parmix v{version} manifest");
+        Some(Self { version, round: RoundId(Digest::tagged(&tag, &[manifest])) })
+    }
 }
 
 /// The witness rule: a fork must take `tolerate` servers and every witness, or else more servers.

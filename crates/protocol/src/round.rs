@@ -14,7 +14,7 @@ use crate::{
     ballot::{Ballot, BallotError, Comments},
     chain::{Committee, Extent, NodeId, overlap_for, quorum_for},
     constituency::Constituencies,
-    manifest::{Manifest, ManifestError, NodeInfo, witnesses_fit},
+    manifest::{Manifest, ManifestError, NodeInfo, OtherVersion, witnesses_fit},
 };
 
 /// A manifest that passed every check, with its id.
@@ -49,6 +49,9 @@ impl Round {
     /// Reads and checks `manifest.json`. Only the canonical form is taken, so that no two parsers can
     /// read one id differently.
     pub fn parse(bytes: &[u8]) -> Result<Self, ManifestError> {
+        if let Some(other) = OtherVersion::of(bytes) {
+            return Err(ManifestError::Version(other.version));
+        }
         let manifest: Manifest = serde_json::from_slice(bytes)
             .map_err(|error| ManifestError::Syntax(error.to_string()))?;
         if manifest.to_bytes() != bytes {

@@ -4,7 +4,9 @@ use std::{fmt, io, path::PathBuf};
 
 use parmix_crypto::{Digest, MemberId, RoundId, ServerId};
 use parmix_protocol::{
-    Invalid, OfferId, Place, WrongRoll, chain::ChainError, manifest::ManifestError,
+    Invalid, OfferId, Place, WrongRoll,
+    chain::ChainError,
+    manifest::{ManifestError, OtherVersion, VERSION},
     store::StoreError,
 };
 use serde::Serialize;
@@ -23,6 +25,13 @@ pub enum Error {
     /// The machine failed to keep the inputs or the roll, which says nothing about the record either.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// This program cannot tell whether the record is right. Anyone can make a false one claim another version.
+    #[error(
+        "the record is NOT verified: it claims protocol version {}, and this program speaks version {VERSION}. \
+         Do not rely on it unless a program of that version verifies it",
+        .0.version
+    )]
+    OtherVersion(OtherVersion),
     /// The record is wrong.
     #[error(transparent)]
     Flaw(#[from] Flaw),

@@ -9,9 +9,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    Blob, Progress, Roll, Round, State, WrongRoll, manifest::MAX_MANIFEST_BYTES,
+    Blob, Progress, Roll, Round, State, WrongRoll,
+    manifest::{MAX_MANIFEST_BYTES, OtherVersion},
 };
 use parmix_store::{Alarm, DiskInputs, DiskRoll};
 
@@ -87,7 +88,19 @@ impl<F: Files> Folder<F> {
 
     /// The round of its manifest.
     pub fn round(&self) -> Result<Round, Error> {
-        Ok(Round::parse(&self.read(MANIFEST, MAX_MANIFEST_BYTES as u64)?).map_err(Flaw::from)?)
+        let manifest = self.read(MANIFEST, MAX_MANIFEST_BYTES as u64)?;
+        if let Some(other) = OtherVersion::of(&manifest) {
+            return Err(Error::OtherVersion(other));
+        }
+        Ok(Round::parse(&manifest).map_err(Flaw::from)?)
+    }
+
+    /// The id of its round, whichever version that is of.
+    pub(crate) fn round_id(&self) -> Result<RoundId, Error> {
+        match self.round() {
+            Err(Error::OtherVersion(other)) => Ok(other.round),
+            round => Ok(round?.id()),
+        }
     }
 
     /// The roll's bytes, for [`Roll::new`] to check.

@@ -66,7 +66,7 @@ export type Signer = { server: number } | { member: number };
 export type Verdict =
   | { verdict: "right"; result: Result & { blamed: Blame[] } }
   | { verdict: "wrong"; check: string; signers: Signer[]; task: Task | null; error: string }
-  | { verdict: "unavailable" | "unchecked"; error: string };
+  | { verdict: "unavailable" | "unchecked" | "other-version"; error: string };
 
 export type Found = "counted" | "countedInPart" | "aborted" | "dropped" | "badReceipt";
 

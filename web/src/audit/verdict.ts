@@ -61,6 +61,10 @@ function screenOf(ending: Ending): Screen {
   const { verdict } = ending;
   if (verdict.verdict === "right") return right(ending, verdict);
   if (verdict.verdict === "wrong") return wrong(ending, verdict);
+  if (verdict.verdict === "other-version") {
+    const body = [note("bad", t("audit.otherVersion")), h("p", {}, t("audit.copyAdvice"))];
+    return { title: t("audit.unproved"), body };
+  }
   return { title: t("audit.unproved"), body: note("warn", t(`audit.${verdict.verdict}`)) };
 }
 

@@ -37,7 +37,7 @@ const ROOT_CACHE_BYTES: usize = 224 << 20;
 #[command(after_help = "\
 Exit codes:
   0  the record is right, whether the round was published or aborted
-  1  it could not be checked; the message says why
+  1  it could not be checked, or claims another protocol version; do not rely on it
   3  the record is wrong, or the receipt's submission is not in it
   5  the receipt's submission was not counted, because the round was aborted")]
 pub struct Args {

@@ -22,7 +22,8 @@ use crate::{Files, Play};
 pub struct Case {
     /// What is special about it, and the name of its folder.
     pub name: String,
-    /// The check that fails, by its name in the specification, or `None` if the record is valid.
+    /// The check that fails, by its name in the specification, or `None` if the record is valid. The check `version`
+    /// leaves the record unverified, and any other finds it wrong.
     pub check: Option<&'static str>,
     /// Whom a verifier must name first, if anyone.
     pub signer: Option<Signer>,

@@ -57,10 +57,19 @@ pub fn verify(
     progress: impl Fn(Part, u64, u64) + Sync,
 ) -> Result<Verified, Error> {
     let folder = Folder::new(dir)?;
-    let round = Arc::new(folder.round()?);
-    if let Some(expected) = expected.filter(|&expected| expected != round.id()) {
-        return Err(Flaw::OtherRound { found: round.id(), expected }.into());
+    let round = folder.round();
+    // The id is compared first, so that a false record gains nothing by claiming another version.
+    let found = match &round {
+        Ok(round) => Some(round.id()),
+        Err(Error::OtherVersion(other)) => Some(other.round),
+        Err(_) => None,
+    };
+    if let Some((found, expected)) =
+        found.zip(expected).filter(|(found, expected)| found != expected)
+    {
+        return Err(Flaw::OtherRound { found, expected }.into());
     }
+    let round = Arc::new(round?);
     let (roll, blocks) = (folder.roll(&round)?, folder.board(&round)?);
     let mut verifier = Verifier::with_state(folder.new_state(&round)?.record_from(u64::MAX), roll);
     let height = blocks.size_hint().0 as u64;

@@ -151,7 +151,7 @@ impl Mirror {
                     return Ok(());
                 }
                 // Part of the copy was damaged, and has been dropped to be fetched again.
-                Err(Stop::Record(RecordError::Io { .. })) => {
+                Err(Stop::Record(RecordError::Io { .. } | RecordError::OtherVersion(_))) => {
                     tokio::time::sleep(Duration::from_secs(1)).await;
                 }
                 Err(Stop::Record(RecordError::Store(error))) => {
