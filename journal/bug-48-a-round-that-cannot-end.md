@@ -1,11 +1,21 @@
-# Bug 48: a round that cannot end does not say so
+# Bug 48: a round that could not end did not say so
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-**How it showed.** After five lost journals nobody can finish or abort the round, and `finish` waits for ever. Found by the checker of the promises.
+**How it showed.** After five lost journals nobody could finish or abort the round, and `finish` waited for ever. Found by the checker of the promises.
 
-**Cause.** Going on would be unsafe, and no command or page acts on the operators' notices of giving up.
+**Cause.** Going on would be unsafe, and no command or page acted on the operators' notices of giving up.
 
-**State.** Not attempted yet. They should say "given up" on fresh notices from a majority of the servers.
+**Fix.** A notice has a time, and lapses after a day. A round is *given up* once T + 1 servers each show no progress and list fresh notices of a majority, and no node offers an ending.
+One of those servers is honest, so the reader's own clock plays no part. `status`, `finish` and `verify --follow` then say so, and exit with 4. They do not use 5,
+since a script may destroy secrets after an abort. The board is untouched, `retire` and `forget` know nothing of it, and a later record verifies as ever.
 
-**Test.** `tests/known-issues/bug_48_a_round_that_cannot_end_says_so.py` is expected to fail.
+One liar could have kept everybody waiting by claiming a result. So the commands pass over a claim of at most T servers, unless it comes with a certified block that the others lack.
+
+**The pages** fetch no blocks, so any claim of an ending keeps them at "no result yet". The ballot page and the checker may call only servers, and so do not hear witnesses. The ballot page
+still sends a waiting ballot, which counts if the board does come back. The public page gives its own node's word, as it does for everything.
+
+**Tests.** `tests/known-issues/mended/bug_48_a_round_that_cannot_end_says_so.py` has the three commands, `retire`, `forget` and the lapse. `client/tests/liars/status.rs` and `web/test/unit/notices.test.ts` have the liars.
+
+**Cost.** The notice's format changed, and with it the heartbeat. Operators must repeat a notice each day, and after all nodes have restarted. A follower asks each server for its overview every 20 seconds.
+Published answers are a result, so a round that is stuck in its comments is never called given up.

@@ -279,7 +279,8 @@ class Vectors(unittest.TestCase):
             entries.check_signed(manifest, "parmix v3 refusal", case["server"], body, x(case["signature"]))
         case = v["give_up"]
         text = case["body"]["reason"].encode()
-        entries.check_signed(manifest, "parmix v3 give up", case["server"], u32(len(text)) + text, x(case["signature"]))
+        body = u32(len(text)) + text + case["body"]["time_ms"].to_bytes(8, "little")
+        entries.check_signed(manifest, "parmix v3 give up", case["server"], body, x(case["signature"]))
         for case in v["statements"]:
             statement = entries.read_statement(manifest, x(case["entry"]))
             self.assertEqual((statement.server, statement.kind), (case["server"], case["name"].split()[0]))

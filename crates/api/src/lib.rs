@@ -204,7 +204,7 @@ pub struct Status {
     pub blamed: Vec<Blame>,
     /// The servers that have asked to abort.
     pub abort_requests: Vec<ServerId>,
-    /// Notices of giving up.
+    /// Notices of giving up that have not lapsed by its clock.
     pub gave_up: Vec<Signed<GiveUp>>,
     /// A height at which it has seen the board fork. It then does no more work, and serves the evidence
     /// at `/v1/fork`.

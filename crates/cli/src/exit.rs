@@ -10,7 +10,7 @@ Exit codes:
   1  something failed here; the message says what
   2  the command line is wrong
   3  checked and found wrong: a refused submission, a false receipt or record, a forked board, a failed preflight
-  4  no certain answer from the nodes; try again later
+  4  no certain answer from the nodes, or they have given the round up; try again later
   5  the round was aborted";
 
 /// The outcomes other than success, failure and a wrong command line.

@@ -61,7 +61,7 @@ impl Views<'_> {
         for view in any {
             for notice in view.gave_up.iter().take(round.server_count()) {
                 let is_new = status.gave_up.iter().all(|known| known.server != notice.server);
-                if is_new && notice.check(round).is_ok() {
+                if is_new && notice.body.is_fresh(status.now_ms) && notice.check(round).is_ok() {
                     status.gave_up.push(notice.clone());
                 }
             }

@@ -391,7 +391,7 @@ fn a_round() {
             "member": member, "signing_seed": hex(Parties::seed("member", 3)),
             "ballot": Plan::SMALL.ballot(member), "encryption_seed": hex(Parties::seed("attempt 0", 3)),
             "submission": hex(&submission), "receipt": hex(receipt.to_bytes()), "refusals": refusals,
-            "give_up": Signed::new(round, ServerId(2), &key, GiveUp { reason: "No quorum".into() }),
+            "give_up": Signed::new(round, ServerId(2), &key, GiveUp { reason: "No quorum".into(), time_ms: 1_800_000_000_000 }),
             "statements": statements, "board_log_hash": Digest::of(&files.0["board.log"]),
             "tally": hex(&output.blobs[1]), "plaintexts": hex(play.plaintexts(2)),
             "packed": hex(&output.blobs[0]),

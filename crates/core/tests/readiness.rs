@@ -4,7 +4,7 @@
 
 mod support;
 
-use parmix_conformance::{Plan, Play, TIMES};
+use parmix_conformance::{Parties, Plan, Play, TIMES};
 use parmix_core::{
     Event, Health, Now, Vitals,
     disk::Disk,
@@ -12,8 +12,9 @@ use parmix_core::{
     peers::Appeal,
     tuning::presence::{BOARD_STALLED_MS, HEARTBEAT_MS},
 };
+use parmix_crypto::ServerId;
 use parmix_protocol::{
-    Loss, State,
+    GiveUp, Loss, Signed, State,
     chain::{FinalHeader, Fork, Header, NodeId, Verdict},
 };
 use support::Node;
@@ -159,4 +160,24 @@ fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
         assert!(node.hear(peer, Gossip::Heartbeat(heartbeat.clone()), TIMES.open_ms));
     }
     assert!(!health(&node).is_ready());
+}
+
+#[test]
+fn a_notice_of_giving_up_lapses_can_be_renewed_and_permits_no_retiring() {
+    let node = node_after(Play::new(Plan::SMALL).open());
+    let notice = |server, time_ms| {
+        let (server, reason) = (ServerId(server), "No quorum".into());
+        let key = Parties::node_key(server.into());
+        Signed::new(node.round().id(), server, &key, GiveUp { reason, time_ms })
+    };
+    let is_taken = |notice, now_ms| node.handle(Event::GiveUp(notice), now_ms).liars.is_empty();
+    let shown = |now_ms| node.core.health(true, node.now(now_ms)).gave_up;
+    let (first_ms, later_ms) = (TIMES.open_ms, TIMES.open_ms + GiveUp::LIFE_MS);
+
+    assert!((0..7).all(|server| is_taken(notice(server, first_ms), first_ms)));
+    assert!(shown(later_ms).len() == 7 && !health(&node).may_retire);
+    // A replay of the earlier notice does not displace the renewed one.
+    assert!(is_taken(notice(2, later_ms), later_ms) && is_taken(notice(2, first_ms), later_ms));
+    assert!(!is_taken(notice(3, first_ms), later_ms + 1));
+    assert_eq!(shown(later_ms + 1), [notice(2, later_ms)]);
 }

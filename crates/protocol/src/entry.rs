@@ -146,6 +146,18 @@ impl Entry {
 pub struct GiveUp {
     /// Why, in at most [`MAX_REASON_BYTES`].
     pub reason: String,
+    /// The signer's clock.
+    pub time_ms: u64,
+}
+
+impl GiveUp {
+    /// A notice lapses after a day, so that liars cannot collect a majority from outages that are long over.
+    pub const LIFE_MS: u64 = 24 * 3_600_000;
+
+    /// Whether it counts at this time.
+    pub fn is_fresh(&self, now_ms: u64) -> bool {
+        self.time_ms.abs_diff(now_ms) <= Self::LIFE_MS
+    }
 }
 
 impl Signable for GiveUp {

@@ -42,8 +42,9 @@ async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
   const offered = await survey(round);
   const again = () => actions(button("plain", t("retry"), () => showStart(module)));
   if (!offered) return () => [note("warn", t("audit.noServer")), again()];
-  const { inputs, whole, answers, isSure } = offered;
+  const { inputs, whole, answers, isSure, isGivenUp } = offered;
   if ((whole ?? answers) === undefined) {
+    if (isGivenUp) return () => [note("warn", t("trouble.givenUp")), again()];
     return () => [note("calm", t(isSure ? "audit.notYet" : "news.unclear")), again()];
   }
 

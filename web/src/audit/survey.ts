@@ -2,6 +2,7 @@
 
 import { type Unfinished, json, request } from "../net/request.ts";
 import { type Status, nodesOf } from "../protocol/api.ts";
+import { isGivenUp } from "../protocol/notices.ts";
 import type { Round } from "../protocol/round.ts";
 
 const TIMEOUT_MS = 10_000;
@@ -24,6 +25,7 @@ export interface Offered {
   answers: number | undefined;
   /** Whether T+1 servers answered. Fewer may all be lying that there is no record. */
   isSure: boolean;
+  isGivenUp: boolean;
 }
 
 /** `undefined` if no node answers. */
@@ -50,6 +52,10 @@ export async function survey(round: Round): Promise<Offered | undefined> {
     whole: heightOf("end_height"),
     answers: heightOf("answers_height"),
     isSure: serversAmong(round, records).length >= round.threshold,
+    isGivenUp: isGivenUp(
+      round,
+      round.keys.map((_, node) => statuses.get(node)),
+    ),
   };
 }
 

@@ -16,6 +16,7 @@ import {
   isTransferable,
 } from "../protocol/api.ts";
 import { constituencyOf } from "../protocol/form.ts";
+import { isGivenUp } from "../protocol/notices.ts";
 import { type News, newsFrom, newsIn } from "../protocol/reports.ts";
 import { type Decided, charts } from "../ui/counts.ts";
 import { type Child, type Tone, button, fill, h, note } from "../ui/dom.ts";
@@ -43,11 +44,19 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
   const ask = async () => {
     fill(answer, working(t("news.asking")));
     fill(counts);
-    const { said } = await servers.survey("/v1/overview", (status: Status) =>
-      newsFrom(status).join(),
-    );
+    let hasNotice = false;
+    const { said } = await servers.survey("/v1/overview", (status: Status) => {
+      hasNotice ||= status.gave_up?.length > 0;
+      return newsFrom(status).join();
+    });
     const news = newsIn(round, said);
-    if (news !== "running" && news !== "unclear") hint.remove();
+    const hasEnded = news !== "running" && news !== "unclear";
+    // The survey stops at T+1 servers, and any of the others may have a result.
+    if (!hasEnded && hasNotice && isGivenUp(round, await servers.statuses())) {
+      hint.remove();
+      return fill(answer, note("warn", t("trouble.givenUp")));
+    }
+    if (hasEnded) hint.remove();
     if (news === "published" || news === "verified")
       fill(counts, await agreedCounts(servers, member));
     if (news === "verified" && counts.querySelector(".chart")) offer.remove();

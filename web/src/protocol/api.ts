@@ -201,11 +201,19 @@ export interface Status {
   blamed: Blame[];
   forked_at: number | null;
   abort_requests: number[];
-  gave_up: { server: number; body: { reason: string } }[];
+  gave_up: Notice[];
+  end_height?: number | null;
   mirror: {
     state: "partial" | "answers-verified" | "complete" | "verified" | "refuted";
     error?: string;
   };
+}
+
+/** A server's word that it expects no result. */
+export interface Notice {
+  server: number;
+  body: { reason: string; time_ms: number };
+  signature: string;
 }
 
 export interface Tally {

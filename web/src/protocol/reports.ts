@@ -2,6 +2,7 @@
 
 import { attempt } from "../crypto/bytes.ts";
 import type { Status } from "./api.ts";
+import { isGivenUp } from "./notices.ts";
 import type { Round } from "./round.ts";
 
 /** For each server, its status if it gave one. */
@@ -29,11 +30,12 @@ export function newsIn(round: Round, statuses: Statuses): News {
 
 /** Why a member is kept waiting, and for which nodes. */
 export interface Trouble {
-  kind: "stalled" | "offline" | "unreachable" | "slow";
+  kind: "givenUp" | "stalled" | "offline" | "unreachable" | "slow";
   nodes: number[];
 }
 
 export function troubleIn(round: Round, statuses: Statuses): Trouble {
+  if (isGivenUp(round, statuses)) return { kind: "givenUp", nodes: [] };
   if (agreed(round, statuses, ({ stalled }) => stalled)) {
     const isNamed = (node: number) =>
       agreed(round, statuses, ({ stalled }) => stalled?.nodes.includes(node));

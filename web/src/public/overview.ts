@@ -23,8 +23,9 @@ const STAGE_OF: Record<Exclude<Phase, "aborted">, (typeof STAGES)[number]> = {
 
 const BEFORE_DECRYPTION: Phase[] = ["ready", "intake", "sealed", "mixing", "embargoed"];
 
-export function stages({ times }: Manifest, status: Status): Child {
+export function stages({ times, servers }: Manifest, status: Status): Child {
   const { phase } = status;
+  if (isGivenUp(servers.length, status)) return h("p", { class: "lead" }, t("phase.givenUp"));
   const values = { open: moment(times.open_ms), cutoff: moment(status.cutoff_ms) };
   const isDueLater = times.reveal_ms !== undefined && BEFORE_DECRYPTION.includes(phase);
   const sentence = h(
@@ -42,6 +43,12 @@ export function stages({ times }: Manifest, status: Status): Child {
       t(`stage.${name}`),
     );
   return [sentence, h("ol", { class: "stages" }, STAGES.map(stage))];
+}
+
+/** Like all on this page it is the node's word. The node has checked the notices, and lists none that has lapsed. */
+function isGivenUp(servers: number, { stalled, waiting, gave_up, end_height, phase }: Status) {
+  const hasResult = end_height || phase === "answers-published";
+  return (stalled || waiting) && !hasResult && 2 * gave_up.length > servers;
 }
 
 /** The phase, unless its usual sentence would promise too much. */

@@ -15,7 +15,7 @@ import type {
 } from "../../src/protocol/api.ts";
 import { PHONE, device, inspect, launch, unfold } from "../support/browser.ts";
 import { meeting } from "../support/meeting.ts";
-import { FORM, manifest } from "../support/pretend.ts";
+import { FORM, manifest, notice } from "../support/pretend.ts";
 
 const NODE = "https://node0.example";
 const STATUS: Status = {
@@ -90,13 +90,23 @@ function batch(number: number, done: number): BatchStatus {
   };
 }
 
+test("a round that stands still is given up once a majority of the servers says so", async (t) => {
+  const gave_up = [0, 1, 2, 3, 4].map((server) => notice(server));
+  const stalled = { nodes: [] };
+  const says: { status?: Status } = { status: { ...STATUS, stalled, gave_up: gave_up.slice(1) } };
+  const page = await visit(t, says);
+  await page.getByText("is standing still").waitFor();
+  says.status = { ...STATUS, stalled, gave_up };
+  await page.getByText("A majority of the servers has given up").waitFor();
+});
+
 test("the grid moves with the round, and says who is waited for", async (t) => {
   const batches = (done: number) => manifest.servers.map((_, n) => batch(n, done - (n % 3)));
   const says: { status?: Status } = { status: { ...STATUS, batches: batches(2) } };
   const page = await visit(t, says);
   await page.getByRole("cell", { name: "Under way: Region 2" }).first().waitFor();
 
-  const gave_up = [{ server: 1, body: { reason: "<b>Our line is cut.</b>" } }];
+  const gave_up = [notice(1, "<b>Our line is cut.</b>")];
   const absent = [4, 5, 6, 9];
   says.status = { ...STATUS, batches: batches(4), absent, waiting: { nodes: absent }, gave_up };
   await page.getByText("Waiting for Region 4, Region 5, Region 6, Region 9.").waitFor();

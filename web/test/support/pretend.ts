@@ -7,6 +7,7 @@ import { hash, tagged } from "../../src/crypto/hash.ts";
 import { publicKey, sign } from "../../src/crypto/signature.ts";
 import type { Form, Manifest } from "../../src/protocol/api.ts";
 import { consentDigest } from "../../src/protocol/extension.ts";
+import { noticeDigest } from "../../src/protocol/notices.ts";
 import { voteMessage } from "../../src/protocol/receipt.ts";
 import { type Reason, refusalDigest } from "../../src/protocol/refusal.ts";
 import { readRound } from "../../src/protocol/round.ts";
@@ -98,6 +99,11 @@ export const statement = (kind: number, bytes: Uint8Array) =>
 export function refusal(server: number, submission: Uint8Array, reason: Reason) {
   const signature = sign(seed(server), refusalDigest(round, submission, { server, reason }));
   return { server, body: { reason }, signature: toHex(signature) };
+}
+
+export function notice(server: number, reason = "No quorum", signer = server) {
+  const body = { reason, time_ms: manifest.times.cutoff_ms };
+  return { server, body, signature: toHex(sign(seed(signer), noticeDigest(round, server, body))) };
 }
 
 export function extension(cutoff_ms: number, signers: number[]) {

@@ -25,6 +25,7 @@ import type { Form } from "../../src/protocol/api.ts";
 import { codeLetters, linkOfCode, readCredential } from "../../src/protocol/credential.ts";
 import { constituencyOf, decode, encode, width } from "../../src/protocol/form.ts";
 import { checkInclusion, checkKey, checkReceipt } from "../../src/protocol/receipt.ts";
+import { noticeDigest } from "../../src/protocol/notices.ts";
 import { checkRefusal } from "../../src/protocol/refusal.ts";
 import { readRound } from "../../src/protocol/round.ts";
 import { readSubmission, signSubmission } from "../../src/protocol/submission.ts";
@@ -139,6 +140,9 @@ test("a member's part in a round reproduces, from the manifest to the receipt", 
   );
   assert.equal(toHex(submission), played.submission);
   assert.deepEqual(checkReceipt(round, fromHex(played.receipt)).entry, submission);
+  const notice = played.give_up;
+  const digest = noticeDigest(round, notice.server, notice.body);
+  assert.ok(verify(round.keys[notice.server]!, digest, fromHex(notice.signature)));
   for (const refusal of played.refusals) {
     const { reason } = checkRefusal(round, submission, utf8(JSON.stringify(refusal)));
     assert.equal(reason, refusal.body.reason);

@@ -3,6 +3,7 @@
 pub mod added;
 pub mod declare;
 mod fetch;
+mod given_up;
 mod progress;
 pub mod report;
 pub mod result;

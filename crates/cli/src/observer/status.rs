@@ -12,6 +12,7 @@ use parmix_protocol::{
 use serde_json::json;
 
 use super::declare::percent;
+use super::given_up;
 use crate::{
     exit::Exit,
     output::{Output, node_name, node_names, utc},
@@ -25,7 +26,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub struct Args {
     #[command(flatten)]
     source: NamedRoundLocation,
-    /// Print each change, until the round ends
+    /// Print each change, until the round ends or is given up
     #[arg(long)]
     watch: bool,
     /// Print each change, until the round reaches this stage: ready, intake, sealed, mixing, embargoed, decrypting, answers-published or published
@@ -71,7 +72,7 @@ fn unconfirmed(round: &Round, statuses: &[Result<Status, NodeError>], error: &Er
             words += &format!(", NO PROGRESS: {}", excerpt(&stalled.message));
         }
         for notice in status.gave_up.iter().take(round.server_count()) {
-            if notice.check(round).is_ok() {
+            if notice.body.is_fresh(status.now_ms) && notice.check(round).is_ok() {
                 notices.insert(notice.server, printable(&notice.body.reason));
             }
         }
@@ -98,6 +99,9 @@ async fn show(args: Args) -> Result<ExitCode> {
     loop {
         tokio::time::sleep(std::mem::replace(&mut pause, PAUSE)).await;
         let statuses = client.statuses().await;
+        if let Some(given_up) = client.given_up(&statuses).await {
+            return given_up::report(client.round(), &given_up, args.output);
+        }
         let status = match client.overview_of(&statuses) {
             Ok(status) => status,
             Err(error) => {

@@ -4,6 +4,7 @@ use std::{
     fmt,
     path::{Path, PathBuf},
     process::ExitCode,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -11,13 +12,14 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parmix_client::{Fetched, Options, excerpt, printable};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Receipt, Round, anonymity::Figures, chain::Extent};
+use parmix_protocol::{Receipt, Round, Stage, anonymity::Figures, chain::Extent};
 use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, TrackAnonymity, Verified};
 use parmix_server::memory::Budget;
 use serde_json::{Value, json};
 
 use super::{
     declare::{self, Item},
+    given_up,
     progress::{ProgressDisplay, forecast},
     words::Words,
 };
@@ -39,6 +41,7 @@ Exit codes:
   0  the record is right, whether the round was published or aborted
   1  it could not be checked, or claims another protocol version; do not rely on it
   3  the record is wrong, or the receipt's submission is not in it
+  4  with --follow: the round stands still, and a majority of the servers has given it up
   5  the receipt's submission was not counted, because the round was aborted")]
 pub struct Args {
     /// A record from `parmix fetch`, or with --follow the folder to write it into
@@ -110,7 +113,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let receipt = args.receipt.as_deref().map(files::read).transpose()?;
     let known = args.known.as_deref().map(read_known).transpose()?;
 
-    let Some(verified) = check(args)? else { return Ok(Exit::Wrong.into()) };
+    let verified = match check(args)? {
+        Verdict::Right(verified) => verified,
+        Verdict::Wrong => return Ok(Exit::Wrong.into()),
+        Verdict::GivenUp(code) => return Ok(code),
+    };
     let report = Report {
         items: &declare::items_with(verified.record().progress(), verified.result(), &[])?,
         receipt: receipt.map(|bytes| verified.confirm(&Receipt::from_bytes(&bytes)?)),
@@ -132,18 +139,27 @@ pub fn print_result(verified: &Verified, items: &[Item<'_>], output: Output) -> 
     output.print(report.json(), &report)
 }
 
-/// Returns the record if it is right, and otherwise prints its flaw.
-pub fn check(args: &Args) -> Result<Option<Verified>> {
+/// What came of a check. Anything but a right record has been printed.
+pub enum Verdict {
+    Right(Box<Verified>),
+    Wrong,
+    GivenUp(ExitCode),
+}
+
+pub fn check(args: &Args) -> Result<Verdict> {
     let is_online =
         args.source.manifest.is_some() || !args.source.url.is_empty() || args.cache.is_some();
     ensure!(args.follow || !is_online, "--manifest, --url and --cache go with --follow");
     limit_memory();
-    let verdict = match &args.record {
-        Some(dir) if !args.follow => verify_offline(dir, args.round)?,
-        _ => block_on(follow(args))?,
-    };
+    match &args.record {
+        Some(dir) if !args.follow => conclude(args, verify_offline(dir, args.round)?),
+        _ => block_on(follow(args)),
+    }
+}
+
+fn conclude(args: &Args, verdict: Result<Verified, Flaw>) -> Result<Verdict> {
     match verdict {
-        Ok(verified) => Ok(Some(verified)),
+        Ok(verified) => Ok(Verdict::Right(Box::new(verified))),
         Err(flaw) => {
             let json = json!({
                 "valid": false, "check": flaw.check(), "error": flaw.to_string(),
@@ -153,7 +169,7 @@ pub fn check(args: &Args) -> Result<Option<Verified>> {
             if args.record.is_none() {
                 words += "\nTo keep the evidence, run this again with a folder for the record.";
             }
-            args.output.print(json, words).map(|()| None)
+            args.output.print(json, words).map(|()| Verdict::Wrong)
         }
     }
 }
@@ -172,18 +188,22 @@ fn read_known(path: &Path) -> Result<Vec<Known>> {
     })
 }
 
-async fn follow(args: &Args) -> Result<Result<Verified, Flaw>> {
+async fn follow(args: &Args) -> Result<Verdict> {
     let options =
         Options { patience: Duration::MAX, answers_only: args.answers, ..Options::default() };
     let client = args.source.connect(args.round, options).await?;
     if let Some(dir) = args.record.as_deref().filter(|dir| parmix_record::is_complete(dir))
         && let Some(verdict) = verify_or_reopen(dir, client.round(), args.answers)?
     {
-        return Ok(verdict);
+        return conclude(args, verdict);
     }
     eprintln!("{}", forecast(client.round(), args.answers, args.record.is_some()));
     let progress = ProgressDisplay::new(client.round().clone())?;
+    let has_ended = AtomicBool::new(false);
     let show = |news: Fetched<'_>| {
+        if matches!(news, Fetched::Blocks { stage, .. } if stage >= Stage::AnswersPublished) {
+            has_ended.store(true, Relaxed);
+        }
         // The early answers lack any totals, so their outcomes could be announced in error.
         let has_totals = || args.totals.as_deref().is_some_and(Path::exists);
         if !(matches!(news, Fetched::Answers(_)) && has_totals()) {
@@ -191,22 +211,40 @@ async fn follow(args: &Args) -> Result<Result<Verified, Flaw>> {
         }
     };
     let cache = args.cache.as_deref();
-    let verdict = match &args.record {
-        Some(dir) => client.follow_record(cache, dir, show).await,
-        None => {
-            // Many systems keep /tmp in memory.
-            let scratch = std::env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from);
-            tokio::select! {
-                verdict = client.stream_record(cache, &scratch, show) => verdict,
-                // Unwinding removes the scratch files.
-                _ = tokio::signal::ctrl_c() => bail!("stopped before the end; nothing was decided"),
+    let download = async {
+        Ok(match &args.record {
+            Some(dir) => client.follow_record(cache, dir, show).await,
+            None => {
+                // Many systems keep /tmp in memory.
+                let scratch = std::env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from);
+                tokio::select! {
+                    verdict = client.stream_record(cache, &scratch, show) => verdict,
+                    // Unwinding removes the scratch files.
+                    _ = tokio::signal::ctrl_c() => bail!("stopped before the end; nothing was decided"),
+                }
             }
-        }
+        })
     };
-    match verdict {
-        Ok(verified) => Ok(Ok(verified)),
-        Err(parmix_client::Error::Record(Error::Flaw(flaw))) => Ok(Err(flaw)),
-        Err(error) => Err(error.into()),
+    let abandonment = async {
+        let given_up = given_up::wait_for(&client).await;
+        // A certified ending counts for more than anybody's word.
+        if has_ended.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        given_up
+    };
+    let ending = tokio::select! {
+        verdict = download => Ok(verdict?),
+        given_up = abandonment => Err(given_up),
+    };
+    drop(progress);
+    match ending {
+        Err(given_up) => {
+            given_up::report(client.round(), &given_up, args.output).map(Verdict::GivenUp)
+        }
+        Ok(Ok(verified)) => conclude(args, Ok(verified)),
+        Ok(Err(parmix_client::Error::Record(Error::Flaw(flaw)))) => conclude(args, Err(flaw)),
+        Ok(Err(error)) => Err(error.into()),
     }
 }
 

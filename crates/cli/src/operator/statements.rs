@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use parmix_client::{Client, Options};
 use parmix_protocol::{GiveUp, MAX_REASON_BYTES, Signable, Signed, Stage, Statement};
-use parmix_server::folder::RoundState;
+use parmix_server::{folder::RoundState, unix_ms};
 use serde_json::json;
 
 use super::place::NodeRound;
@@ -63,10 +63,12 @@ pub async fn abort(args: Args) -> Result<ExitCode> {
 }
 
 pub async fn give_up(args: Args) -> Result<ExitCode> {
-    let (client, notice) = sign(&args, |reason| GiveUp { reason })?;
+    let (client, notice) = sign(&args, |reason| GiveUp { reason, time_ms: unix_ms() })?;
     let nodes = client.post_give_up(&notice).await?;
-    let words =
-        format!("{nodes} nodes now show the notice. Keep the node running: a result overrides it.");
+    let words = format!(
+        "{nodes} nodes now show the notice. It lapses in a day, so run this again each day for as long as it holds. \
+         Keep the node running: a result overrides it."
+    );
     args.output.done(json!({"nodes": nodes, "notice": notice}), words)
 }
 

@@ -39,10 +39,14 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
     }
     // A slip in this file should not cost a whole verification.
     read_totals()?;
-    let Some(verified) = verify::check(&verify::Args::following(MANIFEST, RECORD, TOTALS, output))?
-    else {
-        eprintln!("Announce nothing. Keep the folder {RECORD}, and call the scrutineer.");
-        return Ok(Exit::Wrong.into());
+    let verified = match verify::check(&verify::Args::following(MANIFEST, RECORD, TOTALS, output))?
+    {
+        verify::Verdict::Right(verified) => verified,
+        verify::Verdict::Wrong => {
+            eprintln!("Announce nothing. Keep the folder {RECORD}, and call the scrutineer.");
+            return Ok(Exit::Wrong.into());
+        }
+        verify::Verdict::GivenUp(code) => return Ok(code),
     };
     // The meeting may have voted while this waited for the end of an embargo.
     let mut totals = read_totals()?;

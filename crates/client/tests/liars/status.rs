@@ -2,10 +2,12 @@
 
 use parmix_api::{Status, Usage};
 use parmix_client::{Error, NodeError};
-use parmix_protocol::Stage;
+use parmix_conformance::Parties;
+use parmix_crypto::ServerId;
+use parmix_protocol::{GiveUp, Signed, Stage};
 use serde_json::{Value, json};
 
-use crate::nodes::{Nodes, PLAY, honest};
+use crate::nodes::{Nodes, PLAY, honest, say};
 
 const LIARS: [usize; 3] = [0, 1, 7];
 
@@ -75,4 +77,65 @@ async fn an_extension_that_only_liars_hold_moves_no_cutoff() {
     assert_eq!((seen.cutoff_ms, seen.extension), (cutoff_ms, None));
     let seen = overview(holds.clone(), &[holds]).await.unwrap();
     assert_eq!(seen.cutoff_ms, cutoff_ms + 1000);
+}
+
+fn notice(server: u16, signer: u16) -> Signed<GiveUp> {
+    let key = Parties::node_key(ServerId(signer).into());
+    let body = GiveUp { reason: "No quorum".into(), time_ms: 0 };
+    Signed::new(PLAY.round().id(), ServerId(server), &key, body)
+}
+
+/// The status of a node that stands still, and has the notices of these servers.
+fn standing_still(gave_up: impl IntoIterator<Item = u16>) -> Value {
+    let notices = Vec::from_iter(gave_up.into_iter().map(|server| notice(server, server)));
+    json!({"stalled": {"for_ms": 9000, "nodes": [], "message": ""}, "height": 2, "gave_up": notices})
+}
+
+fn with(mut changes: Value, field: &str, value: Value) -> Value {
+    changes[field] = value;
+    changes
+}
+
+/// Whether the round is given up if the liars say `lie`, the first honest servers say their `truths`, and the
+/// others are silent.
+async fn is_given_up(nodes: &Nodes, lie: &Value, truths: &[Value]) -> bool {
+    let mut truths = truths.iter();
+    let answer = |node| {
+        let changes = if LIARS.contains(&node) { Some(lie) } else { truths.next() };
+        changes.map(|changes| status(node, changes)).ok_or(NodeError::Slow)
+    };
+    nodes.client().given_up(&Vec::from_iter((0..8).map(answer))).await.is_some()
+}
+
+#[tokio::test]
+async fn a_round_is_given_up_only_on_fresh_notices_of_a_majority_and_no_progress() {
+    let (nodes, lie) = (Nodes::start(honest).await, standing_still(0..7));
+    let majority = standing_still(0..4);
+    assert!(is_given_up(&nodes, &lie, std::slice::from_ref(&majority)).await);
+    assert!(!is_given_up(&nodes, &lie, &[]).await);
+    let forged = json!([notice(0, 0), notice(1, 1), notice(2, 2), notice(3, 0)]);
+    for truth in [
+        standing_still(0..3),
+        standing_still([0, 1, 2, 2]),
+        with(majority.clone(), "gave_up", forged),
+        with(majority.clone(), "stalled", Value::Null),
+        with(majority.clone(), "now_ms", json!(GiveUp::LIFE_MS + 1)),
+    ] {
+        assert!(!is_given_up(&nodes, &lie, &vec![truth.clone(); 5]).await, "{truth}");
+    }
+}
+
+#[tokio::test]
+async fn giving_up_yields_to_one_node_with_an_ending_and_not_to_a_bare_claim() {
+    let (still, ended) = (standing_still(0..4), json!({"phase": "published"}));
+    let nodes = Nodes::start(honest).await;
+    assert!(!is_given_up(&nodes, &still, &[still.clone(), ended.clone()]).await);
+
+    let truths = vec![still.clone(); 3];
+    let blockless = Nodes::start(|_| say("")).await;
+    assert!(is_given_up(&blockless, &ended, &truths).await);
+    let first = &PLAY.blocks[0];
+    let old = borsh::to_vec(&vec![(first, PLAY.parties.certify(first.header()))]).unwrap();
+    assert!(is_given_up(&Nodes::start(move |_| say(old.clone())).await, &ended, &truths).await);
+    assert!(!is_given_up(&blockless, &ended, &[truths, vec![ended.clone()]].concat()).await);
 }

@@ -32,7 +32,7 @@ pub struct Health {
     pub catching_up: Vec<NodeId>,
     /// Whether the seal waits for servers that want a later cutoff.
     pub is_seal_held_back: bool,
-    /// Servers' notices that they expect no result.
+    /// Servers' notices that they expect no result, unless they have lapsed.
     pub gave_up: Vec<Signed<GiveUp>>,
     /// Whether the round has ended, and no remix is under way or in sight. Until then the round secret may be needed.
     pub may_retire: bool,
@@ -59,7 +59,7 @@ impl Core {
         };
         let (missing_blobs, gave_up) = {
             let notices = self.notices.lock();
-            (notices.missing_blobs.clone(), notices.all())
+            (notices.missing_blobs.clone(), notices.all(now.clock_ms))
         };
         let clock_error_ms = self.clocks.lock().error_ms().filter(|_| is_running);
         let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());

@@ -126,9 +126,10 @@ impl Core {
     }
 
     /// Keeps an operator's notice. This server's own then goes out with each heartbeat.
-    pub(super) fn take_notice(&self, notice: Signed<GiveUp>) -> Effects {
+    pub(super) fn take_notice(&self, notice: Signed<GiveUp>, now: Now) -> Effects {
         let mut effects = Effects::default();
-        if !self.notices.lock().keep(self.ledger.round(), notice) {
+        let is_fresh = notice.body.is_fresh(now.clock_ms);
+        if !is_fresh || !self.notices.lock().keep(self.ledger.round(), notice, now.clock_ms) {
             effects.liars.insert(self.ledger.me());
         }
         effects

@@ -27,7 +27,7 @@ impl Core {
         let quorum_since_ms = self.ledger.note_reading(reading);
 
         let server = self.ledger.round().as_server(self.ledger.me());
-        let gave_up = server.and_then(|me| self.notices.lock().of(me));
+        let gave_up = server.and_then(|me| self.notices.lock().of(me, now.clock_ms));
         let older_clock_ms = now.clock_ms.saturating_sub(self.ledger.ahead_ms());
         let reached_ms = self.older_clocks.lock().reached_ms(self.ledger.round());
         let vouched_ms = reached_ms.filter(|&ms| ms > older_clock_ms && self.ledger.jump_ms() > 0);
@@ -72,6 +72,8 @@ impl Core {
         drop(peers);
         let kept = QuorumKept { since_ms: quorum_since_ms, until_ms: clock_ms };
         self.ledger.hear_quorum_kept(from, kept);
-        gave_up.is_none_or(|notice| self.notices.lock().keep(self.ledger.round(), notice))
+        gave_up.is_none_or(|notice| {
+            self.notices.lock().keep(self.ledger.round(), notice, now.clock_ms)
+        })
     }
 }

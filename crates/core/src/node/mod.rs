@@ -129,7 +129,7 @@ impl Core {
             }
             Event::SaveDue => self.after(Write::Pool { now_ms: now.clock_ms }, Effects::default()),
             Event::Statement(signed) => self.nothing_to_save(self.post(signed)),
-            Event::GiveUp(notice) => self.nothing_to_save(self.take_notice(notice)),
+            Event::GiveUp(notice) => self.nothing_to_save(self.take_notice(notice, now)),
             Event::Fork(fork) => self.hear_fork(self.ledger.me(), fork),
         }
     }

@@ -316,7 +316,7 @@ async fn statement(State(api): Shared, body: Bytes) -> StatusCode {
     request_body = Signed<GiveUp>,
     responses(
         (status = ACCEPTED),
-        (status = BAD_REQUEST, description = "It is not signed by a server of this round."),
+        (status = BAD_REQUEST, description = "It is not signed by a server of this round, or its time is over a day from the node's."),
     ),
 )]
 async fn give_up(State(api): Shared, Json(notice): Json<Signed<GiveUp>>) -> StatusCode {

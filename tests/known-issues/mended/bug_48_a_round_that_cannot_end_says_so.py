@@ -28,3 +28,16 @@ with Cluster() as cluster:
         said = None
     assert said is None or "given up" in said.text, said
     promise(said, "every operator has given up, and `finish` goes on waiting")
+
+    assert said.code == 4, said
+    for command in (["status"], ["status", "--watch"], ["verify", "--follow", "--manifest", "manifest.json"]):
+        said = cluster.run(*command, cwd="vote", timeout=120)
+        assert said.code == 4 and "The round is given up" in said.text, said
+    # It is no ending, so nothing is destroyed on it.
+    for more in ([], ["--remove"]):
+        assert cluster.run("retire", "n0", "--round", round, *more, say="yes\n").code != 0
+    cluster.run("forget", cwd="vote", say="yes\n")
+    assert (cluster.dir / "vote/issuer.secret").exists()
+
+    cluster.skip(25 * 3600)
+    until("the notices to lapse", lambda: "given up" not in cluster.run("status", cwd="vote").text)
