@@ -177,7 +177,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [33](bug-33-waiting-for-ever.md), fixed: a follower waited for ever
 - [34](bug-34-rankings-in-memory.md), open: a ranked question outgrows a node's memory
 - [35](bug-35-the-auditors-memory.md), open: the auditor needs more than 1 GiB
-- [36](bug-36-revocations-fill-memory.md), open: one issuer's revocations fill every node's memory
+- [36](bug-36-revocations-fill-memory.md), fixed: one issuer's revocations fill every node's memory
 - [37](bug-37-a-long-absence.md), open: a node that was cut off for days runs out of memory when its link returns
 - [38](bug-38-a-timeout-for-each-small-batch.md), open: one liar holds up a round with many constituencies
 - [39](bug-39-junk-fills-disks.md), open: liars fill honest disks with junk

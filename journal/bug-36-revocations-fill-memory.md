@@ -1,11 +1,17 @@
-# Bug 36: one issuer's revocations fill every node's memory
+# Bug 36: one issuer's revocations filled every node's memory
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-A reviewer of the board and a tester of scale found that one of two issuers can revoke its half of every slot. At full size that is about 880 MiB on each node, and again at each restart.
+**How it showed.** A reviewer of the board and a tester of scale found that one of two issuers can revoke its half of every slot. At full size that was about 880 MiB on each node, and again at each restart.
 
-**Cause.** Every change to the roll stays in memory, and no rule limits revocations.
+**Cause.** Every change to the roll stays in memory, and no rule limited revocations.
 
-No fix was tried, for lack of time. One would keep the changes on disk, or give each issuer an allowance, which changes the specification and both verifiers.
+**Fix.** Each issuer may revoke as many halves as it may reissue, and in any case a tenth of the members, up to 1,000, so that a round with `reissues = 0` can still revoke. The next gets `too-many-revocations`.
+The limit follows from fields that the manifest has, so no round's id changes.
 
-**Test.** `known_issue_36_one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_of_every_slot` measured 453 bytes for each of 100,000 revocations.
+That alone was not enough. At 384 bytes a revocation and 565 a reissue, the default allowances came to 230 MiB, which a node holds twice. So a change is now one row of 88 bytes,
+in a sorted list for each 64 slots. One issuer's default allowances take 50 MiB at full size, and `expected_peak` counts them twice. It counts one issuer's, since an honest one makes few changes.
+
+**Tests.** `one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_of_every_slot`, the corpus's `too-many-revocations`, and `the_changes_take_about_the_memory_that_is_set_aside_for_them`.
+
+**Cost.** A new rule of validity, in both verifiers. An organiser who may have to revoke more than a tenth of the roll must raise `reissues` beforehand, or propose a correction.

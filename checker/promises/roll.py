@@ -130,6 +130,10 @@ class Held:
             fresh = not slot.input and not slot.marked and time_ms < self.cutoff_ms
             if not (self._change if entry[0] == CHANGE else self._submit)(slot, entry) or not fresh:
                 self.flaws.append(f"{'a change' if entry[0] == CHANGE else 'the input'} of member {member} is invalid")
+        allowance = max(self.manifest["issuing"]["reissues"], min((members + 9) // 10, 1000))
+        for issuer in range(len(issuers)):
+            if sum(slot.halves[issuer].revoked for slot in self.slots.values()) > allowance:
+                self.flaws.append(f"issuer {issuer} revoked more than it may")
         for line in self.history:
             if line["member"] is not None:
                 self.slots[line["member"]].history.append(line)

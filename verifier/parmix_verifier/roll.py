@@ -18,6 +18,7 @@ class Roll:
         self.issued = defaultdict(list)  # the keys of versions 1, 2, …
         self.revoked, self.on_paper = set(), set()  # halves, and slots
         self.reissues, self.marks = [0 for _ in self.issuers], [0 for _ in self.issuers]
+        self.revocations = [0 for _ in self.issuers]
 
     def _is_slot(self, member):
         return member < self.manifest.members + self.manifest.late_members
@@ -58,7 +59,7 @@ class Roll:
         if action == "issue":
             self._issue(member, issuer, version, key)
         elif action == "revoke":
-            self.revoked.add((member, issuer))
+            self._revoke(member, issuer)
         else:
             self._mark(member, issuer)
 
@@ -68,6 +69,12 @@ class Roll:
             require(self.reissues[issuer] < self.manifest.reissues, "the issuer has used all its reissues")
             self.reissues[issuer] += 1
         self.issued[member, issuer].append(key)
+
+    def _revoke(self, member, issuer):
+        allowance = max(self.manifest.reissues, min((self.manifest.members + 9) // 10, 1000))
+        require(self.revocations[issuer] < allowance, "the issuer has used all its revocations")
+        self.revocations[issuer] += 1
+        self.revoked.add((member, issuer))
 
     def _mark(self, member, issuer):
         require(self.marks[issuer] < self.manifest.paper, "the issuer has used all its marks")

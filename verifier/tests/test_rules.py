@@ -83,6 +83,13 @@ class Rules(BothVerifiers):
         ]
         self.assert_only_the_last_is_refused(p, cases)
 
+    def test_each_issuer_may_revoke_its_reissues_or_a_tenth_of_the_members(self):
+        for members, reissues, allowance in [(11, 0, 2), (10, 0, 1), (11, 3, 3)]:
+            p = Parties(members, issuing=issuing(2, reissues=reissues))
+            allowed = [p.revocation(member, 0, issuer) for member in range(allowance) for issuer in (0, 1)]
+            case = f"{members} members, {reissues} reissues", [(0, allowed)], p.revocation(allowance, 0)
+            self.assert_only_the_last_is_refused(p, [case])
+
     def test_each_rule_about_marks_refuses_its_entry(self):
         p = Parties(3, issuing=issuing(2, late_members=1, reissues=1, paper=2))
         marked = [p.opening(), (0, [p.mark(0, 0)])]

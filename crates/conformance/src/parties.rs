@@ -37,7 +37,7 @@ pub struct Plan {
     pub servers: u16,
     pub witnesses: u16,
     pub tolerate: u16,
-    /// The members who submit. The roll has three more. Two may be added, and each issuer may reissue three.
+    /// The members who submit. The roll has three more. Two may be added.
     pub inputs: u32,
     pub issuers: u8,
     pub batches: u16,
@@ -47,6 +47,7 @@ pub struct Plan {
     pub strict_secrecy: bool,
     pub auto_extend_ms: u64,
     pub reveal_ms: u64,
+    pub reissues: u32,
     pub paper: u32,
     /// The rules of the three questions.
     pub rules: [Option<Rule>; 3],
@@ -89,6 +90,7 @@ impl Plan {
         strict_secrecy: false,
         auto_extend_ms: 0,
         reveal_ms: 0,
+        reissues: 3,
         paper: 0,
         rules: [None; 3],
         local_rule: None,
@@ -272,7 +274,7 @@ impl Parties {
             issuing: Issuing {
                 issuers: (0..plan.issuers).map(issuer).collect(),
                 late_members: 2,
-                reissues: 3,
+                reissues: plan.reissues,
                 paper: plan.paper,
             },
             times: Times {

@@ -1,4 +1,4 @@
-//! One of two issuers revokes its half of every slot. That keeps nobody from voting, and no rule limits it.
+//! One of two issuers revokes its half of every slot. That keeps nobody from voting, so only its allowance stops it.
 //!
 //! The test measures its process, so it has this file to itself.
 
@@ -17,8 +17,7 @@ fn resident_bytes() -> u64 {
 
 /// A node that mixes needs 709 MiB of its 1 GiB (docs/benchmarks.md).
 #[test]
-#[should_panic(expected = "bug 36: one issuer's revocations use up a node's memory")]
-fn known_issue_36_one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_of_every_slot() {
+fn one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_of_every_slot() {
     let members = 100_000;
     let mut play = Play::new(Plan { inputs: members, ..Plan::TWO_ISSUERS });
     play.open();
@@ -28,7 +27,7 @@ fn known_issue_36_one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_o
         let entries = slots.map(|member| play.parties.revoke(member, 1, 0)).collect();
         let block = Block::new(state.height() + 1, state.tip(), play.now_ms, entries);
         if state.apply(&block).is_err() {
-            // A limit on revocations would mend this too.
+            // The allowance is used up. `changes_in_memory.rs` measures what it takes until then.
             return;
         }
     }
@@ -36,6 +35,6 @@ fn known_issue_36_one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_o
     let mib = (each * FEDERATION) >> 20;
     assert!(
         mib < 200,
-        "bug 36: one issuer's revocations use up a node's memory: {each} bytes each, {mib} MiB in all"
+        "one issuer's revocations use up a node's memory: {each} bytes each, {mib} MiB in all"
     );
 }

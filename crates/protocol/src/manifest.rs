@@ -297,6 +297,11 @@ impl Manifest {
         self.servers.iter().chain(&self.witnesses)
     }
 
+    /// How many halves each issuer may revoke. A round that allows few reissues may still need to revoke.
+    pub fn most_revocations(&self) -> u32 {
+        self.issuing.reissues.max(self.members.div_ceil(10).min(1000))
+    }
+
     /// The size of the board.
     pub fn node_count(&self) -> usize {
         self.servers.len() + self.witnesses.len()

@@ -51,6 +51,8 @@ pub enum Reason {
     OnPaper,
     #[error("the issuer has marked as many members for paper as it is allowed")]
     TooManyMarks,
+    #[error("the issuer has used up the revocations that it is allowed")]
+    TooManyRevocations,
 }
 
 /// One server's word, from final state, that a submission or a change is refused. T+1 that agree are final.

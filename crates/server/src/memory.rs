@@ -7,7 +7,7 @@
 use std::{fs, path::Path};
 
 use parmix_protocol::{
-    Round,
+    Credentials, Round,
     layout::Layout,
     manifest::{Manifest, batch_bytes},
 };
@@ -61,8 +61,10 @@ impl Budget {
         let all_batches = batch * u64::from(manifest.batches);
         let indexes = DiskInputs::index_bytes(round).min(self.indexes() as u64);
         let assignment = 4 * u64::from(slots(manifest)) * manifest.form.tracks().len() as u64;
-        // The node's own verifier has indexes and an assignment too.
-        let growing = 2 * (indexes + assignment);
+        // One issuer may be dishonest, and use up its allowances. An honest one makes few changes.
+        let changes = Credentials::most_bytes_per_issuer(manifest);
+        // The node's own verifier has indexes, an assignment and the changes too.
+        let growing = 2 * (indexes + assignment + changes);
         FIXED_BYTES + BATCHES_IN_JOBS * batch + caches.min(4 * all_batches) + growing
     }
 
@@ -195,6 +197,17 @@ mod tests {
         assert!(fits(federation(10_000_000, 0, 4_000_000)));
         assert_eq!(largest_batch(federation(2_400_000, 140, 600_001).manifest()), 600_399);
         assert!(!fits(federation(2_400_000, 140, 600_001)));
+    }
+
+    #[test]
+    fn the_default_allowances_of_an_issuer_fit_a_small_server_and_vast_ones_do_not() {
+        let peak_mib = |reissues| {
+            let mut manifest = federation(2_400_000, 140, 1_000_000).manifest().clone();
+            (manifest.issuing.late_members, manifest.issuing.reissues) = (24_000, reissues);
+            Budget::new(Some(1024)).expected_peak(&Round::new(manifest).unwrap()) / MIB
+        };
+        assert!(peak_mib(240_000) <= 1024, "{} MiB", peak_mib(240_000));
+        assert!(peak_mib(2_400_000) > 1024);
     }
 
     fn available_with(files: &[(&str, &str)]) -> u64 {

@@ -243,9 +243,13 @@ impl fmt::Display for Explanation<'_> {
         writeln!(f, "{}\nRound {}\n", printable(&manifest.title), self.round)?;
         let Issuing { issuers, late_members, reissues, paper } = &manifest.issuing;
         writeln!(f, "  Members         {}, and up to {late_members} added late", manifest.members)?;
+        let revocations = manifest.most_revocations();
         for IssuerInfo { name, key } in issuers {
             let name = printable(name);
-            writeln!(f, "  Issuer          {name}, key {key:.16}, with up to {reissues} reissues")?;
+            writeln!(
+                f,
+                "  Issuer          {name}, key {key:.16}, with up to {reissues} reissues and {revocations} revocations"
+            )?;
         }
         if *paper > 0 {
             let total = u64::from(*paper) * issuers.len() as u64;

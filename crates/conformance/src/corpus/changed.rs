@@ -69,6 +69,13 @@ fn one_issuer() -> Vec<Case> {
     let foreign = Parties::new(Plan { title: "Another round", ..Plan::SMALL }).issue(11, 0, 0);
     let (reissue, revoke) = (p.issue(11, 0, 0), p.revoke(11, 0, 0));
     let reissues = [(11, 0), (11, 1), (12, 0), (13, 0)].map(|(member, at)| p.issue(member, 0, at));
+    let revocations = [
+        p.issue(14, 0, 0),
+        revoke.clone(),
+        p.revoke(12, 0, 0),
+        p.revoke(13, 0, 0),
+        p.revoke(14, 0, 1),
+    ];
     vec![
         case("replaced-credential", "replaced", &[reissue.clone(), ballot(11, 0)]),
         case("replaced-key-under-the-new-version", "not signed", &[reissue.clone(), old_key]),
@@ -84,6 +91,7 @@ fn one_issuer() -> Vec<Case> {
         case("revocation-of-an-empty-slot", "no such member", &[p.revoke(14, 0, 0)]),
         case("too-many-late-members", "no such member", &[p.issue(16, 0, 0)]),
         case("too-many-reissues", "used up", &reissues),
+        case("too-many-revocations", "used up the revocations", &revocations),
         case("change-of-another-round", "not signed", &[foreign]),
         case("change-by-a-stranger", "not signed", &[p.change(11, 0, 0, Action::Revoke, 1)]),
         case("change-by-an-unlisted-issuer", "not signed", &[p.issue(11, 1, 0)]),

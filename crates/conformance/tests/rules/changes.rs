@@ -86,6 +86,28 @@ fn a_replaced_ballot_stays_authentic_so_that_relaying_it_proves_no_lie() {
 }
 
 #[test]
+fn each_issuer_may_revoke_as_many_as_it_may_reissue_and_no_more() {
+    let mut play = Play::new(Plan::TWO_ISSUERS);
+    let p = play.parties.clone();
+    play.post((0..3).map(|version| p.issue(11, 0, version)));
+    play.post((0..3).map(|member| p.revoke(member, 0, 0)));
+    assert_eq!(play.judge(p.revoke(3, 0, 0)), Err(Reason::TooManyRevocations.into()));
+    assert_eq!(play.judge(p.revoke(2, 0, 0)), Err(Reason::Revoked.into()));
+    for entry in [p.revoke(3, 1, 0), p.issue(14, 0, 0)] {
+        assert_eq!(play.judge(entry), Ok(()));
+    }
+}
+
+#[test]
+fn some_members_can_be_revoked_however_few_the_reissues() {
+    let mut manifest = Play::new(Plan::SMALL).round().manifest().clone();
+    (manifest.members, manifest.issuing.reissues) = (101, 0);
+    assert_eq!(manifest.most_revocations(), 11);
+    manifest.members = 2_400_000;
+    assert_eq!(manifest.most_revocations(), 1000);
+}
+
+#[test]
 fn one_issuer_cannot_use_up_the_reissues_of_the_other() {
     let mut play = Play::new(Plan::TWO_ISSUERS);
     let p = play.parties.clone();

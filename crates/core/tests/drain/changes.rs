@@ -180,7 +180,7 @@ fn a_forged_change_gets_no_vote_and_its_relay_is_a_lie() {
 
 #[test]
 fn one_issuers_flood_of_changes_crowds_out_neither_ballots_nor_the_other_issuer() {
-    let net = Net::of(Plan { issuers: 2, ..Plan::nine(600) });
+    let net = Net::of(Plan { issuers: 2, reissues: 600, ..Plan::nine(600) });
     let revocation =
         |member, issuer| SignedChange::parse(&net.play.parties.revoke(member, issuer, 0)).unwrap();
     net.deliver(6, 0, Gossip::Changes((2..600).map(|member| revocation(member, 0)).collect()));

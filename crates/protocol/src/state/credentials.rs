@@ -13,10 +13,13 @@ use serde::{Deserialize, Serialize};
 use super::Place;
 use crate::{
     Action, Change, Invalid, IssuerId, MAX_VERSION, Reason, Round, SignedChange, Submission,
-    manifest::{MAX_ISSUERS, is_zero},
+    manifest::{MAX_ISSUERS, Manifest, is_zero},
 };
 
-/// The slots that have changed. The maps are persistent, so that a draft or a snapshot copies none of them.
+/// So many neighbouring slots share an entry of the map. An entry for each would take five times the memory.
+const SLOTS_PER_GROUP: u32 = 64;
+
+/// The changes on the board. The map is persistent, so that a draft or a snapshot copies only the groups that it alters.
 #[derive(Clone)]
 pub struct Credentials {
     issuers: usize,
@@ -24,10 +27,12 @@ pub struct Credentials {
     /// The roll's members, and the late ones that the manifest allows.
     slot_count: u32,
     most_reissues: u32,
+    most_revocations: u32,
     most_marks: u32,
-    slots: HashTrieMapSync<MemberId, [Half; MAX_ISSUERS]>,
-    places: HashTrieMapSync<Digest, Place>,
+    /// Each group is sorted by slot and issuer, and then in the board's order.
+    groups: HashTrieMapSync<u32, Vec<Applied>>,
     reissued: [u32; MAX_ISSUERS],
+    revocations: [u32; MAX_ISSUERS],
     marked: [u32; MAX_ISSUERS],
     altered: [u32; MAX_ISSUERS],
     added: u32,
@@ -35,14 +40,17 @@ pub struct Credentials {
     inputs: u32,
 }
 
-/// One issuer's part of a slot.
-#[derive(Clone, Default)]
-pub struct Half {
-    /// The keys of versions 1 and up. That of version 0 is on the roll, and a late member has none.
-    keys: Vec<VerifyingKey>,
-    is_revoked: bool,
-    is_marked: bool,
+/// A change that is on the board.
+#[derive(Clone)]
+struct Applied {
+    change: Change,
+    digest: Digest,
+    at: Place,
 }
+
+/// One issuer's part of a slot, as its changes have left it. Only the last of them can revoke or mark.
+#[derive(Clone, Copy)]
+pub struct Half<'a>(&'a [Applied]);
 
 /// How much the issuers changed the roll.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -69,28 +77,36 @@ pub struct Electorate {
     pub on_paper: u32,
 }
 
-static UNCHANGED: Half = Half { keys: Vec::new(), is_revoked: false, is_marked: false };
-
-impl Half {
+impl Half<'_> {
     /// Its version.
-    pub fn version(&self) -> u8 {
-        self.keys.len() as u8
+    pub fn version(self) -> u8 {
+        self.0.len() as u8 - u8::from(self.is_revoked() || self.is_marked())
     }
 
     /// Whether its issuer has revoked it.
-    pub fn is_revoked(&self) -> bool {
-        self.is_revoked
+    pub fn is_revoked(self) -> bool {
+        self.0.last().is_some_and(|last| last.change.action == Action::Revoke)
     }
 
     /// Whether its issuer has marked the slot as voting on paper.
-    pub fn is_marked(&self) -> bool {
-        self.is_marked
+    pub fn is_marked(self) -> bool {
+        self.0.last().is_some_and(|last| last.change.action == Action::Paper)
     }
 
-    /// The key of a version above 0, if the half has reached it.
-    pub(crate) fn key(&self, version: u8) -> Option<VerifyingKey> {
-        self.keys.get(usize::from(version).checked_sub(1)?).copied()
+    /// The key of a version above 0, if the half has reached it. That of version 0 is on the roll.
+    pub(crate) fn key(self, version: u8) -> Option<VerifyingKey> {
+        match self.0.get(usize::from(version).checked_sub(1)?)?.change.action {
+            Action::Issue(key) => Some(key),
+            Action::Revoke | Action::Paper => None,
+        }
     }
+}
+
+/// Where the changes of one half are in its group.
+fn positions(group: &[Applied], member: MemberId, issuer: IssuerId) -> Range<usize> {
+    let half_of = |applied: &Applied| (applied.change.member.0, applied.change.issuer.0);
+    let half = (member.0, issuer.0);
+    group.partition_point(|it| half_of(it) < half)..group.partition_point(|it| half_of(it) <= half)
 }
 
 impl Credentials {
@@ -101,10 +117,11 @@ impl Credentials {
             members,
             slot_count: members + issuing.late_members,
             most_reissues: issuing.reissues,
+            most_revocations: round.manifest().most_revocations(),
             most_marks: issuing.paper,
-            slots: HashTrieMapSync::new_sync(),
-            places: HashTrieMapSync::new_sync(),
+            groups: HashTrieMapSync::new_sync(),
             reissued: [0; MAX_ISSUERS],
+            revocations: [0; MAX_ISSUERS],
             marked: [0; MAX_ISSUERS],
             altered: [0; MAX_ISSUERS],
             added: 0,
@@ -113,16 +130,32 @@ impl Credentials {
         }
     }
 
+    /// The most memory that one issuer's changes can take.
+    pub fn most_bytes_per_issuer(manifest: &Manifest) -> u64 {
+        // What the map and the allocator add, with some slack.
+        const GROUP_BYTES: u64 = 192;
+        let issuing = &manifest.issuing;
+        let slots = u64::from(manifest.members) + u64::from(issuing.late_members);
+        let reissues = u64::from(issuing.reissues).min(slots * u64::from(MAX_VERSION));
+        let voided = (u64::from(manifest.most_revocations()) + u64::from(issuing.paper)).min(slots);
+        let changes = reissues + voided + u64::from(issuing.late_members);
+        let groups = slots.div_ceil(SLOTS_PER_GROUP.into()).min(changes);
+        changes * size_of::<Applied>() as u64 + groups * GROUP_BYTES
+    }
+
     /// A slot's halves, in the order of the issuers.
-    pub fn halves(&self, member: MemberId) -> impl Iterator<Item = &Half> + Clone {
-        let slot = self.slots.get(&member);
-        (0..self.issuers)
-            .map(move |issuer| slot.and_then(|it| it.get(issuer)).unwrap_or(&UNCHANGED))
+    pub fn halves(&self, member: MemberId) -> impl Iterator<Item = Half<'_>> + Clone {
+        let group = self.groups.get(&(member.0 / SLOTS_PER_GROUP)).map_or(&[][..], Vec::as_slice);
+        let half = move |issuer| group.get(positions(group, member, issuer)).unwrap_or_default();
+        (0..self.issuers as u8).map(IssuerId).map(half).map(Half)
     }
 
     /// Where this very change is on the board, if it is.
     pub fn place_of(&self, change: &SignedChange) -> Option<Place> {
-        self.places.get(&change.digest()).copied()
+        let Change { member, issuer, version, .. } = change.body;
+        // Each change names the version that those before it have made.
+        let applied = self.halves(member).nth(issuer.index())?.0.get(usize::from(version))?;
+        (applied.digest == change.digest()).then_some(applied.at)
     }
 
     /// The counts for the result, if there has been a change.
@@ -130,7 +163,7 @@ impl Credentials {
         let &Self { added, revoked, inputs, .. } = self;
         let reissued = self.reissued.into_iter().take(self.issuers).collect();
         let on_paper = self.marked.iter().sum();
-        (!self.places.is_empty()).then_some(Changes { reissued, added, revoked, inputs, on_paper })
+        (!self.groups.is_empty()).then_some(Changes { reissued, added, revoked, inputs, on_paper })
     }
 
     /// For each issuer, its changes other than reissues: the halves that it has added, revoked or marked.
@@ -144,7 +177,11 @@ impl Credentials {
         for range in ranges {
             electorate.entitled += range.end.min(self.members).saturating_sub(range.start);
         }
-        for &member in self.slots.keys() {
+        let slots = self
+            .groups
+            .values()
+            .flat_map(|group| group.chunk_by(|a, b| a.change.member == b.change.member));
+        for member in slots.filter_map(|changes| Some(changes.first()?.change.member)) {
             if !ranges.iter().any(|range| range.contains(&member.0)) {
                 continue;
             }
@@ -199,6 +236,8 @@ impl Credentials {
         let is_spent = self.reissued.get(issuer.index()).is_none_or(|&it| it >= self.most_reissues);
         let marks_are_spent =
             self.marked.get(issuer.index()).is_none_or(|&it| it >= self.most_marks);
+        let revocations_are_spent =
+            self.revocations.get(issuer.index()).is_none_or(|&it| it >= self.most_revocations);
         if member.0 >= self.slot_count || !(has_key || issues) {
             Err(Reason::NotOnRoll.into())
         } else if self.is_on_paper(member) {
@@ -206,7 +245,7 @@ impl Credentials {
             Err(Reason::OnPaper.into())
         } else if version > half.version() {
             Err(Invalid::Early)
-        } else if half.is_revoked {
+        } else if half.is_revoked() {
             Err(Reason::Revoked.into())
         } else if version < half.version() {
             Err(Reason::Replaced.into())
@@ -217,6 +256,8 @@ impl Credentials {
         } else if marks && !self.is_filled(member) {
             // One issuer alone must not turn a spare slot into a paper ballot. The other may yet add the member.
             Err(Invalid::Early)
+        } else if action == Action::Revoke && revocations_are_spent {
+            Err(Reason::TooManyRevocations.into())
         } else {
             Ok(())
         }
@@ -224,34 +265,37 @@ impl Credentials {
 
     /// Applies a change that [`Credentials::allows`].
     pub(super) fn apply(&mut self, change: &SignedChange, at: Place) {
-        let Change { member, issuer: IssuerId(issuer), version, action } = change.body;
-        let (mut slot, issuer) =
-            (self.slots.get(&member).cloned().unwrap_or_default(), usize::from(issuer));
-        if let Some(half) = slot.get_mut(issuer) {
-            match action {
-                Action::Issue(key) => half.keys.push(key),
-                Action::Revoke => half.is_revoked = true,
-                Action::Paper => half.is_marked = true,
-            }
+        let Change { member, issuer, version, action } = change.body;
+        let number = member.0 / SLOTS_PER_GROUP;
+        if !self.groups.contains_key(&number) {
+            self.groups.insert_mut(number, Vec::new());
         }
+        if let Some(group) = self.groups.get_mut(&number) {
+            let applied = Applied { change: change.body, digest: change.digest(), at };
+            // Room to spare would double what the changes can take.
+            group.reserve_exact(1);
+            group.insert(positions(group, member, issuer).end, applied);
+        }
+        let issuer = issuer.index();
         let is_reissue = matches!(action, Action::Issue(_)) && self.can_have_key(member, version);
         if let Some(altered) = self.altered.get_mut(issuer) {
             *altered += u32::from(!is_reissue);
         }
-        let mut halves = slot.iter().take(self.issuers);
         if action == Action::Revoke {
-            self.revoked += u32::from(halves.all(Half::is_revoked));
+            let is_revoked = self.halves(member).all(Half::is_revoked);
+            self.revoked += u32::from(is_revoked);
+            if let Some(revocations) = self.revocations.get_mut(issuer) {
+                *revocations += 1;
+            }
         } else if action == Action::Paper {
             if let Some(marked) = self.marked.get_mut(issuer) {
                 *marked += 1;
             }
         } else if !self.can_have_key(member, version) {
-            self.added += u32::from(halves.all(|half| half.version() > 0));
+            self.added += u32::from(self.is_filled(member));
         } else if let Some(reissued) = self.reissued.get_mut(issuer) {
             *reissued += 1;
         }
-        self.slots.insert_mut(member, slot);
-        self.places.insert_mut(change.digest(), at);
     }
 
     pub(super) fn count_input(&mut self, submission: &Submission) {
