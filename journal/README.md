@@ -259,7 +259,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [113](bug-113-local-questions-alone.md), fixed: with local questions alone, a short constituency's voter was told that part of the ballot was counted
 - [114](bug-114-signing-before-the-opening.md), fixed: the ballot page signed up to 10 s before the opening
 - [115](bug-115-ready-with-a-hung-disk.md), fixed: a node whose data disk hung said "ready", with none of the ballots
-- [116](bug-116-a-correction-before-the-opening.md), open: a correction that nobody approves costs latecomers a round that then opens
+- [116](bug-116-a-correction-before-the-opening.md), fixed: a correction that nobody approves costs latecomers a round that then opens
 - [117](bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
 - [121](bug-121-the-checker-bans-honest-servers.md), fixed: the checker stopped asking honest servers
 - [123](bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic

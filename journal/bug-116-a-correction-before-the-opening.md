@@ -1,16 +1,20 @@
-# Bug 116: a correction that nobody approves costs latecomers a round that then opens
+# Bug 116: a correction that nobody approved cost latecomers a round that then opened
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-A tester of the fixes of the disks sent a correction 20 s before the opening, and had no body approve it. The nodes that had approved the first round opened it.
-Each latecomer had erased its secret and could never join, so the vote had fewer faults to spare.
+**How it showed.** A tester of the fixes of the disks sent a correction 20 s before the opening, and had no body approve it. The nodes that had approved the first round opened it.
+Each latecomer had erased its secret and could never join, so the vote had fewer faults to spare. A tester of the repairs did the same after the opening, with a clock that was slow by under an hour.
 
-**Cause.** An unopened round that a node has not approved gives way as soon as a correction is stored. One that it has approved gives way only when the correction is approved.
+**Cause.** An unopened round that a node had not approved gave way as soon as a correction was stored.
 
-No fix was tried. One would wait for that approval in both cases. It changes a rule of the specification, and `a_replaced_declined_or_old_proposal_cannot_be_replayed`,
-and an operator could then approve a round that the organiser has withdrawn.
+**Fix.** It gives way only once the operator approves a correction of it, directly or through others, as an approved round does.
 
-**Test.** `known_issue_116_a_latecomer_can_join_a_round_that_opens_although_it_was_corrected`.
+An operator could then have approved a withdrawn round, and opened it beside the right one ([bug 23](bug-23-twice-corrected.md)). So a corrected round cannot be approved before it is due to open,
+and after that `approve` wants the certificate of its key, which shows that the others have opened it. Without `--round`, `approve` passes over a corrected round that is not yet due.
 
-A tester of the repairs found a second way in. A latecomer whose clock is slow by under an hour takes a round that has just opened for one that has not, and erases its secret
-for a correction too. Waiting for the approval would end that as well.
+When more than eight proposals wait, corrected ones still make room. Those that are not yet due go first, so that they cannot push out an open round ([bug 109](bug-109-a-correction-after-the-opening.md)).
+
+**Tests.** `a_latecomer_can_join_a_round_that_opens_although_it_was_corrected`, the three tests after it, and `a_corrected_round_can_be_approved_only_once_the_others_have_opened_it` with real nodes.
+`a_replaced_declined_or_old_proposal_cannot_be_replayed` asserted the old rule. It now sees the replaced round refused, approves the correction, and goes on as before.
+
+**Cost.** A rule of spec 3.16 changed. A withdrawn round's secret and roll stay on a node until the correction is approved, or a week after the latest cutoff. Eight unapproved corrections in a row can still cost a latecomer an unopened round.

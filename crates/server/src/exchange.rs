@@ -158,7 +158,7 @@ impl Exchange {
                 proposal.check(&it.membership.federation)?;
                 return Err(FolderError::Stale);
             }
-            // A correction takes effect at once, unless a peer's clock says that the old round may have opened.
+            // A replaced round is kept if a peer's clock says that it may have opened.
             let latest_ms = it.peers_clocks.lock().values().copied().fold(now_ms, u64::max);
             let today = it.today(now_ms).no_later_than(latest_ms);
             let stored = it.folder.store_proposal_on(&proposal, today)?;

@@ -36,6 +36,15 @@ impl NodeRound {
 
     /// The round that was named, which must be in one of `states`. If none was, it is the only round in any of them.
     pub fn find(&self, states: &[RoundState]) -> Result<RoundFolder> {
+        self.find_rather(states, |_| true)
+    }
+
+    /// As [`NodeRound::find`]. If several rounds fit, only those that are `preferred` count, unless none is.
+    pub fn find_rather(
+        &self,
+        states: &[RoundState],
+        preferred: impl Fn(&RoundFolder) -> bool,
+    ) -> Result<RoundFolder> {
         let folder = self.node.folder();
         let begins = self.round.as_deref().unwrap_or_default().to_lowercase();
         let mut named = folder.rounds()?;
@@ -44,7 +53,10 @@ impl NodeRound {
         if !self.is_named() || named.is_empty() {
             folder.membership()?;
         }
-        let fitting = Vec::from_iter(named.iter().filter(|it| states.contains(&it.state())));
+        let mut fitting = Vec::from_iter(named.iter().filter(|it| states.contains(&it.state())));
+        if fitting.iter().any(|it| preferred(it)) {
+            fitting.retain(|it| preferred(it));
+        }
         let list = |rounds: &[&RoundFolder]| {
             String::from_iter(rounds.iter().map(|it| format!("\n  {}", in_one_line(it))))
         };

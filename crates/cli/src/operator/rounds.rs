@@ -81,7 +81,9 @@ pub async fn list(args: &List) -> Result<ExitCode> {
             "folder": round.path(),
             "secret_gone": round.is_secret_gone(),
         });
-        let name = format!("{state:?}").to_lowercase();
+        let is_corrected = state == RoundState::Proposed && folder.is_corrected(round.id())?;
+        let name =
+            if is_corrected { "corrected".to_owned() } else { format!("{state:?}").to_lowercase() };
         let words = match (is_over(round, stage), stage) {
             (Some(how), _) => format!("{how}: remove it"),
             (None, Some(stage)) => format!("{name}, {}", standing(stage)),
@@ -133,8 +135,17 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         );
         return args.output.done(json!({"approved": id}), words);
     }
-    let proposed = args.round.find(&[RoundState::Proposed])?;
+    let stands = |it: &RoundFolder| !folder.is_withdrawn(it.id(), unix_ms()).unwrap_or(false);
+    let proposed = args.round.find_rather(&[RoundState::Proposed], stands)?;
     let (id, round) = (proposed.id(), proposed.manifest()?);
+    if folder.is_corrected(id)? {
+        // Approving it any sooner could open it beside its correction.
+        ensure!(
+            stands(&proposed) && has_a_key(&proposed)?,
+            "the organiser has corrected round {id:.12}, and no node shows that it has opened; approve the correction \
+             instead. If the other bodies open this round all the same, you can approve it then"
+        );
+    }
     round.check_witnesses().context("do not approve it, and tell the organiser")?;
     let terms = proposed.proposal().context("its proposal is missing; let the node run")?.terms;
     let lacks_secret = !folder.identity()?.witness && !proposed.has_secret();
@@ -170,6 +181,14 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         json!({"approved": id, "removed": removed, "backup": backup}),
         format!("{words}\n\n{keep}"),
     )
+}
+
+/// Whether some node proves that enough bodies have approved the round for it to get its key.
+fn has_a_key(folder: &RoundFolder) -> Result<bool> {
+    let round = Arc::new(folder.manifest()?);
+    source::block_on(async {
+        Ok(Client::new(round, vec![], Options::default())?.key().await.is_ok())
+    })
 }
 
 /// What the manifest does not show.

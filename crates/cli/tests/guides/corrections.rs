@@ -425,6 +425,33 @@ fn the_last_correction_removes_the_first_round_though_no_node_heard_of_one_betwe
 }
 
 #[test]
+fn a_corrected_round_can_be_approved_only_once_the_others_have_opened_it() {
+    let mut federation = Federation::set_up();
+    // Bodies approve a round that is due, and the organiser then corrects it.
+    let mut corrected = |name, approvers: &[usize], has_opened| {
+        let mut organiser = new_vote(&federation, name, toml::toml! { open = "in 0s" });
+        propose(&mut organiser, 0, "");
+        let round = organiser.get("ROUND").to_owned();
+        federation.approve(&organiser, approvers.iter().copied());
+        if has_opened {
+            federation.bodies[0].wait_for(r#"curl -f "$AT/v1/key""#);
+        }
+        correct(&organiser);
+        propose(&mut organiser, 0, "");
+        round
+    };
+    let (withdrawn, opened) =
+        (corrected("one", &[0], false), corrected("two", &[0, 1, 2, 4], true));
+    let latecomer = &federation.bodies[3];
+    let approve = |code, round: &str| {
+        latecomer.wait_for(&format!("parmix rounds node | grep '{round:.12}  corrected'"));
+        latecomer.expect(code, &format!("echo yes | parmix approve node --round {round}"))
+    };
+    assert!(approve(1, &withdrawn).contains("no node shows that it has opened"));
+    assert!(!approve(0, &opened).contains("lacks its secret"));
+}
+
+#[test]
 fn replaces_is_never_ignored_and_a_replaced_round_gets_no_letters() {
     let (federation, old) = started_vote(toml::Table::new());
     let replaces = format!("--replaces {}", old.get("ROUND"));

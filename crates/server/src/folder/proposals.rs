@@ -37,7 +37,7 @@ const MOST_REMEMBERED: usize = 4 * MOST_UNAPPROVED;
 
 impl Folder {
     /// Checks a proposal and stores it, unless it is known already. Its round is then
-    /// [`Fetching`](RoundState::Fetching), or [`Removed`](RoundState::Removed) if it is over or replaced.
+    /// [`Fetching`](RoundState::Fetching), or [`Removed`](RoundState::Removed) if it is over, or its correction is approved.
     /// A replaced one may wait for its manifest, so call this again once that is stored.
     pub fn store_proposal(
         &self,
@@ -106,7 +106,7 @@ impl Folder {
     }
 
     /// Has the node take part in a proposed round. The rounds that it replaces are removed unless they have opened,
-    /// and their ids returned.
+    /// and the ids of those that it had approved are returned.
     pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
@@ -115,7 +115,9 @@ impl Folder {
         self.settle(&membership, &round, &terms, &known, Today::unsure(now_ms))?;
         round.sync()?;
         let is_late = !round.was_approved()?
-            && (is_surely_over(&round, &terms, now_ms)? || gives_way(&round, &known, now_ms)?);
+            && (is_surely_over(&round, &terms, now_ms)?
+                || is_withdrawn(&round, &known, now_ms)?
+                || gives_way(&round, &known, now_ms)?);
         if round.is_retired() || is_late {
             return Err(FolderError::Stale);
         }
@@ -124,11 +126,21 @@ impl Folder {
         for old in self.replaced_by(&terms)? {
             if old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms) {
                 old.remove_locked()?;
-                removed.push(old.id());
+                removed.extend(old.is_approved().then(|| old.id()));
             }
         }
         round.mark(APPROVED)?;
         Ok(removed)
+    }
+
+    /// Whether the organiser has sent a correction of this round.
+    pub fn is_corrected(&self, id: RoundId) -> Result<bool, FolderError> {
+        Ok(corrections(id, &self.proposals()?).next().is_some())
+    }
+
+    /// Whether a round is corrected and not yet due to open, so that it cannot be approved for now.
+    pub fn is_withdrawn(&self, id: RoundId, now_ms: u64) -> Result<bool, FolderError> {
+        is_withdrawn(&self.round(id), &self.proposals()?, now_ms)
     }
 
     /// The rounds that a proposal replaces, the newest first. A correction may itself be corrected before anyone
@@ -293,7 +305,37 @@ fn corrections(id: RoundId, known: &[(RoundFolder, Terms)]) -> impl Iterator<Ite
     known.iter().filter(move |(_, it)| it.replaces == Some(id)).map(|(round, _)| round)
 }
 
+/// Whether the operator has approved a correction of the round `id`, or a correction of that, and so on.
+fn has_approved_correction(id: RoundId, known: &[(RoundFolder, Terms)]) -> bool {
+    let (mut to_visit, mut seen) = (vec![id], Vec::new());
+    while let Some(id) = to_visit.pop() {
+        for correction in corrections(id, known) {
+            if correction.is_approved() {
+                return true;
+            }
+            // The organiser can make the chain a loop.
+            if !seen.contains(&correction.id()) {
+                seen.push(correction.id());
+                to_visit.push(correction.id());
+            }
+        }
+    }
+    false
+}
+
+/// Whether a round is corrected, and its manifest shows that it is not yet due to open.
+fn is_withdrawn(
+    round: &RoundFolder,
+    known: &[(RoundFolder, Terms)],
+    now_ms: u64,
+) -> Result<bool, FolderError> {
+    Ok(corrections(round.id(), known).next().is_some()
+        && round.manifest_if_sound()?.is_some_and(|it| now_ms < it.manifest().times.open_ms))
+}
+
 /// Whether a correction puts an end to a proposal that this node has not approved.
+///
+/// The correction alone does not. The bodies that had approved the round may open it all the same, and need this node.
 fn gives_way(
     round: &RoundFolder,
     known: &[(RoundFolder, Terms)],
@@ -302,17 +344,19 @@ fn gives_way(
     if corrections(round.id(), known).next().is_none() {
         return Ok(false);
     }
-    // Corrected proposals are taken beyond the limit, so they are the ones to make room.
-    let waiting = known.iter().filter(|(it, _)| !it.is_approved() && !it.is_retired());
-    if waiting.count() > MOST_WAITING {
+    // Corrected proposals are taken beyond the limit, so they are the ones to make room: first those that are not
+    // yet due to open.
+    let is_unopened = is_withdrawn(round, known, now_ms)?;
+    let mut waiting = 0;
+    for (other, _) in known.iter().filter(|(it, _)| !it.is_approved() && !it.is_retired()) {
+        waiting += usize::from(is_unopened || !is_withdrawn(other, known, now_ms)?);
+    }
+    if waiting > MOST_WAITING {
         return Ok(true);
     }
-    Ok(match round.manifest_if_sound()? {
-        // A round that has opened goes on, and may need this node to approve it late.
-        Some(manifest) => now_ms < manifest.manifest().times.open_ms,
-        // Only the manifest would tell. It may never come, so an operator's approval ends the wait.
-        None => corrections(round.id(), known).any(RoundFolder::is_approved),
-    })
+    // A round that has opened goes on. Only the manifest would tell, but that may never come.
+    Ok(has_approved_correction(round.id(), known)
+        && (is_unopened || round.manifest_if_sound()?.is_none()))
 }
 
 /// Whether every key that a proposal takes has expired, so that nothing is lost by forgetting it.

@@ -144,6 +144,8 @@ fn a_replaced_declined_or_old_proposal_cannot_be_replayed() {
     for (node, order) in [(0, [&replaced, &better]), (1, [&better, &replaced])] {
         let folder = &bodies.folders[node];
         order.iter().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
+        assert!(matches!(folder.approve(replaced.id(), bodies.now_ms), Err(FolderError::Stale)));
+        assert_eq!(folder.approve(better.id(), bodies.now_ms).unwrap(), []);
         bodies.deliver(&declined, folder).unwrap().remove().unwrap();
         for sent in [&replaced, &declined] {
             let round = bodies.deliver(sent, folder).unwrap();
@@ -158,7 +160,8 @@ fn a_replaced_declined_or_old_proposal_cannot_be_replayed() {
     bodies.now_ms += KEY_LIFE_MS + 3 * DAY_MS;
     bodies.folders[0].tidy(bodies.now_ms).unwrap();
     assert!(matches!(bodies.deliver(&old, &bodies.folders[0]), Err(FolderError::Stale)));
-    assert!(bodies.folders[0].rounds().unwrap().is_empty());
+    let kept = Vec::from_iter(bodies.folders[0].rounds().unwrap().iter().map(RoundFolder::id));
+    assert_eq!(kept, [better.id()]);
 }
 
 #[test]
@@ -324,10 +327,7 @@ async fn a_date_in_the_past_does_not_let_a_correction_remove_a_round_that_has_op
 }
 
 #[test]
-#[should_panic(
-    expected = "bug 116: a correction that nobody approved has cost a latecomer its secret"
-)]
-fn known_issue_116_a_latecomer_can_join_a_round_that_opens_although_it_was_corrected() {
+fn a_latecomer_can_join_a_round_that_opens_although_it_was_corrected() {
     let mut bodies = Bodies::new();
     let first = bodies.propose();
     let correction = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
@@ -339,6 +339,47 @@ fn known_issue_116_a_latecomer_can_join_a_round_that_opens_although_it_was_corre
     let has_joined = bodies.folders[0].approve(first.id(), bodies.now_ms).is_ok();
     assert!(
         has_joined && late.has_secret(),
-        "bug 116: a correction that nobody approved has cost a latecomer its secret"
+        "a correction that nobody approved has cost a latecomer its secret"
     );
+}
+
+#[test]
+fn a_round_that_arrives_after_the_approval_of_a_later_correction_is_removed() {
+    let bodies = Bodies::new();
+    let first = bodies.propose();
+    let second = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
+    let third = bodies.propose_with(bodies.new_keys(), Some(second.id()), |_| ());
+    bodies.approve(&third, 0);
+    for sent in [&second, &first] {
+        let round = bodies.deliver(sent, &bodies.folders[0]).unwrap();
+        assert!(round.state() == RoundState::Removed && !round.has_secret());
+    }
+}
+
+#[test]
+fn a_slow_clock_does_not_let_an_unapproved_correction_remove_a_round_that_has_opened() {
+    let bodies = Bodies::new();
+    let (folder, first) = (&bodies.folders[0], bodies.propose());
+    let round = bodies.deliver(&first, folder).unwrap();
+    let correction = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
+    let open_ms = first.manifest.times.open_ms;
+    folder.store_proposal(&correction.proposal, open_ms - 1).unwrap();
+    folder.tidy(open_ms - 1).unwrap();
+    assert!(folder.approve(first.id(), open_ms).is_ok() && round.has_secret());
+}
+
+#[test]
+fn corrections_that_pile_up_do_not_push_out_a_round_that_has_opened() {
+    let mut bodies = Bodies::new();
+    let (folder, open) = (bodies.folders[0].clone(), bodies.propose());
+    let round = bodies.deliver(&open, &folder).unwrap();
+    bodies.now_ms += DAY_MS;
+    let mut last = open.id();
+    for _ in 0..2 * MOST_WAITING {
+        let correction = bodies.propose_with(bodies.new_keys(), Some(last), |_| ());
+        last = bodies.deliver(&correction, &folder).unwrap().id();
+        folder.tidy(bodies.now_ms).unwrap();
+    }
+    let kept = folder.rounds().unwrap().into_iter().filter(|it| it.roll_file().exists());
+    assert!(kept.count() <= MOST_WAITING && round.has_secret());
 }
