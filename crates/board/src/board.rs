@@ -228,7 +228,7 @@ impl Launch {
             return Err(Error::Config("there must be one address for each node".into()));
         }
         let addresses = config.peers.iter().map(|peer| mesh::address_of_peer(peer)).collect();
-        let blocks = OsFile::open(&config.data_dir.join("board/blocks"))?;
+        let blocks = OsFile::open(&config.data_dir.join(crate::store::BLOCKS_FILE))?;
         let synced = OsFile::open(&config.data_dir.join("board/synced"))?;
         // A missing mark becomes an empty one, which means the same.
         OsFile::open(&mark_path(&config.journal_dir))?;

@@ -95,3 +95,4 @@ pub use links::MAX_GOSSIP_BYTES;
 pub use mesh::can_be_called;
 pub use names::resolve;
 pub use port::{Listening, Port};
+pub use store::scan_blocks;

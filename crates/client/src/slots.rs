@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parmix_api::{HalfState, NoBallot, Voting};
 use parmix_crypto::{MemberId, ServerId};
-use parmix_protocol::{Reason, Receipt, Refusal, Signed, SignedChange};
+use parmix_protocol::{Reason, Receipt, Refusal, RoundChanges, Signed, SignedChange};
 use reqwest::StatusCode;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -86,11 +86,41 @@ impl Client {
         outcome.await.unwrap_or_else(Outcome::Unknown)
     }
 
+    /// What several nodes say that they stored in the rounds that this one replaces. None of it is checked.
+    ///
+    /// So many have answered that T+1 of them are in any quorum. So each change that had a receipt is in an answer.
+    pub async fn replaced_changes(&self) -> Result<Vec<Vec<RoundChanges>>, Error> {
+        let (round, mut said) = (self.round(), BTreeMap::new());
+        let needed = self.0.nodes.len() - round.committee().quorum() + round.threshold();
+        let ask = async |node: &Endpoint| {
+            let bytes = node.get("/v1/replaced-changes", RoundChanges::MAX_BYTES).await?;
+            borsh::from_slice(&bytes).map_err(NodeError::lie)
+        };
+        let judge = |node, rounds| {
+            said.insert(node, rounds);
+            Ok((said.len() >= needed).then(|| std::mem::take(&mut said).into_values().collect()))
+        };
+        let answers = self.ask_each(self.0.nodes.iter(), ask, judge).await;
+        answers.map_err(|failures| {
+            failures.of("the changes to the roll of any round that this one replaces")
+        })
+    }
+
     /// Asks every server, and again after each answer that `judge` does not take as the outcome.
     async fn ask_servers<'a, T, F: Future<Output = Result<Answer, NodeError>>>(
         &'a self,
         ask: impl Fn(&'a Endpoint) -> F,
         mut judge: impl FnMut(usize, Answer) -> Result<T, NodeError>,
+    ) -> Result<T, Failures> {
+        self.ask_each(self.servers(), ask, |server, answer| judge(server, answer).map(Some)).await
+    }
+
+    /// As [`Self::ask_servers`]. A node is not asked again once `judge` has taken its answer without an outcome.
+    async fn ask_each<'a, A, T, F: Future<Output = Result<A, NodeError>>>(
+        &'a self,
+        nodes: impl Iterator<Item = &'a Endpoint> + Clone,
+        ask: impl Fn(&'a Endpoint) -> F,
+        mut judge: impl FnMut(usize, A) -> Result<Option<T>, NodeError>,
     ) -> Result<T, Failures> {
         let (give_up, ask) = (Instant::now() + self.0.options.patience, &ask);
         let request = move |(number, server), tries: u32| async move {
@@ -100,13 +130,17 @@ impl Client {
             (number, server, tries, ask(server).await)
         };
         let mut open =
-            FuturesUnordered::from_iter(self.servers().enumerate().map(|it| request(it, 0)));
+            FuturesUnordered::from_iter(nodes.clone().enumerate().map(|it| request(it, 0)));
         let mut failures = Failures::default();
-        self.servers().for_each(|server| failures.note(&server.url, NodeError::Slow));
+        nodes.for_each(|server| failures.note(&server.url, NodeError::Slow));
         while let Ok(Some((number, server, tries, answer))) = timeout_at(give_up, open.next()).await
         {
             match answer.and_then(|answer| judge(number, answer)) {
-                Ok(outcome) => return Ok(outcome),
+                Ok(Some(outcome)) => return Ok(outcome),
+                Ok(None) => {
+                    failures.0.remove(&server.url);
+                    continue;
+                }
                 Err(error) => failures.note(&server.url, error),
             }
             open.push(request((number, server), tries + 1));

@@ -59,6 +59,24 @@ pub struct SignedChange {
     signature: Signature,
 }
 
+/// The revocations, paper marks and additions that a node has stored in a round which another replaces.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundChanges {
+    /// The replaced round.
+    pub round: RoundId,
+    /// The digest of its roll.
+    pub roll: Digest,
+    /// Not all of them need have become final.
+    pub changes: Vec<SignedChange>,
+}
+
+impl RoundChanges {
+    /// A node keeps no list of a round that has more.
+    pub const MAX_CHANGES: usize = 1 << 18;
+    /// A reader need take no more for all the replaced rounds together. One full list fits.
+    pub const MAX_BYTES: usize = 32 << 20;
+}
+
 impl Change {
     /// Signs it for one round.
     pub fn sign(self, round: RoundId, key: &SigningKey) -> SignedChange {
@@ -95,8 +113,12 @@ impl SignedChange {
     /// Checks the signature against the manifest.
     pub fn check(&self, round: &Round) -> Result<(), Reason> {
         let issuer = round.manifest().issuing.issuers.get(self.body.issuer.index());
-        let (key, digest) =
-            (issuer.ok_or(Reason::BadSignature)?.key, self.body.signed_digest(round.id()));
-        key.verify(&digest.0, &self.signature).map_err(|_| Reason::BadSignature)
+        let is_signed = issuer.is_some_and(|issuer| self.is_by(issuer.key, round.id()));
+        if is_signed { Ok(()) } else { Err(Reason::BadSignature) }
+    }
+
+    /// Whether `key` signed it for `round`.
+    pub fn is_by(&self, key: VerifyingKey, round: RoundId) -> bool {
+        key.verify(&self.body.signed_digest(round).0, &self.signature).is_ok()
     }
 }

@@ -23,7 +23,7 @@ use super::{
 use crate::{Error, message::encode};
 
 /// Followed by a block.
-const BLOCK: u8 = 0;
+pub(super) const BLOCK: u8 = 0;
 /// Followed by the digest of a block that is earlier in the file, and its [`Finality`].
 const FINAL: u8 = 1;
 /// How far below the tip blocks can still be found by their digest.

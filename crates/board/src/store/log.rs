@@ -15,7 +15,7 @@ use parmix_crypto::Digest;
 use super::file::File;
 use crate::Error;
 
-const FRAME_LEN: usize = 4 + 32;
+pub(super) const FRAME_LEN: usize = 4 + 32;
 /// Well above any real record, and low enough that a torn length cannot exhaust memory.
 const MAX_RECORD_LEN: usize = 1 << 24;
 /// How much is written again at a time.
@@ -141,7 +141,11 @@ fn write_note(note: &dyn File, len: u64) -> Result<(), Error> {
     note.write(0, &len.to_le_bytes()).map_err(Error::disk(note.path()))
 }
 
-fn read_record(file: &dyn File, offset: u64, file_len: u64) -> Result<Option<Vec<u8>>, Error> {
+pub(super) fn read_record(
+    file: &dyn File,
+    offset: u64,
+    file_len: u64,
+) -> Result<Option<Vec<u8>>, Error> {
     let read = |offset: u64, len: usize| {
         let fits = len <= MAX_RECORD_LEN && offset + len as u64 <= file_len;
         fits.then(|| file.read(offset, len)).transpose().map_err(Error::disk(file.path()))

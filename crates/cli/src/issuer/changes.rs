@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 
 use super::{
     desk::{self, Desk, Found, Setback, changeable_halves},
-    history::{Balance, Change},
+    history::{Balance, Change, Event},
     map::{Pseudonym, Reissue, SlotNote},
     merge,
     out::Out,
@@ -85,7 +85,7 @@ struct Issued {
 }
 
 pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
-    let desk = Desk::open(args)?;
+    let desk = Desk::open(args).await?;
     let Terms { vote, voted, .. } = desk.terms();
     let reports = each(desk.people(), async |who| {
         let Found { slot, unfinished } = desk.find(&who).await?;
@@ -115,7 +115,7 @@ pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
 }
 
 pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCode> {
-    let mut desk = Desk::open(args)?;
+    let mut desk = Desk::open(args).await?;
     if let Some(name) = to {
         refuse_without_places(&desk, name).await?;
     }
@@ -171,7 +171,10 @@ fn constituency_called(desk: &Desk, name: &str) -> Result<ConstituencyId> {
 async fn revoke_half(desk: &Desk, slot: MemberId, halves: &[HalfState]) -> Result<bool, Setback> {
     let own = desk.own(halves);
     if own.revoked {
-        return is_void(desk, slot, own).await;
+        let is_void = is_void(desk, slot, own).await?;
+        // The run that made it may have had no answer.
+        desk.confirm(desk.map.issuer.revoke(desk.client.round().id(), slot, own.version));
+        return Ok(is_void);
     }
     let mut version = own.version;
     // The second issuer cannot revoke a late slot that it has not filled, and may yet fill it. A key that nobody
@@ -201,7 +204,7 @@ async fn is_void(desk: &Desk, slot: MemberId, own: HalfState) -> Result<bool, Se
 }
 
 pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
-    let mut desk = Desk::open(args)?;
+    let mut desk = Desk::open_to_hand_out(args).await?;
     let allowed = desk.client.round().manifest().issuing.paper;
     ensure!(allowed > 0, "this round's manifest allows no paper ballots");
     // The servers may show a marked member as unmarked. If this mark had the bytes of the last, it would get that
@@ -250,7 +253,7 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
 }
 
 pub fn drop_earlier(args: &desk::Args) -> Result<ExitCode> {
-    let mut desk = Desk::open(args)?;
+    let mut desk = Desk::open_offline(args)?;
     let Balance { owed, made_again, .. } = desk.map.balance(desk.client.round(), &desk.plan);
     let mut by_id = HashMap::<_, Vec<_>>::new();
     for change in owed {
@@ -279,8 +282,16 @@ pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
     // its old receipt would make a lost credential pass for a new one.
     let salt = *files::random_seed()?;
     let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
+    let owed = desk.map.balance(desk.client.round(), &desk.plan).owed;
+    let mut refusals = Vec::new();
+    for member in desk.list.members() {
+        let lacking = owed.iter().find(|change| change.concerns(&member.id));
+        refusals.push(lacking.map(|change| Setback::Owed(change.to_string())));
+    }
     let mut plans = Vec::new();
-    for found in found {
+    for (found, refusal) in found.into_iter().zip(refusals) {
+        // The new code would work until the change is made again.
+        let found = refusal.map_or(found, Err);
         plans.push(found.map(|(slot, halves)| {
             let (own, earlier) = (desk.own(&halves), desk.map.undelivered(slot).to_vec());
             let new = Reissue { version: own.version, salt };
@@ -325,6 +336,16 @@ async fn reissue_once(
 pub async fn add(args: &AddArgs) -> Result<ExitCode> {
     let (mut desk, hosts, out) = args.issue.open().await?;
     let (people, numbers) = (desk.people(), args.numbers(&desk)?);
+    for owed in desk.map.balance(desk.client.round(), &desk.plan).owed {
+        // A slot can be marked only once it is filled.
+        if owed.change == Change::Paper
+            && desk.list.members().iter().any(|it| owed.concerns(&it.id))
+        {
+            eprintln!(
+                "Warning: {owed} in a replaced round. Send them no code, and run `parmix issuer paper` next."
+            );
+        }
+    }
     let (mut slots, mut untried) = (Vec::new(), HashMap::new());
     for ((who, number), home) in people.iter().zip(numbers).zip(args.constituencies(&desk)?) {
         let late = desk.client.round().constituencies().late_slots(home);
@@ -332,6 +353,8 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
         let slot = late_slot(&desk, who, number, late, from).await;
         if let Ok(slot) = slot {
             desk.map.note(slot, SlotNote::Late(*who));
+            let (_, change) = desk.addition(who, slot);
+            desk.map.take_over([Event::Adding(change.digest())]);
         }
         slots.push((who, slot));
     }
@@ -435,7 +458,7 @@ async fn each<I, T>(items: Vec<I>, work: impl AsyncFn(I) -> T) -> Vec<T> {
 impl IssueArgs {
     /// Fails before anything is changed, if the letters could not be written afterwards.
     async fn open(&self) -> Result<(Desk, Hosts, Option<Out>)> {
-        let desk = Desk::open(&self.desk)?;
+        let desk = Desk::open_to_hand_out(&self.desk).await?;
         let hosts = desk.plan.hosts(desk.client.round().manifest())?;
         let out = match &self.out {
             Some(name) => Some(Out::try_out(name, &desk, &hosts).await?),
@@ -528,7 +551,7 @@ fn conclude(desk: &mut Desk, output: Output, reports: Vec<Report>) -> Result<Exi
     if shown.metadata()?.is_file() {
         shown.sync_all().context("cannot write the output; run this again")?;
     }
-    desk.map.save().context("the lines above are true, but could not be noted as done")?;
+    desk.save().context("the lines above are true, but could not be noted as done")?;
     Ok(exit)
 }
 

@@ -1,6 +1,7 @@
 //! What the commands for single members share: finding a person's slot, and sending a change.
 
 use std::{
+    cell::RefCell,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -17,9 +18,12 @@ use super::{
     history::{Change, Event, Owed},
     list::List,
     map::{Map, Pseudonym},
-    roll,
+    old_boards, restore, roll,
 };
 use crate::{files, output::Output, plan::Plan, terms::Terms};
+
+/// The checks that come before a command's own work get one part in so many of its patience.
+const CHECKS_SHARE: u32 = 4;
 
 #[derive(clap::Args)]
 #[group(id = "desk")]
@@ -35,6 +39,12 @@ pub struct Args {
     patience: u16,
     #[command(flatten)]
     pub output: Output,
+}
+
+impl Args {
+    fn for_checks(&self) -> Duration {
+        Duration::from_secs(self.patience.into()) / CHECKS_SHARE
+    }
 }
 
 /// Why nothing was done for a member, or why it is not known whether it was.
@@ -57,6 +67,8 @@ pub enum Setback {
     /// This issuer alone has filled the member's place, and has no reissue left with which to void it.
     HalfAdded(String),
     NothingOwed,
+    /// The round still lacks this change of one that it replaces.
+    Owed(String),
     Unwritten,
     Refused(Reason),
     Unknown(String),
@@ -106,6 +118,10 @@ impl Setback {
             Self::NothingOwed => {
                 "this round lacks no change of this member's; check the id".into()
             }
+            Self::Owed(change) => format!(
+                "in a round that this one replaces, {change}. First make that again, or give it up with \
+                 `parmix issuer drop`"
+            ),
             Self::Unwritten => {
                 "the new code is kept, but is in no letter, and any old one is void; run this again".into()
             }
@@ -127,6 +143,8 @@ pub struct Desk {
     run: Digest,
     /// The rows of the list for which [`Self::announce`] has noted a change.
     announced: Vec<usize>,
+    /// The changes that this command has found on the board, or put there.
+    confirmed: RefCell<Vec<SignedChange>>,
 }
 
 /// Where a person stands on the board.
@@ -138,7 +156,34 @@ pub struct Found {
 }
 
 impl Desk {
-    pub fn open(args: &Args) -> Result<Self> {
+    /// Opens the desk, and puts back any confirmed change that the board has lost.
+    pub async fn open(args: &Args) -> Result<Self> {
+        let desk = Self::open_offline(args)?;
+        restore::lost_changes(desk.client.round(), &desk.map, args.for_checks()).await?;
+        Ok(desk)
+    }
+
+    /// As [`Self::open`], for a command that hands out codes or paper. It must also know what other copies of the
+    /// folder did in a replaced round.
+    pub async fn open_to_hand_out(args: &Args) -> Result<Self> {
+        let desk = Self::open(args).await?;
+        if desk.map.history().is_matched(desk.client.round().id()) {
+            return Ok(desk);
+        }
+        let Self { client, plan, mut map, .. } = desk;
+        map.save()?;
+        drop(map);
+        let trouble = match old_boards::unnoted(client.round(), &plan, args.for_checks()).await {
+            Ok(unnoted) => unnoted.take_over()?,
+            Err(error) => Some(format!("{error:#}")),
+        };
+        if let Some(trouble) = trouble {
+            eprintln!("Warning: {trouble}");
+        }
+        Self::open_offline(args)
+    }
+
+    pub fn open_offline(args: &Args) -> Result<Self> {
         let (plan, round) = (Plan::read()?, Arc::new(files::own_round()?));
         let list = match &args.list {
             Some(path) => List::read(path, &plan.id_column)?,
@@ -154,7 +199,19 @@ impl Desk {
             "the round was corrected while this command waited for its turn; run it again"
         );
         let (client, run) = (Client::new(round, vec![], options)?, Digest(*files::random_seed()?));
-        Ok(Self { client, map, list, plan, run, announced: Vec::new() })
+        let (announced, confirmed) = Default::default();
+        Ok(Self { client, map, list, plan, run, announced, confirmed })
+    }
+
+    /// Keeps a change that the board has, so that it can be put back if the board loses it.
+    pub fn confirm(&self, change: SignedChange) {
+        self.confirmed.borrow_mut().push(change);
+    }
+
+    /// Saves the notes that call the command's work done.
+    pub fn save(&mut self) -> Result<()> {
+        self.map.note_confirmed(self.confirmed.take());
+        self.map.save()
     }
 
     /// Notes each member's slot and change, if any, and saves all notes. No change may be sent before this has succeeded.
@@ -265,8 +322,14 @@ impl Desk {
 
     /// Gives a late slot to a person. That is the same change and the same credential each time, in one round.
     pub async fn add(&self, who: &Pseudonym, slot: MemberId) -> Result<Credential, Setback> {
+        let (credential, change) = self.addition(who, slot);
+        self.send(&change).await.map(|()| credential)
+    }
+
+    pub fn addition(&self, who: &Pseudonym, slot: MemberId) -> (Credential, SignedChange) {
+        let round = self.client.round().id();
         // With the round in the salt, a code that was lost in a replaced round does not work again in this one.
-        self.issue(slot, 0, &[&self.client.round().id().0.0[..], who].concat()).await
+        self.map.issuer.issue(round, slot, 0, &[&round.0.0[..], who].concat())
     }
 
     /// Gives a new key to this issuer's half of a slot, if that is at `version`.
@@ -294,7 +357,10 @@ impl Desk {
     /// Succeeds once the change is on the board.
     pub async fn send(&self, change: &SignedChange) -> Result<(), Setback> {
         match self.client.change(change).await {
-            Outcome::Receipt(_) => Ok(()),
+            Outcome::Receipt(_) => {
+                self.confirm(change.clone());
+                Ok(())
+            }
             Outcome::Refused(Reason::AlreadySubmitted) => Err(Setback::Voted),
             Outcome::Refused(Reason::OnPaper) => Err(Setback::OnPaper),
             Outcome::Refused(Reason::Closed) => Err(Setback::Closed),

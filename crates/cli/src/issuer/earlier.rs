@@ -173,6 +173,20 @@ pub fn read_again(can_do_without: bool) -> Result<Vec<Event>> {
     Ok(events)
 }
 
+/// The events in copies of this folder, or of a folder that it has taken events from.
+pub fn read_copies(round: RoundId, copies: &[PathBuf]) -> Result<Vec<Event>> {
+    let (key, history) = map::history_in(Path::new("."))?;
+    let mut chain = vec![Source { round, key, folder: None }];
+    for (round, _, key) in history.sources() {
+        chain.push(Source { round, key: VerifyingKey(key), folder: None });
+    }
+    let mut events = Vec::new();
+    for folder in copies {
+        events.extend(read_folder(&chain, folder)?.1);
+    }
+    Ok(events)
+}
+
 fn own_history() -> Result<History> {
     Ok(map::history_in(Path::new("."))?.1)
 }

@@ -14,6 +14,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_client::printable;
 use parmix_crypto::{Digest, MemberId, RoundId};
+use parmix_protocol::{Action, SignedChange};
 
 const MAX_LEADING_ZEROS: usize = 12;
 
@@ -33,6 +34,10 @@ pub enum Event {
     Answered { run: Digest, id: Vec<u8>, is_made: bool },
     /// The events of a replaced round were copied from this folder, whose issuer has this key.
     Copied { round: RoundId, folder: Vec<u8>, key: [u8; 32] },
+    /// The digest of an addition that is about to be sent. Another copy may offer the same slot to someone else.
+    Adding(Digest),
+    /// This round has been matched against the boards of all those that it replaces.
+    Matched(RoundId),
 }
 
 /// Constituencies are named as in the members' list. The name is empty in a round that has none.
@@ -173,6 +178,82 @@ impl History {
         (made.len(), unanswered.difference(&made).copied().collect())
     }
 
+    pub fn is_matched(&self, round: RoundId) -> bool {
+        self.known.contains(&Event::Matched(round))
+    }
+
+    /// Whether there is any sign of another round than this.
+    pub fn knows_other_than(&self, current: RoundId) -> bool {
+        self.events.iter().any(|event| match event {
+            Event::Asked { round, .. } | Event::Copied { round, .. } | Event::Matched(round) => {
+                *round != current
+            }
+            Event::Answered { .. } | Event::Adding(_) => false,
+        })
+    }
+
+    /// Those of the changes on the board of `round` for which no event stands.
+    pub fn unnoted(
+        &self,
+        round: RoundId,
+        on_board: impl Iterator<Item = SignedChange>,
+    ) -> Vec<SignedChange> {
+        let (mut revoked, mut marked, answers) = (HashSet::new(), HashSet::new(), self.answers());
+        for event in &self.events {
+            if let Event::Asked { round: of, run, id, slot: Some(slot), change, .. } = event
+                && *of == round
+                && answers.get(&(run, id)) != Some(&false)
+            {
+                revoked.extend(matches!(change, Change::Revoke { .. }).then_some(*slot));
+                marked.extend((*change == Change::Paper).then_some(*slot));
+            }
+        }
+        let is_noted = |change: &SignedChange| match change.body.action {
+            Action::Issue(_) => self.known.contains(&Event::Adding(change.digest())),
+            Action::Revoke => revoked.contains(&change.body.member),
+            Action::Paper => marked.contains(&change.body.member),
+        };
+        on_board.filter(|change| !is_noted(change)).collect()
+    }
+
+    /// The members whose slots in `round` have certainly changed.
+    pub fn ids_by_slot(&self, round: RoundId) -> HashMap<MemberId, &[u8]> {
+        let (mut ids, answers) = (HashMap::new(), self.answers());
+        for event in &self.events {
+            if let Event::Asked { round: of, run, id, slot: Some(slot), .. } = event
+                && *of == round
+                && answers.get(&(run, id)) == Some(&true)
+            {
+                ids.insert(*slot, id.as_slice());
+            }
+        }
+        ids
+    }
+
+    /// For each member who was ever to be added, the rounds and the slots.
+    pub fn additions(&self) -> HashMap<&[u8], Vec<(RoundId, MemberId)>> {
+        let mut additions = HashMap::<_, Vec<_>>::new();
+        for event in &self.events {
+            if let Event::Asked {
+                round, id, slot: Some(slot), change: Change::Add { .. }, ..
+            } = event
+            {
+                additions.entry(id.as_slice()).or_default().push((*round, *slot));
+            }
+        }
+        additions
+    }
+
+    /// Where the list of `round` had its ids, if any change says so.
+    pub fn column_in(&self, round: RoundId) -> Option<&str> {
+        self.events.iter().find_map(|event| match event {
+            Event::Asked { round: of, column, slot: Some(_), .. } if *of == round => {
+                Some(column.as_str())
+            }
+            _ => None,
+        })
+    }
+
     /// Whether each change was made, by its run and its member.
     fn answers(&self) -> HashMap<(&Digest, &Vec<u8>), bool> {
         let mut answers = HashMap::new();
@@ -232,14 +313,26 @@ impl<'a> Standing<'a> {
 
 /// An id, and what a spreadsheet may have made of it by adding or dropping leading zeros.
 fn spellings(id: &[u8]) -> impl Iterator<Item = Vec<u8>> {
-    let zeros = id.iter().take_while(|&&byte| byte == b'0').count();
-    let digits = id.get(zeros..).unwrap_or_default();
+    let digits = without_zeros(id);
+    let zeros = id.len() - digits.len();
     (0..=zeros.max(MAX_LEADING_ZEROS)).map(move |zeros| [&vec![b'0'; zeros], digits].concat())
+}
+
+fn without_zeros(id: &[u8]) -> &[u8] {
+    let zeros = id.iter().take_while(|&&byte| byte == b'0').count();
+    id.get(zeros..).unwrap_or_default()
 }
 
 /// A correction may bring constituencies in or take them out, and then any will do.
 fn is_same(constituency: &str, other: &str) -> bool {
     constituency == other || constituency.is_empty() || other.is_empty()
+}
+
+impl Owed {
+    /// Whether it may be about the member who has this id now.
+    pub fn concerns(&self, id: &[u8]) -> bool {
+        self.other_column.is_none() && without_zeros(&self.id) == without_zeros(id)
+    }
 }
 
 impl fmt::Display for Owed {

@@ -14,9 +14,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_client::Issuer;
+use parmix_client::{Issuer, printable};
 use parmix_crypto::{Digest, MemberId, RoundId, sign::VerifyingKey};
-use parmix_protocol::{IssuerId, Round, constituency::ConstituencyId, manifest::IssuerInfo};
+use parmix_protocol::{
+    IssuerId, Round, SignedChange, constituency::ConstituencyId, manifest::IssuerInfo,
+};
 use rayon::prelude::*;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -127,6 +129,8 @@ enum Note {
     Event(Event),
     /// This round has letters. The letters' secret says so too, but only until it is destroyed.
     Letters(RoundId),
+    /// This change has been on that round's board.
+    Confirmed(RoundId, SignedChange),
 }
 
 /// What an issuer must remember about one slot of one round.
@@ -202,6 +206,28 @@ pub fn history_in(folder: &Path) -> Result<(VerifyingKey, History)> {
     Ok((key, history))
 }
 
+/// The ids of those on the `list` by their slots on a roll, which the issuer in `folder` has made.
+pub fn ids_on_roll(
+    folder: &Path,
+    digest: Digest,
+    list: &List,
+) -> Result<HashMap<MemberId, Vec<u8>>> {
+    let secrets: Secrets = notebook::read(&folder.join(FILE))?;
+    let mut ids = HashMap::new();
+    for note in secrets.notes {
+        if let Note::Roll { roll, order, people } = note
+            && roll == digest
+        {
+            let slots: HashMap<_, _> = people.pseudonyms.iter().zip((0..).map(MemberId)).collect();
+            for member in list.members() {
+                let slot = slots.get(&order.pseudonym(&member.id));
+                ids.extend(slot.map(|&slot| (slot, member.id.clone())));
+            }
+        }
+    }
+    Ok(ids)
+}
+
 /// What the file says of one round. It is locked: one command at a time may use it.
 pub struct Map {
     /// Signs changes, and is the source of the credentials that they issue.
@@ -215,6 +241,7 @@ pub struct Map {
     set_aside: HashSet<MemberId>,
     undelivered: HashMap<MemberId, Vec<Reissue>>,
     history: History,
+    confirmed: Vec<SignedChange>,
     notebook: Notebook,
     unsaved: Vec<Note>,
 }
@@ -238,7 +265,7 @@ impl Map {
         let (id, _) = issuers.into_iter().find(|(_, issuer)| issuer.key == key)?;
 
         let (mut own_roll, mut slot_notes, mut history) = (None, Vec::new(), History::default());
-        let mut has_letters = false;
+        let (mut has_letters, mut confirmed) = (false, Vec::new());
         for note in secrets.notes {
             match note {
                 Note::Roll { roll, order, people } if roll == round.manifest().roll => {
@@ -247,7 +274,8 @@ impl Map {
                 Note::Slot(of, slot, note) if of == round.id() => slot_notes.push((slot, note)),
                 Note::Event(event) => _ = history.insert(event),
                 Note::Letters(of) => has_letters |= of == round.id(),
-                Note::Roll { .. } | Note::Slot(..) => {}
+                Note::Confirmed(of, change) if of == round.id() => confirmed.push(change),
+                Note::Roll { .. } | Note::Slot(..) | Note::Confirmed(..) => {}
             }
         }
         let (order, people) = own_roll.filter(|(_, people)| people.are_divided_as_in(round))?;
@@ -262,6 +290,7 @@ impl Map {
             set_aside: HashSet::new(),
             undelivered: HashMap::new(),
             history,
+            confirmed,
             notebook,
             unsaved: Vec::new(),
         };
@@ -300,6 +329,30 @@ impl Map {
             let slot = self.people.slot(round, &self.order.pseudonym(id))?;
             Some(self.people.home_of(round, slot))
         })
+    }
+
+    /// The changes that this round's board has confirmed, oldest first.
+    pub fn confirmed(&self) -> &[SignedChange] {
+        &self.confirmed
+    }
+
+    /// Notes those that are new.
+    pub fn note_confirmed(&mut self, changes: Vec<SignedChange>) {
+        let mut known: HashSet<_> = self.confirmed.iter().map(SignedChange::digest).collect();
+        for change in changes.into_iter().filter(|change| known.insert(change.digest())) {
+            self.unsaved.push(Note::Confirmed(self.round, change.clone()));
+            self.confirmed.push(change);
+        }
+    }
+
+    /// The members whom this issuer has revoked, marked or added in this round, fit to be shown.
+    pub fn ids_by_slot(&self) -> HashMap<MemberId, String> {
+        let ids = self.history.ids_by_slot(self.round).into_iter();
+        ids.map(|(slot, id)| (slot, printable(&String::from_utf8_lossy(id)))).collect()
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
     }
 
     /// Nothing may be done that relies on the note until [`Self::save`] has succeeded.

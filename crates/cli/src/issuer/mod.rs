@@ -11,7 +11,9 @@ mod list;
 pub mod map;
 mod merge;
 mod notebook;
+pub mod old_boards;
 mod out;
+pub mod restore;
 pub mod roll;
 
 use std::process::ExitCode;

@@ -12,6 +12,7 @@ use parmix_server::{durable::create_dir_durably, unix_ms};
 use crate::{
     exit::Exit,
     files::{self, MANIFEST, RECORD, RESULT, TOTALS},
+    issuer::restore,
     observer::{
         added::{self, Added},
         declare::{self, Item},
@@ -69,6 +70,18 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
         eprintln!(
             "Of those, only {REPORT} adds the votes in {TOTALS}. The web pages do not add them either."
         );
+    }
+    // The result is written, and must not depend on the issuer's secret.
+    let lost_changes =
+        restore::lacking_in(record.progress(), record.round()).unwrap_or_else(|error| {
+            eprintln!(
+                "Warning: the record was not compared with your changes to the roll: {error:#}"
+            );
+            None
+        });
+    if let Some(lost) = lost_changes {
+        eprintln!("ANNOUNCE NOTHING YET: {lost}");
+        return Ok(Exit::Wrong.into());
     }
     if items.iter().any(Item::awaits_paper) {
         eprintln!(

@@ -3,12 +3,13 @@
 //! Both follow from the folder's files alone, so a second run writes the same pages and the same codes.
 
 use std::{
+    path::PathBuf,
     process::ExitCode,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parmix_api::Status;
 use parmix_client::{Client, Options};
 use parmix_protocol::{IssuerId, Round, Stage};
@@ -22,7 +23,10 @@ use super::{
 use crate::{
     exit::Exit,
     files,
-    issuer::{credentials::Credentials, earlier, letters, map::Map, roll},
+    issuer::{
+        credentials::Credentials, earlier, history::Event, letters, map::Map, old_boards, restore,
+        roll,
+    },
     output::{Output, confirm, count, utc},
     plan::{self, Plan},
     source::block_on,
@@ -39,17 +43,26 @@ pub struct Args {
     /// option, the pages lack its key and cost each member one more connection
     #[arg(long)]
     unapproved: bool,
+    /// In a correction: a copy of your folder that has changed the roll of the replaced round
+    #[arg(long, value_name = "FOLDER")]
+    changes_from: Vec<PathBuf>,
+    /// In a correction: go on though the replaced round's changes to the roll cannot all be checked. Make them
+    /// again yourself
+    #[arg(long)]
+    without_changes: bool,
     #[command(flatten)]
     output: Output,
 }
 
-pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let &Args { unapproved, output, .. } = args;
     let plan = Plan::read()?;
     let _lock = files::lock_folder()?;
     let round = Arc::new(files::own_round()?);
     let has_given_letters = roll::has_given_letters()?;
     // Letters may have been made before the approval, and the old round may have taken changes since.
-    let earlier_changes = earlier::read_again(false)?;
+    let mut earlier_changes = earlier::read_again(false)?;
+    earlier_changes.extend(earlier::read_copies(round.id(), &args.changes_from)?);
     let (mut map, hosts) = (Map::open(&round)?, plan.hosts(round.manifest())?);
     let is_organiser = map.id == IssuerId(0);
     let is_first_time = is_organiser && !has_given_letters;
@@ -102,6 +115,12 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
     }
     let is_closed = stage >= Some(Stage::Sealed);
     let cutoff_ms = status.map_or(round.manifest().times.cutoff_ms, |status| status.cutoff_ms);
+    if !is_closed && !map.history().is_matched(round.id()) {
+        map = match_old_boards(map, &round, &plan, args)?;
+    }
+    if stage.is_some() {
+        block_on(restore::lost_changes(&round, &map, KEY_PATIENCE))?;
+    }
 
     let (mut words, mut listing) = (String::new(), None);
     if is_organiser {
@@ -123,6 +142,50 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
         words += &about_letters(&plan, &round, is_organiser);
     }
     output.done(json!({"round": round.id(), "pages": listing}), words)
+}
+
+/// Fails unless the round has every change on the boards of those that it replaces, whoever has noted it.
+fn match_old_boards(mut map: Map, round: &Arc<Round>, plan: &Plan, args: &Args) -> Result<Map> {
+    let is_organiser = map.id == IssuerId(0);
+    let is_correction = if is_organiser {
+        Office::open(&plan.federation)?.proposed(round.id())?.replaces.is_some()
+    } else {
+        map.history().knows_other_than(round.id())
+    };
+    // Only the nodes can tell the second issuer for certain.
+    if is_correction || !is_organiser {
+        if args.unapproved {
+            ensure!(
+                !is_correction || args.without_changes,
+                "this round replaces another, whose roll can change until the bodies have approved this one. Wait \
+                 for them. Or give --without-changes too, and send no letter until `parmix invite` has passed \
+                 without either option"
+            );
+            eprintln!(
+                "If this round replaces another, run `parmix invite` again before you send any letter."
+            );
+            return Ok(map);
+        }
+        drop(map);
+        let unnoted = block_on(old_boards::unnoted(round, plan, KEY_PATIENCE)).context(
+            "the nodes must show the changes to a replaced round's roll; try again when more of them run this \
+             round, or else give --without-changes",
+        );
+        let trouble = match unnoted {
+            Ok(unnoted) => unnoted.take_over()?,
+            Err(error) if args.without_changes => Some(error.root_cause().to_string()),
+            Err(error) => return Err(error),
+        };
+        match trouble {
+            Some(trouble) if args.without_changes => eprintln!("Warning: {trouble}"),
+            Some(trouble) => bail!(trouble),
+            None => {}
+        }
+        map = Map::open(round)?;
+        block_on(earlier::refuse_owed(&map, round, plan))?;
+    }
+    map.take_over([Event::Matched(round.id())]);
+    map.save().map(|()| map)
 }
 
 /// No letter of a round works once the bodies have approved its replacement. They may never do so, and only the

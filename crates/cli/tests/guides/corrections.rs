@@ -168,22 +168,74 @@ fn a_second_issuer_who_alone_begins_again_or_is_left_out_loses_no_paper_mark() {
     assert!(new_second.expect(1, "parmix invite").contains("2 was marked for paper"));
 }
 
-/// The nodes cannot tell this from a round that never began, and no issuer compares the board with its notes.
-#[test]
-#[should_panic(expected = "bug 61: a confirmed revocation is still on the board")]
-fn known_issue_61_a_revocation_outlasts_the_loss_of_every_journal_before_the_opening() {
-    let (mut federation, organiser) = started_vote(toml::Table::new());
-    organiser.follow("invite");
-    assert_eq!(issuer(&organiser, 0, "revoke 3")["state"], "revoked");
-
+/// The nodes cannot tell this from a round that never began.
+fn lose_every_journal(federation: &mut Federation) {
     federation.nodes.fill_with(|| None);
     for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
         body.expect(0, r#"cd "node/rounds/$ROUND" && rm -r journal data"#);
         *node = Some(body.start("serve"));
     }
     federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
+}
+
+#[test]
+fn a_revocation_outlasts_the_loss_of_every_journal_before_the_opening() {
+    let (mut federation, organiser) = started_vote(toml::Table::new());
+    organiser.follow("invite");
+    assert_eq!(issuer(&organiser, 0, "revoke 3")["state"], "revoked");
+
+    lose_every_journal(&mut federation);
     let state = &issuer(&organiser, 0, "look-up 3 --patience 500")["state"];
-    assert!(state == "revoked", "bug 61: a confirmed revocation is still on the board");
+    assert!(state == "revoked", "a confirmed revocation is still on the board");
+}
+
+#[test]
+fn invite_puts_every_kind_of_change_back_on_a_board_that_began_again() {
+    let (mut federation, organiser) = started_vote(toml::Table::new());
+    organiser.follow("invite");
+    let (_, eve) =
+        (issuer(&organiser, 0, "paper 2"), issuer(&organiser, 0, "add eve --constituency North"));
+    await_all_servers(&federation);
+    let (new_eve, new_4) =
+        (issuer(&organiser, 0, "reissue eve"), issuer(&organiser, 0, "reissue 4"));
+    let letters = links(&organiser, "letters");
+
+    lose_every_journal(&mut federation);
+    assert!(organiser.follow("invite").contains("Sending those again"));
+    open(&federation);
+    for void in [&letters["2"], &letters["4"], link(&eve)] {
+        assert!(!votes(&organiser, &[void]));
+    }
+    assert!(votes(&organiser, &[link(&new_eve)]) && votes(&organiser, &[link(&new_4)]));
+    assert!(!organiser.expect(0, "parmix issuer look-up 4").contains("WARNING"));
+}
+
+/// Returns whether the revoked member's ballot was counted.
+fn revoke_lose_every_journal_and_vote() -> (Federation, Desk, bool) {
+    let (mut federation, organiser) = started_vote(toml::Table::new());
+    organiser.follow("invite");
+    issuer(&organiser, 0, "revoke 3");
+    lose_every_journal(&mut federation);
+    open(&federation);
+    let is_counted = votes(&organiser, &[&links(&organiser, "letters")["3"]]);
+    (federation, organiser, is_counted)
+}
+
+#[test]
+fn finish_names_a_confirmed_change_that_the_record_lacks() {
+    let (federation, organiser, _) = revoke_lose_every_journal_and_vote();
+    let names_it = |said: String| said.contains("had confirmed: 3 (voter number");
+    assert!(names_it(organiser.expect(0, "parmix issuer look-up 1 --patience 500")));
+    federation.skip_minutes(90);
+    assert!(names_it(organiser.expect(3, "parmix finish")));
+}
+
+/// Only the issuer has the change by then, and it runs no command.
+#[test]
+#[should_panic(expected = "bug 61: a revoked member cannot vote")]
+fn known_issue_61_a_revocation_outlasts_the_loss_of_every_journal_without_its_issuer() {
+    let (_federation, _, is_counted) = revoke_lose_every_journal_and_vote();
+    assert!(!is_counted, "bug 61: a revoked member cannot vote");
 }
 
 #[test]
@@ -254,7 +306,7 @@ fn a_revoked_member_does_not_come_back_under_another_id() {
     propose(&mut organiser, 0, "");
     assert!(organiser.expect(1, "parmix invite --unapproved").contains("3 was revoked, when ids"));
     issuer(&organiser, 0, "drop 3");
-    organiser.expect(0, "parmix invite --unapproved");
+    organiser.expect(0, "parmix invite --unapproved --without-changes");
 }
 
 #[test]
@@ -363,7 +415,7 @@ fn invite_fails_after_a_later_change_to_the_replaced_round() {
     let (federation, old) = started_vote(toml::Table::new());
     let mut new = begin_again(&federation, &old, "again");
     propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
-    new.expect(0, "parmix invite --unapproved");
+    new.expect(0, "parmix invite --unapproved --without-changes");
     issuer(&old, 0, "revoke 3");
     assert!(new.expect(1, "parmix invite --unapproved").contains("3 was revoked"));
 }
@@ -463,7 +515,7 @@ fn replaces_is_never_ignored_and_a_replaced_round_gets_no_letters() {
     propose(&mut new, 0, &replaces);
     assert!(propose(&mut new, 0, &replaces).contains("unchanged"));
     assert!(old.expect(4, "parmix invite").contains("replaces this one"));
-    new.expect(0, "parmix invite --unapproved");
+    new.expect(0, "parmix invite --unapproved --without-changes");
     assert!(old.expect(1, "echo yes | parmix invite").contains("has its own letters"));
     old.expect(0, "test ! -e letters");
 }
@@ -580,10 +632,8 @@ fn a_letter_that_is_reissued_after_an_extension_gives_the_new_cutoff() {
     assert!(organiser.read("again/letters-00001.html").contains(&closes));
 }
 
-/// The old board is counted when the correction is proposed, and is gone by the time of `invite`.
 #[test]
-#[should_panic(expected = "bug 64: a corrected round gets no letters while it lacks a paper mark")]
-fn known_issue_64_a_mark_from_an_unnamed_copy_after_the_proposal_stops_the_letters() {
+fn a_mark_from_an_unnamed_copy_after_the_proposal_stops_the_letters() {
     let (mut federation, mut organiser) = started_vote(toml::Table::new());
     organiser.expect(0, "cp -r . ../desk");
     correct(&organiser);
@@ -592,5 +642,98 @@ fn known_issue_64_a_mark_from_an_unnamed_copy_after_the_proposal_stops_the_lette
     start(&mut federation, &organiser);
     organiser.expect(0, "parmix invite || test $? = 1");
     let has_letters = organiser.dir.join("letters").exists();
-    assert!(!has_letters, "bug 64: a corrected round gets no letters while it lacks a paper mark");
+    assert!(!has_letters, "a corrected round gets no letters while it lacks a paper mark");
+}
+
+#[test]
+fn an_unnamed_copy_s_changes_are_owed_by_name_though_every_node_was_down_for_the_correction() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "cp -r . ../desk && cd ../desk && parmix issuer paper 3");
+    organiser.expect(0, "cd ../desk && parmix issuer revoke 4 && parmix issuer reissue 5");
+    // The slots of the old roll are not those of the new one.
+    organiser.write("members.csv", &(organiser.read("members.csv") + "a,A,Isles\nb,B,North\n"));
+    federation.nodes.fill_with(|| None);
+    propose(&mut organiser, 4, "");
+    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
+        *node = Some(body.start("serve"));
+        body.wait_for(r#"curl -f "$URL/healthz""#);
+    }
+    propose(&mut organiser, 0, "");
+    federation.nodes.fill_with(|| None);
+    for body in &federation.bodies {
+        body.expect(
+            0,
+            &format!("echo yes | parmix approve node --round {}", organiser.get("ROUND")),
+        );
+    }
+    // One node's disk keeps nothing of the old round, and one node stays down.
+    federation.bodies[0]
+        .expect(0, r#"rm "node/rounds/$ROUND/approved" "node/rounds/$ROUND/roll-changes""#);
+    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies).take(4) {
+        *node = Some(body.start("serve"));
+    }
+    organiser.wait_for("parmix issuer look-up 1");
+
+    assert_eq!(issuer(&organiser, 0, "paper 3 --patience 500")["state"], "on-paper");
+    assert!(organiser.expect(3, "parmix issuer reissue 4").contains("4 was revoked"));
+    let said = organiser.expect(1, "parmix invite");
+    assert!(said.contains("lacks 1 change ") && said.contains("4 was revoked"), "{said}");
+    issuer(&organiser, 0, "revoke 4");
+    organiser.follow("invite");
+}
+
+#[test]
+fn an_addition_that_never_arrived_does_not_hide_a_copy_s_addition_to_that_slot() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "cp -r . ../desk");
+    // Two servers answer a look-up, and make no quorum. A block that one of them has proposed must go too.
+    federation.nodes[2..].fill_with(|| None);
+    issuer(&organiser, 4, "add eve --constituency North --patience 5");
+    lose_every_journal(&mut federation);
+    organiser.expect(0, "cd ../desk && parmix issuer add fay --constituency North --patience 500");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    issuer(&organiser, 0, "drop eve");
+    assert!(organiser.expect(1, "parmix invite").contains("was given a code"));
+    assert!(organiser.expect(1, "parmix invite --changes-from ../desk").contains("fay was added"));
+    issuer(&organiser, 0, "add fay --constituency North");
+    organiser.follow("invite");
+}
+
+#[test]
+fn a_second_issuer_who_keeps_its_folder_learns_of_its_copy_s_mark() {
+    let (mut federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
+    second.expect(0, "cp -r . ../desk && cd ../desk && parmix issuer paper 3");
+    correct(&first);
+    propose(&mut first, 0, "");
+    start(&mut federation, &first);
+    first.send("manifest.json", &second, "manifest.json");
+    first.follow("invite");
+    assert!(second.expect(1, "parmix invite").contains("3 was marked for paper"));
+}
+
+#[test]
+fn a_correction_s_letters_wait_for_the_bodies_and_need_no_old_folder_to_find_a_late_change() {
+    let (mut federation, old) = started_vote(toml::Table::new());
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    assert!(new.expect(1, "parmix invite --unapproved").contains("Wait for them"));
+    new.expect(0, "test ! -e letters && parmix invite --unapproved --without-changes");
+    issuer(&old, 0, "revoke 3");
+    new.expect(0, "mv ../vote ../moved");
+    start(&mut federation, &new);
+    assert!(new.expect(1, "parmix invite").contains("was revoked. Name that copy"));
+    assert!(new.expect(1, "parmix invite --changes-from ../moved").contains("3 was revoked"));
+}
+
+#[test]
+fn a_replaced_round_that_has_opened_shows_its_changes_too() {
+    let (mut federation, mut organiser) = started_vote(toml::toml! { open = "in 0s" });
+    organiser.expect(0, "cp -r . ../desk");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    organiser.expect(0, "cd ../desk && parmix issuer revoke 3");
+    assert!(organiser.expect(1, "parmix invite").contains("3 was revoked"));
 }

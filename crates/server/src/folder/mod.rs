@@ -19,6 +19,7 @@ mod files;
 mod moderation;
 mod one_time_keys;
 mod proposals;
+mod replaced;
 mod round;
 mod settings;
 #[cfg(test)]

@@ -20,6 +20,7 @@ use super::{
     files::{
         Lock, destroy_seed, list, read_if_there, read_seed, unless_missing, write, write_json,
     },
+    replaced::ROLL_CHANGES,
     settings::Settings,
 };
 use crate::durable::{create_dir_durably, move_durably, remove_durably, sync_parent};
@@ -42,6 +43,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `data/inputs/` | the inputs' indexes and ciphertexts | built anew at every start |
 /// | `proposal.json`, `manifest.json`, `roll.bin` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
+/// | `roll-changes` | what a removed round's board held of revocations, paper marks and additions | a correction's issuers ask the other nodes |
 /// | `moderation.json` | which comments its page shows | it shows none |
 /// | `consent-TIME.json` | its operator's consent to that later cutoff | run `parmix extend` again |
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
@@ -297,7 +299,7 @@ impl RoundFolder {
         self.destroy_secret()
     }
 
-    /// Destroys the round secret, and deletes all but the proposal.
+    /// Destroys the round secret, and deletes all but the proposal and the changes to the roll.
     pub fn remove(&self) -> Result<(), FolderError> {
         let _lock = self.node.lock_rounds()?;
         self.remove_locked()
@@ -339,10 +341,15 @@ impl RoundFolder {
         }
         let stopped = self.has(REMOVED).then(|| Lock::try_on(&self.dir).ok());
         let Some(_lock) = stopped.flatten() else { return Ok(()) };
+        // Removing a round is how to make room, so it must not depend on a write. The other nodes keep these too.
+        if let Err(error) = self.keep_changes() {
+            tracing::warn!(%error, "cannot keep a removed round's changes to the roll");
+        }
+        let kept = [PROPOSAL, APPROVED, REMOVED, ROLL_CHANGES];
         for path in list(&self.dir)? {
             if path.is_dir() {
                 fs::remove_dir_all(&path).at(&path)?;
-            } else if ![PROPOSAL, APPROVED, REMOVED].iter().any(|kept| path.ends_with(kept)) {
+            } else if !kept.iter().any(|kept| path.ends_with(kept)) {
                 fs::remove_file(&path).at(&path)?;
             }
         }
@@ -390,6 +397,10 @@ impl RoundFolder {
             sync_parent(&path).at(&path)?;
         }
         Ok(())
+    }
+
+    pub(super) fn node(&self) -> &Folder {
+        &self.node
     }
 
     pub(super) fn secrets_dir(&self) -> PathBuf {

@@ -17,6 +17,7 @@ mod pages;
 mod parts;
 mod range;
 mod record;
+mod replaced;
 mod results;
 mod site;
 
@@ -83,6 +84,7 @@ struct Api {
     /// The status for the public page, by the second in which it was made.
     overview: Kept<u64, File>,
     archives: archive::Archives,
+    replaced: replaced::ReplacedChanges,
     results: results::Results,
     traffic: monitoring::Traffic,
 }
@@ -167,6 +169,7 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         crowd: crowd::Crowd::new(site.access.readers_mbit_s),
         overview: Kept::default(),
         archives: archive::Archives::new(),
+        replaced: replaced::ReplacedChanges::new(folder.clone()),
         results: results::Results::new(folder),
         traffic: monitoring::Traffic::new(),
     };
@@ -189,6 +192,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(bundles::submit))
         .routes(routes!(members::member))
         .routes(routes!(changes::change))
+        .routes(routes!(replaced::replaced_changes))
         .routes(routes!(statement))
         .routes(routes!(give_up))
         .routes(routes!(extension::extend))

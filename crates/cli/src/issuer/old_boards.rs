@@ -1,0 +1,135 @@
+//! Matching this issuer's notes against what the nodes have kept of the boards that a correction replaces.
+//!
+//! Notes can lack a change, since any copy of the folder can make one. The boards cannot. Each change on them bears
+//! its issuer's signature, so no node can make one up, and enough nodes are asked that none can be left out.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Result;
+use parmix_client::{Client, Options};
+use parmix_crypto::{Digest, RoundId, sign::VerifyingKey};
+use parmix_protocol::{Action, IssuerId, Round, RoundChanges, SignedChange};
+
+use super::{
+    history::{Change, Event},
+    list::List,
+    map,
+};
+use crate::{output::some_of, plan::Plan, terms::Terms};
+
+/// The changes on the old boards that no folder here has noted.
+#[derive(Default)]
+pub struct Unnoted {
+    /// Those whose member could be named, as if they had been noted.
+    events: Vec<Event>,
+    /// The others, in words.
+    nameless: Vec<String>,
+}
+
+/// This issuer's changes in one replaced round.
+struct OldBoard {
+    /// The folder whose key signed them.
+    folder: PathBuf,
+    changes: BTreeMap<Digest, SignedChange>,
+}
+
+/// This must not be called with a [`Map`](map::Map) open.
+pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Result<Unnoted> {
+    let client = Client::new(round.clone(), vec![], Options { patience, ..Options::default() })?;
+    let answers = client.replaced_changes().await?;
+    let (own_key, history) = map::history_in(Path::new("."))?;
+    let mut folders = vec![(own_key, PathBuf::from("."))];
+    folders.extend(history.sources().into_iter().map(|(_, it, key)| (VerifyingKey(key), it)));
+
+    let mut boards = BTreeMap::<RoundId, OldBoard>::new();
+    for kept in answers.iter().flatten().filter(|kept| kept.round != round.id()) {
+        for change in &kept.changes {
+            let digest = change.digest();
+            if boards.get(&kept.round).is_some_and(|it| it.changes.contains_key(&digest)) {
+                continue;
+            }
+            let signer = folders.iter().find(|(key, _)| change.is_by(*key, kept.round));
+            let Some((_, folder)) = signer else { continue };
+            let new = || OldBoard { folder: folder.clone(), changes: BTreeMap::new() };
+            boards.entry(kept.round).or_insert_with(new).changes.insert(digest, change.clone());
+        }
+    }
+
+    let is_first = round.manifest().issuing.issuers.first().is_some_and(|it| it.key == own_key);
+    let (mut unnoted, number) = (Unnoted::default(), Terms::of(round.manifest()).number);
+    let additions = history.additions();
+    for (old, OldBoard { folder, changes }) in boards {
+        let changes = history.unnoted(old, changes.into_values());
+        if changes.is_empty() {
+            continue;
+        }
+        let mut ids = HashMap::new();
+        // A folder or a list that cannot be read only leaves the members nameless.
+        if let Some(roll) = attested_roll(&client, &answers, old)
+            && let Ok(list) = List::of_issuer(plan, IssuerId((!is_first).into()))
+        {
+            ids = map::ids_on_roll(&folder, roll, &list).unwrap_or_default();
+        }
+        ids.extend(history.ids_by_slot(old).into_iter().map(|(slot, id)| (slot, id.to_vec())));
+        let column = history.column_in(old).unwrap_or(&plan.id_column);
+        for signed in changes {
+            let (slot, action) = (signed.body.member, signed.body.action);
+            let has_moved = |id: &[u8]| {
+                additions.get(id).is_some_and(|places| places.iter().any(|&it| it != (old, slot)))
+            };
+            let (id, change) = match (ids.get(&slot), action) {
+                (Some(id), Action::Paper) => (id.clone(), Change::Paper),
+                // Nothing would tell whether the revocation came before a move, or after it.
+                (Some(id), Action::Revoke) if !has_moved(id) => {
+                    (id.clone(), Change::Revoke { from: String::new() })
+                }
+                _ => {
+                    let action = in_words(action);
+                    unnoted
+                        .nameless
+                        .push(format!("{number} {slot} of round {old:.12} was {action}"));
+                    continue;
+                }
+            };
+            let (run, column, slot) = (signed.digest(), column.to_owned(), Some(slot));
+            unnoted.events.push(Event::Asked { round: old, run, column, id, slot, change });
+        }
+    }
+    Ok(unnoted)
+}
+
+/// No signature covers the roll's digest, and a false one would put the wrong name to a slot.
+fn attested_roll(client: &Client, answers: &[Vec<RoundChanges>], old: RoundId) -> Option<Digest> {
+    let said = answers.iter().filter_map(|answer| answer.iter().find(|it| it.round == old));
+    let said = Vec::from_iter(said.map(|kept| kept.roll));
+    let tellers = |roll: &Digest| said.iter().filter(|&other| other == roll).count();
+    said.iter().copied().find(|roll| tellers(roll) >= client.round().threshold())
+}
+
+pub fn in_words(action: Action) -> &'static str {
+    match action {
+        Action::Issue(_) => "given a code",
+        Action::Revoke => "revoked",
+        Action::Paper => "marked for paper",
+    }
+}
+
+impl Unnoted {
+    /// Notes the changes whose member could be named, and says what is wrong if there are others.
+    pub fn take_over(self) -> Result<Option<String>> {
+        map::note_events(self.events)?;
+        Ok((!self.nameless.is_empty()).then(|| {
+            format!(
+                "a copy of your folder has changed the roll of a round that this one replaces, and it is not \
+                 known here for whom: {}. Name that copy with `parmix invite --changes-from FOLDER`. If it is \
+                 lost, find out what it did, make that again, and give --without-changes",
+                some_of(&self.nameless)
+            )
+        }))
+    }
+}
