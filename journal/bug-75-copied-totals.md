@@ -7,8 +7,10 @@ reviewer of the plan and the issuers' work found it.
 
 **The cause.** `totals.toml` names no round.
 
-**The fix.** `propose` makes no new round beside `totals.toml`, `record` or `result`. A file that someone copies in later is still taken at its word.
+**The fix.** A file of totals must name its round, and `finish`, `result` and `report` refuse any other. Also, `propose` makes no new round beside `totals.toml`, `record`
+or `result`. That alone was the first fix, which left a file that is copied in later.
 
-**Tests.** `no_round_is_proposed_beside_an_earlier_one_s_totals_record_or_result` failed before the fix. The script now passes.
+**Tests.** `totals_count_only_in_the_round_that_they_name` and `no_round_is_proposed_beside_an_earlier_one_s_totals_record_or_result` failed before their fixes. The script
+now passes.
 
-**The cost.** A `totals.toml` that was prepared early must be moved aside for a correction.
+**The cost.** The file has one more line, which the error gives. A `totals.toml` that was prepared early must be moved aside for a correction.

@@ -5,6 +5,7 @@
 use std::{fs, process::Command, sync::LazyLock};
 
 use parmix_conformance::{Plan, Play, TIMES};
+use parmix_crypto::RoundId;
 use parmix_protocol::Changes;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -19,19 +20,23 @@ static MEETING: LazyLock<Play> = LazyLock::new(|| {
     play
 });
 
-struct Desk(TempDir);
+struct Desk(TempDir, RoundId);
 
 impl Desk {
     fn with_record(play: &Play) -> Self {
         let dir = tempfile::tempdir().unwrap();
         play.files().write(&dir.path().join("record")).unwrap();
-        Self(dir)
+        Self(dir, play.round().id())
     }
 
     /// Runs a command, with these inline tables in the file `totals`.
     fn run(&self, args: &str, totals: &[&str]) -> (i32, String) {
         let tables = String::from_iter(totals.iter().map(|table| format!("{{ {table} }},\n")));
-        fs::write(self.0.path().join("totals"), format!("totals = [\n{tables}]")).unwrap();
+        fs::write(
+            self.0.path().join("totals"),
+            format!("round = '{}'\ntotals = [\n{tables}]", self.1),
+        )
+        .unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_parmix"));
         let run = command.current_dir(&self.0).args(args.split(' ')).output().unwrap();
         (run.status.code().unwrap(), String::from_utf8([run.stdout, run.stderr].concat()).unwrap())

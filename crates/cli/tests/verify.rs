@@ -109,14 +109,37 @@ fn the_answers_alone_or_another_rounds_record_never_pass_for_the_whole_round() {
     assert!(code == 1 && words.contains("another round"), "{words}");
 }
 
+const MEETING: &str = "[[totals]]\nfrom = 'meeting'\nquestion = 1\nballots = 0\n";
+
 #[test]
 fn finish_says_that_a_round_was_aborted_also_beside_a_meetings_totals() {
     let mut play = Play::new(Plan::SMALL);
     let desk = Desk::with_record(play.open().intake().abort(0..4));
     desk.write("manifest.json", play.round().manifest().to_bytes());
-    desk.write("totals.toml", "[[totals]]\nfrom = 'meeting'\nquestion = 1\nballots = 0\n");
+    desk.write("totals.toml", format!("round = '{}'\n{MEETING}", play.round().id()));
     let (code, words) = desk.run("finish");
     assert!(code == 5 && words.contains("are left out"), "{words}");
+}
+
+#[test]
+fn totals_count_only_in_the_round_that_they_name() {
+    let mut play = Play::new(Plan::SMALL);
+    let desk = Desk::with_record(play.finish());
+    desk.write("manifest.json", play.round().manifest().to_bytes());
+    let own = play.round().id();
+    for command in ["finish", "result record --add totals.toml", "report record --add totals.toml"]
+    {
+        for (line, code, said) in [
+            (String::new(), 1, "does not say which round"),
+            ("round = ''".into(), 1, "does not say which round"),
+            ("round = '0123456789ab'".into(), 1, "has the totals of round"),
+            (format!("round = '{own:.12}'"), 0, ""),
+        ] {
+            desk.write("totals.toml", format!("{line}\n{MEETING}"));
+            let ended = desk.run(command);
+            assert!(ended.0 == code && ended.1.contains(said), "{command}, {line}: {ended:?}");
+        }
+    }
 }
 
 #[test]

@@ -57,7 +57,7 @@ test("a member reads that the outcome is only the online one before they read Ca
     await cluster.reach(node, ({ mirror }) => mirror.state === "verified");
   }
   cluster.parmix(`fetch record --url ${cluster.urls[0]} --round ${toHex(cluster.round.id)}`);
-  writeFileSync(cluster.path("totals.toml"), TOTALS);
+  writeFileSync(cluster.path("totals.toml"), `round = "${toHex(cluster.round.id)}"\n${TOTALS}`);
   assert.match(cluster.parmix("result record --add totals.toml"), /Shall we merge\?\s+Lost/);
 
   const { page } = await device(t, browser, cluster.origins, PHONE);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { type TestContext, after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
+import { toHex } from "../../src/crypto/bytes.ts";
 import { PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
 
@@ -100,7 +101,7 @@ test("the result waits for the embargo, and the paper then changes the outcome",
   assert.match(await blt.text(), /^3 1\n2 1 0\n/);
 
   const totals = '[[totals]]\nfrom = "paper"\nquestion = 1\nballots = 1\nvotes = { Reject = 1 }';
-  writeFileSync(cluster.path("totals.toml"), totals);
+  writeFileSync(cluster.path("totals.toml"), `round = "${toHex(cluster.round.id)}"\n${totals}`);
   cluster.parmix("fetch record");
   cluster.parmix("report record --add totals.toml");
   const report = readFileSync(cluster.path("report.html"), "utf8");

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
+use parmix_crypto::RoundId;
 use parmix_protocol::{
     ballot::{Kind, Question},
     tally::{QuestionTally, Rankings},
@@ -10,6 +11,9 @@ use parmix_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::files;
+
+/// As many digits of a round's id as the commands show.
+const SHORTEST_ID: usize = 12;
 
 /// Where ballots were counted by hand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,16 +80,30 @@ impl Counts {
     }
 }
 
-pub fn read(path: Option<&Path>) -> Result<Vec<Added>> {
+/// Fails unless the file names `round`. Last year's totals would fit this year's questions.
+pub fn read(path: Option<&Path>, round: RoundId) -> Result<Vec<Added>> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct File {
+        round: Option<String>,
         totals: Vec<Added>,
     }
     let Some(path) = path else { return Ok(Vec::new()) };
     let file: File = toml::from_slice(&files::read(path)?).with_context(|| {
         format!("{} is no file of totals; see `parmix report --help`", path.display())
     })?;
+    let Some(named) = file.round.filter(|named| named.len() >= SHORTEST_ID) else {
+        bail!(
+            "{} does not say which round it is for. If these are the totals of this very vote, begin it with the \
+             line round = \"{round:.SHORTEST_ID$}\"",
+            path.display()
+        );
+    };
+    ensure!(
+        round.to_string().starts_with(&named),
+        "{} has the totals of round {named:?}, and this is round {round:.SHORTEST_ID$}; move it away",
+        path.display()
+    );
     Ok(file.totals)
 }
 

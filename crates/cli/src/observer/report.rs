@@ -22,12 +22,19 @@ use super::{
     declare::{self, Item, names, percent},
     verify::verify_offline,
 };
-use crate::{exit::Exit, output::Output};
+use crate::{
+    exit::Exit,
+    files::{self, MANIFEST},
+    output::Output,
+};
 
 const TEMPLATE: &str = include_str!("report.html");
 
 #[derive(clap::Args)]
-#[command(after_help = r#"A file of totals has one such table for each question and place:
+#[command(
+    after_help = r#"A file of totals names its round, and has one such table for each question and place:
+
+  round = "0123456789ab"      # the round's id, or its first 12 digits
 
   [[totals]]
   from = "paper"              # or "meeting"
@@ -43,7 +50,8 @@ For a ranked question, in place of votes:
 
   rankings = [{ order = ["Ann", "Bo"], ballots = 70 }, { order = ["Bo"], ballots = 45 }]
 
-Times are in this machine's zone, or in that of TZ."#)]
+Times are in this machine's zone, or in that of TZ."#
+)]
 pub struct Args {
     /// A record from `parmix fetch` or `parmix verify --follow`. It is verified first
     record: PathBuf,
@@ -61,7 +69,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let added = added::read(args.add.as_deref())?;
+    // A slip in the totals should not cost a whole verification.
+    if let Ok(round) = files::read_round(&args.record.join(MANIFEST)) {
+        added::read(args.add.as_deref(), round.id())?;
+    }
     let verified = match verify_offline(&args.record, args.round)? {
         Ok(verified) => verified,
         Err(flaw) => {
@@ -73,6 +84,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             return Ok(Exit::Wrong.into());
         }
     };
+    let added = added::read(args.add.as_deref(), verified.record().round().id())?;
     let out = args.out.display();
     fs::write(&args.out, html(&verified, &added)?)
         .with_context(|| format!("cannot write {out}"))?;

@@ -74,7 +74,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     let record = Record::open(dir)?;
     if !args.comments || record.progress().stage() == Stage::Aborted {
-        let (result, added) = (record.result()?, added::read(args.add.as_deref())?);
+        let (result, added) =
+            (record.result()?, added::read(args.add.as_deref(), record.round().id())?);
         let items = || declare::items_with(record.progress(), &result, &added);
         return show(&args, record.round(), &result, items);
     }

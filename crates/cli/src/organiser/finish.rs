@@ -5,6 +5,7 @@
 use std::{path::Path, process::ExitCode};
 
 use anyhow::{Context, Result};
+use parmix_crypto::RoundId;
 use parmix_protocol::{Stage, result::Outcome};
 use parmix_record::{Verified, export};
 use parmix_server::{durable::create_dir_durably, unix_ms};
@@ -31,7 +32,8 @@ pub struct Args {
 }
 
 pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
-    let cutoff_ms = files::own_round()?.manifest().times.cutoff_ms;
+    let round = files::own_round()?;
+    let cutoff_ms = round.manifest().times.cutoff_ms;
     if unix_ms() < cutoff_ms {
         eprintln!(
             "The cutoff is at {}. This waits for the result. If you stop it, it goes on from there next time.",
@@ -39,7 +41,7 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
         );
     }
     // A slip in this file should not cost a whole verification.
-    read_totals()?;
+    read_totals(round.id())?;
     let verified = match verify::check(&verify::Args::following(MANIFEST, RECORD, TOTALS, output))?
     {
         verify::Verdict::Right(verified) => verified,
@@ -50,7 +52,7 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
         verify::Verdict::GivenUp(code) => return Ok(code),
     };
     // The meeting may have voted while this waited for the end of an embargo.
-    let mut totals = read_totals()?;
+    let mut totals = read_totals(round.id())?;
     let (record, result) = (verified.record(), verified.result());
     let is_aborted = record.progress().stage() == Stage::Aborted;
     if is_aborted && !totals.is_empty() {
@@ -97,8 +99,8 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
     Ok(if is_aborted { Exit::Aborted.into() } else { ExitCode::SUCCESS })
 }
 
-fn read_totals() -> Result<Vec<Added>> {
-    added::read(Some(Path::new(TOTALS)).filter(|path| path.exists()))
+fn read_totals(round: RoundId) -> Result<Vec<Added>> {
+    added::read(Some(Path::new(TOTALS)).filter(|path| path.exists()), round)
 }
 
 /// Returns their names.

@@ -64,7 +64,8 @@ fn an_annual_meeting_has_regions_a_late_member_paper_and_an_embargo() {
     assert!(counts.contains(",,\"(aborted: too few ballots)\",,local,\"Isles\"\r\n"), "{counts}");
 
     let online_only = organiser.read("result/report.html");
-    organiser.write("totals.toml", block("file=totals.toml"));
+    organiser
+        .write("totals.toml", &block("file=totals.toml").replace("ROUND", organiser.get("ROUND")));
     let said = organiser.follow("finish");
     assert!(said.contains("adds the votes in totals.toml"));
     assert!(said.contains("Carried. 4 of 5 were in favour"), "the terminal adds them too: {said}");
