@@ -210,7 +210,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [64](bug-64-correction-undoes-changes.md), partly fixed: a correction undoes every revocation, paper mark and addition
 - [65](bug-65-confirmed-letters-vanish.md), fixed: `reissue --out` confirms codes whose file a power cut then takes
 - [66](bug-66-two-commands-one-folder.md), fixed: of two commands with one `--out`, the second destroys the first one's letters
-- [67](bug-67-a-list-with-two-votes.md), fixed: a list gave one member two codes
+- [67](bug-67-a-list-with-two-votes.md), partly fixed: a list gave one member two codes
 - [68](bug-68-many-candidates.md), fixed: one ballot for candidate 257 left every ranked election uncounted
 - [69](bug-69-winners-cut-short.md), fixed: outcomes were cut at 500 characters
 - [70](bug-70-namesakes.md), fixed: equal titles sent votes to the wrong place

@@ -1,6 +1,6 @@
 # Bug 67: a list gave one member two codes
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force. Fixed, but for a join that leaves no trace.
 
 **How it showed.** With lines that end in CR alone, a repeated id passed. Ada voted twice, and Bo and Chen shared a code. Two lists joined with their
 headings gave a member called "id". An id in NFC and in NFD was two members. Found by a tester of the clients, and a tester of the organiser's and
@@ -18,4 +18,8 @@ first showed the bug now pass.
 as an id.
 
 A tester of the fix got four more lists through. A no-break space, a quote or a control character in an id, and a second heading with another name for the id, are now refused.
-One remains: two lists of one column that are joined with no line end between them make one id of a member's and the heading, and nothing tells that from an id.
+A fifth was two lists of one column, joined with no line end between them, which made one id of a member's and the heading. A list of one column is now refused if an id
+ends with its heading (`lists_of_one_column_that_are_joined_without_a_line_end_are_refused`). The cost is that "david" under "id" needs a second column.
+
+**No fix is possible** if the second list has no heading, or another. `1`, `2` joined so to `3`, `4` gives the very bytes of a right list of `1`, `23` and `4`. Only the number
+of members, which `propose` shows, tells them apart. `known_issue_67_a_list_without_a_heading_that_is_joined_without_a_line_end_is_refused` is expected to fail.

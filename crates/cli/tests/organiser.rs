@@ -513,6 +513,26 @@ fn a_list_that_would_give_someone_two_votes_or_none_is_refused() {
 }
 
 #[test]
+fn lists_of_one_column_that_are_joined_without_a_line_end_are_refused() {
+    let desk = Desk::with_server_at("https://north.example");
+    for second in ["id\n3\n", "ID\r\n3", "\u{feff}id\n3\n", "\"id\"\n3\n"] {
+        desk.write("members.csv", &format!("id\n1\n2{second}"));
+        assert!(desk.preview(PLAN).unwrap_err().contains("line 3: "), "{second}");
+    }
+    desk.write("members.csv", "id,name\nastrid,\ndavid,\n");
+    desk.preview(PLAN).unwrap();
+}
+
+/// The joined list is, byte for byte, a right list of three other members.
+#[test]
+#[should_panic(expected = "bug 67: a list that has lost two members is refused")]
+fn known_issue_67_a_list_without_a_heading_that_is_joined_without_a_line_end_is_refused() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.write("members.csv", &["id\n1\n2", "3\n4\n"].concat());
+    assert!(desk.preview(PLAN).is_err(), "bug 67: a list that has lost two members is refused");
+}
+
+#[test]
 fn a_members_name_can_run_neither_in_a_spreadsheet_nor_in_the_letters() {
     let desk = Desk::with_manifest();
     for name in ["=C3", " +C3", "@SUM(C3)", "-3:3", "＝C3", "Bo;=C3", "Bo\t=C3", "\"Bo\n\"\"=A3\""]

@@ -34,7 +34,25 @@ pub struct Member {
 
 impl List {
     pub fn read(path: &Path, id_column: &str) -> Result<Self> {
-        Self::parse(CsvFile::read(path)?, id_column)
+        let list = Self::parse(CsvFile::read(path)?, id_column)?;
+        list.refuse_joined_lines().map(|()| list)
+    }
+
+    /// If a list lacks its last line end, joining another to it makes one line of its last row and the other's
+    /// headings. With several columns that line has too many cells. With one, it passes for an id.
+    fn refuse_joined_lines(&self) -> Result<()> {
+        let headings = self.file.reader().byte_headers()?.clone();
+        if headings.len() > 1 {
+            return Ok(());
+        }
+        let (heading, mut problems) = (normalised(headings.as_slice()), Vec::new());
+        for Member { line, .. } in self.members.iter().filter(|it| it.id.ends_with(&heading)) {
+            problems.push(format!(
+                "line {line}: it ends with the heading, as if two lists were joined there. If it is a true id, \
+                 give the list a second column"
+            ));
+        }
+        self.file.refuse(&problems)
     }
 
     /// The members that `round.toml` names. The first issuer wrote that file, so it has no say in the second's list.
