@@ -261,5 +261,12 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [115](bug-115-ready-with-a-hung-disk.md), fixed: a node whose data disk hung said "ready", with none of the ballots
 - [116](bug-116-a-correction-before-the-opening.md), fixed: a correction that nobody approves costs latecomers a round that then opens
 - [117](bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
+- [118](bug-118-a-list-reissued-twice.md), fixed: a half-finished list of reissues spent them twice
+- [119](bug-119-an-older-secret.md), fixed: an older `issuer.secret` gave a late member a second vote
+- [120](bug-120-the-same-code-again.md), fixed: `reissue` gave back the code that it should void
 - [121](bug-121-the-checker-bans-honest-servers.md), fixed: the checker stopped asking honest servers
 - [123](bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic
+- [128](bug-128-a-refused-correction.md), fixed: after a change of federation a replaced round stayed
+- [129](bug-129-the-federations-backup.md), fixed: with the federation's folder from a backup, a round could get no letters
+- [130](bug-130-false-words-of-invite-and-propose.md), fixed: `invite` waited for an aborted round, and `propose` called a changed list unchanged
+- [131](bug-131-a-void-slot-filled.md), fixed: a revoked late member came back into the electorate

@@ -7,7 +7,7 @@ issuers' work found it.
 
 **The cause.** The changes were only on the old round's board, which the bodies' approval removes.
 
-**The fix** has two parts.
+**The fix** has three parts.
 
 - **The issuer notes each change** by member's id before it is sent (`cli/issuer/history.rs`). `propose` lists those that the correction lacks, and each issuer's `invite` refuses
   until they are made again, are in the list, or are given up with `parmix issuer drop`. Until then `reissue` refuses those members, and a mark that is made again does not say HAND
@@ -16,14 +16,18 @@ issuers' work found it.
   each issuer matches them against its notes (`cli/issuer/old_boards.rs`). No node can make one up. None can be hidden either: a node gives those of every block that it stored,
   only once it has stopped that board, and so many must answer that an honest one is in every quorum. A revocation or mark that nobody noted is owed by the member's id, like any
   other. An addition does not say for whom it was, so it stops the letters until the copy that made it is named.
+- **A replaced round takes no more changes.** The bodies' approval removes one that has not opened. One that has goes on, so every command that changes its roll first asks whether a
+  correction has started, and stops if T+1 servers say so. A tester had used such a round to revoke members after the new letters, and to undo changes that had been made again. The
+  latter also passed because an old change was compared only with the new list, and not with the new board.
 
 **The wrong turn.** At first the notes were the only record, checked by comparing their number with the old board's while that ran. Four testers in turn got changes past it: from a
 copy of the folder that nobody named, after the proposal, while the nodes were out of reach, by the second issuer, behind an addition that never arrived, and in a folder that was moved
 after `invite --unapproved`. Three repairs of the count each caused a new fault. A count cannot tell which changes it stands for, and was taken before the board was final. `propose`
 still makes that comparison, as an early warning, and nothing rests on it.
 
-**Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A replaced round that had opened
-is not removed, so it is matched as it stands at `invite`. A second issuer whose folder shows no earlier round cannot tell that `invite --unapproved` is for a correction, and is told to
+**Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A change to an open round
+that is on its way while the correction starts and gets its letters is found only later: by the correction's next command if its folder is known, and by `finish`, which then exits with 3.
+A second issuer whose folder shows no earlier round cannot tell that `invite --unapproved` is for a correction, and is told to
 run `invite` again.
 
 **Tests.** `guides/corrections.rs` has one for each find. Those for the second part begin with `a_mark_from_an_unnamed_copy_after_the_proposal_stops_the_letters`, which was
@@ -31,5 +35,6 @@ expected to fail. The script passes, with and without a new folder.
 
 **The cost.** A correction's letters wait until it has started, seven of eleven nodes have answered, and the changes are made again. `--unapproved` alone no longer writes them. A second
 issuer needs those seven answers in any round. Removing a round reads its blocks once, and leaves a file of about 80 bytes a change. With more than 262,144 changes a node keeps none, and
-the check must be waived. `issuer.secret` holds the ids of changed members in clear. The federation's folder notes where each round's folder was. There is one new request, one new
+the check must be waived. `issuer.secret` holds the ids of changed members in clear. The federation's folder notes where each round's folder was. An open round takes no changes from the start of its
+correction, unless that is aborted. There is one new request, one new
 command, and two options to find or do without an old folder.

@@ -52,6 +52,9 @@ pub struct ListedRound {
     pub title: String,
     /// Its address on this node.
     pub url: String,
+    /// The rounds that it replaces, once it has its key and unless it is aborted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<RoundId>,
 }
 
 /// How far a round has come on this node.

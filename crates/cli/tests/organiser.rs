@@ -27,7 +27,7 @@ comment_bytes = 20
 ballot_page = "https://vote.example"
 checker_page = "https://check.example"
 "#;
-const INVITE: &str = "invite --unapproved";
+const INVITE: &str = "invite --unapproved --without-changes";
 
 struct Desk(TempDir);
 

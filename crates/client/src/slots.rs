@@ -5,15 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use parmix_api::{HalfState, NoBallot, Voting};
-use parmix_crypto::{MemberId, ServerId};
+use parmix_api::{HalfState, ListedRound, NoBallot, Voting};
+use parmix_crypto::{MemberId, RoundId, ServerId};
 use parmix_protocol::{Reason, Receipt, Refusal, RoundChanges, Signed, SignedChange};
 use reqwest::StatusCode;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Client, Error, Failures, NodeError, Outcome,
-    http::{Answer, Endpoint},
+    http::{Answer, Endpoint, SMALL},
 };
 
 /// What the board says of a member's slot.
@@ -104,6 +104,26 @@ impl Client {
         answers.map_err(|failures| {
             failures.of("the changes to the roll of any round that this one replaces")
         })
+    }
+
+    /// A correction that has started and replaces this round, if T+1 servers say so in time.
+    pub async fn replacement(&self) -> Option<RoundId> {
+        let (id, threshold) = (self.round().id(), self.round().threshold());
+        let ask = async |server: &Endpoint| {
+            let mut host = server.clone();
+            host.url.truncate(server.url.rfind("/rounds/")?);
+            let json = timeout(self.0.options.retry, host.get("/v1/rounds", 4 * SMALL)).await;
+            let listed: Vec<ListedRound> = serde_json::from_slice(&json.ok()?.ok()?).ok()?;
+            listed.into_iter().find(|it| it.replaces.contains(&id)).map(|it| it.round)
+        };
+        let (mut open, mut named) =
+            (FuturesUnordered::from_iter(self.servers().map(ask)), Vec::new());
+        // Silent servers are waited for only while their word could matter.
+        while named.len() < threshold && named.len() + open.len() >= threshold {
+            named.extend(open.next().await.flatten());
+        }
+        let tellers = |round: &RoundId| named.iter().filter(|&other| other == round).count();
+        named.iter().copied().max_by_key(tellers).filter(|_| named.len() >= threshold)
     }
 
     /// Asks every server, and again after each answer that `judge` does not take as the outcome.

@@ -78,6 +78,11 @@ impl RoundChanges {
 }
 
 impl Change {
+    /// Whether it replaces a key, on a roll of so many `members`. Any other change adds, revokes or marks.
+    pub fn is_reissue(&self, members: u32) -> bool {
+        matches!(self.action, Action::Issue(_)) && (self.version > 0 || self.member.0 < members)
+    }
+
     /// Signs it for one round.
     pub fn sign(self, round: RoundId, key: &SigningKey) -> SignedChange {
         SignedChange { signature: key.sign(&self.signed_digest(round).0), body: self }

@@ -18,13 +18,13 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use parmix_api::{HalfState, Voting};
 use parmix_client::{Credential, Slot, printable};
-use parmix_crypto::MemberId;
+use parmix_crypto::{Digest, MemberId};
 use parmix_pages::Hosts;
 use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 use serde_json::{Value, json};
 
 use super::{
-    desk::{self, Desk, Found, Setback, changeable_halves},
+    desk::{self, Desk, Found, Setback, changeable_halves, may_be_void},
     history::{Balance, Change, Event},
     map::{Pseudonym, Reissue, SlotNote},
     merge,
@@ -43,6 +43,7 @@ const AT_ONCE: usize = 64;
 const NUMBER_COLUMN: &str = "late_number";
 /// The salt of a key whose credential is never shown.
 const NOBODY: &[u8] = b"nobody";
+const NOT_NOTED: &str = "the lines above are true, but could not be noted as done";
 
 #[derive(clap::Args)]
 pub struct IssueArgs {
@@ -115,7 +116,7 @@ pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
 }
 
 pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCode> {
-    let mut desk = Desk::open(args).await?;
+    let mut desk = Desk::open_to_change(args).await?;
     if let Some(name) = to {
         refuse_without_places(&desk, name).await?;
     }
@@ -221,8 +222,16 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     }
     let had_paper = Vec::from_iter(desk.list.members().iter().map(|it| owed.contains(&it.id)));
 
-    let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
-    let found = Vec::from_iter(found.into_iter().zip(had_paper));
+    let found = each(desk.people(), async |who| {
+        let (slot, halves) = desk.changeable(&who).await?;
+        // This issuer's addition may have been on its way while the other voided the slot.
+        let is_late = slot.0 >= desk.client.round().manifest().members;
+        if is_late && !desk.own(&halves).revoked && halves.iter().any(may_be_void) {
+            return Err(Setback::Voided);
+        }
+        Ok((slot, halves))
+    });
+    let found = Vec::from_iter(found.await.into_iter().zip(had_paper));
     let changes = found.iter().map(|(found, had_paper)| {
         // The other issuer, or a run that was cut short, may have made an earlier round's mark again.
         let is_made_again = *had_paper && matches!(found, Err(Setback::OnPaper));
@@ -288,16 +297,19 @@ pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
         let lacking = owed.iter().find(|change| change.concerns(&member.id));
         refusals.push(lacking.map(|change| Setback::Owed(change.to_string())));
     }
-    let mut plans = Vec::new();
+    let (mut plans, list) = (Vec::new(), desk.list_digest("reissue"));
     for (found, refusal) in found.into_iter().zip(refusals) {
         // The new code would work until the change is made again.
         let found = refusal.map_or(found, Err);
-        plans.push(found.map(|(slot, halves)| {
-            let (own, earlier) = (desk.own(&halves), desk.map.undelivered(slot).to_vec());
+        plans.push(found.and_then(|(slot, halves)| {
+            let (own, earlier) = (desk.own(&halves), desk.map.undelivered(slot, list));
+            if desk.map.is_done_in(slot, list) && !own.revoked {
+                return Err(Setback::DoneBefore(slot));
+            }
             let new = Reissue { version: own.version, salt };
             desk.map.note(slot, SlotNote::Reissuing(new));
             // The receipt of an earlier reissue would not show that the half has been revoked since.
-            (slot, new, if own.revoked { Vec::new() } else { earlier })
+            Ok((slot, new, if own.revoked { Vec::new() } else { earlier }))
         }));
     }
     desk.announce(Vec::new())?;
@@ -307,7 +319,7 @@ pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
     });
     let issued = issued.await;
     let news = "has a new credential, and the old one no longer works";
-    args.deliver(&mut desk, &hosts, out, issued, news)
+    args.deliver(&mut desk, &hosts, out, issued, list, news)
 }
 
 /// Makes the reissue `new`, unless one of the `earlier` ones that were never delivered is the half's latest. A
@@ -371,7 +383,8 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
         (2, IssuerId(0)) => "has your half; tell the second issuer the id and this number",
         _ => "is added",
     };
-    args.issue.deliver(&mut desk, &hosts, out, issued, news)
+    let list = desk.list_digest("add");
+    args.issue.deliver(&mut desk, &hosts, out, issued, list, news)
 }
 
 /// The slot for a late member, among the `late` ones of their constituency: the one that they have, or `number`,
@@ -397,7 +410,7 @@ async fn late_slot(
         let halves = changeable_halves(state)?;
         let own = desk.own(&halves);
         if !own.revoked {
-            return match desk.map.is_set_aside(slot) {
+            return match slot.0 >= desk.client.round().manifest().members {
                 true if !is_as_asked(slot) => Err(Setback::Elsewhere(desk.place(slot))),
                 true if own.version == 1 => Ok(slot),
                 _ => Err(Setback::OnRoll),
@@ -443,9 +456,7 @@ async fn await_first_issuer(desk: &Desk, slot: MemberId) -> Result<(), Setback> 
         if let Slot::Unused { halves, .. } = desk.look_up(slot).await?
             && let Some(first) = halves.first().filter(|half| half.version > 0)
         {
-            // This is how `revoke_half` leaves a slot that nobody can ever use.
-            let is_void = first.revoked && first.version > 1;
-            return if is_void { Err(Setback::Number) } else { Ok(()) };
+            return if may_be_void(first) { Err(Setback::Number) } else { Ok(()) };
         }
     }
     Err(Setback::Early)
@@ -473,22 +484,27 @@ impl IssueArgs {
         hosts: &Hosts,
         out: Option<Out>,
         issued: Vec<Result<Issued, Setback>>,
+        list: Digest,
         news: &str,
     ) -> Result<ExitCode> {
+        for Issued { credential, .. } in issued.iter().flatten() {
+            let version = credential.version();
+            desk.map.note(credential.member(), SlotNote::Showing { version, list });
+        }
+        let mut written = desk.save();
         if let Some(out) = out.filter(|_| issued.iter().any(Result::is_ok)) {
             let credential = |row: usize| Some(issued.get(row)?.as_ref().ok()?.credential.clone());
-            if let Err(error) = out.write(desk, hosts, credential) {
-                let reports = issued.into_iter().map(|it| it.and(Err(Setback::Unwritten)));
-                show(desk, self.desk.output, reports.collect())?;
-                return Err(error.context(
-                    "the changes are made, but their letters are not written. Mend this and run the same \
-                     command again, which gives the same new codes",
-                ));
-            }
+            written = written.and_then(|()| out.write(desk, hosts, credential));
         }
-        for Issued { credential, .. } in issued.iter().flatten() {
-            desk.map.note(credential.member(), SlotNote::Delivered(credential.version()));
+        if let Err(error) = written {
+            let reports = issued.into_iter().map(|it| it.and(Err(Setback::Unwritten)));
+            show(desk, self.desk.output, reports.collect())?;
+            return Err(error.context(
+                "the changes are made, but their letters are not written. Mend this and run the same \
+                 command again, which gives the same new codes",
+            ));
         }
+        note_delivery(desk, list, &issued);
         let report = |Issued { credential, is_left_over }| {
             let slot = credential.member();
             let (mut json, mut words) = (
@@ -507,7 +523,40 @@ impl IssueArgs {
             (json, words)
         };
         let reports = issued.into_iter().map(|it| it.map(report)).collect();
-        conclude(desk, self.desk.output, reports)
+        if self.out.is_none() {
+            return conclude(desk, self.desk.output, reports);
+        }
+        // The folder is the delivery, whatever becomes of the lines.
+        let shown = show(desk, self.desk.output, reports);
+        desk.save().context(NOT_NOTED)?;
+        shown
+    }
+}
+
+/// Notes who has their code. If others on the `list` have none, running it again must leave these alone: it would
+/// void their letters, and spend the reissues that the others need.
+fn note_delivery(desk: &mut Desk, list: Digest, issued: &[Result<Issued, Setback>]) {
+    let is_finished = issued.iter().all(|it| matches!(it, Ok(_) | Err(Setback::DoneBefore(_))));
+    for outcome in issued {
+        match outcome {
+            Ok(Issued { credential, .. }) => {
+                let slot = credential.member();
+                desk.map.note(slot, SlotNote::Delivered(credential.version()));
+                desk.map.note(
+                    slot,
+                    if is_finished { SlotNote::ListFinished } else { SlotNote::DoneIn(list) },
+                );
+            }
+            Err(Setback::DoneBefore(slot)) if is_finished => {
+                desk.map.note(*slot, SlotNote::ListFinished)
+            }
+            Err(_) => {}
+        }
+    }
+    if !is_finished && issued.iter().any(Result::is_ok) {
+        eprintln!(
+            "Send the new codes. Run this again with the very same members, or with only those who have none."
+        );
     }
 }
 
@@ -551,7 +600,7 @@ fn conclude(desk: &mut Desk, output: Output, reports: Vec<Report>) -> Result<Exi
     if shown.metadata()?.is_file() {
         shown.sync_all().context("cannot write the output; run this again")?;
     }
-    desk.save().context("the lines above are true, but could not be noted as done")?;
+    desk.save().context(NOT_NOTED)?;
     Ok(exit)
 }
 
@@ -560,7 +609,11 @@ fn show(desk: &Desk, output: Output, reports: Vec<Report>) -> Result<ExitCode> {
     for (member, report) in desk.list.members().iter().zip(reports) {
         let id = printable(&String::from_utf8_lossy(&member.id));
         let (mut json, words) = report.unwrap_or_else(|setback| {
+            let why = setback.in_words(desk.terms());
             let (state, verdict, code) = match setback {
+                Setback::DoneBefore(slot) => {
+                    return (json!({"state": "issued-before", "voter_number": slot}), why);
+                }
                 Setback::Unknown(_) | Setback::Unfinished(_) => {
                     ("unknown", "is UNCERTAIN", Exit::Unavailable)
                 }
@@ -569,7 +622,6 @@ fn show(desk: &Desk, output: Output, reports: Vec<Report>) -> Result<ExitCode> {
                 _ => ("refused", "FAILED", exit.unwrap_or(Exit::Wrong)),
             };
             exit = Some(code);
-            let why = setback.in_words(desk.terms());
             (json!({"state": state, "why": why}), format!("{verdict}: {why}"))
         });
         json.as_object_mut().map(|fields| fields.insert("id".into(), json!(id)));

@@ -2,16 +2,20 @@
 
 use std::{
     cell::RefCell,
+    collections::HashSet,
+    future::ready,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use parmix_api::{HalfState, Voting};
 use parmix_client::{Client, Credential, Options, Outcome, Slot, printable};
 use parmix_crypto::{Digest, MemberId};
-use parmix_protocol::{Reason, SignedChange};
+use parmix_protocol::{Action, Reason, SignedChange};
+use tokio::sync::OnceCell;
 
 use super::{
     earlier,
@@ -24,6 +28,7 @@ use crate::{files, output::Output, plan::Plan, terms::Terms};
 
 /// The checks that come before a command's own work get one part in so many of its patience.
 const CHECKS_SHARE: u32 = 4;
+const LOOK_UPS_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 #[group(id = "desk")]
@@ -67,6 +72,10 @@ pub enum Setback {
     /// This issuer alone has filled the member's place, and has no reissue left with which to void it.
     HalfAdded(String),
     NothingOwed,
+    /// An earlier run for the same list gave this slot its new code. That is no failure.
+    DoneBefore(MemberId),
+    /// The other issuer may have voided this late slot.
+    Voided,
     /// The round still lacks this change of one that it replaces.
     Owed(String),
     Unwritten,
@@ -118,6 +127,12 @@ impl Setback {
             Self::NothingOwed => {
                 "this round lacks no change of this member's; check the id".into()
             }
+            Self::DoneBefore(_) => {
+                "got a new code from an earlier run for this list, and keeps that one. To replace it, name this \
+                 member apart"
+                    .into()
+            }
+            Self::Voided => "the other issuer has revoked this member; do the same".into(),
             Self::Owed(change) => format!(
                 "in a round that this one replaces, {change}. First make that again, or give it up with \
                  `parmix issuer drop`"
@@ -145,6 +160,8 @@ pub struct Desk {
     announced: Vec<usize>,
     /// The changes that this command has found on the board, or put there.
     confirmed: RefCell<Vec<SignedChange>>,
+    /// See [`Self::unnoted_slots`]. A failure is kept in words.
+    unnoted: OnceCell<Result<Vec<(MemberId, Slot)>, String>>,
 }
 
 /// Where a person stands on the board.
@@ -159,14 +176,31 @@ impl Desk {
     /// Opens the desk, and puts back any confirmed change that the board has lost.
     pub async fn open(args: &Args) -> Result<Self> {
         let desk = Self::open_offline(args)?;
+        if let Some(owed) = earlier::owed_after_letters(&desk.map, desk.client.round(), &desk.plan)
+        {
+            eprintln!("WARNING: {owed}");
+        }
         restore::lost_changes(desk.client.round(), &desk.map, args.for_checks()).await?;
         Ok(desk)
     }
 
-    /// As [`Self::open`], for a command that hands out codes or paper. It must also know what other copies of the
+    /// As [`Self::open`], for a command that changes the roll. A round that had opened goes on beside its correction,
+    /// and would confirm changes that then count for nothing.
+    pub async fn open_to_change(args: &Args) -> Result<Self> {
+        let desk = Self::open(args).await?;
+        if let Some(new) = desk.client.replacement().await {
+            bail!(
+                "round {new:.12} has started, and replaces this one; make the change in its folder. To keep this \
+                 round, have the bodies abort that one"
+            );
+        }
+        Ok(desk)
+    }
+
+    /// As [`Self::open_to_change`], for a command that hands out codes or paper. It must also know what other copies of the
     /// folder did in a replaced round.
     pub async fn open_to_hand_out(args: &Args) -> Result<Self> {
-        let desk = Self::open(args).await?;
+        let desk = Self::open_to_change(args).await?;
         if desk.map.history().is_matched(desk.client.round().id()) {
             return Ok(desk);
         }
@@ -199,8 +233,8 @@ impl Desk {
             "the round was corrected while this command waited for its turn; run it again"
         );
         let (client, run) = (Client::new(round, vec![], options)?, Digest(*files::random_seed()?));
-        let (announced, confirmed) = Default::default();
-        Ok(Self { client, map, list, plan, run, announced, confirmed })
+        let (announced, confirmed, unnoted) = Default::default();
+        Ok(Self { client, map, list, plan, run, announced, confirmed, unnoted })
     }
 
     /// Keeps a change that the board has, so that it can be put back if the board loses it.
@@ -280,11 +314,79 @@ impl Desk {
         self.list.members().iter().map(|member| self.map.order.pseudonym(&member.id)).collect()
     }
 
+    /// Names a command together with the members of its list, in whatever order.
+    pub fn list_digest(&self, command: &str) -> Digest {
+        let mut people = self.people();
+        people.sort_unstable();
+        Digest::of(&[people.as_flattened(), command.as_bytes()].concat())
+    }
+
     pub async fn look_up(&self, slot: MemberId) -> Result<Slot, Setback> {
         self.client.look_up(slot).await.map_err(|error| Setback::Unknown(format!(" ({error})")))
     }
 
     pub async fn find(&self, who: &Pseudonym) -> Result<Found, Setback> {
+        let mut found = self.find_in_notes(who).await?;
+        if found.slot.as_ref().is_some_and(|(_, state)| !self.has_revoked(state)) {
+            return Ok(found);
+        }
+        // The notes may be from a backup, or another desk may have added this person.
+        for (slot, state) in self.unnoted_slots().await? {
+            // The slot is filled, so this only asks whether this very addition has a receipt.
+            match self.client.change(&self.addition(who, *slot).1).await {
+                Outcome::Receipt(_) => found.slot = Some((*slot, state.clone())),
+                Outcome::Refused(_) => continue,
+                Outcome::Unknown(failures) => return Err(Setback::Unknown(failures.to_string())),
+            }
+            if !self.has_revoked(state) {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    fn has_revoked(&self, state: &Slot) -> bool {
+        matches!(state, Slot::Unused { halves, .. } if self.own(halves).revoked)
+    }
+
+    /// The late slots that this issuer has filled, other than by an addition that these notes have confirmed.
+    async fn unnoted_slots(&self) -> Result<&[(MemberId, Slot)], Setback> {
+        let search = async || {
+            let manifest = self.client.round().manifest();
+            let noted =
+                self.map.confirmed().iter().filter(|it| !it.body.is_reissue(manifest.members));
+            let counts = self.client.statuses().await.into_iter();
+            let counts =
+                counts.map(|status| status.ok()?.roll_changes.get(self.map.id.index()).copied());
+            // Each confirmed change is on the board, so a board with no more has no other.
+            if self
+                .client
+                .attested(counts)
+                .is_some_and(|count| count as usize <= noted.clone().count())
+            {
+                return Ok(Vec::new());
+            }
+            let added = noted.filter(|it| matches!(it.body.action, Action::Issue(_)));
+            let added = HashSet::<_>::from_iter(added.map(|it| it.body.member));
+            let late =
+                (manifest.members..manifest.members + manifest.issuing.late_members).map(MemberId);
+            let states = stream::iter(late.filter(|slot| !added.contains(slot)))
+                .map(async |slot| self.client.look_up(slot).await.map(|state| (slot, state)));
+            let filled = states.buffered(LOOK_UPS_AT_ONCE).try_filter(|(_, state)| {
+                ready(
+                    !matches!(state, Slot::Unused { halves, .. } if self.own(halves).version == 0),
+                )
+            });
+            filled.try_collect().await.map_err(|error| format!(" ({error})"))
+        };
+        self.unnoted
+            .get_or_init(search)
+            .await
+            .as_deref()
+            .map_err(|why| Setback::Unknown(why.clone()))
+    }
+
+    async fn find_in_notes(&self, who: &Pseudonym) -> Result<Found, Setback> {
         let mut unfinished = None;
         // A member who was revoked and then added again has several slots, and the latest is the one that counts.
         for &slot in self.map.late(who).iter().rev() {
@@ -292,7 +394,8 @@ impl Desk {
             if let Slot::Unused { halves, voting } = &found
                 && self.own(halves).version == 0
             {
-                unfinished = unfinished.or((*voting != Voting::Closed).then_some(slot));
+                let is_over = *voting == Voting::Closed || halves.iter().any(may_be_void);
+                unfinished = unfinished.or((!is_over).then_some(slot));
                 continue;
             }
             // A copy of the secret may have given this slot to someone else. Only the change that added this very
@@ -379,4 +482,10 @@ pub fn changeable_halves(slot: Slot) -> Result<Vec<HalfState>, Setback> {
         Slot::Unused { voting: Voting::Closed, .. } => Err(Setback::Closed),
         Slot::Unused { halves, .. } => Ok(halves),
     }
+}
+
+/// Whether a half of a late slot is as an issuer leaves it that revokes before the other has added: with a key that
+/// nobody has. While the other half is empty, that is certain.
+pub fn may_be_void(half: &HalfState) -> bool {
+    half.revoked && half.version > 1
 }

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     files::{self, MANIFEST},
-    output::count,
+    output::{count, some_of},
     plan::Plan,
     source::block_on,
 };
@@ -239,6 +239,18 @@ pub async fn refuse_owed(map: &Map, round: &Arc<Round>, plan: &Plan) -> Result<(
         describe(&halved)
     );
     Ok(())
+}
+
+/// What to say if a replaced round has had changes since this one's letters were made.
+pub fn owed_after_letters(map: &Map, round: &Round, plan: &Plan) -> Option<String> {
+    let owed = if map.has_letters() { map.balance(round, plan).owed } else { Vec::new() };
+    (!owed.is_empty()).then(|| {
+        format!(
+            "this round lacks changes that were made to a replaced round after the letters: {}. Make each again, \
+             or give it up with `parmix issuer drop ID`.",
+            some_of(&Vec::from_iter(owed.iter().map(ToString::to_string)))
+        )
+    })
 }
 
 fn describe(owed: &[Owed]) -> String {

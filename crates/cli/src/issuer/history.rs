@@ -65,6 +65,8 @@ pub struct History {
 #[derive(Default)]
 struct Standing<'a> {
     place: Option<(RoundId, Place<'a>)>,
+    /// What the current round's own changes have made of the member. That overrides its list.
+    now: Option<Place<'a>>,
     /// A revocation that may be the first half of a move being made again. It counts if that move is dropped.
     revoked_meanwhile: Option<RoundId>,
     /// Whether `place` took over from that of an earlier round.
@@ -136,19 +138,21 @@ impl History {
             let entry =
                 |change| Owed { id: id.to_vec(), change, other_column: other_column.clone() };
             if let Some((made_in, place)) = standing.place {
-                let (change, is_as_listed) = match place {
-                    Place::Revoked => (
-                        Change::Revoke { from: String::new() },
-                        spellings(id).all(|id| listed(&id).is_none()),
-                    ),
-                    Place::Added(to) => (
-                        Change::Add { to: to.into() },
-                        listed(id).is_some_and(|home| is_same(to, home)),
-                    ),
+                let change = match place {
+                    Place::Revoked => Change::Revoke { from: String::new() },
+                    Place::Added(to) => Change::Add { to: to.into() },
+                };
+                let holds = match (place, standing.now) {
+                    (Place::Revoked, None) => spellings(id).all(|id| listed(&id).is_none()),
+                    (Place::Added(to), None) => listed(id).is_some_and(|home| is_same(to, home)),
+                    (Place::Revoked, Some(now)) => matches!(now, Place::Revoked),
+                    (Place::Added(to), Some(now)) => {
+                        matches!(now, Place::Added(home) if is_same(to, home))
+                    }
                 };
                 if made_in == round {
                     balance.made_again.extend(standing.is_made_again.then(|| entry(change)));
-                } else if !is_as_listed || other_column.is_some() {
+                } else if !holds || other_column.is_some() {
                     balance.owed.push(entry(change));
                 } else if matches!(place, Place::Revoked) {
                     balance.left.push(id.to_vec());
@@ -273,10 +277,17 @@ impl History {
             let Event::Asked { round, run, column, id, change, .. } = event else { continue };
             // An uncertain change may need making again, and never shows that another has been.
             if answers.get(&(run, id)).copied().unwrap_or(*round != current) {
-                standings
-                    .entry((id.as_slice(), column.as_str()))
-                    .or_default()
-                    .apply(*round, change);
+                let standing = standings.entry((id.as_slice(), column.as_str())).or_default();
+                standing.apply(*round, change);
+                match change {
+                    Change::Revoke { .. } if *round == current => {
+                        standing.now = Some(Place::Revoked)
+                    }
+                    Change::Add { to } if *round == current => {
+                        standing.now = Some(Place::Added(to))
+                    }
+                    _ => {}
+                }
             }
         }
         standings
@@ -353,4 +364,26 @@ impl fmt::Display for Owed {
             None => Ok(()),
         }
     }
+}
+
+#[test]
+fn a_late_change_to_the_old_round_is_owed_though_it_undoes_one_that_was_made_again() {
+    let [old, new] = [1, 2].map(|byte| RoundId(Digest([byte; 32])));
+    let (revoke, add) = (Change::Revoke { from: String::new() }, Change::Add { to: String::new() });
+    let mut history = History::default();
+    let mut runs = (0..).map(|number| Digest([number; 32]));
+    for (round, of_listed, of_late) in
+        [(old, &revoke, &add), (new, &revoke, &add), (old, &add, &revoke)]
+    {
+        for ((id, change), run) in [("3", of_listed), ("eve", of_late)].into_iter().zip(&mut runs) {
+            let (column, change) = ("id".to_owned(), change.clone());
+            history.insert(Event::Asked { round, run, column, id: id.into(), slot: None, change });
+            history.insert(Event::Answered { run, id: id.into(), is_made: true });
+        }
+    }
+    let owed = history.balance(new, "id", |id| (id == b"3").then_some("")).owed;
+    assert_eq!(
+        Vec::from_iter(owed.iter().map(Owed::to_string)),
+        ["3 was added", "eve was revoked"]
+    );
 }

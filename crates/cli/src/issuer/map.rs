@@ -142,6 +142,12 @@ pub enum SlotNote {
     Reissuing(Reissue),
     /// The credential of this version has been handed over.
     Delivered(u8),
+    /// The credential of this version is about to be handed over, by a command for the list with this digest.
+    Showing { version: u8, list: Digest },
+    /// It has its new credential from a command for the list with this digest, which failed for others on it.
+    DoneIn(Digest),
+    /// That list has since been finished.
+    ListFinished,
 }
 
 /// All that is needed to make a reissue, and its credential, again.
@@ -240,6 +246,8 @@ pub struct Map {
     late: HashMap<Pseudonym, Vec<MemberId>>,
     set_aside: HashSet<MemberId>,
     undelivered: HashMap<MemberId, Vec<Reissue>>,
+    shown: HashMap<MemberId, (u8, Digest)>,
+    done_in: HashMap<MemberId, Digest>,
     history: History,
     confirmed: Vec<SignedChange>,
     notebook: Notebook,
@@ -289,6 +297,8 @@ impl Map {
             late: HashMap::new(),
             set_aside: HashSet::new(),
             undelivered: HashMap::new(),
+            shown: HashMap::new(),
+            done_in: HashMap::new(),
             history,
             confirmed,
             notebook,
@@ -318,9 +328,18 @@ impl Map {
         self.set_aside.contains(&slot)
     }
 
-    /// The reissues of a slot that may be on the board, and whose credentials nobody was given.
-    pub fn undelivered(&self, slot: MemberId) -> &[Reissue] {
-        self.undelivered.get(&slot).map_or(&[], Vec::as_slice)
+    /// The reissues of a slot that may be on the board, and whose credentials a command for `list` may hand over.
+    /// One that may have been seen is only for the very command that was cut short. Any other means to void it.
+    pub fn undelivered(&self, slot: MemberId, list: Digest) -> Vec<Reissue> {
+        let seen = self.shown.get(&slot).filter(|&&(_, shown_for)| shown_for != list);
+        let first_unseen = seen.map_or(0, |&(version, _)| version);
+        let all = self.undelivered.get(&slot).into_iter().flatten();
+        all.filter(|reissue| reissue.version >= first_unseen).copied().collect()
+    }
+
+    /// Whether an unfinished command for `list` has given this slot its new credential.
+    pub fn is_done_in(&self, slot: MemberId, list: Digest) -> bool {
+        self.done_in.get(&slot) == Some(&list)
     }
 
     /// What this round has of the changes of earlier ones.
@@ -383,6 +402,9 @@ impl Map {
                 }
             }
             SlotNote::Reissuing(reissue) => self.undelivered.entry(slot).or_default().push(reissue),
+            SlotNote::Showing { version, list } => _ = self.shown.insert(slot, (version, list)),
+            SlotNote::DoneIn(list) => _ = self.done_in.insert(slot, list),
+            SlotNote::ListFinished => _ = self.done_in.remove(&slot),
             SlotNote::Delivered(version) => {
                 self.undelivered.entry(slot).or_default().retain(|it| it.version >= version);
             }

@@ -3,7 +3,7 @@
 //! If nearly all nodes lose their journals before the opening, they begin the board again, and cannot know it. The
 //! issuer can: it keeps each change that had a receipt, and the same bytes are valid on the new board.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
@@ -11,12 +11,8 @@ use parmix_api::HalfState;
 use parmix_client::{Client, Options, Outcome, Slot};
 use parmix_protocol::{Action, Change, Progress, Round, SignedChange};
 
-use super::{
-    map::{self, Map},
-    old_boards::in_words,
-};
+use super::{map::Map, old_boards::in_words};
 use crate::{
-    files,
     output::{count, some_of},
     terms::Terms,
 };
@@ -53,11 +49,8 @@ pub async fn lost_changes(round: &Arc<Round>, map: &Map, patience: Duration) -> 
 }
 
 /// What `finish` says of confirmed changes that a verified record lacks.
-pub fn lacking_in(progress: &Progress, round: &Round) -> Result<Option<String>> {
-    if !files::exists(Path::new(map::FILE))? {
-        return Ok(None);
-    }
-    let (map, mut lost) = (Map::open(round)?, Vec::new());
+pub fn lacking_in(progress: &Progress, round: &Round, map: &Map) -> Option<String> {
+    let mut lost = Vec::new();
     for change in map.confirmed() {
         let halves = progress.credentials().halves(change.body.member).map(|half| HalfState {
             version: half.version(),
@@ -66,7 +59,7 @@ pub fn lacking_in(progress: &Progress, round: &Round) -> Result<Option<String>> 
         });
         lost.extend((!is_shown(&change.body, &Vec::from_iter(halves))).then_some(change));
     }
-    Ok((!lost.is_empty()).then(|| describe(round, &map, &lost)))
+    (!lost.is_empty()).then(|| describe(round, map, &lost))
 }
 
 /// One slot's changes, in their order. Returns those that are not on the board afterwards.

@@ -131,6 +131,18 @@ pub fn make_as_first(plan: &Plan, replaces: Replaced) -> Result<bool> {
     Ok(false)
 }
 
+/// Whether the first issuer's list now holds other members than the roll. One that is gone or unreadable shows nothing.
+pub fn list_has_changed(plan: &Plan) -> Result<bool> {
+    if !files::exists(Path::new(map::FILE))? {
+        return Ok(false);
+    }
+    let (_, order) = map::secrets()?;
+    match List::of_issuer(plan, IssuerId(0)).and_then(|list| order.sort(&list, plan)) {
+        Ok(people) => Ok(people.digest()? != summary()?.people),
+        Err(_) => Ok(false),
+    }
+}
+
 /// `parmix issuer second`.
 pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     let plan = Plan::read()?;

@@ -160,7 +160,7 @@ pub struct Proposed {
 pub enum Reception {
     #[default]
     Unknown,
-    /// No node holds it, and an honest one has refused it.
+    /// No node holds it and an honest one has refused it, or so many have refused it that it cannot start.
     Refused,
     /// An honest node holds it, and passes it on.
     Spread,
@@ -177,7 +177,8 @@ impl Office {
         let bytes = files::read(&dir.join(FEDERATION)).context(
             "set federation in round.toml to the federation's folder; if there is none yet, `parmix federation` makes it",
         )?;
-        Ok(Self { dir: dir.to_owned(), federation: Federation::parse(&bytes)? })
+        let office = Self { dir: dir.to_owned(), federation: Federation::parse(&bytes)? };
+        office.recover().map(|()| office)
     }
 
     pub fn key(&self) -> Result<SigningKey> {
@@ -207,7 +208,13 @@ impl Office {
                 keys.extend(answers.iter().flat_map(offers).chain(known.drain(..)));
             }
             *known = keys.into_iter().filter(is_free).collect();
-            known.sort_by_key(|key| Reverse(key.expires_ms));
+            // A key that its peers no longer list may have gone to a round of an earlier federation.
+            let tellers = |key: &OneTimeKey| {
+                let lists = answers.iter().filter_map(|answer| answer.get(number));
+                lists.filter(|keys| keys.contains(key)).count()
+            };
+            let is_vouched_for = |key: &OneTimeKey| tellers(key) > federation.tolerate.into();
+            known.sort_by_key(|key| Reverse((is_vouched_for(key), key.expires_ms, tellers(key))));
             let usable = |key: &&OneTimeKey| key.expires_ms >= until_ms && listed.insert(key.key.0);
             of_nodes.push(known.iter().find(usable).copied());
         }
@@ -266,6 +273,33 @@ impl Office {
             "another round has since taken this one's one-time keys; run this again"
         );
         write_json(&self.dir.join(PROPOSED).join(round.to_string()), proposed)
+    }
+
+    /// Keeps copies of what is noted of `round`, and of those that it replaces, in the round's own folder. This folder
+    /// may be put back from a backup that is older than they are.
+    pub fn leave_copies(&self, round: RoundId) -> Result<()> {
+        let dir = Path::new(PROPOSED);
+        create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
+        for id in [vec![round], self.replaced_by(round)?].concat() {
+            write_json(&dir.join(id.to_string()), &self.proposed(id)?)?;
+        }
+        Ok(())
+    }
+
+    /// Takes back from the round's folder whatever this one has lost.
+    fn recover(&self) -> Result<()> {
+        let known = BTreeSet::from_iter(self.all_proposed()?.into_iter().map(|(round, _)| round));
+        for entry in fs::read_dir(PROPOSED).into_iter().flatten() {
+            let entry = entry?;
+            if let Ok(round) = entry.file_name().to_string_lossy().parse::<RoundId>()
+                && !known.contains(&round)
+                && let Ok(copy) = read_json::<Proposed>(&entry.path())
+                && copy.terms.as_ref().is_some_and(|it| it.federation == self.federation.id())
+            {
+                write_json(&self.dir.join(PROPOSED).join(round.to_string()), &copy)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn note_reception(&self, round: RoundId, reception: Reception) -> Result<()> {
@@ -334,7 +368,8 @@ impl Office {
         let proposed = self.proposed(round)?;
         self.refuse_other_letters(proposed.issuer, Some(round))?;
         let path = self.dir.join(PROPOSED).join(round.to_string());
-        write_json(&path, &Proposed { has_letters: true, ..proposed })
+        write_json(&path, &Proposed { has_letters: true, ..proposed })?;
+        self.leave_copies(round)
     }
 
     fn taken(&self) -> Result<BTreeSet<OneTimeKey>> {

@@ -2,18 +2,22 @@
 //!
 //! Nothing is written to `result/` unless the whole record has verified.
 
-use std::{path::Path, process::ExitCode};
+use std::{path::Path, process::ExitCode, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Stage, result::Outcome};
+use parmix_protocol::{Progress, Round, Stage, result::Outcome};
 use parmix_record::{Verified, export};
 use parmix_server::{durable::create_dir_durably, unix_ms};
 
 use crate::{
     exit::Exit,
     files::{self, MANIFEST, RECORD, RESULT, TOTALS},
-    issuer::restore,
+    issuer::{
+        earlier,
+        map::{self, Map},
+        old_boards, restore,
+    },
     observer::{
         added::{self, Added},
         declare::{self, Item},
@@ -21,9 +25,12 @@ use crate::{
         words::Words,
     },
     output::{Output, utc},
+    plan::Plan,
+    source::block_on,
 };
 
 const REPORT: &str = "report.html";
+const NODES_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -74,13 +81,10 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
         );
     }
     // The result is written, and must not depend on the issuer's secret.
-    let lost_changes =
-        restore::lacking_in(record.progress(), record.round()).unwrap_or_else(|error| {
-            eprintln!(
-                "Warning: the record was not compared with your changes to the roll: {error:#}"
-            );
-            None
-        });
+    let lost_changes = lost_changes(record.progress(), record.round()).unwrap_or_else(|error| {
+        eprintln!("Warning: the record was not compared with your changes to the roll: {error:#}");
+        None
+    });
     if let Some(lost) = lost_changes {
         eprintln!("ANNOUNCE NOTHING YET: {lost}");
         return Ok(Exit::Wrong.into());
@@ -97,6 +101,25 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
         );
     }
     Ok(if is_aborted { Exit::Aborted.into() } else { ExitCode::SUCCESS })
+}
+
+/// What the round lacks of the changes to the roll that were confirmed to this issuer, in it or in one that it replaces.
+fn lost_changes(progress: &Progress, round: &Arc<Round>) -> Result<Option<String>> {
+    if !files::exists(Path::new(map::FILE))? || progress.stage() == Stage::Aborted {
+        return Ok(None);
+    }
+    let plan = Plan::read()?;
+    // A change to a replaced round may have been on its way while the letters were made.
+    if let Ok(unnoted) = block_on(old_boards::unnoted(round, &plan, NODES_PATIENCE))
+        && let Some(trouble) = unnoted.take_over()?
+    {
+        eprintln!("Warning: {trouble}");
+    }
+    let earlier_changes = earlier::read_again(true)?;
+    let mut map = Map::open(round)?;
+    map.take_over(earlier_changes);
+    Ok(restore::lacking_in(progress, round, &map)
+        .or_else(|| earlier::owed_after_letters(&map, round, &plan)))
 }
 
 fn read_totals(round: RoundId) -> Result<Vec<Added>> {

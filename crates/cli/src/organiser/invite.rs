@@ -98,6 +98,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if key_receipt.is_empty() && !unapproved {
         eprintln!("Asking the nodes whether the round has started...");
         let Some(receipt) = block_on(fetch_key_receipt(&round))? else {
+            let status = block_on(fetch_status(&round, Duration::ZERO));
+            if status.is_ok_and(|status| status.stage == Stage::Aborted) {
+                return Ok(aborted());
+            }
             eprintln!("{}", waiting(&round));
             return Ok(Exit::Unavailable.into());
         };
@@ -110,8 +114,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if has_given_letters { status.and_then(Result::ok) } else { status.transpose()? };
     let stage = status.as_ref().map(|status| status.stage);
     if stage == Some(Stage::Aborted) {
-        eprintln!("The round was aborted, so nothing was written. Send no letters.");
-        return Ok(Exit::Aborted.into());
+        return Ok(aborted());
     }
     let is_closed = stage >= Some(Stage::Sealed);
     let cutoff_ms = status.map_or(round.manifest().times.cutoff_ms, |status| status.cutoff_ms);
@@ -146,14 +149,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
 /// Fails unless the round has every change on the boards of those that it replaces, whoever has noted it.
 fn match_old_boards(mut map: Map, round: &Arc<Round>, plan: &Plan, args: &Args) -> Result<Map> {
-    let is_organiser = map.id == IssuerId(0);
-    let is_correction = if is_organiser {
-        Office::open(&plan.federation)?.proposed(round.id())?.replaces.is_some()
-    } else {
-        map.history().knows_other_than(round.id())
-    };
-    // Only the nodes can tell the second issuer for certain.
-    if is_correction || !is_organiser {
+    let office = (map.id == IssuerId(0)).then(|| Office::open(&plan.federation)).transpose()?;
+    let proposed = office.and_then(|office| office.proposed(round.id()).ok());
+    // Without the federation's folder, only the nodes can tell for certain.
+    let is_correction = proposed.map(|proposed| proposed.replaces.is_some());
+    if is_correction != Some(false) {
+        let is_correction = is_correction.is_some() || map.history().knows_other_than(round.id());
         if args.unapproved {
             ensure!(
                 !is_correction || args.without_changes,
@@ -167,25 +168,30 @@ fn match_old_boards(mut map: Map, round: &Arc<Round>, plan: &Plan, args: &Args) 
             return Ok(map);
         }
         drop(map);
-        let unnoted = block_on(old_boards::unnoted(round, plan, KEY_PATIENCE)).context(
-            "the nodes must show the changes to a replaced round's roll; try again when more of them run this \
-             round, or else give --without-changes",
-        );
-        let trouble = match unnoted {
-            Ok(unnoted) => unnoted.take_over()?,
-            Err(error) if args.without_changes => Some(error.root_cause().to_string()),
-            Err(error) => return Err(error),
-        };
-        match trouble {
-            Some(trouble) if args.without_changes => eprintln!("Warning: {trouble}"),
-            Some(trouble) => bail!(trouble),
-            None => {}
-        }
+        take_over_unnoted(round, plan, args)?;
         map = Map::open(round)?;
         block_on(earlier::refuse_owed(&map, round, plan))?;
     }
     map.take_over([Event::Matched(round.id())]);
     map.save().map(|()| map)
+}
+
+fn take_over_unnoted(round: &Arc<Round>, plan: &Plan, args: &Args) -> Result<()> {
+    let unnoted = block_on(old_boards::unnoted(round, plan, KEY_PATIENCE)).context(
+        "the nodes must show the changes to a replaced round's roll; try again when more of them run this round, \
+         or else give --without-changes",
+    );
+    let trouble = match unnoted {
+        Ok(unnoted) => unnoted.take_over()?,
+        Err(error) if args.without_changes => Some(error.root_cause().to_string()),
+        Err(error) => return Err(error),
+    };
+    match trouble {
+        Some(trouble) if args.without_changes => eprintln!("Warning: {trouble}"),
+        Some(trouble) => bail!(trouble),
+        None => {}
+    }
+    Ok(())
 }
 
 /// No letter of a round works once the bodies have approved its replacement. They may never do so, and only the
@@ -228,6 +234,11 @@ async fn fetch_status(round: &Arc<Round>, patience: Duration) -> Result<Status> 
             status => return Ok(status?),
         }
     }
+}
+
+fn aborted() -> ExitCode {
+    eprintln!("The round was aborted, so nothing was written. Send no letters.");
+    Exit::Aborted.into()
 }
 
 fn waiting(round: &Round) -> String {

@@ -5,6 +5,7 @@
 //! | `round.toml`, `letter.html` | `new`, and then the organiser | |
 //! | `roll.bin`, `roll.json`, `issuer.secret`, `letters.secret` | `propose` | see [`crate::issuer::roll`] |
 //! | `manifest.json` | `propose`, once the organiser has said yes | the round that was proposed last |
+//! | `proposed/` | `propose` | copies of what the federation's folder notes of it |
 //! | `pages/`, `letters/` | `invite` | |
 //! | `record/`, `result/` | `finish` | |
 

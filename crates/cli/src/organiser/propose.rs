@@ -59,7 +59,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let office = Office::open(&plan.federation)?;
     ensure!(
         replaces.is_none_or(|old| office.proposed(old).is_ok()),
-        "--replaces names no round that was proposed from here"
+        "--replaces names no round that was proposed from here. If the federation's folder is from a backup, first \
+         run `parmix propose` in that round's folder"
     );
     let letters_are_made = roll::has_given_letters()?;
     let earlier = files::exists(Path::new(MANIFEST))?.then(files::own_round).transpose()?;
@@ -83,6 +84,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             if is_unchanged(&plan, &office, &round)?
                 && (letters_are_made || office.latest_of(round.id())? == round.id()) =>
         {
+            if letters_are_made && roll::list_has_changed(&plan)? {
+                eprintln!(
+                    "Nothing was sent. The members' list has changed, but this round's letters are made, so its \
+                     roll has not. Undo the change, and use `parmix issuer revoke` or `parmix issuer add`."
+                );
+                return Ok(Exit::Unavailable.into());
+            }
             if !args.earlier.changes_from.is_empty() {
                 let old =
                     office.proposed(round.id())?.replaces.context("this round replaces none")?;
@@ -281,6 +289,7 @@ fn ask_about_new_round(
     map::note_events(changes)?;
     // The office comes first, so that a manifest in this folder can always be sent.
     office.note_proposed(round.id(), &proposed)?;
+    office.leave_copies(round.id())?;
     files::replace(Path::new(MANIFEST), &round.manifest().to_bytes())?;
     Ok(Some(round))
 }
@@ -318,15 +327,19 @@ async fn send(office: &Office, round: &Round, output: Output) -> Result<ExitCode
         let line = json!({"node": node, "state": answer.as_ref().ok(), "said": said});
         output.print(line, format!("  {} {said}", node_name(round, node)))?;
     }
-    // An honest node passes it on to the rest.
-    let is_spread = holders >= round.threshold();
-    if is_spread {
-        office.note_reception(id, Reception::Spread)?;
+    // Without so many, less the liars among them, there is no quorum.
+    let can_never_start =
+        refusals + round.committee().quorum() >= round.manifest().node_count() + round.threshold();
+    let reception = if can_never_start || (holders == 0 && refusals >= round.threshold()) {
+        Reception::Refused
+    } else if holders >= round.threshold() {
+        // An honest node passes it on to the rest.
+        Reception::Spread
     } else {
-        let is_refused = holders == 0 && refusals >= round.threshold();
-        office
-            .note_reception(id, if is_refused { Reception::Refused } else { Reception::Unknown })?;
-    }
+        Reception::Unknown
+    };
+    let is_spread = reception == Reception::Spread;
+    office.note_reception(id, reception)?;
     let words = if approvals == round.manifest().node_count() {
         "Every body has approved.\nNext: `parmix invite`.".to_owned()
     } else if is_spread {

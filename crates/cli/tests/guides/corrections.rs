@@ -728,12 +728,83 @@ fn a_correction_s_letters_wait_for_the_bodies_and_need_no_old_folder_to_find_a_l
 }
 
 #[test]
-fn a_replaced_round_that_has_opened_shows_its_changes_too() {
+fn a_replaced_round_that_has_opened_shows_its_changes_and_takes_no_more() {
     let (mut federation, mut organiser) = started_vote(toml::toml! { open = "in 0s" });
     organiser.expect(0, "cp -r . ../desk");
     correct(&organiser);
     propose(&mut organiser, 0, "");
-    start(&mut federation, &organiser);
     organiser.expect(0, "cd ../desk && parmix issuer revoke 3");
+    start(&mut federation, &organiser);
     assert!(organiser.expect(1, "parmix invite").contains("3 was revoked"));
+    for command in ["revoke 4", "paper 4", "reissue 5", "add eve --constituency North"] {
+        let said = organiser.expect(1, &format!("cd ../desk && parmix issuer {command}"));
+        assert!(said.contains("has started, and replaces this one"), "{said}");
+    }
+    organiser.expect(0, "cd ../desk && parmix issuer look-up 4");
+
+    federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
+    organiser.expect(5, "parmix status --watch");
+    await_all_servers(&federation);
+    organiser.expect(0, "cd ../desk && parmix issuer revoke 4");
+}
+
+#[test]
+fn a_change_that_the_letters_missed_is_named_by_every_command_and_by_finish() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    new.expect(0, "parmix invite --unapproved --without-changes");
+    old.expect(
+        0,
+        "parmix issuer revoke 3 && cp -r . ../desk && cd ../desk && parmix issuer paper 4",
+    );
+    start(&mut federation, &new);
+    assert!(new.expect(0, "parmix issuer look-up 1").contains("3 was revoked"));
+    assert!(votes(&new, &[&links(&new, "letters")["1"]]));
+    federation.skip_minutes(90);
+    let said = new.expect(3, "parmix finish");
+    assert!(said.contains("3 was revoked") && said.contains("4 was marked for paper"), "{said}");
+    new.expect(0, "parmix issuer drop 3 4");
+    new.follow("finish");
+}
+
+#[test]
+fn an_addition_that_was_cut_short_does_not_fill_a_slot_that_the_other_issuer_has_voided() {
+    let (mut federation, first, second) = started_vote_with_two_issuers(toml::Table::new());
+    let number = issuer(&first, 0, "add eve --constituency North")["voter_number"].clone();
+    await_all_servers(&federation);
+    let add = format!("add eve --constituency North --number {number}");
+    federation.nodes[2..].fill_with(|| None);
+    issuer(&second, 4, &format!("{add} --patience 5"));
+    lose_every_journal(&mut federation);
+    assert_eq!(issuer(&first, 0, "revoke eve --patience 500")["state"], "revoked");
+    await_all_servers(&federation);
+    issuer(&second, 3, &add);
+    issuer(&second, 3, "paper eve");
+}
+
+#[test]
+fn after_the_letters_a_changed_list_is_not_called_unchanged() {
+    let (_federation, mut organiser) = started_vote(toml::Table::new());
+    organiser.follow("invite");
+    organiser.answer(0, "forget", "yes");
+    let list = organiser.read("members.csv");
+    organiser.write("members.csv", &list.replace("3,Member 3,North\n", ""));
+    assert!(propose(&mut organiser, 4, "").contains("list has changed"));
+    organiser.write("members.csv", &list.replace("Member 3", "Ada"));
+    assert!(propose(&mut organiser, 0, "").contains("unchanged"));
+}
+
+#[test]
+fn a_round_that_was_aborted_before_it_had_a_key_is_not_waited_for() {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
+    propose(&mut organiser, 0, "");
+    federation.approve(&organiser, [0, 1, 2, 4]);
+    for body in &federation.bodies[..3] {
+        body.wait_for(r#"curl -f "$AT/v1/status""#);
+        body.wait_for(block("step=abort").trim());
+    }
+    organiser.expect(5, "parmix status --watch");
+    assert!(organiser.expect(5, "parmix invite").contains("was aborted"));
 }

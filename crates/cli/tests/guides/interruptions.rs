@@ -186,3 +186,76 @@ fn forget_destroys_the_drafts_that_a_killed_command_left() {
     organiser.answer(0, "forget", "yes");
     organiser.expect(0, r#"test -z "$(find . -name '.unfinished*')""#);
 }
+
+#[test]
+fn a_list_that_failed_for_some_is_run_again_only_for_those() {
+    let (federation, organiser) = invited_vote(toml::toml! { reissues = 4 });
+    organiser.expect(3, "parmix issuer reissue 1 2 eve --out first");
+    issuer(&organiser, 0, "add eve --constituency North");
+    await_all_servers(&federation);
+    assert!(
+        organiser
+            .expect(0, "parmix issuer reissue eve 2 1 --out second")
+            .contains("keeps that one")
+    );
+    assert_eq!(Vec::from_iter(links(&organiser, "second").into_keys()), ["eve"]);
+    await_all_servers(&federation);
+    let newest = issuer(&organiser, 0, "reissue 2");
+    open(&federation);
+    let first = links(&organiser, "first");
+    assert!(votes(&organiser, &[&first["1"]]) && !votes(&organiser, &[&first["2"]]));
+    assert!(votes(&organiser, &[newest["link"].as_str().unwrap()]));
+}
+
+#[test]
+fn a_code_that_may_have_been_seen_is_voided_by_the_next_reissue() {
+    let (federation, organiser) = invited_vote(toml::toml! { reissues = 10 });
+    organiser.expect(1, "parmix issuer reissue 1 --out sent > /dev/full");
+    // This is what a kill leaves, once the folder is there.
+    organiser.expect(0, "parmix issuer reissue 2 3 --out also && truncate -s -50 issuer.secret");
+    await_all_servers(&federation);
+    organiser.expect(0, "parmix issuer reissue 1 && parmix issuer reissue 2");
+    open(&federation);
+    assert!(!votes(&organiser, &[&links(&organiser, "sent")["1"]]));
+    assert!(!votes(&organiser, &[&links(&organiser, "also")["2"]]));
+}
+
+#[test]
+fn a_secret_from_before_an_addition_gives_no_second_vote() {
+    let (federation, organiser) = invited_vote(toml::Table::new());
+    organiser.expect(0, "cp issuer.secret backup && parmix issuer revoke 3");
+    await_all_servers(&federation);
+    let eve = issuer(&organiser, 0, "add eve --constituency North");
+    issuer(&organiser, 0, "add 3 --constituency Isles");
+    open(&federation);
+    assert!(votes(&organiser, &[eve["link"].as_str().unwrap()]));
+    await_all_servers(&federation);
+
+    organiser.expect(0, "cp backup issuer.secret");
+    assert_eq!(issuer(&organiser, 0, "look-up eve")["state"], "voted");
+    assert_eq!(issuer(&organiser, 0, "look-up 3")["state"], "not-voted");
+    issuer(&organiser, 3, "add eve --constituency Isles");
+    issuer(&organiser, 3, "add 3 --constituency North");
+    issuer(&organiser, 0, "add fay --constituency North");
+    issuer(&organiser, 0, "reissue 3");
+}
+
+#[test]
+fn a_round_goes_on_with_the_federation_s_folder_from_before_it() {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
+    organiser.expect(0, "cp -r ../federation ../backup");
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    for command in ["invite", "propose"] {
+        organiser.expect(
+            0,
+            &format!("rm -r ../federation && cp -r ../backup ../federation && parmix {command}"),
+        );
+    }
+    let copy = "cp -r . ../copy && cd ../copy && rm manifest.json && truncate -s 32 letters.secret";
+    organiser.expect(0, copy);
+    assert!(
+        organiser.expect(1, "cd ../copy && echo yes | parmix propose").contains("gave the letters")
+    );
+}

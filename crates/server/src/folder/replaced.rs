@@ -5,15 +5,13 @@
 
 use std::{collections::HashSet, io};
 
-use parmix_protocol::{Action, Change, RoundChanges, SignedChange};
+use parmix_protocol::{RoundChanges, SignedChange};
 
 use super::{
     error::{At, FolderError},
     files::{read_if_there, write},
-    round::{REMOVED, RoundFolder},
+    round::{REMOVED, ROLL_CHANGES, RoundFolder},
 };
-
-pub(super) const ROLL_CHANGES: &str = "roll-changes";
 
 /// What a node knows of the rounds that a correction replaces.
 pub(crate) struct Replaced {
@@ -24,11 +22,16 @@ pub(crate) struct Replaced {
 }
 
 impl RoundFolder {
+    /// The rounds that this one replaces. `None` while its proposal is missing.
+    pub(crate) fn replaced(&self) -> Result<Option<Vec<RoundFolder>>, FolderError> {
+        self.read_proposal()?.map(|proposal| self.node().replaced_by(&proposal.terms)).transpose()
+    }
+
     /// `None` while a replaced round is being stopped, and if this node has failed to keep its changes.
     pub(crate) fn replaced_changes(&self) -> Result<Option<Replaced>, FolderError> {
-        let Some(proposal) = self.read_proposal()? else { return Ok(None) };
+        let Some(chain) = self.replaced()? else { return Ok(None) };
         let mut replaced = Replaced { rounds: Vec::new(), is_final: true };
-        for old in self.node().replaced_by(&proposal.terms)? {
+        for old in chain {
             let is_removed = old.try_has(REMOVED)?;
             replaced.is_final &= is_removed;
             if !old.was_approved()? {
@@ -75,11 +78,8 @@ impl RoundFolder {
         let (mut changes, mut seen) = (Vec::new(), HashSet::new());
         let scanned = parmix_board::scan_blocks(&data, |block| {
             for change in block.entries().iter().flat_map(|entry| SignedChange::parse(entry)) {
-                let Change { member, version, action, .. } = change.body;
                 // A correction has new codes for everyone, so it can do without the reissues.
-                let is_reissue =
-                    matches!(action, Action::Issue(_)) && (version > 0 || member.0 < members);
-                if !is_reissue
+                if !change.body.is_reissue(members)
                     && changes.len() <= RoundChanges::MAX_CHANGES
                     && change.check(&round).is_ok()
                     && seen.insert(change.digest())

@@ -20,7 +20,6 @@ use super::{
     files::{
         Lock, destroy_seed, list, read_if_there, read_seed, unless_missing, write, write_json,
     },
-    replaced::ROLL_CHANGES,
     settings::Settings,
 };
 use crate::durable::{create_dir_durably, move_durably, remove_durably, sync_parent};
@@ -29,6 +28,7 @@ pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";
 const RETIRED: &str = "retired";
 pub(super) const REMOVED: &str = "removed";
+pub(super) const ROLL_CHANGES: &str = "roll-changes";
 const ENDED: &str = "ended.json";
 const CONSENT: &str = "consent-";
 const LOST_JOURNAL: &str = "lost-journal";

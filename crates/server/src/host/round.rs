@@ -209,7 +209,10 @@ impl RunningRound {
         let public = wiring.public(http::router(node, self.folder.clone(), site), node);
         let blobs =
             transfer::router(node.core.clone(), node.files.clone(), node.fetcher.arriving());
-        Served { round, node: node.clone(), public, blobs: wiring.blobs(blobs, node) }
+        // The other nodes tell of those that this one cannot read.
+        let replaced = self.folder.replaced().ok().flatten().unwrap_or_default();
+        let replaces = replaced.iter().map(RoundFolder::id).collect();
+        Served { round, replaces, node: node.clone(), public, blobs: wiring.blobs(blobs, node) }
     }
 
     /// Returns when the round can no longer keep its promises on this node.

@@ -15,6 +15,7 @@ use futures::TryStreamExt;
 use parmix_api::{LOST_SECRET, ListedRound, NOT_RUNNING, Problem, RoundState, standing};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
+    Stage,
     federation::{OneTimeKey, round_name},
     manifest::Manifest,
 };
@@ -58,7 +59,10 @@ impl Site {
         let url = own.map_or("", |node| &node.url);
         let Manifest { title, nonce, .. } = served.round.manifest();
         let url = format!("{url}/rounds/{}", round_name(*nonce));
-        ListedRound { round: served.round.id(), title: title.to_string(), url }
+        let stage = served.node.ledger.snapshot().progress.stage();
+        let has_taken_over = ![Stage::KeyGeneration, Stage::Aborted].contains(&stage);
+        let replaces = if has_taken_over { served.replaces.clone() } else { Vec::new() };
+        ListedRound { round: served.round.id(), title: title.to_string(), url, replaces }
     }
 }
 
@@ -83,7 +87,7 @@ async fn front_page(State(site): Shared) -> impl IntoResponse {
         (escape(own.map_or("", |it| &it.name)), escape(&membership.federation.name));
     let mut items = String::new();
     for served in site.running() {
-        let (ListedRound { round, title, url }, node) = (site.entry(&served), &served.node);
+        let (ListedRound { round, title, url, .. }, node) = (site.entry(&served), &served.node);
         let stage = node.may_answer().then(|| node.ledger.snapshot().progress.stage());
         let stage = stage.map_or("waiting for the other nodes", standing);
         let (url, title) = (escape(&url), escape(&title));

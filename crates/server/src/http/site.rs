@@ -62,6 +62,8 @@ pub(crate) struct Site {
 /// A running round's routes.
 pub(crate) struct Served {
     pub round: Arc<Round>,
+    /// The rounds that it replaces, directly or through others.
+    pub replaces: Vec<RoundId>,
     pub node: Arc<Node>,
     pub public: Router,
     pub blobs: Router,
