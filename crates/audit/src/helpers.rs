@@ -136,7 +136,7 @@ impl HelperWorker {
                 helper.proof_holds(&Job { id, digest, input, blobs })?
             }
             (Call::Winners, [result], Some((round, _))) => {
-                let result = serde_json::from_slice(result).ok()?;
+                let result = RoundResult::from_bytes(result).ok()?;
                 let counts = parmix_stv::count_all(&round.manifest().form, &result);
                 return serde_json::to_vec(&counts.ok()?).ok();
             }

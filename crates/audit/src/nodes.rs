@@ -7,11 +7,13 @@ use parmix_protocol::{
     chain::{Extent, read_page},
     result::RoundResult,
 };
-use parmix_record::{Flaw, Page, Tip, check_served_result};
+use parmix_record::{Flaw, Page, RightResult, Tip};
 
 use crate::{Download, Failure, Host, News};
 
 const MAX_PAGE_BYTES: u64 = 32 << 20;
+/// The host holds each answer whole, so a liar's may be only this much longer than an honest one.
+const SPARE_RESULT_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Nodes<'a> {
@@ -46,7 +48,13 @@ impl Nodes<'_> {
     /// Fails if more than T servers serve a result other than the `right` one, as `parmix verify --follow` does.
     /// Witnesses may lie beside T servers, so they are not asked.
     pub async fn check_served(self, path: &str, right: &RoundResult) -> Result<(), Flaw> {
-        let limit = 16 * right.to_bytes().len() as u64;
+        let right = RightResult::new(right);
+        let limit = right.max_len().min(right.text_len() + SPARE_RESULT_BYTES);
+        let check = |(_, bytes): (usize, Bytes)| {
+            let mut served = right.empty_outline();
+            served.read(&bytes);
+            right.check_served(&served)
+        };
         let ask = |node| {
             let (path, nodes, holders) = (path.to_owned(), vec![node], Vec::new());
             self.host.download(&Download { path, limit, nodes, holders, is_needed: false })
@@ -57,7 +65,7 @@ impl Nodes<'_> {
         while false_ones + answers.len() >= self.round.threshold()
             && let Some(answer) = answers.next().await
         {
-            if let Some(Err(flaw)) = answer.map(|(_, bytes)| check_served_result(&bytes, right)) {
+            if let Some(Err(flaw)) = answer.map(check) {
                 false_ones += 1;
                 if false_ones >= self.round.threshold() {
                     return Err(flaw);

@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{self, Write},
+    io::{self, BufWriter, Write},
     process::ExitCode,
 };
 
@@ -21,8 +21,15 @@ pub struct Output {
 
 impl Output {
     pub fn print(self, json: impl Serialize, words: impl Display) -> Result<()> {
-        let line = if self.json { serde_json::to_string(&json)? } else { words.to_string() };
-        Ok(writeln!(io::stdout(), "{}", line.trim_end())?)
+        let mut out = BufWriter::new(io::stdout().lock());
+        if self.json {
+            // A result's rankings are too many to hold as text.
+            serde_json::to_writer(&mut out, &json).map_err(io::Error::from)?;
+        } else {
+            out.write_all(words.to_string().trim_end().as_bytes())?;
+        }
+        writeln!(out)?;
+        Ok(out.flush()?)
     }
 
     /// Prints a command's final output, and returns success.

@@ -9,8 +9,11 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use parmix_api::Status;
-use parmix_crypto::Digest;
-use parmix_protocol::chain::{Fork, NodeId};
+use parmix_protocol::{
+    chain::{Fork, NodeId},
+    tally::Tally,
+};
+use parmix_record::{Outline, RightResult};
 use tokio::time::{sleep, timeout};
 
 use crate::{Client, Error, Failures, NodeError, http::Endpoint, overview::Views};
@@ -18,7 +21,12 @@ use crate::{Client, Error, Failures, NodeError, http::Endpoint, overview::Views}
 const ANSWERS_PATH: &str = "/v1/answers";
 const MAX_STATUS_BYTES: usize = 16 << 20;
 const MAX_FORK_BYTES: usize = 4 << 20;
-const MAX_RESULT_BYTES: usize = 256 << 20;
+/// The most that a result can have beside its rankings.
+const MAX_RESULT_BYTES: u64 = 256 << 20;
+/// The text of rankings is at most so many times as long as they are in memory.
+const TEXT_PER_RANKING_BYTE: u64 = 5;
+/// Every server is asked for the result at once, so no more of an answer is kept until T+1 agree on its hash.
+const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
 
 impl Client {
     /// One node's status. It is unsigned, and that node may be lying.
@@ -91,30 +99,36 @@ impl Client {
 
     /// `result.json` as one node serves it, unchecked.
     pub async fn result_of(&self, node: NodeId) -> Result<Bytes, NodeError> {
-        self.result_from(self.endpoint(node)?).await
+        self.endpoint(node)?.get(self.result_path(), self.max_result_bytes()).await
     }
 
     /// The `result.json` of the answers alone, on one node's word.
     pub async fn answers_of(&self, node: NodeId) -> Result<Bytes, NodeError> {
-        self.endpoint(node)?.get(ANSWERS_PATH, MAX_RESULT_BYTES).await
+        self.endpoint(node)?.get(ANSWERS_PATH, self.max_result_bytes()).await
     }
 
     /// `result.json`, once T+1 servers serve the same bytes.
     ///
     /// This trusts the connections to be authentic. Only verifying the record needs no trust.
     pub async fn result(&self) -> Result<Bytes, Error> {
-        let servers = self.servers();
-        let mut answers: FuturesUnordered<_> =
-            servers.map(|node| async move { (node, self.result_from(node).await) }).collect();
-        let (mut counts, mut failures) = (HashMap::<_, usize>::new(), Failures::default());
+        let mut answers: FuturesUnordered<_> = self
+            .servers()
+            .map(|node| async move { (node, self.skim_result(node).await) })
+            .collect();
+        let (mut agreeing, mut failures) = (HashMap::<_, Vec<_>>::new(), Failures::default());
         while let Some((node, answer)) = answers.next().await {
             match answer {
-                Ok(bytes) => {
-                    let count = counts.entry(Digest::of(&bytes)).or_default();
-                    *count += 1;
-                    if *count >= self.round().threshold() {
-                        return Ok(bytes);
+                Ok(Skimmed { hash, len, start }) => {
+                    let servers = agreeing.entry(hash).or_default();
+                    servers.push(node);
+                    if servers.len() < self.round().threshold() {
+                        continue;
                     }
+                    if start.len() == len {
+                        return Ok(start.into());
+                    }
+                    drop(answers);
+                    return self.confirmed_result(servers, hash, len).await;
                 }
                 Err(fault) => failures.note(&node.url, fault),
             }
@@ -122,8 +136,62 @@ impl Client {
         Err(failures.of("a result that enough others confirm"))
     }
 
-    async fn result_from(&self, node: &Endpoint) -> Result<Bytes, NodeError> {
-        let path = if self.0.options.answers_only { ANSWERS_PATH } else { "/v1/result" };
-        node.get(path, MAX_RESULT_BYTES).await
+    async fn skim_result(&self, node: &Endpoint) -> Result<Skimmed, NodeError> {
+        let (mut hasher, mut len, mut start) = (blake3::Hasher::new(), 0, Vec::new());
+        let take = |chunk: &[u8]| {
+            hasher.update(chunk);
+            len += chunk.len();
+            if len <= MAX_UNCONFIRMED_BYTES {
+                start.extend_from_slice(chunk);
+            }
+        };
+        node.stream(self.result_path(), self.max_result_bytes() as u64, take).await?;
+        Ok(Skimmed { hash: hasher.finalize(), len, start })
     }
+
+    /// Fetches a long result again from the `servers` that served it, one at a time.
+    async fn confirmed_result(
+        &self,
+        servers: &[&Endpoint],
+        hash: blake3::Hash,
+        len: usize,
+    ) -> Result<Bytes, Error> {
+        let mut failures = Failures::default();
+        for node in servers {
+            match node.get(self.result_path(), len).await {
+                Ok(bytes) if blake3::hash(&bytes) == hash => return Ok(bytes),
+                Ok(_) => failures.note(&node.url, NodeError::lie("its result has changed")),
+                Err(fault) => failures.note(&node.url, fault),
+            }
+        }
+        Err(failures.of("the result"))
+    }
+
+    /// The outline of the result that one node serves, to be compared with the `right` one.
+    pub(crate) async fn outline_of(
+        &self,
+        node: NodeId,
+        right: &RightResult,
+    ) -> Result<Outline, NodeError> {
+        let (mut outline, limit) = (right.empty_outline(), self.max_result_bytes() as u64);
+        self.endpoint(node)?.stream(self.result_path(), limit, |it| outline.read(it)).await?;
+        Ok(outline)
+    }
+
+    fn result_path(&self) -> &'static str {
+        if self.0.options.answers_only { ANSWERS_PATH } else { "/v1/result" }
+    }
+
+    fn max_result_bytes(&self) -> usize {
+        let rankings = TEXT_PER_RANKING_BYTE * Tally::most_ranking_bytes(self.round().manifest());
+        usize::try_from(MAX_RESULT_BYTES + rankings).unwrap_or(usize::MAX)
+    }
+}
+
+/// What is kept of one server's result.
+struct Skimmed {
+    hash: blake3::Hash,
+    len: usize,
+    /// All of it, unless it is long.
+    start: Vec<u8>,
 }

@@ -93,6 +93,21 @@ impl Endpoint {
         self.answer(response, limit, count).await?.accepted()
     }
 
+    /// As [`get`](Self::get), but gives the bytes to `take` as they arrive, and keeps none.
+    pub async fn stream(
+        &self,
+        path: &str,
+        limit: u64,
+        take: impl FnMut(&[u8]),
+    ) -> Result<(), NodeError> {
+        let _connection = self.connections.acquire().await;
+        let response = self.begin(self.http.get(format!("{}{path}", self.url))).await?;
+        if !response.status().is_success() {
+            return Err(self.answer(response, SMALL, &|_| ()).await?.declined());
+        }
+        self.read_into(response, limit, take).await
+    }
+
     /// A GET of something small, whose answer is of use whatever its status.
     pub async fn ask(&self, path: &str) -> Result<Answer, NodeError> {
         let _connection = self.connections.acquire().await;
@@ -142,21 +157,36 @@ impl Endpoint {
 
     async fn read(
         &self,
-        mut response: Response,
+        response: Response,
         limit: usize,
         count: Count<'_>,
     ) -> Result<Bytes, NodeError> {
-        let (mut body, mut deadline) = (Vec::new(), Instant::now() + self.timeout);
+        let mut body = Vec::new();
+        let take = |chunk: &[u8]| {
+            body.extend_from_slice(chunk);
+            count(chunk.len() as u64);
+        };
+        self.read_into(response, limit as u64, take).await?;
+        Ok(body.into())
+    }
+
+    async fn read_into(
+        &self,
+        mut response: Response,
+        limit: u64,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), NodeError> {
+        let (mut len, mut deadline) = (0, Instant::now() + self.timeout);
         while let Some(chunk) = by(deadline, response.chunk()).await? {
-            if body.len() + chunk.len() > limit {
+            len += chunk.len() as u64;
+            if len > limit {
                 return Err(NodeError::lie("it is too long"));
             }
-            body.extend_from_slice(&chunk);
-            count(chunk.len() as u64);
+            take(&chunk);
             let earned = TIME_PER_BYTE * u32::try_from(chunk.len()).unwrap_or(u32::MAX);
             deadline = (deadline + earned).min(Instant::now() + self.timeout);
         }
-        Ok(body.into())
+        Ok(())
     }
 }
 

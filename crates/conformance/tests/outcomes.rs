@@ -52,7 +52,7 @@ impl Case {
         let rankings = match question.kind {
             Kind::One | Kind::UpTo { .. } => None,
             Kind::Ranked { .. } => {
-                Some(Rankings((0..).map(|option| vec![option]).zip(counts.clone()).collect()))
+                Some(Rankings::from_iter((0..).map(|option| vec![option]).zip(counts.clone())))
             }
         };
         let ballots = blank + counts.iter().sum::<u64>();

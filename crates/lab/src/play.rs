@@ -253,7 +253,7 @@ impl Rehearsal {
     /// How many remixes the record that has been fetched tells of.
     fn remixes_in_record(&self) -> usize {
         let json = fs::read(self.out.record().join(RESULT)).unwrap_or_default();
-        serde_json::from_slice::<RoundResult>(&json).map_or(0, |result| result.remixes.len())
+        RoundResult::from_bytes(&json).map_or(0, |result| result.remixes.len())
     }
 
     /// Fetches the record, from the node that first had the result for as long as it serves it. If the faults can

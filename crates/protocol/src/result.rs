@@ -260,7 +260,7 @@ impl Outcome {
         mut read: impl FnMut(Blob) -> Result<B, E>,
     ) -> Result<Self, E> {
         let form = &progress.round().manifest().form;
-        let (mut total, mut smallest) = (Tally::new(form), None);
+        let (mut common, mut smallest) = (Vec::new(), None);
         let (mut comments, mut by_track) = (None, Vec::new());
         for track in mix.published_tracks() {
             let TrackResult { tally, anonymity } = TrackResult::of(mix, track, &mut read)?;
@@ -278,7 +278,7 @@ impl Outcome {
                 by_track.push(TrackReport { track: track.name(), constituencies, inputs, outcome });
             }
             if track.name().is_common() {
-                total = total.merge(tally);
+                common.push(tally);
             }
         }
         by_track.extend(TrackReport::aborted(progress));
@@ -290,7 +290,7 @@ impl Outcome {
         Ok(Self::Published {
             tracks,
             coin: mix.coin(),
-            tally: total,
+            tally: Tally::sum(form, common),
             anonymity,
             comments,
             by_track,
@@ -476,11 +476,11 @@ impl TrackResult {
         mut read: impl FnMut(Blob) -> Result<B, E>,
     ) -> Result<Self, E> {
         let (form, layout) = (track.form(), track.layout());
-        let mut tally = Tally::new(form);
+        let mut parts = Vec::new();
         for batch in layout.batch_ids() {
             let Some(plaintexts) = mix.output(batch) else { continue };
             let stated = mix.tally(batch).map(|held| read(held.blob)).transpose()?;
-            tally = tally.merge(match stated.and_then(|it| Tally::from_bytes(form, it.as_ref())) {
+            parts.push(match stated.and_then(|it| Tally::from_bytes(form, it.as_ref())) {
                 Some(stated) => stated,
                 // If these are malformed too, the check of the output reports it.
                 None => Tally::of(
@@ -491,7 +491,7 @@ impl TrackResult {
         }
         let earlier = mix.decrypted_before(track);
         Ok(Self {
-            tally,
+            tally: Tally::sum(form, parts),
             anonymity: anonymity::report(layout, &earlier, &mix.coin(), track.assumed_known()),
         })
     }

@@ -6,9 +6,12 @@ use borsh::BorshDeserialize;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+pub use crate::rankings::{Ranking, Rankings, RankingsBuilder};
 use crate::{
     ballot::{Ballot, Form, Kind, Question},
     encode::encode,
+    manifest::Manifest,
+    rankings::sum_in_pairs,
 };
 
 /// The counts of a round, or of a part of it.
@@ -36,24 +39,6 @@ pub struct QuestionTally {
     pub rankings: Option<Rankings>,
 }
 
-/// How many ballots gave each ranking. JSON shows `[ranking, count]` pairs in ascending order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(from = "Vec<(Vec<u16>, u64)>", into = "Vec<(Vec<u16>, u64)>")]
-#[schema(value_type = Vec<(Vec<u16>, u64)>)]
-pub struct Rankings(pub BTreeMap<Vec<u16>, u64>);
-
-impl From<Vec<(Vec<u16>, u64)>> for Rankings {
-    fn from(pairs: Vec<(Vec<u16>, u64)>) -> Self {
-        Self(pairs.into_iter().collect())
-    }
-}
-
-impl From<Rankings> for Vec<(Vec<u16>, u64)> {
-    fn from(rankings: Rankings) -> Self {
-        rankings.0.into_iter().collect()
-    }
-}
-
 impl Tally {
     /// The tally of no outputs.
     pub fn new(form: &Form) -> Self {
@@ -63,10 +48,38 @@ impl Tally {
 
     /// Counts a decrypted batch, one row of points an output, on all cores.
     pub fn of(form: &Form, plaintexts: &[u8]) -> Self {
-        plaintexts
-            .par_chunks(2048 * form.row_len())
-            .map(|rows| form.decode_rows(rows).into_iter().fold(Self::new(form), Self::count))
-            .reduce(|| Self::new(form), Self::merge)
+        let chunks = plaintexts.par_chunks(2048 * form.row_len());
+        Self::sum(form, chunks.map(|rows| Self::of_outputs(form, form.decode_rows(rows))).collect())
+    }
+
+    /// Counts outputs. Each is a ballot of this form, or `None` for a spoiled one.
+    pub fn of_outputs(form: &Form, outputs: impl IntoIterator<Item = Option<Ballot>>) -> Self {
+        let mut tally = Self::new(form);
+        let mut builders =
+            Vec::from_iter(form.questions.iter().map(|_| RankingsBuilder::default()));
+        for output in outputs {
+            let Some(ballot) = output else {
+                tally.spoiled += 1;
+                continue;
+            };
+            tally.ballots += 1;
+            tally.comments += u64::from(!ballot.comment.is_empty());
+            let questions = tally.questions.iter_mut().zip(&mut builders);
+            for ((question, builder), answer) in questions.zip(&ballot.choices) {
+                question.count(answer, builder);
+            }
+        }
+        for (question, builder) in tally.questions.iter_mut().zip(builders) {
+            if let Some(rankings) = &mut question.rankings {
+                *rankings = builder.finish();
+            }
+        }
+        tally
+    }
+
+    /// The tally of the outputs of all `parts`.
+    pub fn sum(form: &Form, parts: Vec<Self>) -> Self {
+        sum_in_pairs(parts, Self::merge).unwrap_or_else(|| Self::new(form))
     }
 
     /// The tally of a batch, as its output's second blob. A round has fewer than 2³² inputs.
@@ -75,9 +88,11 @@ impl Tally {
         let mut bytes = encode(&[self.ballots, self.spoiled, self.comments].map(word));
         for QuestionTally { blank, counts, rankings } in &self.questions {
             bytes.extend([blank].into_iter().chain(counts).flat_map(|&it| word(it).to_le_bytes()));
-            if let Some(Rankings(rankings)) = rankings {
-                let pairs = rankings.iter().map(|(ranking, &count)| (ranking, word(count)));
-                bytes.extend(encode(&Vec::from_iter(pairs)));
+            if let Some(rankings) = rankings {
+                bytes.extend(encode(&word(rankings.iter().count() as u64)));
+                for (ranking, count) in rankings.iter() {
+                    bytes.extend(encode(&(Vec::from_iter(ranking), word(count))));
+                }
             }
         }
         bytes
@@ -89,13 +104,16 @@ impl Tally {
         read_counts([&mut tally.ballots, &mut tally.spoiled, &mut tally.comments], &mut bytes)?;
         for QuestionTally { blank, counts, rankings } in &mut tally.questions {
             read_counts([blank].into_iter().chain(counts.iter_mut()), &mut bytes)?;
-            let Some(Rankings(rankings)) = rankings else { continue };
-            for (ranking, count) in Vec::<(Vec<u16>, u32)>::deserialize_reader(&mut bytes).ok()? {
+            let Some(rankings) = rankings else { continue };
+            let mut pairs = BTreeMap::new();
+            for _ in 0..u32::deserialize_reader(&mut bytes).ok()? {
+                let (ranking, count) = <(Vec<u16>, u32)>::deserialize_reader(&mut bytes).ok()?;
                 if ranking.iter().any(|&option| usize::from(option) >= counts.len()) {
                     return None;
                 }
-                rankings.insert(ranking, count.into());
+                pairs.insert(ranking, u64::from(count));
             }
+            *rankings = pairs.into_iter().collect();
         }
         bytes.is_empty().then_some(tally)
     }
@@ -110,19 +128,24 @@ impl Tally {
         12 + each.sum::<usize>()
     }
 
-    /// Adds one output: a ballot of this tally's form, or `None` for a spoiled one.
-    #[must_use]
-    pub fn count(mut self, output: Option<Ballot>) -> Self {
-        let Some(ballot) = output else {
-            self.spoiled += 1;
-            return self;
+    /// The most memory that the rankings in a round's result take, at any turnout.
+    pub fn most_ranking_bytes(manifest: &Manifest) -> u64 {
+        let (form, late) = (&manifest.form, manifest.issuing.late_members);
+        let bytes = |questions: &[Question], members: u32| -> u64 {
+            let ranked = questions.iter().filter(|it| matches!(it.kind, Kind::Ranked { .. }));
+            let ballots = u64::from(members);
+            ranked.map(|it| Rankings::most_bytes(it.options.len(), it.kind.max(), ballots)).sum()
         };
-        self.ballots += 1;
-        self.comments += u64::from(!ballot.comment.is_empty());
-        for (question, answer) in self.questions.iter_mut().zip(ballot.choices) {
-            question.count(answer);
+        let slots = manifest.members.saturating_add(late);
+        let mut sum = bytes(&form.questions, slots);
+        // Each region's part of the common questions is listed too. If there is one region, it shares the total's.
+        let mut regional = 0;
+        for constituency in &form.constituencies {
+            let members = constituency.members.saturating_add(constituency.late_members);
+            sum += bytes(&constituency.questions, members);
+            regional += bytes(&form.questions, members);
         }
-        self
+        sum + if form.by_constituency { regional } else { 0 }
     }
 
     /// A copy whose size does not grow with the turnout.
@@ -165,7 +188,7 @@ impl QuestionTally {
         Self { blank: 0, counts: vec![0; question.options.len()], rankings }
     }
 
-    fn count(&mut self, answer: Vec<u16>) {
+    fn count(&mut self, answer: &[u16], rankings: &mut RankingsBuilder) {
         if answer.is_empty() {
             self.blank += 1;
             return;
@@ -176,8 +199,8 @@ impl QuestionTally {
                 *count += 1;
             }
         }
-        if let Some(Rankings(rankings)) = &mut self.rankings {
-            *rankings.entry(answer).or_default() += 1;
+        if self.rankings.is_some() {
+            rankings.add(answer, 1);
         }
     }
 
@@ -187,12 +210,8 @@ impl QuestionTally {
         for (count, more) in self.counts.iter_mut().zip(other.counts) {
             *count += more;
         }
-        if let Some((Rankings(rankings), Rankings(more))) =
-            self.rankings.as_mut().zip(other.rankings)
-        {
-            for (ranking, count) in more {
-                *rankings.entry(ranking).or_default() += count;
-            }
+        if let Some((rankings, more)) = self.rankings.as_mut().zip(other.rankings) {
+            *rankings = std::mem::take(rankings).merge(more);
         }
     }
 }
@@ -303,7 +322,7 @@ mod tests {
                 local: vec![],
             })
         };
-        let tally = Tally::new(&form()).count(ballot([0, 1, 2])).count(ballot([2, 1, 0]));
+        let tally = Tally::of_outputs(&form(), [ballot([0, 1, 2]), ballot([2, 1, 0])]);
         assert_eq!(tally.to_bytes().len(), Tally::limit(&form(), 2));
     }
 

@@ -1,5 +1,7 @@
 //! A result in the formats that spreadsheets and counting programs read.
 
+use std::{fmt::Write, iter::once};
+
 use parmix_protocol::{
     Track,
     ballot::{Form, Question},
@@ -58,16 +60,17 @@ fn write_counts(csv: &mut String, questions: &[Question], tally: &Tally, more_ce
     }
 }
 
-/// [`blt`] for a common question of a result, or for a local one.
+/// [`blt`] for a common question of a result, or for a local one, a few kilobytes at a time.
 pub fn blt_of(
     form: &Form,
     result: &RoundResult,
     constituency: Option<ConstituencyId>,
     question: usize,
     seats: Option<usize>,
-) -> Option<String> {
-    let local = constituency.map(|id| form.part(Track::Local, id));
-    blt(local.as_ref().unwrap_or(form), result.outcome.tally_of(constituency)?, question, seats)
+) -> Option<impl Iterator<Item = String> + Send + use<>> {
+    let counted = result.outcome.tally_of(constituency)?.questions.get(question)?;
+    let asked = form.questions_of(constituency).get(question)?;
+    Some(blt_chunks(asked, counted.rankings.as_ref()?, seats))
 }
 
 /// One comment as a line of CSV.
@@ -86,18 +89,35 @@ pub fn blt(form: &Form, tally: &Tally, question: usize, seats: Option<usize>) ->
 
 /// [`blt`] for rankings that need not all be in a record.
 pub fn blt_of_rankings(question: &Question, rankings: &Rankings, seats: Option<usize>) -> String {
+    blt_chunks(question, rankings, seats).collect()
+}
+
+fn blt_chunks(
+    question: &Question,
+    rankings: &Rankings,
+    seats: Option<usize>,
+) -> impl Iterator<Item = String> + Send + use<> {
     let seats = seats.or(question.seats()).unwrap_or(1);
-    let mut blt = format!("{} {seats}\n", question.options.len());
-    for (ranking, count) in &rankings.0 {
-        let from_one: String = ranking.iter().map(|option| format!("{} ", option + 1)).collect();
-        blt += &format!("{count} {from_one}0\n");
-    }
-    blt += "0\n";
+    let head = format!("{} {seats}\n", question.options.len());
+    let mut tail = String::from("0\n");
     for name in question.options.iter().map(|option| &option.title).chain([&question.title]) {
         // The format has no escapes.
-        blt += &format!("\"{}\"\n", name.replace('"', "'").replace(char::is_control, " "));
+        tail += &format!("\"{}\"\n", name.replace('"', "'").replace(char::is_control, " "));
     }
-    blt
+    once(head).chain(rankings.parts().map(|part| blt_lines(&part))).chain(once(tail))
+}
+
+fn blt_lines(rankings: &Rankings) -> String {
+    let mut lines = String::new();
+    for (ranking, count) in rankings.iter() {
+        let from_one = ranking.map(|option| u64::from(option) + 1);
+        for number in once(count).chain(from_one) {
+            // Writing to a string cannot fail.
+            let _ = write!(lines, "{number} ");
+        }
+        lines += "0\n";
+    }
+    lines
 }
 
 /// Quotes hostile text. A spreadsheet runs a cell that starts like a formula, so such a cell gets
@@ -124,7 +144,7 @@ mod tests {
         let answers = [[vec![1], vec![1, 0]], [vec![], vec![1, 0]], [vec![1], vec![0]]];
         let ballots =
             answers.map(|choices| Some(Ballot { choices: choices.into(), ..<_>::default() }));
-        let tally = ballots.into_iter().fold(Tally::new(&form), Tally::count);
+        let tally = Tally::of_outputs(&form, ballots);
         (form, tally)
     }
 

@@ -133,6 +133,28 @@ impl<F: Files> Folder<F> {
         Ok(bytes)
     }
 
+    /// As [`read`](Self::read), but gives the bytes to `take` a piece at a time.
+    pub(crate) fn read_in_pieces(
+        &self,
+        name: &str,
+        limit: u64,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), Error> {
+        const PIECE_BYTES: u64 = 1 << 20;
+        let len = self.len(name)?;
+        if len > limit {
+            return Err(Flaw::TooLarge(name.to_owned()).into());
+        }
+        let (mut file, mut piece) = (self.open(name)?.take(len), Vec::new());
+        while (&mut file).take(PIECE_BYTES).read_to_end(&mut piece).map_err(at(self.path(name)))?
+            > 0
+        {
+            take(&piece);
+            piece.clear();
+        }
+        Ok(())
+    }
+
     /// The board's blocks, which a quorum has certified.
     pub fn board(&self, round: &Round) -> Result<LogReader<F::Reader>, Error> {
         LogReader::new(self.open(BOARD)?, self.path(BOARD), round)

@@ -30,8 +30,8 @@ pub use record::{Input, Output, Record};
 pub use replay::Replay;
 pub use size::Size;
 pub use verify::{
-    Answers, Check, Checked, Helper, Job, Mixed, NoInputs, NotMixed, Part, Readers, Share,
-    Verified, Verifier, check_result_file, check_served_result, run_as_blobs_arrive, verify,
+    Answers, Check, Checked, Helper, Job, Mixed, NoInputs, NotMixed, Outline, Part, Readers,
+    RightResult, Share, Verified, Verifier, check_result_file, run_as_blobs_arrive, verify,
     verify_in_memory,
 };
 pub use writer::{Blobs, Writer, extent_in, is_complete, reopen};

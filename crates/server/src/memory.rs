@@ -10,6 +10,7 @@ use parmix_protocol::{
     Credentials, Round,
     layout::Layout,
     manifest::{Manifest, batch_bytes},
+    tally::Tally,
 };
 use parmix_store::DiskInputs;
 
@@ -65,7 +66,11 @@ impl Budget {
         let changes = Credentials::most_bytes_per_issuer(manifest);
         // The node's own verifier has indexes, an assignment and the changes too.
         let growing = 2 * (indexes + assignment + changes);
-        FIXED_BYTES + BATCHES_IN_JOBS * batch + caches.min(4 * all_batches) + growing
+        // The answers are added up while the comments are mixed, and the sum is held beside its parts. The last result
+        // is added up beside the first, but no job runs then.
+        let rankings = Tally::most_ranking_bytes(manifest);
+        let at_work = 2 * rankings + rankings.max(BATCHES_IN_JOBS * batch);
+        FIXED_BYTES + at_work + caches.min(4 * all_batches) + growing
     }
 
     /// For the pages of the indexes of inputs. A round uses no more of it than 12 bytes a member.

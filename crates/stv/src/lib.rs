@@ -69,7 +69,7 @@ pub fn count(
         question.seats().zip(tally.rankings.as_ref()).ok_or(Uncountable(number))?;
     let meek =
         Meek::new(rankings, question.options.len(), seats, &lot).ok_or(Uncountable(number))?;
-    let standings = if rankings.0.is_empty() { Vec::new() } else { meek.count() };
+    let standings = if rankings.is_empty() { Vec::new() } else { meek.count() };
     let count = Count { question: number, lot, standings, ..Count::default() };
     let winners = Vec::from_iter(count.stages().filter_map(Stage::winner));
     let tied = count.stages().any(Stage::used_the_lot);

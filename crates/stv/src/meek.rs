@@ -2,9 +2,7 @@
 //!
 //! Every product and quotient is rounded just as the rule says, since another rounding settles some exact ties.
 
-use std::collections::BTreeMap;
-
-use parmix_protocol::tally::Rankings;
+use parmix_protocol::tally::{Rankings, RankingsBuilder};
 
 use crate::stages::{ONE, Stage, Standing};
 
@@ -47,11 +45,11 @@ impl<'a> Meek<'a> {
     ) -> Option<Self> {
         let mut drawn = Vec::from_iter(lot.iter().map(|&option| usize::from(option)));
         drawn.sort_unstable();
-        let mut ranked = rankings.0.keys().flatten();
-        if !drawn.into_iter().eq(0..options) || ranked.any(|&it| usize::from(it) >= options) {
+        let mut ranked = rankings.iter().flat_map(|(ranking, _)| ranking);
+        if !drawn.into_iter().eq(0..options) || ranked.any(|it| usize::from(it) >= options) {
             return None;
         }
-        let ballots = rankings.0.values().try_fold(0, |sum: u64, &more| sum.checked_add(more))?;
+        let ballots = rankings.iter().try_fold(0, |sum: u64, (_, more)| sum.checked_add(more))?;
         // A candidate's votes and the surplus are added, and each may be nearly all.
         ballots.checked_mul(2 * ONE)?;
         let hopeful = Candidate { status: Status::Hopeful, keep_factor: ONE, votes: 0 };
@@ -116,11 +114,11 @@ impl<'a> Meek<'a> {
 
     /// The rankings without the excluded, and cut after their first hopeful, who keeps all that is left. Many are
     /// then the same, and they hold until the next decision.
-    fn paths(&self) -> BTreeMap<Vec<u16>, u64> {
-        let (mut paths, mut path) = (BTreeMap::new(), Vec::new());
-        for (ranking, &ballots) in &self.rankings.0 {
+    fn paths(&self) -> Rankings {
+        let (mut paths, mut path) = (RankingsBuilder::default(), Vec::new());
+        for (ranking, ballots) in self.rankings.iter() {
             path.clear();
-            for &option in ranking {
+            for option in ranking {
                 match self.candidates.get(usize::from(option)).map(|it| it.status) {
                     Some(Status::Hopeful) => {
                         path.push(option);
@@ -130,20 +128,17 @@ impl<'a> Meek<'a> {
                     Some(Status::Excluded) | None => {}
                 }
             }
-            match paths.get_mut(&path) {
-                Some(earlier) => *earlier += ballots,
-                None => _ = paths.insert(path.clone(), ballots),
-            }
+            paths.add(&path, ballots);
         }
-        paths
+        paths.finish()
     }
 
     /// B.2.a, B.2.b and B.2.d: the votes, the quota and the surplus.
-    fn distribute(&mut self, paths: &BTreeMap<Vec<u16>, u64>) {
+    fn distribute(&mut self, paths: &Rankings) {
         self.candidates.iter_mut().for_each(|candidate| candidate.votes = 0);
-        for (path, &ballots) in paths {
+        for (path, ballots) in paths.iter() {
             let mut weight = ONE;
-            for &option in path {
+            for option in path {
                 let Some(candidate) = self.candidates.get_mut(usize::from(option)) else {
                     continue;
                 };

@@ -38,10 +38,12 @@ impl Election {
         for &(ballots, ranking) in piles {
             let ballot =
                 Ballot { choices: vec![ranking.into()], comment: String::new(), local: vec![] };
-            let mut pile = Tally::new(&form).count(Some(ballot));
+            let mut pile = Tally::of_outputs(&form, [Some(ballot)]);
             let question = &mut pile.questions[0];
-            let rankings = question.rankings.as_mut().unwrap().0.values_mut();
-            question.counts.iter_mut().chain(rankings).for_each(|count| *count *= ballots);
+            let once = question.rankings.take().unwrap();
+            question.rankings =
+                Some(once.iter().map(|(it, _)| (Vec::from_iter(it), ballots)).collect());
+            question.counts.iter_mut().for_each(|count| *count *= ballots);
             tally = tally.merge(pile);
         }
         Self { form, tally }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
     ballot::{Kind, Question},
-    tally::{QuestionTally, Rankings},
+    tally::{QuestionTally, RankingsBuilder},
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,17 +129,18 @@ impl Added {
             }
             Kind::Ranked { .. } => {
                 ensure!(self.votes.is_empty(), "it is ranked, so give rankings");
-                let mut rankings = Rankings::default();
+                let mut rankings = RankingsBuilder::default();
                 for pile in &self.rankings {
                     let order = pile.order(question)?;
                     count(
                         *order.first().context("a ranking is empty; count it as blank")?,
                         pile.ballots,
                     );
-                    *rankings.0.entry(order).or_default() += u64::from(pile.ballots);
+                    if pile.ballots > 0 {
+                        rankings.add(&order, pile.ballots.into());
+                    }
                 }
-                rankings.0.retain(|_, ballots| *ballots > 0);
-                (Some(rankings), 1)
+                (Some(rankings.finish()), 1)
             }
         };
         let sum: u64 = counts.iter().sum();

@@ -13,7 +13,7 @@ use parmix_protocol::{
     result::{Outcome, RoundResult},
 };
 use parmix_record::{Record, export};
-use serde_json::json;
+use serde::Serialize;
 
 use super::{
     added,
@@ -67,7 +67,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
              then `parmix result record --comments`"
         );
         let client = args.source.connect_for(args.answers).await?;
-        let result = serde_json::from_slice(&client.result().await?)?;
+        let result = RoundResult::from_bytes(&client.result().await?)?;
         return show(&args, client.round(), &result, || {
             Ok(declare::items(client.round(), &result))
         });
@@ -125,7 +125,9 @@ fn show<'a>(
                 rankings
                     .map(|rankings| export::blt_of_rankings(item.question, rankings, args.seats))
             }
-            None => export::blt_of(form, result, place.0, place.1, args.seats),
+            None => {
+                export::blt_of(form, result, place.0, place.1, args.seats).map(String::from_iter)
+            }
         };
         blt.with_context(|| format!("question {question} is not ranked, or was aborted"))?
     } else if args.csv {
@@ -150,7 +152,7 @@ fn show<'a>(
         ensure!(!sheets.is_empty(), "no question was counted by single transferable vote");
         sheets
     } else if args.add.is_some() {
-        return args.output.done(json!({"result": result, "questions": items}), words);
+        return args.output.done(WithTotals { result, questions: &items }, words);
     } else {
         return args.output.done(result, words);
     };
@@ -167,6 +169,13 @@ fn show<'a>(
     }
     io::stdout().write_all(file.as_bytes())?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// A struct, since a JSON value would take hundreds of bytes for each ranking.
+#[derive(Serialize)]
+struct WithTotals<'a> {
+    result: &'a RoundResult,
+    questions: &'a [Item<'a>],
 }
 
 /// Whether this folder has totals that `parmix finish` adds, and this command does not.

@@ -12,9 +12,13 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parmix_client::{Fetched, Options, excerpt, printable};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Receipt, Round, Stage, anonymity::Figures, chain::Extent};
+use parmix_protocol::{
+    Receipt, Round, Stage, anonymity::Figures, chain::Extent, result::RoundResult,
+};
 use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, TrackAnonymity, Verified};
 use parmix_server::memory::Budget;
+use parmix_stv::Count;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{
@@ -313,7 +317,7 @@ struct Report<'a> {
 }
 
 impl Report<'_> {
-    fn json(&self) -> Value {
+    fn json(&self) -> ReportJson<'_> {
         let receipt = self.receipt.as_ref().map(|receipt| match receipt {
             Ok(mixed) => {
                 json!({"mixed": true, "local_aborted": mixed.local_aborted, "input": mixed})
@@ -322,18 +326,29 @@ impl Report<'_> {
         });
         // Like `result`, these rest on the record alone.
         let winners = self.items.iter().filter_map(|item| item.online.as_ref()?.transfers.as_ref());
-        let mut json = json!({
-            "valid": true, "result": self.verified.result(), "winners": Vec::from_iter(winners),
-            "receipt": receipt, "known": self.known.as_ref().and_then(|tracks| tracks.first()),
-            "known_by_track": self.known,
-        });
-        if self.items.iter().any(|item| item.total.is_some())
-            && let Some(fields) = json.as_object_mut()
-        {
-            fields.insert("questions".into(), json!(self.items));
+        ReportJson {
+            valid: true,
+            result: self.verified.result(),
+            winners: winners.collect(),
+            receipt,
+            known: self.known.as_ref().and_then(|tracks| tracks.first()),
+            known_by_track: self.known.as_deref(),
+            questions: self.items.iter().any(|item| item.total.is_some()).then_some(self.items),
         }
-        json
     }
+}
+
+/// A struct, since a [`Value`] would take hundreds of bytes for each ranking.
+#[derive(Serialize)]
+struct ReportJson<'a> {
+    valid: bool,
+    result: &'a RoundResult,
+    winners: Vec<&'a Count>,
+    receipt: Option<Value>,
+    known: Option<&'a TrackAnonymity>,
+    known_by_track: Option<&'a [TrackAnonymity]>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    questions: Option<&'a [Item<'a>]>,
 }
 
 impl fmt::Display for Report<'_> {

@@ -138,7 +138,7 @@ fn write_files(verified: &Verified, totals: &[Added]) -> Result<Vec<String>> {
     let (record, result) = (verified.record(), verified.result());
     let form = &record.round().manifest().form;
     write(REPORT, report::html(verified, totals)?.as_bytes())?;
-    write("result.json", (serde_json::to_string(result)? + "\n").as_bytes())?;
+    write("result.json", &result.to_bytes())?;
     if let Outcome::Published { tally, by_track, .. } = &result.outcome {
         if form.has_questions() {
             write("counts.csv", export::counts_csv(form, tally, by_track).as_bytes())?;

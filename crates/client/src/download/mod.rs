@@ -24,8 +24,8 @@ use parmix_protocol::{
     result::RoundResult,
 };
 use parmix_record::{
-    Answers, Blobs, Check, Checked, Flaw, Record, Replay, Verified, Verifier, Writer,
-    check_served_result, run_as_blobs_arrive,
+    Answers, Blobs, Check, Checked, Flaw, Record, Replay, RightResult, Verified, Verifier, Writer,
+    run_as_blobs_arrive,
 };
 use parts::{MAX_PAGE_BYTES, Parts, blocks_path, off_thread, parse_blocks};
 use remixes::Wanted;
@@ -186,7 +186,9 @@ impl Client {
 
     async fn conclude(&self, Followed { writer, checked }: Followed) -> Result<Verified, Error> {
         let verified = off_thread(move || writer.finish(&checked)).await?;
-        let served = timeout(RESULT_WAIT, self.check_served(verified.result())).await;
+        let result = verified.result().clone();
+        let right = off_thread(move || RightResult::new(&result)).await;
+        let served = timeout(RESULT_WAIT, self.check_served(&right)).await;
         served.unwrap_or(Ok(())).map_err(parmix_record::Error::Flaw)?;
         Ok(verified)
     }
@@ -196,15 +198,15 @@ impl Client {
     ///
     /// A client that follows a round writes `result.json` itself, so checking that file would test nobody's
     /// claim.
-    async fn check_served(&self, right: &RoundResult) -> Result<(), Flaw> {
+    async fn check_served(&self, right: &RightResult) -> Result<(), Flaw> {
         let mut answers: FuturesUnordered<_> =
-            self.round().servers().map(|server| self.result_of(server.into())).collect();
+            self.round().servers().map(|server| self.outline_of(server.into(), right)).collect();
         let mut false_ones = 0;
         // Stop once too few are left to bring the false results above T.
         while false_ones + answers.len() >= self.round().threshold()
             && let Some(answer) = answers.next().await
         {
-            if let Some(flaw) = answer.ok().and_then(|it| check_served_result(&it, right).err()) {
+            if let Some(flaw) = answer.ok().and_then(|it| right.check_served(&it).err()) {
                 false_ones += 1;
                 if false_ones >= self.round().threshold() {
                     return Err(flaw);

@@ -329,6 +329,22 @@ async fn a_result_needs_more_servers_than_can_lie() {
     assert_eq!(nodes.await.client().result().await.unwrap(), PLAY.result().to_bytes());
 }
 
+#[tokio::test]
+async fn a_long_result_is_fetched_again_from_a_server_that_still_serves_what_was_agreed() {
+    let long = || [PLAY.result().to_bytes(), vec![b' '; 9 << 20]].concat();
+    let has_answered = std::sync::Arc::<[std::sync::atomic::AtomicBool; 8]>::default();
+    let nodes = Nodes::start(move |request| {
+        let is_again =
+            has_answered[usize::from(request.node)].swap(true, std::sync::atomic::Ordering::SeqCst);
+        match request.node {
+            0 | 1 if is_again => say(truth(&OTHER, request)),
+            0..=2 => say(long()),
+            _ => None,
+        }
+    });
+    assert!(nodes.await.client().result().await.unwrap() == long());
+}
+
 /// Each node is truthful about the parts before the one that it lies about.
 fn false_record(request: &Request) -> Option<axum::response::Response> {
     let mut bytes = truth(&PLAY, request);

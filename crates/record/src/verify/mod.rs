@@ -7,6 +7,7 @@
 mod check;
 mod helper;
 mod incremental;
+mod outline;
 mod result;
 mod run;
 mod spent;
@@ -17,12 +18,13 @@ use bytes::Bytes;
 pub use check::{Check, Checked, Job};
 pub use helper::{Helper, NoInputs, Share};
 pub use incremental::{Answers, Verifier};
+pub use outline::Outline;
 use parmix_crypto::{BatchId, Digest, MemberId, RoundId};
 use parmix_protocol::{
     Blob, Receipt, ReceiptError, Roll, Round, Stage, State, Submission, Track, chain::Block,
     result::RoundResult,
 };
-pub use result::{check_result_file, check_served_result};
+pub use result::{RightResult, check_result_file};
 pub use run::run_as_blobs_arrive;
 use run::run_in_order;
 use serde::Serialize;

@@ -4,6 +4,7 @@ use parmix_crypto::BatchId;
 use parmix_protocol::result::{Outcome, RoundResult, TrackOutcome};
 use serde_json::Value;
 
+use super::outline::Outline;
 use crate::{
     Error, Flaw,
     folder::{Files, Folder, RESULT},
@@ -14,13 +15,56 @@ const TOLERANCE: f64 = 1e-9;
 
 /// Checks that the `result.json` in `folder` agrees with `result`.
 pub fn check_result_file(folder: &Folder<impl Files>, result: &RoundResult) -> Result<(), Error> {
-    let room_to_indent = 16 * result.to_bytes().len() as u64;
-    Ok(check_result(&folder.read(RESULT, room_to_indent)?, result)?)
+    let right = RightResult::new(result);
+    let mut found = right.empty_outline();
+    folder.read_in_pieces(RESULT, right.max_len(), |piece| found.read(piece))?;
+    Ok(check_result(text_of(&found)?, text_of(&right.outline)?)?)
 }
 
-/// Checks that `found`, the text of a `result.json`, agrees with `result`.
-fn check_result(found: &[u8], result: &RoundResult) -> Result<(), Flaw> {
-    let right = result.to_bytes();
+/// The result that a record gives, ready to be compared with what others say that it is.
+pub struct RightResult {
+    outline: Outline,
+    len: u64,
+}
+
+impl RightResult {
+    /// Goes once through the text of `result`, without holding it.
+    pub fn new(result: &RoundResult) -> Self {
+        let (outline, len) = Outline::of(result);
+        Self { outline, len }
+    }
+
+    /// The length of its text as an honest node writes it.
+    pub fn text_len(&self) -> u64 {
+        self.len
+    }
+
+    /// The longest that its text may be, with room to indent it.
+    pub fn max_len(&self) -> u64 {
+        16 * self.len
+    }
+
+    /// An outline to read another's text into. It stops growing once it cannot be of this round's result.
+    pub fn empty_outline(&self) -> Outline {
+        self.outline.rival()
+    }
+
+    /// Checks the result that a node serves. After a remix, an honest node may be serving that of another record.
+    pub fn check_served(&self, served: &Outline) -> Result<(), Flaw> {
+        let (served, right) = (text_of(served)?, text_of(&self.outline)?);
+        if served != right && is_of_another_attempt(served, right) {
+            return Ok(());
+        }
+        check_result(served, right)
+    }
+}
+
+fn text_of(outline: &Outline) -> Result<&[u8], Flaw> {
+    outline.text().ok_or_else(|| Flaw::Result(" holds far more than it should".into()))
+}
+
+/// Checks that `found` agrees with `right`. Both are outlines of a `result.json`.
+fn check_result(found: &[u8], right: &[u8]) -> Result<(), Flaw> {
     if found == right {
         return Ok(());
     }
@@ -28,7 +72,7 @@ fn check_result(found: &[u8], result: &RoundResult) -> Result<(), Flaw> {
     // Parsers disagree about a repeated key. A `Value` would take the last; the typed parse refuses.
     serde_json::from_slice::<RoundResult>(found).map_err(unreadable)?;
     let [found, right] =
-        [found, &right].map(|bytes| serde_json::from_slice(bytes).map_err(unreadable));
+        [found, right].map(|bytes| serde_json::from_slice(bytes).map_err(unreadable));
     difference(&found?, &right?).map_or(Ok(()), |at| Err(Flaw::Result(at)))
 }
 
@@ -40,8 +84,8 @@ fn difference(found: &Value, right: &Value) -> Option<String> {
                 return Some(format!(" has a field {key:?} too many"));
             }
             right.iter().find_map(|(key, right)| {
-                let rest =
-                    found.get(key).map_or(Some(" is missing".into()), |f| difference(f, right));
+                let compare = if key == "rankings" { difference_in_rankings } else { difference };
+                let rest = found.get(key).map_or(Some(" is missing".into()), |f| compare(f, right));
                 Some(format!(".{key}{}", rest?))
             })
         }
@@ -59,23 +103,31 @@ fn difference(found: &Value, right: &Value) -> Option<String> {
     }
 }
 
+/// An outline has only the hash and the length of a list of rankings.
+fn difference_in_rankings(found: &Value, right: &Value) -> Option<String> {
+    match (found.pointer("/0/1"), right.pointer("/0/1")) {
+        _ if found == right => None,
+        (Some(found), Some(right)) if found != right => {
+            Some(format!(" has {found} items and should have {right}"))
+        }
+        _ => Some(" has other rankings or counts than it should".into()),
+    }
+}
+
 fn is_close(found: &Value, right: &Value) -> Option<bool> {
     let (found, right) = (found.as_f64()?, right.as_f64()?);
     Some((found - right).abs() <= TOLERANCE * right.abs().max(1.0))
 }
 
-/// Checks the result that a node serves. After a remix, an honest node may be serving that of another record.
-pub fn check_served_result(served: &[u8], right: &RoundResult) -> Result<(), Flaw> {
-    if is_of_another_attempt(served, right) { Ok(()) } else { check_result(served, right) }
-}
-
 /// Whether `served` can be the result of an earlier or a later record of the round than `right`.
 ///
 /// A remix adds itself to the list, may add blame, and reports on other batches. All else must be equal.
-fn is_of_another_attempt(served: &[u8], right: &RoundResult) -> bool {
-    let Ok(served) = serde_json::from_slice::<RoundResult>(served) else { return false };
+fn is_of_another_attempt(served: &[u8], right: &[u8]) -> bool {
+    let [Ok(served), Ok(right)] = [served, right].map(serde_json::from_slice::<RoundResult>) else {
+        return false;
+    };
     let is_later = served.remixes.len() > right.remixes.len();
-    let (earlier, later) = if is_later { (right, &served) } else { (&served, right) };
+    let (earlier, later) = if is_later { (&right, &served) } else { (&served, &right) };
     earlier.remixes.len() < later.remixes.len()
         && later.remixes.starts_with(&earlier.remixes)
         && earlier.blamed.iter().all(|blame| later.blamed.contains(blame))

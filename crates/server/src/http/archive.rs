@@ -25,7 +25,7 @@ use tokio_util::io::ReaderStream;
 
 use super::{
     Api, BUSY, Binary, Origin, Quota, Shared, Unavailable,
-    parts::{Part, in_chunks},
+    parts::{Part, in_chunks, result_content},
     record::NO_RESULT,
 };
 use crate::Node;
@@ -76,7 +76,7 @@ pub(super) async fn record(
     let files = [
         Entry::whole(MANIFEST, layout.manifest.clone()),
         Entry::new(ROLL, roll_len, api.record.roll_content(0..roll_len, origin)),
-        Entry::whole(RESULT, published.json.clone()),
+        Entry::new(RESULT, published.json_len, result_content(published)),
         Entry::new(BOARD, layout.log_len(), layout.clone().log(&api, origin)),
     ];
     let lens = files.iter().map(|file| file.len).chain(layout.blobs.iter().map(|it| it.blob.len));

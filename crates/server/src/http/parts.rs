@@ -12,14 +12,14 @@ use std::{
 
 use async_stream::try_stream;
 use bytes::Bytes;
-use futures::{Stream, stream};
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use parmix_protocol::chain::Extent;
 use parmix_record::log::LogWriter;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use super::{Origin, crowd::Pace};
-use crate::Node;
+use crate::{Node, node::Published};
 
 const PIECE_BYTES: usize = 32 << 10;
 /// Each line reads this many bytes a second from the disk at most, which takes a quarter of a core.
@@ -153,6 +153,13 @@ pub(super) fn in_chunks(mut bytes: Bytes) -> impl Stream<Item = io::Result<Bytes
     stream::iter(std::iter::from_fn(move || {
         (!bytes.is_empty()).then(|| Ok(bytes.split_to(bytes.len().min(PIECE_BYTES))))
     }))
+}
+
+/// The text of a result, which is made as it is sent.
+pub(super) fn result_content(
+    published: &Published,
+) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+    stream::iter(published.json.chunks()).flat_map(in_chunks)
 }
 
 fn append(part: Bytes, range: Range<usize>, piece: &mut Vec<u8>) -> io::Result<()> {

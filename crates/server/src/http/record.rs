@@ -34,7 +34,7 @@ use super::{
     Api, BUSY, Origin, Permit, Quota, Shared, Unavailable,
     cached::{File, Lifetime, Reader, Version},
     openapi::{Binary, JSON},
-    parts::{Part, Parts, in_chunks},
+    parts::{Part, Parts, result_content},
     range::Wanted,
 };
 use crate::{Node, node::Published};
@@ -201,18 +201,18 @@ fn send_result(
     origin: Origin,
     reader: &Reader,
 ) -> Result<Response, Unavailable> {
-    let Published { json, digest, .. } = match unrefuted(&api.node, result) {
+    let published = match unrefuted(&api.node, result) {
         Ok(published) => published,
         Err(why) => return Ok((Lifetime::Moment.header(), why).into_response()),
     };
-    let version = Version(*digest, Lifetime::Revocable);
+    let version = Version(published.digest, Lifetime::Revocable);
     if let Some(unchanged) = version.unchanged(reader) {
         return Ok(unchanged);
     }
-    // All who are sent it share these bytes. The permit keeps one address from taking the whole link with them.
+    // The permit keeps one address from taking the whole link.
     let permit = api.record.quota.take(origin).ok_or(BUSY)?;
-    let len = [(header::CONTENT_LENGTH, json.len())];
-    Ok(version.label((JSON, len, holding(permit, in_chunks(json.clone())))))
+    let len = [(header::CONTENT_LENGTH, published.json_len)];
+    Ok(version.label((JSON, len, holding(permit, result_content(published)))))
 }
 
 /// The result, unless this node has verified the record and found it wrong, which takes more than T

@@ -1,6 +1,7 @@
 //! The result in other formats, and its comments.
 //!
-//! Each file is made once for each result. Only a search or an export is made for its reader, and those take turns.
+//! Each file is made once for each result. Only a search or an export is made for its reader. Searches take turns,
+//! and an export is made as it is sent.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use futures::{
     FutureExt, Stream, StreamExt,
     future::{self, BoxFuture},
+    stream,
 };
 use parmix_api::Problem;
 use parmix_core::disk::Disk;
@@ -43,7 +45,7 @@ use super::{
     cached::{File, Kept, Lifetime, Reader, Version},
     comments::{self, Comments, Found, MAX_PAGE},
     openapi::JSON,
-    parts::in_chunks,
+    parts::result_content,
     record::{FETCH_WAIT, NO_RESULT, NOT_HERE, unrefuted},
 };
 use crate::{
@@ -184,7 +186,7 @@ pub(super) async fn result_json(
         return Ok(unchanged);
     }
     let permit = api.results.exports.take(origin).ok_or(NoAnswer::Busy)?;
-    Ok(version.label((JSON, export_body(in_chunks(result.json.clone()), permit))))
+    Ok(version.label((JSON, export_body(result_content(result), permit))))
 }
 
 /// The winners of each ranked question that has seats and its least turnout, by Meek's single transferable vote.
@@ -246,13 +248,10 @@ pub(super) async fn blt(
     let question = file.strip_suffix(".blt").and_then(|it| it.parse().ok()).ok_or(NOT_RANKED)?;
     tally(&api.node)?;
     let permit = api.results.exports.take(origin).ok_or(NoAnswer::Busy)?;
-    let node = api.node.clone();
-    let blt = in_turn(&api, origin, move || {
-        let form = &node.round().manifest().form;
-        let (result, local) = (&latest(&node)?.result, constituency.map(ConstituencyId));
-        export::blt_of(form, result, local, question, seats).ok_or(NOT_RANKED)
-    });
-    let body = export_body(in_chunks(blt.await?.into()), permit);
+    let (form, local) = (&api.node.round().manifest().form, constituency.map(ConstituencyId));
+    let blt = export::blt_of(form, &latest(&api.node)?.result, local, question, seats);
+    let chunks = blt.ok_or(NOT_RANKED)?.map(|chunk| Ok(chunk.into()));
+    let body = export_body(stream::iter(chunks), permit);
     let kind = [(CONTENT_TYPE, "text/plain; charset=utf-8")];
     Ok((kind, Lifetime::Revocable.header(), body).into_response())
 }

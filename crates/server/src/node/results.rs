@@ -13,7 +13,7 @@ use parmix_api::{Happened, Records, Usage};
 use parmix_core::{disk::Disk, job::JobError};
 use parmix_crypto::Digest;
 use parmix_protocol::{
-    Held, Mix, Progress, Task,
+    Held, Mix, Progress, ResultText, Task,
     result::{RoundResult, TalliesDiffer},
 };
 use tokio::{sync::Notify, task::spawn_blocking};
@@ -25,7 +25,8 @@ const FETCHES_AT_ONCE: usize = 6;
 
 /// The result of the round, ready to serve.
 pub(crate) struct Published {
-    pub(crate) json: Bytes,
+    pub(crate) json: ResultText,
+    pub(crate) json_len: u64,
     /// The hash of `json`. All that is made from this result is kept under it.
     pub(crate) digest: Digest,
     pub(crate) result: RoundResult,
@@ -184,16 +185,16 @@ impl Results {
                 (self.files.clone(), self.threads.clone(), progress.clone());
             let read = move |blob| files.read(blob).ok_or(JobError::Missing);
             let tally = move || threads.bulk.install(|| RoundResult::of(&ended, read));
-            if let Ok(Some(result)) = spawn_blocking(tally).await? {
-                let (json, cost) =
-                    (Bytes::from(result.to_bytes()), self.meters.usage().since(at_seal));
-                return Ok(Published {
-                    digest: Digest::of(&json),
-                    json,
-                    result,
-                    cost,
-                    progress: progress.clone(),
-                });
+            if let Ok(Some(mut result)) = spawn_blocking(tally).await? {
+                // Every result is kept for good, and the later ones have the same rankings as the first.
+                if let Some(earlier) = self.answers.get().or(self.published.get()) {
+                    result.share_rankings_with(&earlier.result);
+                }
+                let json = result.text();
+                let chunks = json.chunks();
+                let (digest, json_len) = spawn_blocking(move || measure(chunks)).await?;
+                let (cost, progress) = (self.meters.usage().since(at_seal), progress.clone());
+                return Ok(Published { json, json_len, digest, result, cost, progress });
             }
             self.fetch_all(outputs(progress)).await?;
         }
@@ -231,6 +232,15 @@ impl Results {
             stream::iter(blobs).map(|held| async move { self.fetcher.fetch(&held).await });
         Ok(fetches.buffer_unordered(FETCHES_AT_ONCE).try_collect().await?)
     }
+}
+
+/// The hash and the length of a text.
+fn measure(chunks: impl Iterator<Item = Bytes>) -> (Digest, u64) {
+    let mut hasher = blake3::Hasher::new();
+    for chunk in chunks {
+        hasher.update(&chunk);
+    }
+    (Digest(hasher.finalize().into()), hasher.count())
 }
 
 fn tallies(progress: &Progress) -> Vec<Held> {
