@@ -52,9 +52,10 @@ def verify(path, round_id, progress):
     state = State(manifest, roll, log)
     outcome = _check_entries(state, stage("Checking entries"))
 
-    accepted = [standing for mix in outcome.mixes for standing in sorted(mix.accepted.values(), key=_place)]
+    recorded = outcome.mixes if outcome.ending == "published" else []
+    accepted = [standing for mix in recorded for standing in sorted(mix.accepted.values(), key=_place)]
     accepted.sort(key=lambda standing: standing.offer.task.kind == "output")
-    accused = [standing for mix in outcome.mixes for standing in mix.accused(outcome.blamed)]
+    accused = [standing for mix in recorded for standing in mix.accused(outcome.blamed)]
     accused.sort(key=lambda standing: standing.author)
     blobs = [blob for standing in accepted + accused for blob in standing.offer.blobs]
     folder.check_holds_exactly(blobs)

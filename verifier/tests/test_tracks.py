@@ -75,13 +75,15 @@ class Tracks(TwoTracks):
         self.assert_flaw(self.record(blocks, 1, blamed=blame), "result")
         self.assert_both(0, None, self.record([self.publishing(0) + self.comments.entries], 1))
 
-    def test_the_answers_record_of_an_aborted_round_has_no_blob_of_the_comments(self):
+    def test_neither_record_of_an_aborted_round_has_a_blob(self):
         blocks = [[*self.answers.entries[:2], *self.comments.entries[:2], *((server, abort()) for server in range(3))]]
         requests = [{"server": server, "reason": "no"} for server in range(3)]
         result = {"outcome": "aborted", "reason": "requested", "requests": requests}
         both = [self.answers.shuffles[0], self.comments.shuffles[0]]
-        self.assert_both(0, None, self.round.record(blocks, both, **result))
-        self.assert_both(0, None, self.round.record(blocks, both[:1], short=True, **result))
+        self.assert_both(0, None, self.round.record(blocks, **result))
+        self.assert_both(0, None, self.round.record(blocks, short=True, **result))
+        self.assert_flaw(self.round.record(blocks, both, **result), "files")
+        self.assert_flaw(self.round.record(blocks, both[:1], short=True, **result), "files")
         self.assert_flaw(self.round.record(blocks, both, short=True, **result), "files")
 
     def test_what_follows_in_their_block_must_still_be_valid(self):

@@ -314,19 +314,18 @@ fn answers_that_are_remixed_in_the_block_that_publishes_them_are_not_called_wron
 
 /// Three liars and one lost disk can take all four copies of a shuffle.
 #[test]
-#[should_panic(expected = "bug 61: an aborted round has lost a blob, and no record of it verifies")]
-fn known_issue_61_an_aborted_round_can_be_verified_after_a_blob_is_lost() {
+fn an_aborted_round_can_be_verified_after_a_blob_is_lost() {
     let mut play = Play::new(Plan::SMALL);
     let loss = play.mix_until(1).abort(0..4).loss(0);
     let dir = written(&play);
     verified(&dir);
-    fs::remove_file(dir.path().join("blobs").join(loss.blob.digest.to_string())).unwrap();
+    assert!(!dir.path().join("blobs").join(loss.blob.digest.to_string()).exists());
     let does_without = verify(dir.path(), None, |_, _, _| ()).is_ok();
     let remix = Statement::Remix(play.parties.remix(0..4, loss, play.now_ms));
     let is_replaced = play.judge(play.says(0, remix)).is_ok();
     assert!(
         does_without || is_replaced,
-        "bug 61: an aborted round has lost a blob, and no record of it verifies"
+        "an aborted round has lost a blob, and no record of it verifies"
     );
 }
 

@@ -9,6 +9,7 @@ mod window;
 use std::{
     collections::HashSet,
     path::Path,
+    pin::pin,
     sync::{
         OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -16,7 +17,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{Either, try_join, try_join_all, try_select},
+    stream::FuturesUnordered,
+};
 use parking_lot::Mutex;
 use parmix_protocol::{
     Blob, Progress, Roll, Stage, State,
@@ -179,8 +184,17 @@ impl Client {
             }
             Ok::<_, Error>(checked)
         };
-        let check_all = run_as_blobs_arrive(admitted, obtain, run);
-        let (writer, checked, ()) = tokio::try_join!(board, check_all, admit.map(Ok))?;
+        let check_all = try_join(run_as_blobs_arrive(admitted, obtain, run), admit.map(Ok));
+        let (board, check_all) = (pin!(board), pin!(check_all));
+        let first = try_select(board, check_all);
+        let (writer, (checked, ())) = match first.await.map_err(|it| it.factor_first().0)? {
+            // An abort takes every blob out of the record, and one that is lost would never come.
+            Either::Left((writer, _)) if writer.progress().stage() == Stage::Aborted => {
+                (writer, (Vec::new(), ()))
+            }
+            Either::Left((writer, check_all)) => (writer, check_all.await?),
+            Either::Right((checked, board)) => (board.await?, checked),
+        };
         Ok(Followed { writer, checked })
     }
 

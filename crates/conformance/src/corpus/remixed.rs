@@ -143,7 +143,9 @@ fn forged_after_an_ending() -> Vec<Case> {
         })
         .by(1),
         case("ending", "remix-in-a-block-after-an-abort", "goes on after", Plan::SMALL, &|p| {
-            p.mix_until(1).abort(0..4).remix(0).finish()
+            // Its result is that of the abort, so that the later blocks are its only flaw.
+            p.mix_until(1).abort(0..4).remix(0).remixes.clear();
+            p
         }),
         case("entry", "remix-in-the-block-of-the-result", "has ended", Plan::SMALL, &|p| {
             let remix = p.finish().remix(0).blocks.pop().unwrap().entries()[0].clone();

@@ -116,8 +116,12 @@ impl Play {
 
     /// The record of the round as it stands.
     pub fn files(&self) -> Files {
-        let blobs =
-            self.blobs.iter().map(|(&digest, blob)| (folder::blob_name(digest), blob.clone()));
+        let is_aborted = self.abort_requests.len() >= self.round().majority();
+        let blobs = self
+            .blobs
+            .iter()
+            .filter(|_| !is_aborted)
+            .map(|(&digest, blob)| (folder::blob_name(digest), blob.clone()));
         Files(blobs.collect())
             .with(folder::MANIFEST, self.round().manifest().to_bytes())
             .with(folder::ROLL, self.parties.roll.to_bytes().unwrap())

@@ -261,13 +261,19 @@ impl Progress {
     }
 
     /// The offers whose blobs belong to the record: those accepted, and those that are evidence.
+    ///
+    /// An aborted round has none. It is never mixed again, so one lost blob would leave it without a record.
     pub fn recorded(&self) -> Vec<&Offered> {
-        self.mix.as_ref().map(|mix| mix.recorded(&self.blamed)).unwrap_or_default()
+        self.recorded_mix().map(|mix| mix.recorded(&self.blamed)).unwrap_or_default()
+    }
+
+    fn recorded_mix(&self) -> Option<&Mix> {
+        self.mix.as_ref().filter(|_| self.stage() != Stage::Aborted)
     }
 
     /// The blob of the record that `loss` names, if there is one.
     pub fn find_recorded(&self, loss: Loss) -> Option<Held> {
-        self.mix.as_ref()?.find_recorded(loss, &self.blamed)
+        self.recorded_mix()?.find_recorded(loss, &self.blamed)
     }
 
     /// The blob of the record that has this hash, if there is one.
@@ -282,13 +288,16 @@ impl Progress {
         self.recorded().into_iter().flat_map(Offered::held).collect()
     }
 
-    /// The blobs that were in the record of an attempt until a remix replaced it.
+    /// The blobs that were in the record until a remix replaced their attempt, or the round was aborted.
     pub fn replaced_blobs(&self) -> Vec<Held> {
         let mut blobs = Vec::new();
         for remix in self.mix.iter().flat_map(Mix::remixes) {
             let convicted =
                 remix.replaced.offers().filter(|it| it.accusers().len() >= self.round.threshold());
             blobs.extend(remix.replaced.accepted_offers().chain(convicted).flat_map(Offered::held));
+        }
+        if let Some(mix) = self.mix.as_ref().filter(|_| self.stage() == Stage::Aborted) {
+            blobs.extend(mix.recorded(&self.blamed).into_iter().flat_map(Offered::held));
         }
         blobs
     }
