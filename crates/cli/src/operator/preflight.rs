@@ -2,8 +2,11 @@
 //! mend them.
 
 use std::{
+    fs,
     io::ErrorKind,
     net::TcpListener,
+    os::unix::fs::MetadataExt,
+    path::Path,
     process::ExitCode,
     time::{Duration, Instant},
 };
@@ -94,7 +97,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     ];
     for round in folder.rounds()? {
         if matches!(round.state(), RoundState::Proposed | RoundState::Approved) {
-            match of_round(&round).await {
+            match of_round(&folder, &round).await {
                 Ok(more) => findings.extend(more),
                 Err(error) => findings.push(("round", Err(error))),
             }
@@ -122,7 +125,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(code)
 }
 
-async fn of_round(folder: &RoundFolder) -> Result<[(&'static str, Result<Finding>); 8]> {
+async fn of_round(
+    host: &Folder,
+    folder: &RoundFolder,
+) -> Result<[(&'static str, Result<Finding>); 8]> {
     let node = folder.read()?;
     let client = Client::new(node.round.clone(), vec![], Options::default())?;
     Ok([
@@ -130,7 +136,7 @@ async fn of_round(folder: &RoundFolder) -> Result<[(&'static str, Result<Finding
         ("secrets", Ok(secrets(folder, &node))),
         ("journal", journal(folder, &node, &client).await),
         ("clock", Ok(clock(&node, &client).await)),
-        ("space", space(folder, &node)),
+        ("space", space(host, folder)),
         ("memory", Ok(memory(&node))),
         ("link", Ok(link(&node.round))),
         ("speed", speed(&node)),
@@ -332,23 +338,60 @@ async fn clock(node: &Joined, client: &Client) -> Finding {
     grade(ahead.unsigned_abs() <= allowed.into(), Grade::Fail, fact, "turn on NTP, with NTS")
 }
 
-fn space(folder: &RoundFolder, node: &Joined) -> Result<Finding> {
-    let (free, needed) = (free_bytes(folder.path())?, disk_needed(&node.round));
-    let fact = format!("{} free; a full turnout needs {}", HumanBytes(free), HumanBytes(needed));
-    Ok(grade(free >= needed, Grade::Fail, fact, "make room"))
+/// All rounds share one disk, so it must also have room for each other round that is approved and has not ended.
+fn space(host: &Folder, folder: &RoundFolder) -> Result<Finding> {
+    let replaced = folder.proposal().map(|it| host.replaced_by(&it.terms)).transpose()?;
+    let mut beside = 0;
+    for other in host.rounds()? {
+        let is_replaced = replaced.iter().flatten().any(|old| old.id() == other.id());
+        if other.id() != folder.id() && other.state() == RoundState::Approved && !is_replaced {
+            // A round that cannot be read fails its own check.
+            beside += still_needed(&other).unwrap_or(0);
+        }
+    }
+    let (free, needed) = (free_bytes(folder.path())?, still_needed(folder)?);
+    let mut fact =
+        format!("{} free; a full turnout needs {}", HumanBytes(free), HumanBytes(needed));
+    if beside > 0 {
+        fact += &format!(", and the other rounds {}", HumanBytes(beside));
+    }
+    Ok(grade(free >= needed + beside, Grade::Fail, fact, "make room"))
+}
+
+/// What a round may yet add to the disk.
+fn still_needed(folder: &RoundFolder) -> Result<u64> {
+    let round = folder.manifest()?;
+    let all = match folder.ending()? {
+        // The node may still be copying the record.
+        Some(_) => Size::of(&round, round.manifest().members, false).record,
+        None => disk_needed(&round),
+    };
+    Ok(all.saturating_sub(bytes_in(&folder.data_dir())))
+}
+
+/// A file that goes while a running node's folder is read counts as empty.
+fn bytes_in(dir: &Path) -> u64 {
+    let mut bytes = 0;
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        let Ok(metadata) = entry.metadata() else { continue };
+        // Some files have holes, which take their space later.
+        bytes += if metadata.is_dir() { bytes_in(&entry.path()) } else { 512 * metadata.blocks() };
+    }
+    bytes
 }
 
 /// The disk space needed for the record, blocks that never became final and the shares, with half as much again
-/// for takeovers.
+/// for takeovers, and as many shuffles again for what liars offer.
 fn disk_needed(round: &Round) -> u64 {
     let manifest = round.manifest();
     let size = Size::of(round, manifest.members, false);
     let beside = Submission::len(round) + round.threshold() * manifest.form.row_len();
     let all = size.record + u64::from(manifest.members) * beside as u64;
+    let junk = (2 * round.threshold() * step_bytes(round)) as u64;
     // An idle board still makes a block or two a second, each under a kilobyte with its certificate.
     let idle = 2 * round.manifest().times.cutoff_ms.saturating_sub(unix_ms());
     // The node's own verifier keeps a second store of the inputs while it runs.
-    all * 3 / 2 + 2 * size.index + idle + (1 << 30)
+    all * 3 / 2 + junk + 2 * size.index + idle + (1 << 30)
 }
 
 /// The bytes of one step's shuffles, of all tracks, at a full turnout.

@@ -88,14 +88,19 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
         }
         _ => true,
     });
+    let suspects = suspect_shuffles(mix, threshold);
     let to_check = mix.offers().filter(|offered| {
-        let OfferId { task, author } = offered.id();
+        let id @ OfferId { task, author } = offered.id();
         let needs_vouches = || {
             !matches!(task, Task::Share { .. }) && group.contains(task.batch()) && mix.is_due(task)
         };
+        let needs_verdict = match task {
+            Task::Shuffle { .. } => suspects.contains(&id),
+            Task::Share { .. } | Task::Output { .. } => !offered.accusers().is_empty(),
+        };
         offered.vouchers().len() < threshold
             && unblamed(author)
-            && (!offered.accusers().is_empty() || needs_vouches())
+            && (needs_verdict || needs_vouches())
     });
     let strays = stray_shares(mix)
         .filter(|share| share.vouchers().len() < threshold && unblamed(share.id().author));
@@ -103,6 +108,23 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
         .map(Duty::Do)
         .chain(to_check.chain(strays).map(|offered| Duty::Check(offered.id())))
         .collect()
+}
+
+/// The accused shuffles that are checked even if the mix has no more use for them: each accuser's oldest open
+/// accusation of each author.
+///
+/// Every server downloads these, and liars can accuse each other of any amount of junk that nobody can judge. One proved
+/// lie is enough to blame its author, and no liar can push an honest server's accusation out of its place.
+fn suspect_shuffles(mix: &Mix, threshold: usize) -> BTreeSet<OfferId> {
+    let mut oldest = BTreeMap::new();
+    for offered in mix.offers().filter(|offered| offered.vouchers().len() < threshold) {
+        let id @ OfferId { task: Task::Shuffle { .. }, author } = offered.id() else { continue };
+        for (accuser, place) in offered.accusations() {
+            let chosen = oldest.entry((accuser, author)).or_insert((place, id));
+            *chosen = (place, id).min(*chosen);
+        }
+    }
+    oldest.into_values().map(|(_, id)| id).collect()
 }
 
 /// The shuffles that lost to another offer for their task, that nobody has accused, and that `me` has not judged.

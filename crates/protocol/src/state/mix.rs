@@ -42,6 +42,8 @@ pub struct Mix {
     track_of_batch: Arc<[usize]>,
     remixes: Vec<Arc<Remixed>>,
     confirmations: BTreeMap<Digest, BTreeSet<ServerId>>,
+    /// How many there have been.
+    accusations: u64,
     questions_were_mixed: bool,
     answers_were_published: bool,
     is_embargoed: bool,
@@ -93,6 +95,7 @@ impl Mix {
             track_of_batch: track_of_batch.into(),
             remixes: Vec::new(),
             confirmations: BTreeMap::new(),
+            accusations: 0,
             questions_were_mixed: false,
             answers_were_published: false,
             is_embargoed: true,

@@ -1,6 +1,6 @@
 //! An offer on the board, with what other servers have said of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parmix_crypto::{
     Digest, ServerId,
@@ -17,6 +17,8 @@ pub struct Offered {
     digest: Digest,
     pub(super) vouchers: BTreeSet<ServerId>,
     pub(super) accusers: BTreeSet<ServerId>,
+    /// For each accuser, how many accusations the mix had seen before.
+    pub(super) accused_at: BTreeMap<ServerId, u64>,
     pub(super) claim: Option<(Claim, Vec<Endorsement>)>,
 }
 
@@ -28,6 +30,7 @@ impl Offered {
             offer,
             vouchers: BTreeSet::from([author]),
             accusers: BTreeSet::new(),
+            accused_at: BTreeMap::new(),
             claim: None,
         }
     }
@@ -55,6 +58,11 @@ impl Offered {
     /// Who says that it is wrong.
     pub fn accusers(&self) -> &BTreeSet<ServerId> {
         &self.accusers
+    }
+
+    /// Each accuser, with the place of its accusation among all those on the board. No rule depends on that order.
+    pub fn accusations(&self) -> impl Iterator<Item = (ServerId, u64)> {
+        self.accused_at.iter().map(|(&accuser, &place)| (accuser, place))
     }
 
     /// Whether `server` has signed for holding it, either way.

@@ -98,6 +98,8 @@ impl Mix {
     ) -> Result<(), Invalid> {
         let mut offered = self.open_to_judgement(server, id, offer, blamed)?;
         offered.accusers.insert(server);
+        offered.accused_at.insert(server, self.accusations);
+        self.accusations += 1;
         self.settle(offered, blamed);
         Ok(())
     }
