@@ -95,6 +95,8 @@ pub mod download {
 
 /// When the scheduler takes a server for late.
 pub mod timeout {
+    /// The time that any delivery excuses, however small its batch: an honest server syncs its disk for each.
+    pub const LEAST_EXCUSED_MS: u64 = 250;
     /// The least timeout. It covers a few slow blocks, however small the work.
     pub const FLOOR_MS: u64 = 1500;
     /// A server may be this many times slower than the median server. Honest machines differ that much.

@@ -182,7 +182,7 @@ impl Scheduler {
     }
 
     /// Notes what has reached the board. A server works through its queue in order, so each delivery
-    /// restarts the timeouts of its duties that were queued behind it.
+    /// gives time back to its duties that were queued behind it.
     fn note_deliveries(&mut self, mix: &Mix, duties: &mut BTreeMap<Duty, Calls>) {
         // Checks of other offers do not count: liars can make any number, and decide how long they take.
         let wanted = wanted_offers(duties);
@@ -205,6 +205,7 @@ impl Scheduler {
             }
         }
         for (server, done, called_ms) in delivered {
+            let excused_ms = self.timeouts.excused_ms(mix, done);
             for (duty, calls) in duties.iter_mut().filter(|(duty, _)| duty.queue() == done.queue())
             {
                 let is_behind =
@@ -212,7 +213,7 @@ impl Scheduler {
                 if let Some(call) =
                     calls.get_mut(&server).filter(|call| !call.delivered).filter(is_behind)
                 {
-                    call.waited_ms = 0;
+                    call.waited_ms = call.waited_ms.saturating_sub(excused_ms);
                 }
             }
         }

@@ -10,7 +10,7 @@ use super::{
     group::{current, weight},
     order::follows_on,
 };
-use crate::tuning::timeout::{FLOOR_MS, SLACK, UNMEASURED_MS_PER_ROW};
+use crate::tuning::timeout::{FLOOR_MS, LEAST_EXCUSED_MS, SLACK, UNMEASURED_MS_PER_ROW};
 
 /// The times that shuffles and checks have taken. A share or an output is no more work than a shuffle,
 /// and there are too few of them to learn from, so they get a shuffle's timeout.
@@ -67,6 +67,16 @@ impl Timeouts {
             }
             Duty::Do(_) => {}
         }
+    }
+
+    /// How much waiting a delivery excuses: all if its batch is large, and otherwise that batch's part of a timeout.
+    /// A whole timeout for each small batch would let one liar hold up a round with many constituencies for hours.
+    pub(super) fn excused_ms(&self, mix: &Mix, duty: Duty) -> u64 {
+        if self.learns_from(mix, duty) {
+            return u64::MAX;
+        }
+        let weight = weight(mix.track_of(duty.task().batch()));
+        LEAST_EXCUSED_MS + self.limit_ms(duty.queue()).saturating_mul(weight) / self.max_weight
     }
 
     /// A shorter timeout: the usual time of a shuffle plus [`FLOOR_MS`], once that time is known.

@@ -69,14 +69,10 @@ fn the_mix_ends_under_random_faults_of_liars_who_play_for_time() {
     }
 }
 
-/// Six large batches of common answers, and 41 small ones of local answers. A large shuffle takes 5 s. Each small
-/// delivery gives the liar a new timeout, which is that of a large batch.
+/// Six large batches of common answers, and 41 small ones of local answers. A large shuffle takes 5 s. A small
+/// delivery must not give the liar a new timeout, which is that of a large batch.
 #[test]
-#[should_panic(
-    expected = "bug 38: one liar who is just in time triples the time of a divided round"
-)]
-fn known_issue_38_one_server_that_is_just_in_time_with_each_share_costs_under_three_times_the_time()
-{
+fn one_server_that_is_just_in_time_with_each_share_costs_under_three_times_the_time() {
     let regions = vec![Region { members: 1, min_inputs: 1 }; 40];
     let calm = Scenario::calm(0, 9, 2, 3);
     let mut healthy =
@@ -87,6 +83,6 @@ fn known_issue_38_one_server_that_is_just_in_time_with_each_share_costs_under_th
     let took = Vec::from_iter(reports.iter().map(|report| report.took_ms));
     assert!(
         took[1] < 3 * took[0],
-        "bug 38: one liar who is just in time triples the time of a divided round: {took:?} ms"
+        "one liar who is just in time triples the time of a divided round: {took:?} ms"
     );
 }
