@@ -1,6 +1,6 @@
 //! The organiser's requests to a federation's nodes, before there is a round.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{
     Stream,
@@ -15,6 +15,7 @@ use parmix_protocol::{
     federation::{Federation, OneTimeKey, RoundProposal, upload_digest},
 };
 use reqwest::Body;
+use tokio::sync::Semaphore;
 
 use crate::{
     Error, NodeError, Options,
@@ -23,7 +24,7 @@ use crate::{
 
 /// How long to wait for a node that may be down.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The time allowed for each byte of an upload, which shares the organiser's link with all the others.
+/// The time allowed for each byte of an upload, which shares the organiser's link with a few others.
 const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_micros(20);
 
 /// A client of a federation's nodes.
@@ -81,12 +82,17 @@ impl<'a> FederationClient<'a> {
         let (round, head) = (proposal.terms.round, [&proposal.framed(), manifest].concat());
         let len = head.len() as u64 + proposal.terms.roll_bytes;
         let patience = 12 * PROBE_TIMEOUT + UPLOAD_TIME_PER_BYTE.mul_f64(len as f64);
+        // A node drops an upload that is too slow, so they must not all share a thin link. Liars who stall cannot
+        // hold all of T+1 turns.
+        let turns = Arc::new(Semaphore::new(usize::from(self.federation.tolerate) + 1));
         let uploads = self.federation.numbered().zip(&self.nodes).map(|((id, node), endpoint)| {
             let pass = organiser.sign(&upload_digest(round, node.key).0);
             let pieces = std::iter::once(Ok(head.clone())).chain(roll.pieces());
             let body = Body::wrap_stream(stream::iter(pieces));
+            let turns = turns.clone();
             let upload = async move {
                 self.probe(id).await?;
+                let _turn = turns.acquire().await;
                 let path = format!("/v1/proposals/{round}");
                 let answer =
                     endpoint.upload(&path, &pass.to_string(), (body, len), patience).await?;

@@ -1,6 +1,11 @@
 //! Asking nodes how the round stands.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -20,6 +25,8 @@ use crate::{Client, Error, Failures, NodeError, http::Endpoint, overview::Views}
 
 const ANSWERS_PATH: &str = "/v1/answers";
 const MAX_STATUS_BYTES: usize = 16 << 20;
+/// The statuses of a round with so many take one wait on a link of about 2 Mbit/s.
+const CONSTITUENCIES_PER_WAIT: u32 = 32;
 const MAX_FORK_BYTES: usize = 4 << 20;
 /// The most that a result can have beside its rankings.
 const MAX_RESULT_BYTES: u64 = 256 << 20;
@@ -31,7 +38,19 @@ const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
 impl Client {
     /// One node's status. It is unsigned, and that node may be lying.
     pub async fn status(&self, node: NodeId) -> Result<Status, NodeError> {
-        let bytes = self.endpoint(node)?.get("/v1/status", MAX_STATUS_BYTES).await?;
+        self.watched_status(node, &AtomicBool::new(false)).await
+    }
+
+    async fn watched_status(
+        &self,
+        node: NodeId,
+        has_begun: &AtomicBool,
+    ) -> Result<Status, NodeError> {
+        let count = |_| {
+            has_begun.store(true, Relaxed);
+            1
+        };
+        let bytes = self.endpoint(node)?.download("/v1/status", MAX_STATUS_BYTES, &count).await?;
         let status: Status = serde_json::from_slice(&bytes).map_err(NodeError::lie)?;
         if (status.round, status.node) != (self.round().id(), node) {
             return Err(NodeError::lie("it is another node, or serves another round"));
@@ -41,8 +60,18 @@ impl Client {
 
     /// The view of every node that answers without delay, in order.
     pub async fn statuses(&self) -> Vec<Result<Status, NodeError>> {
+        // A status lists every batch, and all of them share the link. A node that is silent gets no more time.
+        let (wait, constituencies) =
+            (self.0.options.retry, self.round().manifest().form.constituencies.len());
+        let more_to_finish = wait.saturating_mul(constituencies as u32 / CONSTITUENCIES_PER_WAIT);
         let ask = |node| async move {
-            timeout(self.0.options.retry, self.status(node)).await.unwrap_or(Err(NodeError::Slow))
+            let has_begun = AtomicBool::new(false);
+            let mut status = pin!(self.watched_status(node, &has_begun));
+            let mut answer = timeout(wait, &mut status).await;
+            if answer.is_err() && has_begun.load(Relaxed) {
+                answer = timeout(more_to_finish, status).await;
+            }
+            answer.unwrap_or(Err(NodeError::Slow))
         };
         join_all(self.round().nodes().map(ask)).await
     }
@@ -145,7 +174,13 @@ impl Client {
                 start.extend_from_slice(chunk);
             }
         };
-        node.stream(self.result_path(), self.max_result_bytes() as u64, take).await?;
+        node.stream(
+            self.result_path(),
+            self.max_result_bytes() as u64,
+            self.round().server_count() as u32,
+            take,
+        )
+        .await?;
         Ok(Skimmed { hash: hasher.finalize(), len, start })
     }
 
@@ -174,7 +209,11 @@ impl Client {
         right: &RightResult,
     ) -> Result<Outline, NodeError> {
         let (mut outline, limit) = (right.empty_outline(), self.max_result_bytes() as u64);
-        self.endpoint(node)?.stream(self.result_path(), limit, |it| outline.read(it)).await?;
+        self.endpoint(node)?
+            .stream(self.result_path(), limit, self.round().server_count() as u32, |it| {
+                outline.read(it)
+            })
+            .await?;
         Ok(outline)
     }
 

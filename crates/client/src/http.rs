@@ -4,7 +4,11 @@ use std::{error::Error as _, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parmix_api::{Problem, shortage::Shortage};
-use reqwest::{Certificate, RequestBuilder, Response, StatusCode, header::CONTENT_TYPE, redirect};
+use reqwest::{
+    Certificate, RequestBuilder, Response, StatusCode,
+    header::{ACCEPT_RANGES, CONTENT_TYPE, RANGE},
+    redirect,
+};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, timeout, timeout_at},
@@ -14,11 +18,15 @@ use crate::{Error, NodeError, Options, excerpt};
 
 /// Enough for a receipt, a refusal or an error.
 pub(crate) const SMALL: usize = 1 << 18;
-/// Each byte received extends a request's deadline by this much, so a node that sends under 50 kB/s
-/// times out.
+/// Each byte received extends a request's deadline by this much, times the number of downloads that share the link.
+/// So a node times out if it sends less than its share of 50 kB/s.
 const TIME_PER_BYTE: Duration = Duration::from_micros(20);
 
-type Count<'a> = &'a (dyn Fn(u64) + Sync);
+/// A download that breaks off goes on from there only if it brought this much, since each request has a new deadline.
+const LEAST_TO_GO_ON: usize = 1 << 17;
+
+/// Hears of bytes as they arrive, and says how many downloads share the link just now.
+type Count<'a> = &'a (dyn Fn(u64) -> u32 + Sync);
 
 /// The address of one node, and the connections to it.
 #[derive(Clone)]
@@ -74,11 +82,11 @@ impl Endpoint {
         let request = request.header(reqwest::header::CONTENT_LENGTH, len);
         let response = by(Instant::now() + patience, request.body(body).send()).await?;
         let status = response.status();
-        Answer { status, body: self.read(response, SMALL, &|_| ()).await? }.accepted()
+        Answer { status, body: self.read(response, SMALL, &|_| 1).await? }.accepted()
     }
 
     pub async fn get(&self, path: &str, limit: usize) -> Result<Bytes, NodeError> {
-        self.download(path, limit, &|_| ()).await
+        self.download(path, limit, &|_| 1).await
     }
 
     /// As [`get`](Self::get), and tells `count` of the bytes as they arrive.
@@ -89,22 +97,52 @@ impl Endpoint {
         count: Count<'_>,
     ) -> Result<Bytes, NodeError> {
         let _connection = self.connections.acquire().await;
-        let response = self.begin(self.http.get(format!("{}{path}", self.url))).await?;
-        self.answer(response, limit, count).await?.accepted()
+        let request = || self.http.get(format!("{}{path}", self.url));
+        let mut response = self.begin(request()).await?;
+        if !response.status().is_success() || !response.headers().contains_key(ACCEPT_RANGES) {
+            return self.answer(response, limit, count).await?.accepted();
+        }
+        // A node that is under attack closes connections, and a large file might never come through in one.
+        let mut body = Vec::new();
+        loop {
+            let had = body.len();
+            let take = |chunk: &[u8]| {
+                body.extend_from_slice(chunk);
+                count(chunk.len() as u64)
+            };
+            let broken = match self.read_into(response, (limit - had) as u64, take).await {
+                Ok(()) => return Ok(body.into()),
+                Err(error @ NodeError::Unreachable(_)) if body.len() >= had + LEAST_TO_GO_ON => {
+                    error
+                }
+                Err(error) => return Err(error),
+            };
+            response =
+                self.begin(request().header(RANGE, format!("bytes={}-", body.len()))).await?;
+            if response.status() != StatusCode::PARTIAL_CONTENT {
+                return Err(broken);
+            }
+        }
     }
 
-    /// As [`get`](Self::get), but gives the bytes to `take` as they arrive, and keeps none.
+    /// As [`get`](Self::get), but gives the bytes to `take` as they arrive, and keeps none. `sharing` is the number
+    /// of such requests that run at once.
     pub async fn stream(
         &self,
         path: &str,
         limit: u64,
-        take: impl FnMut(&[u8]),
+        sharing: u32,
+        mut take: impl FnMut(&[u8]),
     ) -> Result<(), NodeError> {
         let _connection = self.connections.acquire().await;
         let response = self.begin(self.http.get(format!("{}{path}", self.url))).await?;
         if !response.status().is_success() {
-            return Err(self.answer(response, SMALL, &|_| ()).await?.declined());
+            return Err(self.answer(response, SMALL, &|_| 1).await?.declined());
         }
+        let take = |chunk: &[u8]| {
+            take(chunk);
+            sharing
+        };
         self.read_into(response, limit, take).await
     }
 
@@ -112,12 +150,12 @@ impl Endpoint {
     pub async fn ask(&self, path: &str) -> Result<Answer, NodeError> {
         let _connection = self.connections.acquire().await;
         let response = self.begin(self.http.get(format!("{}{path}", self.url))).await?;
-        self.answer(response, SMALL, &|_| ()).await
+        self.answer(response, SMALL, &|_| 1).await
     }
 
     pub async fn post(&self, path: &str, kind: &str, body: Bytes) -> Result<Answer, NodeError> {
         let _connection = self.connection().await?;
-        self.answer(self.begin_post(path, kind, body).await?, SMALL, &|_| ()).await
+        self.answer(self.begin_post(path, kind, body).await?, SMALL, &|_| 1).await
     }
 
     /// Waits for a free connection, but gives up before the next node is asked: a post that is sent
@@ -164,7 +202,7 @@ impl Endpoint {
         let mut body = Vec::new();
         let take = |chunk: &[u8]| {
             body.extend_from_slice(chunk);
-            count(chunk.len() as u64);
+            count(chunk.len() as u64)
         };
         self.read_into(response, limit as u64, take).await?;
         Ok(body.into())
@@ -174,7 +212,7 @@ impl Endpoint {
         &self,
         mut response: Response,
         limit: u64,
-        mut take: impl FnMut(&[u8]),
+        mut take: impl FnMut(&[u8]) -> u32,
     ) -> Result<(), NodeError> {
         let (mut len, mut deadline) = (0, Instant::now() + self.timeout);
         while let Some(chunk) = by(deadline, response.chunk()).await? {
@@ -182,8 +220,8 @@ impl Endpoint {
             if len > limit {
                 return Err(NodeError::lie("it is too long"));
             }
-            take(&chunk);
-            let earned = TIME_PER_BYTE * u32::try_from(chunk.len()).unwrap_or(u32::MAX);
+            let earned =
+                TIME_PER_BYTE * take(&chunk) * u32::try_from(chunk.len()).unwrap_or(u32::MAX);
             deadline = (deadline + earned).min(Instant::now() + self.timeout);
         }
         Ok(())
@@ -231,4 +269,34 @@ async fn a_post_leaves_the_queue_for_a_connection_before_the_next_node_is_asked(
     let node = Endpoint::all(&["http://127.0.0.1:1".into()], &options).unwrap().remove(0);
     let answer = timeout(options.retry, node.post("/", "text/plain", Bytes::new())).await;
     assert!(matches!(answer, Ok(Err(NodeError::Slow))));
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_download_that_breaks_off_goes_on_from_there_unless_it_brought_almost_nothing() {
+    use std::io::{BufRead, BufReader, Write};
+
+    let file = Vec::from_iter((0..1_000_000u32).map(|at| (at % 251) as u8));
+    for (each_time, comes_through) in [(300_000, true), (1000, false)] {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (url, served) = (format!("http://{}", listener.local_addr().unwrap()), file.clone());
+        std::thread::spawn(move || {
+            for mut socket in listener.incoming().flatten() {
+                let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                let range = head.iter().find_map(|line| line.strip_prefix("range: bytes="));
+                let from = range.map_or(0, |it| it.trim_end_matches('-').parse().unwrap());
+                let (status, rest) = (if from > 0 { 206 } else { 200 }, served.split_at(from).1);
+                let len = rest.len();
+                let head = format!(
+                    "HTTP/1.1 {status} \r\naccept-ranges: bytes\r\ncontent-length: {len}\r\n\r\n"
+                );
+                let _ = socket
+                    .write_all(&[head.as_bytes(), rest.split_at(len.min(each_time)).0].concat());
+            }
+        });
+        let node = Endpoint::all(&[url], &Options::default()).unwrap().remove(0);
+        let answer = node.get("/", file.len()).await;
+        assert_eq!(answer.is_ok_and(|bytes| bytes == file), comes_through);
+    }
 }

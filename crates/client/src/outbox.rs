@@ -140,7 +140,7 @@ impl Outbox {
             replies.read_frames(response, Instant::now() + self.options.timeout).await?;
             return Err(NodeError::lie("it left a submission of a bundle unanswered"));
         }
-        replies.while_wanted(self.server.answer(response, SMALL, &|_| ())).await
+        replies.while_wanted(self.server.answer(response, SMALL, &|_| 1)).await
     }
 }
 

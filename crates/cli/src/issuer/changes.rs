@@ -16,6 +16,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressFinish};
 use parmix_api::{HalfState, Voting};
 use parmix_client::{Credential, Slot, printable};
 use parmix_crypto::{Digest, MemberId};
@@ -88,7 +89,10 @@ struct Issued {
 pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
     let desk = Desk::open(args).await?;
     let Terms { vote, voted, .. } = desk.terms();
+    // A whole roll takes most of an hour.
+    let bar = ProgressBar::new(desk.people().len() as u64).with_finish(ProgressFinish::AndClear);
     let reports = each(desk.people(), async |who| {
+        bar.inc(1);
         let Found { slot, unfinished } = desk.find(&who).await?;
         let unfinished = unfinished.map(|slot| Setback::Unfinished(desk.place(slot)));
         let (slot, found) = unfinished.map_or(slot.ok_or(Setback::Stranger), Err)?;
@@ -112,7 +116,9 @@ pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
             format!("{words} ({})", desk.place(slot)),
         ))
     });
-    show(&desk, args.output, reports.await)
+    let reports = reports.await;
+    drop(bar);
+    show(&desk, args.output, reports)
 }
 
 pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCode> {

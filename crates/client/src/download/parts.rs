@@ -61,7 +61,15 @@ impl<'a> Parts<'a> {
         let len = Roll::file_len(self.round);
         let wanted = self.of_any_node("the roll", "/v1/roll".into(), len, len as usize);
         let accept = |bytes: Bytes| Roll::new(self.round, bytes).map_err(NodeError::lie);
-        self.sources.get(wanted, |bytes| ready(accept(bytes).map_err(Setback::Node))).await
+        let measure = async {
+            // Any T+1 sources include an honest one.
+            self.sources.measure_link("/v1/roll", len, self.round.threshold()).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            roll = self.sources.get(wanted, |bytes| ready(accept(bytes).map_err(Setback::Node))) => roll,
+            never = measure => never,
+        }
     }
 
     /// Writes the board up to the end of the round, and calls `grown` as it grows.

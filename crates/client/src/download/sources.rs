@@ -9,9 +9,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Failures, NodeError, http::Endpoint};
 
@@ -122,7 +122,9 @@ impl<'a> Sources<'a> {
             if all_lag && let Some((index, source)) = self.take_best(&mut untried, wanted) {
                 let attempt = Arc::new(Attempt::new(source));
                 attempts.push((index, attempt.clone()));
-                answers.push(async move { (index, attempt.run(wanted, accept).await) });
+                answers.push(async move {
+                    (index, attempt.run(wanted, accept, || self.under_way()).await)
+                });
             }
             let (index, answer) = tokio::select! {
                 Some(answer) = answers.next() => answer,
@@ -155,6 +157,23 @@ impl<'a> Sources<'a> {
                 Err(Setback::Disk(error)) => return Err(error.into()),
             }
         }
+    }
+
+    /// Finds out what the link can carry, by briefly asking so many idle sources for `path` and keeping nothing.
+    ///
+    /// A download is judged by the most that the link has carried. The first one has only itself to be judged by, and
+    /// would never lag, however slow its source.
+    pub async fn measure_link(&self, path: &str, limit: u64, sources: usize) {
+        sleep(2 * GRACE).await;
+        let now = Instant::now();
+        let is_idle = |it: &&DownloadSource<'_>| {
+            it.under_way.load(Relaxed) == 0 && it.penalty.lock().1 <= now
+        };
+        let probes = self.sources.iter().filter(is_idle).take(sources).map(|source| {
+            let count = |chunk: &[u8]| _ = source.received.fetch_add(chunk.len() as u64, Relaxed);
+            timeout(3 * GRACE, source.endpoint.stream(path, limit, 1, count))
+        });
+        join_all(probes).await;
     }
 
     fn take_best(
@@ -210,7 +229,6 @@ impl<'a> Sources<'a> {
     /// What each download would get, if the link carried the most that it ever has.
     fn share_of_link(&self) -> f64 {
         let received: u64 = self.sources.iter().map(|it| it.received.load(Relaxed)).sum();
-        let under_way: usize = self.sources.iter().map(|it| it.under_way.load(Relaxed)).sum();
         let mut link = self.link.lock();
         let elapsed = link.sampled_at.elapsed();
         if elapsed >= GRACE {
@@ -218,7 +236,12 @@ impl<'a> Sources<'a> {
             let best_bytes_per_s = link.best_bytes_per_s.max(rate);
             *link = Link { sampled_at: Instant::now(), received, best_bytes_per_s };
         }
-        link.best_bytes_per_s / under_way.max(1) as f64
+        link.best_bytes_per_s / self.under_way() as f64
+    }
+
+    /// How many downloads share the link.
+    fn under_way(&self) -> usize {
+        self.sources.iter().map(|it| it.under_way.load(Relaxed)).sum::<usize>().max(1)
     }
 }
 
@@ -232,10 +255,12 @@ impl<'a> Attempt<'a> {
         &self,
         wanted: &Wanted<'_>,
         accept: impl Fn(Bytes) -> F,
+        under_way: impl Fn() -> usize + Sync,
     ) -> Result<T, Setback> {
         let count = |bytes| {
             self.received.fetch_add(bytes, Relaxed);
             self.source.received.fetch_add(bytes, Relaxed);
+            under_way() as u32
         };
         let bytes = self.source.endpoint.download(&wanted.path, wanted.limit, &count).await?;
         self.is_complete.store(true, Relaxed);
