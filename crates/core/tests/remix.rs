@@ -34,11 +34,11 @@ const CLOCK_MS: u64 = 1 << 41;
 
 /// Holds every blob but these.
 #[derive(Default)]
-struct Lacks(Vec<Blob>, Mutex<BTreeMap<Note, Bytes>>);
+struct Lacks(Mutex<Vec<Blob>>, Mutex<BTreeMap<Note, Bytes>>);
 
 impl Disk for Lacks {
     fn holds(&self, blob: Blob) -> bool {
-        !self.0.contains(&blob)
+        !self.0.lock().contains(&blob)
     }
     fn read(&self, _: Blob) -> Option<Bytes> {
         None
@@ -71,6 +71,7 @@ impl Disk for Lacks {
 struct Server {
     play: Play,
     progress: Progress,
+    disk: Arc<Lacks>,
     mixer: Mixer,
     contact: Contact,
     now_ms: u64,
@@ -83,13 +84,16 @@ impl Server {
 
     fn lacking(play: Play, batches: &[u32]) -> Self {
         let lacked = batches.iter().map(|&batch| play.loss(batch).blob).collect();
-        let disk = Arc::new(Lacks(lacked, Mutex::default()));
-        let mixer =
-            Mixer::new(ME, disk, Losses::new(ME, Parties::node_key(ME.into()), PATIENCE_MS));
+        let disk = Arc::new(Lacks(Mutex::new(lacked), Mutex::default()));
+        let mixer = Mixer::new(
+            ME,
+            disk.clone(),
+            Losses::new(ME, Parties::node_key(ME.into()), PATIENCE_MS),
+        );
         let appeals = BTreeMap::from([(ServerId(0), naming(play.loss(0)))]);
         let contact = Contact { in_step: true, appeals, clock_ms: CLOCK_MS, ..Contact::default() };
         let progress = play.state().progress().clone();
-        let mut server = Self { play, progress, mixer, contact, now_ms: 0 };
+        let mut server = Self { play, progress, disk, mixer, contact, now_ms: 0 };
         server.after(0);
         server
     }
@@ -157,6 +161,38 @@ fn lost_blobs_of_two_tracks_cost_one_wait() {
     hearer.contact.appeals = [(ServerId(0), appeal)].into();
     hearer.after(0);
     assert_eq!(hearer.after(PATIENCE_MS).appeal.unwrap().consents.len(), 2);
+}
+
+/// Liars hold the only copies of six blobs of one track, and serve whichever is named just before the server would
+/// consent. Each honest server names one blob of a track, so against all of them it takes a few dozen.
+#[test]
+#[should_panic(expected = "bug 40: after two waits")]
+fn known_issue_40_liars_who_serve_each_lost_blob_at_the_last_moment_cost_two_waits_at_most() {
+    let mut server = Server::lacking(Play::new(Plan::SMALL).finish().clone(), &[]);
+    server.contact.appeals.clear();
+    for held in server.progress.record_blobs().into_iter().take(6) {
+        server.disk.0.lock().push(held.blob);
+        server.contact.downloads.push(Loss { batch: held.task.batch(), blob: held.blob });
+    }
+    let (step_ms, mut tried_ms) = (PATIENCE_MS / 100, BTreeMap::new());
+    while server.now_ms < 2 * (PATIENCE_MS + PATIENCE_MS / 10) {
+        let plan = server.after(step_ms);
+        if plan.appeal.is_some_and(|appeal| !appeal.consents.is_empty()) {
+            return;
+        }
+        for held in plan.missing {
+            let tried_ms = tried_ms.entry(held.blob).or_insert(0);
+            *tried_ms += step_ms;
+            if *tried_ms >= PATIENCE_MS - 2 * step_ms {
+                server.disk.0.lock().retain(|&blob| blob != held.blob);
+                server.contact.downloads.retain(|loss| loss.blob != held.blob);
+            }
+        }
+    }
+    assert!(
+        server.disk.0.lock().is_empty(),
+        "bug 40: after two waits a server still lacks a blob, and has not consented to a remix"
+    );
 }
 
 #[test]

@@ -141,7 +141,7 @@ impl RunningRound {
                 fetcher.clone(),
                 threads.clone(),
                 peers.clone(),
-                (scratch, budget),
+                (scratch, budget, wiring.remix_after_ms()),
             ),
         });
         let driver = Arc::new(Driver {

@@ -18,7 +18,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::ledger::WatchedLedger;
+use super::{
+    ledger::WatchedLedger,
+    turns::{Turns, track_of},
+};
 use crate::{
     Error, disk::Files, memory::Budget, peers::SharedPeers, threads::Threads, transfer::Fetcher,
 };
@@ -42,7 +45,7 @@ pub(crate) struct Mirror {
     /// Where the verifier keeps its own copy of the inputs, so that it takes nothing on the ledger's word.
     scratch: PathBuf,
     budget: Budget,
-    fetches: Semaphore,
+    fetches: Turns,
     status: Mutex<Status>,
 }
 
@@ -66,9 +69,10 @@ impl Mirror {
         fetcher: Arc<Fetcher>,
         threads: Arc<Threads>,
         peers: Arc<SharedPeers>,
-        (scratch, budget): (PathBuf, Budget),
+        (scratch, budget, remix_after_ms): (PathBuf, Budget, u64),
     ) -> Self {
-        let (fetches, status) = (Semaphore::new(FETCHES_AT_ONCE), Mutex::new(Status::Partial));
+        let (fetches, status) =
+            (Turns::new(FETCHES_AT_ONCE, remix_after_ms), Mutex::new(Status::Partial));
         Self { ledger, board, files, fetcher, threads, peers, scratch, budget, fetches, status }
     }
 
@@ -121,9 +125,10 @@ impl Mirror {
 
     async fn obtain(&self, held: Held) -> Result<(), Error> {
         if !self.files.holds(held.blob) {
-            let _permit = self.fetches.acquire().await;
-            self.yield_to_auditors().await;
-            self.fetcher.fetch(&held).await.map_err(JobError::Disk)?;
+            let track = track_of(&held, &self.ledger.snapshot().progress);
+            let fetch =
+                self.fetches.take(track, self.yield_to_auditors(), self.fetcher.fetch(&held));
+            fetch.await.map_err(JobError::Disk)?;
         }
         Ok(())
     }

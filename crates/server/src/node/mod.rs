@@ -11,6 +11,7 @@ mod proxy;
 mod results;
 mod status;
 mod turned_away;
+mod turns;
 
 use std::{io, sync::Arc};
 
