@@ -175,18 +175,18 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [31](bug-31-one-bad-address.md), fixed: one body's address stops every round
 - [32](bug-32-a-strict-round-without-keys.md), fixed: a strict round can neither decrypt nor abort
 - [33](bug-33-waiting-for-ever.md), fixed: a follower waited for ever
-- [34](bug-34-rankings-in-memory.md), open: a ranked question outgrows a node's memory
-- [35](bug-35-the-auditors-memory.md), open: the auditor needs more than 1 GiB
+- [34](bug-34-rankings-in-memory.md), fixed: a ranked question outgrew a node's memory
+- [35](bug-35-the-auditors-memory.md), fixed: the auditor needed more than 1 GiB
 - [36](bug-36-revocations-fill-memory.md), fixed: one issuer's revocations fill every node's memory
 - [37](bug-37-a-long-absence.md), open: a node that was cut off for days runs out of memory when its link returns
-- [38](bug-38-a-timeout-for-each-small-batch.md), open: one liar holds up a round with many constituencies
-- [39](bug-39-junk-fills-disks.md), open: liars fill honest disks with junk
-- [40](bug-40-remixes-in-turn.md), open: remixes come a few at a time
+- [38](bug-38-a-timeout-for-each-small-batch.md), fixed: one liar held up a round with many constituencies
+- [39](bug-39-junk-fills-disks.md), fixed: liars filled honest disks with junk
+- [40](bug-40-remixes-in-turn.md), fixed in part: remixes come a few at a time
 - [41](bug-41-the-board-port.md), open: a stranger keeps the board's links down
 - [42](bug-42-page-crashes.md), fixed: the ballot page crashed on one liar's status, and in the language `zh-yue`
 - [43](bug-43-hidden-tab.md), fixed: a page in a background tab tried one server a minute
 - [44](bug-44-slow-phones.md), fixed: slow phones never got the result, and the public page offered a record too early
-- [45](bug-45-slow-links.md), open: `finish` and `propose` fail on a slow link
+- [45](bug-45-slow-links.md), fixed: `finish` and `propose` failed on a slow link
 - [46](bug-46-half-failures.md), open: receipts are slow when three nodes half fail
 - [47](bug-47-ready-while-behind.md), open: a node says "ready" while it is behind, and restored nodes wait in silence
 - [48](bug-48-a-round-that-cannot-end.md), fixed: a round that cannot end does not say so
@@ -202,7 +202,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [58](bug-58-link-in-history.md), open: an unused link survives "Start afresh" in the browser's history
 - [59](bug-59-liars-delay-relays.md), fixed: liars delay relays, or fill thin links in the drain
 - [60](bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
-- [61](bug-61-aborted-record.md), open: an aborted round's record can become unverifiable
+- [61](bug-61-aborted-record.md), fixed: an aborted round's record could become unverifiable
 - [61](bug-61-already-submitted.md), fixed: `submit` said "already submitted" of a counted ballot
 - [61](bug-61-lost-changes.md), partly fixed: journals lost before the opening undo confirmed changes to the roll
 - [62](bug-62-failed-syncs.md), fixed: after a failed sync a node signed blocks that its disk lacked
@@ -265,6 +265,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [119](bug-119-an-older-secret.md), fixed: an older `issuer.secret` gave a late member a second vote
 - [120](bug-120-the-same-code-again.md), fixed: `reissue` gave back the code that it should void
 - [121](bug-121-the-checker-bans-honest-servers.md), fixed: the checker stopped asking honest servers
+- [122](bug-122-a-slow-first-node.md), fixed: `fetch` never left a slow first node
 - [123](bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic
 - [128](bug-128-a-refused-correction.md), fixed: after a change of federation a replaced round stayed
 - [129](bug-129-the-federations-backup.md), fixed: with the federation's folder from a backup, a round could get no letters

@@ -1,12 +1,18 @@
-# Bug 35: the auditor needs more than 1 GiB
+# Bug 35: the auditor needed more than 1 GiB
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-**How it showed.** One liar makes `verify --follow` hold 2,783 MiB in a tiny round. A ranked round of full size took 4,550 MiB with no fault. Found by
+**How it showed.** One liar made `verify --follow` hold 2,783 MiB in a tiny round. A ranked round of full size took 4,550 MiB with no fault. Found by
 a tester of size and duration.
 
-**Cause.** A served result is parsed before it is compared, and that parse buffers everything.
+**Cause.** Nine served results were held whole, and each was parsed into a tree before it was compared. `verify` and `finish` also built a tree of their own result, even when they printed words.
 
-**State.** Not attempted yet. Bytes should be compared first, and rankings parsed without a buffer.
+**Fix.** A served or saved result is read as it arrives into an outline (`record/verify/outline.rs`), in which each list of rankings is a hash. An outline stops growing at about twice the right one,
+and such a result counts as false. Only outlines are parsed. The verifier's own rankings are [packed](bug-34-rankings-in-memory.md), and printed without a tree.
+`parmix result` without a record keeps only hashes until T+1 servers agree, and then reads each list of rankings by itself. Its limit on length now grows with the round's ranked questions.
 
-**Test.** `tests/known-issues/bug_35_an_auditor_needs_a_gigabyte.py` is expected to fail.
+**Test.** `mended/bug_35_an_auditor_needs_a_gigabyte.py` and `timed/mended/bug_35_rankings_fit_in_an_auditors_memory.py` in `tests/known-issues`, and `conformance/tests/result_text.rs`.
+In `bench/ranked_round.py` with 120,000 members, in one run each, the auditor went from 173 to 86 MiB.
+
+**Cost.** A false ranking is reported by its question, and no longer by its place in the list. `parmix result` without a record fetches a result of over 8 MiB a second time, and holds its text once.
+The audit page still holds each server's answer whole, but takes at most 16 MiB more than the right length.

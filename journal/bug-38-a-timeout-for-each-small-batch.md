@@ -1,10 +1,13 @@
-# Bug 38: one liar holds up a round with many constituencies
+# Bug 38: one liar held up a round with many constituencies
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-A reviewer of the mix found in simulation that one liar makes a round with 200 constituencies take 98 minutes in place of 3. Any delivery restarts all of a server's queued timeouts, each of which is that of the
-largest batch. Shares and outputs never count towards demotion. So a liar gets a whole timeout for each tiny batch.
+**How it showed.** A reviewer of the mix found in simulation that one liar made a round with 200 constituencies take 98 minutes in place of 3.
 
-No fix has been tried here. The reviewer's trial let a delivery excuse only its batch's part of a timeout, and passed the case.
+**Cause.** Any delivery restarted all of a server's queued timeouts, each of which is that of the largest batch. So a liar got a whole timeout for each tiny batch.
 
-`known_issue_38_one_server_that_is_just_in_time_with_each_share_costs_under_three_times_the_time` shows it in simulation, with 40 constituencies.
+**Fix.** A batch of less than half the largest excuses only its part of a timeout, and 250 ms for what any delivery costs.
+
+**Test.** `one_server_that_is_just_in_time_with_each_share_costs_under_three_times_the_time`, in simulation with 40 constituencies.
+
+**Cost.** An honest server that is slow with many small batches is taken over sooner, which repeats some small work.

@@ -1,10 +1,17 @@
-# Bug 39: liars fill honest disks with junk
+# Bug 39: liars filled honest disks with junk
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-A reviewer of the mix found that two or three liars can make honest servers store 2.4 times the record, which at full size is more than `preflight` asks for. They offer junk for every shuffle, serve it without its proof,
-and accuse each other. An accused offer's check stays open, so every honest server fetches the junk and its input, and keeps it. Nobody is blamed.
+**How it showed.** A reviewer of the mix found that two or three liars could make honest servers store 2.4 times the record, which at full size is more than `preflight` asked for.
+They offer junk for every shuffle, serve it without its proof, and accuse each other. Nobody can judge such an offer, so nobody is blamed.
 
-No fix has been tried here. The reviewer's trial checked one accused and beaten shuffle of each author at a time, and passed the case.
+**Cause.** Every accused offer's check stayed open, so every honest server fetched the junk and its input.
 
-The lab now has that lie, as `clutter`. `known_issue_39_three_liars_cannot_make_an_honest_server_store_twice_the_record` shows it in simulation.
+**Fix.** Of the shuffles that the mix no longer needs, only each accuser's oldest open accusation of each author is checked (`suspect_shuffles` in `core/scheduler/duty.rs`). The reviewer's trial checked one for each author,
+by the order of the tasks. Liars could then have hidden a provable lie behind junk, or changed the choice with each new accusation.
+
+Junk that is offered while its task is due is still fetched. So `preflight` asks for the shuffles once more. It also adds up what all approved rounds still need, and deducts what they hold.
+
+**Test.** `three_liars_cannot_make_an_honest_server_store_twice_the_record` in simulation, and `tests/known-issues/mended/bug_39_preflight_asks_for_the_disk_of_all_rounds.py`.
+
+**Cost.** `preflight` asks for about 5 GB more at full size. A liar's true accusation goes unchecked while its earlier one of the same author cannot be judged.

@@ -1,10 +1,19 @@
 # Bug 40: remixes come a few at a time
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed in part.
 
-A reviewer of the mix found that if the one honest holder of three liars' blobs never returns, the remixes take more than the two waits that are promised. Only the holder names all that it owed.
-Other servers name only what they are downloading, and a mirror asks for two blobs at a time. A real wait is eleven minutes.
+**How it showed.** A reviewer of the mix found that if the one honest holder of three liars' blobs never returns, the remixes took more than the two waits that are promised: 17 took four. A real wait is eleven minutes.
 
-No fix has been tried. The one proposed has a stalled mirror ask for one missing blob of each track.
+**Cause.** Only the holder names all that it owed. Other servers name only what they are downloading, and a mirror asked for two blobs at a time.
 
-`tests/known-issues/timed/bug_40_a_lost_machine_costs_two_waits_at_most.py` shows it with real nodes: 10 remixes took 3 waits. Nothing yet tests liars who draw remixes out, or a loss of more than 32 tracks or 64 MiB.
+**Fix.** While one of a mirror's downloads is overdue, each track has a turn of its own (`server/node/turns.rs`).
+
+**Test.** `tests/known-issues/timed/mended/bug_40_a_lost_machine_costs_two_waits_at_most.py`, and a test of the turns with paused time.
+
+**Cost.** On a link so slow that a blob takes a minute, a mirror asks for one blob of every track at once.
+
+**Still open.** Liars who hold several lost blobs of one track can serve each in the tenth minute, and each time the wait begins anew.
+`known_issue_40_liars_who_serve_each_lost_blob_at_the_last_moment_cost_two_waits_at_most` shows that for one server. A loss beyond 32 tracks, or 64 MiB for each server, also takes more waits, and has no test.
+
+Two fixes were considered, and neither was built. One keeps a track's clock running from blob to blob, and the other pursues all of a track's blobs at once. Both undo the argument that T faults alone cause no remix,
+which needs each blob to have had five minutes ahead of all else on the link. With either, liars who name many blobs could make a thin link look like a loss.
