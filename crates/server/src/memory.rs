@@ -215,6 +215,21 @@ mod tests {
         assert!(peak_mib(2_400_000) > 1024);
     }
 
+    #[test]
+    fn one_long_ranked_question_fits_a_small_server_and_ten_do_not() {
+        use parmix_protocol::ballot::{Kind, Question};
+
+        let fits = |questions| {
+            let mut manifest = federation(2_400_000, 0, 1_000_000).manifest().clone();
+            let candidates = (0..15).map(|number| format!("Candidate {number}"));
+            let ranked = Question::new("Council", candidates, Kind::Ranked { max: 15 });
+            manifest.form.questions = vec![ranked; questions];
+            manifest.batches = default_batches(&manifest.form, manifest.members, 9);
+            Budget::new(Some(1024)).expected_peak(&Round::new(manifest).unwrap()) <= 1024 * MIB
+        };
+        assert_eq!([1, 10].map(fits), [true, false]);
+    }
+
     fn available_with(files: &[(&str, &str)]) -> u64 {
         let root = tempfile::tempdir().unwrap();
         for (name, text) in [("proc/meminfo", "MemTotal:  8388608 kB\n")].iter().chain(files) {
