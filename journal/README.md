@@ -246,7 +246,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [100](bug-100-a-folder-with-the-manifest.md), fixed: `verify --follow` said WRONG before any record existed
 - [101](bug-101-a-second-consent.md), fixed: a second `extend` erased the first consent
 - [102](bug-102-a-slow-clock-and-liars.md), fixed: liars and a slow clock together get late ballots counted
-- [103](bug-103-slow-after-a-bad-spell.md), open: after a bad minute the board stays slow
+- [103](bug-103-slow-after-a-bad-spell.md), fixed: after a bad minute the board stays slow
 - [104](bug-104-a-forgotten-vote-for-the-seal.md), fixed: `extend` called an extension of a sealed board certain
 - [105](bug-105-an-earlier-time-for-the-cutoff.md), fixed: `extend` called an earlier time the cutoff
 - [106](bug-106-no-consent-on-a-full-disk.md), fixed: a server with a full disk could not sign an extension

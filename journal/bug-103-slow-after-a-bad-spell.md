@@ -1,8 +1,20 @@
 # Bug 103: after a bad minute the board stays slow
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-A tester of the core made views time out for 70 s, and then left one to three nodes down. Members waited 14 to 31 s more for a receipt, where 10 s are promised, and new stalls came for a minute or two.
+**How it showed.** A tester of the core made views time out for 70 s, and then left one to three nodes down. Members waited 14 to 31 s more for a receipt, where 10 s are promised.
+On thin or lossy lines, key generation took minutes.
 
-Each slow view lengthens the timeout by half, up to a minute, and only a view with a block shortens it, by a fifth. Each dead leader then costs a third of that timeout or more.
-`known_issue_103_entries_are_final_within_ten_seconds_of_a_bad_spell_with_three_nodes_down` shows it in the board's simulation. No fix has been tried.
+**The cause.** Each slow view lengthened the timeout by half, up to a minute, also in an outage where no timeout would have helped. Only a view with a block shortened it, by a fifth.
+Each dead leader then cost a third of it or more. In key generation every deal went to every peer twice a second, and then whole in each leader's block.
+
+**The fix.** While its timeout is stretched, a node pings its peers once a second (`board/probe.rs`). When a quorum was out of reach and then answers twice in time, the timeout starts afresh, in the current view too.
+Large blocks on thin links can look like that. So until a block comes in time, each fresh start needs a timeout twice as long as the last one gave up. A leader who does not answer while a quorum does gets no stretched timeout.
+
+A block now only names a deal that gossip has spread, and the pause before a deal is sent again doubles up to 8 s.
+
+**Tests.** `entries_are_final_within_ten_seconds_of_a_bad_spell_with_three_nodes_down`, `a_spell_of_cuts_or_delay_is_over_within_ten_seconds_whatever_three_leaders_then_do`,
+`links_that_seem_to_recover_again_and_again_do_not_keep_the_timeout_short`, and `core/tests/deals.rs`.
+
+**The cost.** Two more kinds of message between nodes. A board on thin links may have to grow its timeout again after a pause between large blocks. A lost deal is repeated up to 8 s later.
+A timeout that slow disks or processors stretched, with quick links, still shrinks by a fifth for each block.

@@ -3,14 +3,23 @@
 //! A short timeout skips a dead leader soon, but would skip every leader on a loaded machine or a
 //! thin link. So it grows while views are slow. The engine's own intervals are fixed, and its clock
 //! runs slow to match.
+//!
+//! Views are slow in an outage too, where a longer timeout helps nobody. So when a quorum was out of reach
+//! and is quick again, the timeout starts afresh.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime},
+};
 
 use parking_lot::Mutex;
+use parmix_protocol::chain::NodeId;
 
 const GROWTH: f64 = 1.5;
 const DECAY: f64 = 0.8;
 const MAX_STRETCH: f64 = 60.0;
+/// An outage is over when a quorum has answered so many probes in a row.
+const GOOD_PROBES: u32 = 2;
 
 pub(crate) struct Backoff {
     base: Duration,
@@ -24,11 +33,25 @@ struct Inner {
     engine_time: SystemTime,
     /// The view that is being timed, and the engine's time when its block became due.
     timed: Option<(u64, SystemTime)>,
+    /// The nodes that answered the last probe in time, if they were a quorum.
+    quick: Option<BTreeSet<NodeId>>,
+    /// In an outage, how many probes in a row have been good.
+    outage: Option<u32>,
+    /// The stretch that was last given up, if no block has come in time since.
+    given_up: f64,
 }
 
 impl Backoff {
     pub fn new(base: Duration, now: SystemTime) -> Self {
-        let inner = Inner { stretch: 1.0, real_time: now, engine_time: now, timed: None };
+        let inner = Inner {
+            stretch: 1.0,
+            real_time: now,
+            engine_time: now,
+            timed: None,
+            quick: None,
+            outage: None,
+            given_up: 0.0,
+        };
         Self { base, inner: Mutex::new(inner) }
     }
 
@@ -71,6 +94,35 @@ impl Backoff {
             _ => 1.0,
         };
         inner.stretch = (inner.stretch * factor).clamp(1.0, MAX_STRETCH);
+        if with_block && factor <= 1.0 {
+            inner.given_up = 0.0;
+        }
+        if inner.stretch <= 1.0 {
+            (inner.quick, inner.outage) = (None, None);
+        }
+    }
+
+    /// Notes which nodes have answered a probe within the usual timeout, or `None` if too few have.
+    pub fn note_probe(&self, quick: Option<BTreeSet<NodeId>>, now: SystemTime) {
+        let mut inner = self.inner.lock();
+        inner.outage = if quick.is_some() { inner.outage.map(|good| good + 1) } else { Some(0) };
+        inner.quick = quick;
+        if inner.outage.take_if(|good| *good >= GOOD_PROBES).is_none() {
+            return;
+        }
+        // Large blocks on thin links look like outages too. The timeout must still outgrow those in the end.
+        if inner.stretch >= 2.0 * inner.given_up {
+            inner.tick(now);
+            (inner.given_up, inner.stretch, inner.timed) = (inner.stretch, 1.0, None);
+            inner.quick = None;
+        }
+    }
+
+    /// The time that a view may take whose leader has given no sign of life. It is not stretched for a node
+    /// that is silent while a quorum is quick.
+    pub fn for_absent(&self, leader: NodeId) -> Duration {
+        let is_left_out = self.inner.lock().quick.as_ref().is_some_and(|it| !it.contains(&leader));
+        if is_left_out { self.base } else { self.current() }
     }
 }
 
@@ -107,5 +159,24 @@ mod tests {
         assert_eq!(failures, 6);
         assert!((101..=120).all(|view| play(view, base / 50)));
         assert_eq!(backoff.current(), base);
+    }
+
+    /// Every view needs 9 s, and every second one is followed by what looks like the end of an outage.
+    #[test]
+    fn links_that_seem_to_recover_again_and_again_do_not_keep_the_timeout_short() {
+        let mut now = SystemTime::UNIX_EPOCH;
+        let backoff = Backoff::new(Duration::from_secs(1), now);
+        let mut view = 0;
+        while backoff.current() < Duration::from_secs(9) {
+            view += 1;
+            assert!(view < 30, "the timeout stays short");
+            backoff.begin(view, now);
+            now += backoff.current();
+            backoff.view_ended(view, true, now);
+            for is_good in [false, true, true].into_iter().filter(|_| view % 2 == 0) {
+                backoff.note_probe(is_good.then(BTreeSet::new), now);
+            }
+        }
+        assert!(view > 6, "no outage was noticed");
     }
 }

@@ -27,6 +27,9 @@ pub(crate) enum Control {
     Rival(FinalHeader),
     /// Goes ahead of a [`History`], which may take long on a poor line.
     HistoryFollows,
+    /// Asks for a [`Control::Pong`] with this number.
+    Ping(u64),
+    Pong(u64),
 }
 
 /// Where a node stands whose engine runs.

@@ -266,9 +266,9 @@ impl Pacemaker {
                 self.state.with(|state| state.expired = Some(self.tasks.now()));
                 return;
             }
-            // A sign of life from the leader may lengthen the limit meanwhile. If the view ends, the
-            // engine asks anew.
-            self.tasks.sleep(left).await;
+            // A sign of life from the leader may lengthen the limit meanwhile, and the end of an outage may
+            // shorten it. If the view ends, the engine asks anew.
+            self.tasks.sleep(left.min(self.backoff.base())).await;
         }
     }
 
@@ -293,7 +293,11 @@ impl Pacemaker {
         let timeout = self.short_timeout(state).unwrap_or_else(|| self.backoff.current());
         let leader = state.peers.get(self.keys.leader(view).index());
         let is_absent = leader.is_some_and(|leader| leader.alive_in < view - 1);
-        if is_absent { timeout / MARGIN } else { timeout }
+        if is_absent {
+            timeout.min(self.backoff.for_absent(self.keys.leader(view))) / MARGIN
+        } else {
+            timeout
+        }
     }
 
     fn short_timeout(&self, state: &State) -> Option<Duration> {

@@ -31,6 +31,7 @@ use crate::{
     links::{Channel, Links, Transport},
     message::Control,
     pacemaker::Pacemaker,
+    probe::Probe,
     rivals::Rivals,
     store::Store,
     tasks::Tasks,
@@ -70,6 +71,7 @@ pub(crate) struct Replica {
     pacemaker: Arc<Pacemaker>,
     heartbeats: Arc<Heartbeats>,
     rivals: Arc<Rivals>,
+    probe: Arc<Probe>,
     demand: Arc<Demand>,
     /// The view at which the app was last seen to lack a final block, and since when.
     behind: Mutex<Option<(u64, SystemTime)>>,
@@ -152,6 +154,7 @@ impl Replica {
             timeouts,
         );
         Arc::new(Self {
+            probe: Arc::new(Probe::new(links.clone(), backoff.clone(), tasks.clone())),
             rivals: Arc::new(Rivals::new(app.clone(), blocks.clone())),
             links,
             blocks,
@@ -184,6 +187,7 @@ impl Replica {
             self.tasks.spawn(self.joiner.clone().wait_out_silence(guard.clone()));
             self.tasks.spawn(self.heartbeats.clone().send(guard.clone()));
             self.tasks.spawn(self.demand.clone().watch());
+            self.tasks.spawn(self.probe.clone().run());
             Err::<Infallible, _>(engine::run(context, self.automaton.clone(), guard).await)
         };
         tokio::select! {
@@ -230,6 +234,8 @@ impl Replica {
                     }
                     self.heartbeats.hear(from, heartbeat);
                 }
+                Ok(Control::Ping(number)) => self.links.send_control(from, &Control::Pong(number)),
+                Ok(Control::Pong(number)) => self.probe.note_pong(from, number),
                 Ok(Control::Rival(header)) => self.rivals.note_shown(from, header),
                 Err(error) => tracing::debug!(%from, %error, "ignoring a malformed message"),
             },

@@ -138,6 +138,8 @@ pub mod survey {
 pub mod repeat {
     /// A statement that has not reached the board is sent again after this long, since gossip can be lost.
     pub const STATEMENT_MS: u64 = 500;
+    /// Deals are large enough to fill a thin link, so that pause doubles for them, up to this many times.
+    pub const DEAL_DOUBLINGS: u32 = 4;
     /// A server that has lacked blobs for this long computes its own again, in case no peer has them.
     pub const LOST_BLOB_MS: u64 = 30_000;
 }

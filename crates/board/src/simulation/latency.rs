@@ -261,8 +261,7 @@ fn known_issue_94_entries_are_final_within_a_second_when_nodes_are_250_ms_apart(
 
 /// For 100 s four nodes are cut off, and every two seconds a different one takes the place of one of them.
 #[test]
-#[should_panic(expected = "bug 103: the board stays slow after a bad spell")]
-fn known_issue_103_entries_are_final_within_ten_seconds_of_a_bad_spell_with_three_nodes_down() {
+fn entries_are_final_within_ten_seconds_of_a_bad_spell_with_three_nodes_down() {
     simulate(0, 11, async |world| {
         world.network.delay = Duration::from_millis(20);
         world.start_all();
@@ -279,7 +278,39 @@ fn known_issue_103_entries_are_final_within_ten_seconds_of_a_bad_spell_with_thre
         (0..3).for_each(|node| world.crash(node));
         let waits = load(world, 30, 25).await;
         let is_soon = waits.longest < Duration::from_secs(10);
-        assert!(is_soon, "bug 103: the board stays slow after a bad spell: {waits:?}");
+        assert!(is_soon, "the board stays slow after a bad spell: {waits:?}");
+    });
+}
+
+/// Three leaders in a row are then dead, or waste their views.
+#[test]
+fn a_spell_of_cuts_or_delay_is_over_within_ten_seconds_whatever_three_leaders_then_do() {
+    (0..16).into_par_iter().for_each(|case: u64| {
+        with_three_in_a_row(async |world, three| {
+            for turn in 0..60 + case as usize {
+                world.network.heal();
+                if case & 1 == 0 {
+                    world.network.lag = Duration::from_millis(100 * turn as u64 + 1000);
+                } else {
+                    let cut = (turn..turn + 4).map(|node| node % 11);
+                    let links = cut.flat_map(|node| (0..11).map(move |peer| (node, peer)));
+                    world.network.cut.extend(links);
+                }
+                world.offer(1);
+                world.pass(Duration::from_secs(2)).await;
+            }
+            world.network.heal();
+            // What is still on its way is part of the spell.
+            world.pass(Duration::from_secs(if case & 1 == 0 { 8 } else { 0 })).await;
+            if case & 2 == 0 {
+                three.into_iter().for_each(|node| world.crash(node));
+            } else {
+                liars(world).for_each(|liar| liar.wasteful.store(true, SeqCst));
+            }
+            let waits = load(world, 15, 25).await;
+            println!("after spell {case}: {waits:?}");
+            assert!(waits.longest < Duration::from_secs(10), "{case}: {waits:?}");
+        });
     });
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use parmix_crypto::ServerId;
+use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{CONSENT_LIFE_MS, Entry, Invalid, Signed, State, Statement};
 
 use super::sightings::Sightings;
@@ -13,10 +13,15 @@ const EARLY_BLOCKS: u64 = 50;
 /// What one server may have waiting, in statements and in bytes.
 const MAX_STATEMENTS_PER_SERVER: usize = 512;
 const MAX_BYTES_PER_SERVER: usize = 1 << 20;
+/// A block only names a statement of this size, such as a deal. A smaller one is not worth the round trip that a
+/// node needs if it lacks it.
+const MIN_NAMED_BYTES: usize = 1 << 12;
 
 pub(super) struct Waiting {
     pub(super) entry: Entry,
     pub(super) bytes: Bytes,
+    /// Its digest, if it is large.
+    name: Option<Digest>,
     since_height: u64,
     valid: bool,
 }
@@ -41,7 +46,9 @@ impl StatementPool {
             return;
         }
         let entry = Entry::Statement(signed);
-        let mut waiting = Waiting { entry, bytes, since_height: state.height(), valid: false };
+        let name = (bytes.len() >= MIN_NAMED_BYTES).then(|| Digest::of(&bytes));
+        let mut waiting =
+            Waiting { entry, bytes, name, since_height: state.height(), valid: false };
         if waiting.review(state) && (waiting.valid || from_author) {
             queue.push(waiting);
         }
@@ -77,6 +84,11 @@ impl StatementPool {
     /// The statements that are valid on the final state.
     pub(super) fn valid(&self) -> impl Iterator<Item = &Waiting> {
         self.queues.values().flatten().filter(|waiting| waiting.valid)
+    }
+
+    /// The large statements, by digest.
+    pub(super) fn named(&self) -> BTreeMap<Digest, Bytes> {
+        self.all().filter_map(|waiting| Some((waiting.name?, waiting.bytes.clone()))).collect()
     }
 
     /// Every waiting statement. One that is too early for the final state may be valid after blocks that are

@@ -73,10 +73,15 @@ impl LedgerView {
         }
     }
 
-    /// For each digest, the submission that waits here for a block, if one does.
+    /// For each digest, the submission or large statement that waits here for a block, if one does.
     pub fn pooled(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
+        let statements = self.0.statements.lock().named();
         let pool = &self.0.intake.lock().pool;
-        digests.iter().map(|&digest| Some(pool.get(digest)?.submission.bytes().clone())).collect()
+        let find = |&digest: &Digest| {
+            let submission = pool.get(digest).map(|pooled| pooled.submission.bytes());
+            submission.or_else(|| statements.get(&digest)).cloned()
+        };
+        digests.iter().map(find).collect()
     }
 
     /// The ciphertexts that the coin assigned to a batch.

@@ -53,6 +53,8 @@ pub struct Plan {
 struct Done {
     statements: Vec<Statement>,
     posted_ms: Option<u64>,
+    /// How often the statements have been sent again.
+    reposts: u32,
 }
 
 /// One server's part in a round.
@@ -182,15 +184,19 @@ impl Mixer {
         {
             self.untold.push(EarlyOutput { task: Task::Shuffle { batch, step }, blobs: sent });
         }
-        self.done.insert(job, Done { statements, posted_ms: None });
+        self.done.insert(job, Done { statements, posted_ms: None, reposts: 0 });
         Ok(())
     }
 
     /// Takes a job one step on: fetches what it needs, starts it, or sends what came of it.
     fn pursue(&mut self, job: Job, progress: &Progress, now_ms: u64, plan: &mut Plan) {
         if let Some(done) = self.done.get_mut(&job) {
-            let repost_ms = progress.round().spread_ms(repeat::STATEMENT_MS);
+            let mut repost_ms = progress.round().spread_ms(repeat::STATEMENT_MS);
+            if matches!(job, Job::Deal { .. }) {
+                repost_ms <<= done.reposts.min(repeat::DEAL_DOUBLINGS);
+            }
             if done.posted_ms.is_none_or(|posted_ms| now_ms >= posted_ms + repost_ms) {
+                done.reposts += u32::from(done.posted_ms.is_some());
                 done.posted_ms = Some(now_ms);
                 plan.post.extend(done.statements.iter().cloned());
             }

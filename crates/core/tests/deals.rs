@@ -1,0 +1,50 @@
+//! Deals are the only large statements, and must not fill thin links.
+
+#![allow(clippy::unwrap_used, reason = "this is test code")]
+
+mod support;
+
+use bytes::Bytes;
+use parmix_conformance::{Plan, Play};
+use parmix_core::{Now, gossip::Gossip, job::Job, peers::Contact};
+use parmix_crypto::Digest;
+use parmix_protocol::{Signed, Statement, chain::NodeId};
+use support::Node;
+
+/// A server's node before any block, the deal that it will make, and that deal as an entry.
+fn dealer() -> (Node, Signed<Statement>, Bytes) {
+    let mut play = Play::new(Plan::nine(81));
+    let entry = play.open().blocks.iter().flat_map(|block| block.entries()).next().unwrap().clone();
+    let deal: Signed<Statement> = borsh::from_slice(entry.get(1..).unwrap()).unwrap();
+    (Node::new(&play, NodeId::from(deal.server)), deal, entry)
+}
+
+#[test]
+fn a_block_need_only_name_a_deal_that_gossip_has_spread() {
+    let (node, deal, entry) = dealer();
+    let digests = [Digest::of(&entry)];
+    assert_eq!(node.pooled(&digests), [None]);
+    assert!(node.hear(NodeId::from(deal.server), Gossip::Statement(deal), 0));
+    assert_eq!(node.pooled(&digests), [Some(entry)]);
+}
+
+#[test]
+fn a_deal_that_waits_for_a_block_is_sent_again_ever_more_rarely() {
+    let (node, deal, _) = dealer();
+    let present = node.round().servers().collect();
+    let contact = Contact { in_step: true, present, ..Contact::default() };
+    let mut sent_ms = Vec::new();
+    for steady_ms in (0..30_000).step_by(100) {
+        let now = Now { steady_ms, ..node.now(0) };
+        let assignments = node.core.plan(&contact, now);
+        if !assignments.effects.statements.is_empty() {
+            sent_ms.push(steady_ms);
+        }
+        for (job, _) in assignments.start {
+            assert!(matches!(job, Job::Deal { .. }));
+            node.core.finished(job, Ok(vec![deal.body.clone()].into())).unwrap();
+        }
+    }
+    let pauses_ms = Vec::from_iter(sent_ms.iter().zip(sent_ms.iter().skip(1)).map(|(a, b)| b - a));
+    assert_eq!(pauses_ms, [500, 1000, 2000, 4000, 8000, 8000]);
+}
