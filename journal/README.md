@@ -178,7 +178,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [34](bug-34-rankings-in-memory.md), fixed: a ranked question outgrew a node's memory
 - [35](bug-35-the-auditors-memory.md), fixed: the auditor needed more than 1 GiB
 - [36](bug-36-revocations-fill-memory.md), fixed: one issuer's revocations fill every node's memory
-- [37](bug-37-a-long-absence.md), open: a node that was cut off for days runs out of memory when its link returns
+- [37](bug-37-a-long-absence.md), fixed: a node that was cut off for days runs out of memory when its link returns
 - [38](bug-38-a-timeout-for-each-small-batch.md), fixed: one liar held up a round with many constituencies
 - [39](bug-39-junk-fills-disks.md), fixed: liars filled honest disks with junk
 - [40](bug-40-remixes-in-turn.md), fixed in part: remixes come a few at a time

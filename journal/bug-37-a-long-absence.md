@@ -1,12 +1,16 @@
 # Bug 37: a node that was cut off for days runs out of memory when its link returns
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed.
 
-A tester of scale found it in the simulation: about 30 MiB for each hour away from a live board.
+**How it showed.** A tester of scale found it in the simulation: about 30 MiB for each hour away from a live board.
 
-**Cause.** If the first certificate to arrive finalizes nothing, the engine opens a request for every view in the gap.
+**The cause.** If the first certificate to arrive finalizes nothing, the engine opens a request for every view in the gap.
 
-The tester's trial fix drops such certificates from over 10,000 views ahead. It was not taken: by reading, a node would then never return to a board that had gone so far without a final block,
-which liars can arrange while it is away (bug 30). Nothing else was tried.
+**The fix.** Such a certificate is kept from the engine if it is over 4,096 views past the node's last final block, also when it comes as an answer to a request. A finalization always passes, and then the gap is gone.
+That rule alone was the tester's trial, and would strand a node whose peers have no later finalization. So the certificate also passes when the heartbeats of more peers than can be faulty
+show that they are that far on with no later final block. Such a gap is real, and grows slowly ([bug 30](bug-30-blocks-that-are-not-final.md)).
 
-**Test.** `known_issue_37_a_node_that_was_cut_off_for_hours_returns_in_little_memory` takes 175 MiB after 100,000 views. The same tester's 150 MB for a long window's blocks has no test.
+**Tests.** `a_node_that_was_cut_off_for_hours_returns_in_little_memory`, and `a_node_returns_to_a_board_that_has_gone_far_without_a_final_block`, which the trial fails.
+
+**The cost.** Each certificate is decoded once more. The same tester noted that a node keeps about 64 bytes for each block, which its estimate of memory leaves out. That has not changed:
+it is up to 150 MB if each of 2.4 million ballots has a block of its own.

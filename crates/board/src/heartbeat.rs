@@ -144,6 +144,13 @@ impl Heartbeats {
         Some(quorum_was_ready.max(honest_node_was_idle))
     }
 
+    /// Whether more peers than can be faulty have reached `view` with no final block after `final_view`.
+    pub fn has_honest_peer_in(&self, view: u64, final_view: u64) -> bool {
+        let (tolerated, nodes) = (self.pacemaker.tolerated(), self.nodes.lock());
+        let said = nodes.iter().filter_map(|node| node.last).map(|(_, said)| said);
+        said.filter(|said| said.view >= view && said.final_view <= final_view).count() > tolerated
+    }
+
     fn keep(&self, from: NodeId, heartbeat: Heartbeat) {
         let mut nodes = self.nodes.lock();
         let Some(node) = nodes.get_mut(from.index()) else { return };

@@ -42,6 +42,8 @@ use crate::{
 const FAR_BEHIND: u64 = 100;
 /// So is one whose app has lacked a final block for this long, and been given none, as when its disk hangs.
 const STUCK: Duration = Duration::from_secs(5);
+/// Each view that the engine leaps over without a final block costs it 2 kB.
+const LONGEST_LEAP: u64 = 4096;
 
 /// What a replica needs from outside, real or simulated.
 pub(crate) struct Parts {
@@ -213,7 +215,15 @@ impl Replica {
                 }
                 self.network.deliver(from, channel, bytes);
             }
-            Channel::Certificates | Channel::Resolver => self.network.deliver(from, channel, bytes),
+            Channel::Certificates | Channel::Resolver => {
+                if self
+                    .network
+                    .unfinal_view(channel, &bytes)
+                    .is_none_or(|view| self.may_leap_to(view))
+                {
+                    self.network.deliver(from, channel, bytes);
+                }
+            }
             Channel::Control => match borsh::from_slice(&bytes) {
                 Ok(Control::Hello { nonce, has_forgotten }) => {
                     self.joiner.answer_hello(from, nonce, has_forgotten)
@@ -244,6 +254,14 @@ impl Replica {
             Channel::History => self.blocks.receive_history(from, bytes),
             Channel::Gossip => self.app.message(from, bytes),
         }
+    }
+
+    /// Given a certificate that finalizes nothing, the engine opens a request for every view since its last final block.
+    /// So a node that is far behind waits for a finalization, unless an honest peer says that there is none.
+    fn may_leap_to(&self, view: u64) -> bool {
+        let (final_view, earliest) =
+            (self.certificates.final_view(), view.saturating_sub(LONGEST_LEAP));
+        earliest <= final_view || self.heartbeats.has_honest_peer_in(earliest, final_view)
     }
 
     fn is_stuck_at(&self, applied_view: u64) -> bool {

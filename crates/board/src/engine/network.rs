@@ -12,7 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
-use commonware_codec::DecodeExt;
+use commonware_codec::{Decode, DecodeExt};
+use commonware_consensus::Viewable;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{
     BlockedSubscription, Blocker, CheckedSender, LimitedSender, Message, Receiver, Recipients,
@@ -26,7 +27,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::{
     links::{Channel, Links},
-    votes::{Keys, Vote, digest},
+    votes::{AnyCertificate, Keys, Vote, digest},
 };
 
 /// A certificate is relayed to this number divided by the number of peers, which bounds the signatures to
@@ -35,6 +36,9 @@ const RELAYED_SIGNERS: usize = 100;
 const MIN_RELAYS: usize = 2;
 /// On a board of eleven, one of so many is honest. More would only cost each node more messages.
 const MAX_RELAYS: usize = 4;
+/// On the resolver's channel an answer is the request's number, of so many bytes, this tag, and a certificate as bytes.
+const REQUEST_ID_LEN: usize = 8;
+const ANSWER_TAG: u8 = 1;
 
 /// A queued message holds part of its sender's budget, which is what bounds the queues.
 type Queued = (NodeId, Bytes, OwnedSemaphorePermit);
@@ -72,6 +76,19 @@ impl Network {
             && let Some(permit) = self.links.admit_to_engine(from, &bytes)
         {
             let _ = queue.sender.send((from, bytes, permit));
+        }
+    }
+
+    /// The view of the unchecked certificate in a message, if it has one that is no finalization.
+    pub fn unfinal_view(&self, channel: Channel, bytes: &Bytes) -> Option<u64> {
+        let mut encoded = bytes.clone();
+        if channel == Channel::Resolver {
+            bytes.get(REQUEST_ID_LEN).filter(|tag| **tag == ANSWER_TAG)?;
+            encoded = Bytes::decode_cfg(bytes.slice(REQUEST_ID_LEN + 1..), &(..).into()).ok()?;
+        }
+        match AnyCertificate::decode_cfg(encoded, &self.keys.in_order().len()).ok()? {
+            AnyCertificate::Finalization(_) => None,
+            other => Some(other.view().get()),
         }
     }
 

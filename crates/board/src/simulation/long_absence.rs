@@ -5,7 +5,7 @@ use std::{fs, sync::Arc, time::Duration};
 use bytes::Bytes;
 use commonware_codec::Encode;
 use commonware_consensus::{
-    simplex::types::{Finalization, Finalize, Proposal},
+    simplex::types::{Finalization, Finalize, Nullification, Nullify, Proposal},
     types::{Round, View},
 };
 use commonware_parallel::Sequential;
@@ -21,7 +21,7 @@ use crate::{
     guard::Guard,
     links::Channel,
     message::encode,
-    votes::{AnyCertificate, EPOCH, Keys, payload},
+    votes::{AnyCertificate, EPOCH, Keys, Payload, Scheme, payload},
 };
 
 const NODES: usize = 11;
@@ -32,13 +32,17 @@ fn mib(field: &str) -> u64 {
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() / 1024
 }
 
+/// The keys of all but node 0.
+fn signers(world: &World) -> Vec<Scheme> {
+    let keys = world.machines[1..].iter().map(|machine| Keys::new(&machine.config).unwrap());
+    keys.map(|keys| keys.signer(Arc::new(Guard::new(0, NODES, 0)))).collect()
+}
+
 /// The votes of all but node 0 to finalize `block`, as the engine sends them.
 fn finalization(world: &World, block: &Block, parent_view: u64) -> Bytes {
     let round = Round::new(EPOCH, View::new(block.header().view));
     let proposal = Proposal::new(round, View::new(parent_view), payload(block.digest()));
-    let signers = Vec::from_iter(world.machines[1..].iter().map(|machine| {
-        Keys::new(&machine.config).unwrap().signer(Arc::new(Guard::new(0, NODES, 0)))
-    }));
+    let signers = signers(world);
     let votes = signers.iter().map(|signer| Finalize::sign(signer, proposal.clone()).unwrap());
     let finalization =
         Finalization::from_owned_finalizes(&signers[0], non_empty![@votes], &Sequential).unwrap();
@@ -85,15 +89,41 @@ fn mib_to_return(views: u64, seed: u64) -> u64 {
 /// It shows only if the first certificate to reach the node is no finalization, so several seeds are tried. It
 /// measures the whole process, which nextest gives it for itself.
 #[test]
-#[should_panic(expected = "bug 37: a node's memory grows with the time that it was cut off")]
-fn known_issue_37_a_node_that_was_cut_off_for_hours_returns_in_little_memory() {
+fn a_node_that_was_cut_off_for_hours_returns_in_little_memory() {
     for seed in 1..=8 {
         let more = mib_to_return(100_000, seed);
-        assert!(
-            more < 64,
-            "bug 37: a node's memory grows with the time that it was cut off: {more} MiB"
-        );
+        assert!(more < 64, "a node's memory grows with the time that it was cut off: {more} MiB");
     }
+}
+
+/// No finalization will ever bring this node near the others, and they can make no block without it.
+#[test]
+fn a_node_returns_to_a_board_that_has_gone_far_without_a_final_block() {
+    simulate(0, 4, async |world| {
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.pass(Duration::from_secs(2)).await;
+        world.network.cut.extend((1..4).flat_map(|other| [(0, other), (other, 0)]));
+        // Node 3 stays for as long as its votes are needed.
+        world.network.loses_finalize_votes = true;
+        let (signers, first) = (signers(world), world.referee.board.last().unwrap().view + 1);
+        for view in first..first + 5000 {
+            let round = Round::new(EPOCH, View::new(view));
+            let votes = signers.iter().map(|it| Nullify::sign::<Payload>(it, round).unwrap());
+            let skip =
+                Nullification::from_owned_nullifies(&signers[0], non_empty![@votes], &Sequential);
+            let skip: Bytes = AnyCertificate::Nullification(skip.unwrap()).encode();
+            for process in world.running().skip(1) {
+                process.node.receive(NodeId(0), Channel::Certificates, skip.clone());
+            }
+            world.pass(Duration::from_millis(2)).await;
+        }
+        world.crash(3);
+        world.network.loses_finalize_votes = false;
+        assert_eq!(world.referee.board.len(), 1);
+        world.network.heal();
+        world.finalize(1, A_WHILE).await;
+    });
 }
 
 /// The 2 MB that it has missed would take 20 s on its line.
