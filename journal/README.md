@@ -182,7 +182,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [38](bug-38-a-timeout-for-each-small-batch.md), fixed: one liar held up a round with many constituencies
 - [39](bug-39-junk-fills-disks.md), fixed: liars filled honest disks with junk
 - [40](bug-40-remixes-in-turn.md), fixed in part: remixes come a few at a time
-- [41](bug-41-the-board-port.md), open: a stranger keeps the board's links down
+- [41](bug-41-the-board-port.md), fixed: a stranger keeps the board's links down
 - [42](bug-42-page-crashes.md), fixed: the ballot page crashed on one liar's status, and in the language `zh-yue`
 - [43](bug-43-hidden-tab.md), fixed: a page in a background tab tried one server a minute
 - [44](bug-44-slow-phones.md), fixed: slow phones never got the result, and the public page offered a record too early

@@ -20,7 +20,7 @@ use parmix_protocol::chain::NodeId;
 use crate::{
     Config, Error,
     links::{Channel, MAX_MESSAGE_BYTES, Transport},
-    port::PortContext,
+    port::{MAX_HANDSHAKES, PortContext},
     replica::Replica,
     tasks::Tasks,
     votes::Keys,
@@ -88,7 +88,7 @@ pub(crate) fn connect(
         handshake_timeout: Duration::from_secs(2),
         dial_timeout: Duration::from_secs(2),
         peer_connection_cooldown: Duration::from_millis(100),
-        max_concurrent_handshakes: NZU32!(256),
+        max_concurrent_handshakes: NZU32!(MAX_HANDSHAKES),
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
         ping_frequency: Duration::from_secs(2),

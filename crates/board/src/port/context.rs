@@ -20,6 +20,7 @@ use tokio::{io::AsyncWriteExt, net::TcpStream, sync::mpsc};
 
 use super::{
     Call, Port,
+    handshakes::Handshakes,
     socket::{Sink, Stream, split},
 };
 use crate::names::resolve;
@@ -39,6 +40,7 @@ struct Line {
 
 pub(crate) struct Listener {
     calls: mpsc::Receiver<Call>,
+    handshakes: Handshakes,
     patience: Duration,
 }
 
@@ -54,14 +56,18 @@ impl Network for PortContext {
 
     async fn bind(&self, _: SocketAddr) -> Result<Listener, Error> {
         let Line { port, round, patience } = &self.line;
-        Ok(Listener { calls: port.calls_for(*round), patience: *patience })
+        Ok(Listener {
+            calls: port.calls_for(*round),
+            handshakes: Handshakes::default(),
+            patience: *patience,
+        })
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
         let dial = async {
             let mut socket = TcpStream::connect(address).await?;
             socket.write_all(&self.line.round.0.0).await?;
-            split(socket, self.line.patience)
+            split(socket, self.line.patience, None)
         };
         let dialled = dial.await.inspect_err(|error| warn_if_short("call another node", error));
         dialled.map_err(|_| Error::ConnectionFailed)
@@ -73,12 +79,15 @@ impl commonware_runtime::Listener for Listener {
     type Stream = Stream;
 
     async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
+        self.handshakes.wait_for_room().await;
         // The queue closes only when a later start of the same round takes it over. An error would be
         // retried in a tight loop.
         let Some((socket, from)) = self.calls.recv().await else {
             return std::future::pending().await;
         };
-        let halves = TcpStream::from_std(socket).and_then(|socket| split(socket, self.patience));
+        let handshake = Some(self.handshakes.admit(from.ip()));
+        let halves =
+            TcpStream::from_std(socket).and_then(|socket| split(socket, self.patience, handshake));
         halves.map(|(sink, stream)| (from, sink, stream)).map_err(|_| Error::Closed)
     }
 

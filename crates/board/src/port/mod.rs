@@ -4,6 +4,7 @@
 //! board. The id only routes: the handshake that follows authenticates both ends, for that round alone.
 
 mod context;
+mod handshakes;
 mod socket;
 
 use std::{
@@ -16,6 +17,7 @@ use std::{
 };
 
 pub(crate) use context::PortContext;
+pub(crate) use handshakes::MAX_HANDSHAKES;
 use parking_lot::Mutex;
 use parmix_api::shortage::warn_if_short;
 use parmix_crypto::{Digest, RoundId};

@@ -1,9 +1,9 @@
 //! The two halves of a TCP connection, as commonware uses them. Its own cannot be made from a connection
 //! that someone else has accepted.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use commonware_runtime::{Error, IoBufs};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -13,6 +13,8 @@ use tokio::{
     },
     time::timeout,
 };
+
+use super::handshakes::Handshake;
 
 const BUFFER_BYTES: usize = 64 << 10;
 /// The most that waits in the kernel and is not yet on the wire. The rest waits in this node's own queues, where a
@@ -24,17 +26,25 @@ const MAX_UNSENT_BYTES: u32 = 32 << 10;
 pub(crate) struct Sink {
     socket: Option<OwnedWriteHalf>,
     patience: Duration,
+    /// Only for an incoming call, until its handshake is over.
+    handshake: Option<Arc<Handshake>>,
 }
 
 /// As with [`Sink`], a read that fails or is cancelled closes the socket.
 pub(crate) struct Stream {
     socket: Option<BufReader<OwnedReadHalf>>,
     patience: Duration,
+    /// Only for an incoming call, until its handshake is over.
+    handshake: Option<Arc<Handshake>>,
 }
 
 /// A send or a read fails when no byte has moved for `patience`. A whole message may take longer, or a full link
 /// would drop every large one half way and begin it again.
-pub(super) fn split(socket: TcpStream, patience: Duration) -> io::Result<(Sink, Stream)> {
+pub(super) fn split(
+    socket: TcpStream,
+    patience: Duration,
+    handshake: Option<Arc<Handshake>>,
+) -> io::Result<(Sink, Stream)> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -42,12 +52,17 @@ pub(super) fn split(socket: TcpStream, patience: Duration) -> io::Result<(Sink, 
     socket.set_zero_linger()?;
     let (reader, writer) = socket.into_split();
     let reader = BufReader::with_capacity(BUFFER_BYTES, reader);
-    Ok((Sink { socket: Some(writer), patience }, Stream { socket: Some(reader), patience }))
+    let sink = Sink { socket: Some(writer), patience, handshake: handshake.clone() };
+    Ok((sink, Stream { socket: Some(reader), patience, handshake }))
 }
 
 impl commonware_runtime::Sink for Sink {
     async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let (mut socket, mut bytes) = (self.socket.take().ok_or(Error::Closed)?, bytes.into());
+        self.handshake.take_if(|handshake| {
+            handshake.note_send();
+            handshake.is_over()
+        });
         while bytes.has_remaining() {
             let sent = timeout(self.patience, socket.write_buf(&mut bytes)).await;
             let Ok(1..) = sent.map_err(|_| Error::Timeout)? else { return Err(Error::SendFailed) };
@@ -57,8 +72,8 @@ impl commonware_runtime::Sink for Sink {
     }
 }
 
-impl commonware_runtime::Stream for Stream {
-    async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+impl Stream {
+    async fn read(&mut self, len: usize) -> Result<Bytes, Error> {
         let mut socket = self.socket.take().ok_or(Error::Closed)?;
         let mut bytes = BytesMut::with_capacity(len).limit(len);
         while bytes.has_remaining_mut() {
@@ -66,7 +81,23 @@ impl commonware_runtime::Stream for Stream {
             let Ok(1..) = read.map_err(|_| Error::Timeout)? else { return Err(Error::RecvFailed) };
         }
         self.socket = Some(socket);
-        Ok(bytes.into_inner().freeze().into())
+        Ok(bytes.into_inner().freeze())
+    }
+}
+
+impl commonware_runtime::Stream for Stream {
+    async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+        self.handshake.take_if(|handshake| handshake.is_over());
+        let Some(handshake) = self.handshake.clone() else {
+            return self.read(len).await.map(IoBufs::from);
+        };
+        let bytes = tokio::select! {
+            biased;
+            () = handshake.ended() => return Err(Error::Closed),
+            bytes = self.read(len) => bytes?,
+        };
+        handshake.note_received(&bytes);
+        Ok(bytes.into())
     }
 
     fn peek(&self, most: usize) -> &[u8] {
@@ -87,7 +118,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let patience = Duration::from_secs(2);
-        let (_sink, mut stream) = split(listener.accept().await.unwrap().0, patience).unwrap();
+        let (_sink, mut stream) =
+            split(listener.accept().await.unwrap().0, patience, None).unwrap();
         let trickle = async {
             for _ in 0..30 {
                 peer.write_all(&[0]).await.unwrap();
