@@ -292,11 +292,13 @@ impl Replica {
             self.links.others().filter(|n| !self.links.voted_within(*n, lately)).collect();
         // Far from its last final block the board pauses between blocks, and that is no rest.
         let is_block_owed = is_unsettled(view + 1, self.certificates.final_view());
+        // Nor is the others' rest any use to a node that lacks their last block.
+        let rests = !is_block_owed && applied.view >= self.certificates.final_view();
         Health {
             mode,
             view,
             height: applied.height,
-            last_seen_resting: self.heartbeats.last_seen_resting().filter(|_| !is_block_owed),
+            last_seen_resting: self.heartbeats.last_seen_resting().filter(|_| rests),
             received: self.links.received(),
             unheard,
             not_voting,

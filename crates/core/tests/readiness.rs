@@ -127,8 +127,7 @@ fn a_node_that_wakes_from_a_pause_is_not_ready_until_old_news_has_aged() {
 
 /// The node was cut off, and the first of the blocks that it missed has just come.
 #[test]
-#[should_panic(expected = "bug 47: a node that is far behind says that it is ready")]
-fn known_issue_47_a_node_is_not_ready_until_it_has_the_blocks_that_it_missed_in_a_cut() {
+fn a_node_is_not_ready_until_it_has_the_blocks_that_it_missed_in_a_cut() {
     let mut play = Play::new(Plan::SMALL);
     let node = node_after(play.open());
     let first_missed = play.post([]).blocks.last().unwrap().clone();
@@ -136,7 +135,11 @@ fn known_issue_47_a_node_is_not_ready_until_it_has_the_blocks_that_it_missed_in_
     assert!(!node.core.health(true, now).is_ready());
     node.core.finalize(&first_missed, now).unwrap();
     let is_ready = node.core.health(true, now).is_ready();
-    assert!(!is_ready, "bug 47: a node that is far behind says that it is ready");
+    assert!(!is_ready, "a node that is far behind says that it is ready");
+
+    play.now_ms = now.clock_ms;
+    node.core.finalize(play.post([]).blocks.last().unwrap(), now).unwrap();
+    assert!(node.core.health(true, now).is_ready());
 }
 
 #[test]

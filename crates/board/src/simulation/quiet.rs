@@ -302,3 +302,20 @@ fn a_board_whose_blocks_do_not_become_final_slows_down_says_so_and_recovers() {
         world.finalize(1, SECOND * 2).await;
     });
 }
+
+#[test]
+fn a_node_that_lacks_the_last_block_is_not_taken_for_well_while_the_others_rest() {
+    at_rest(0, async |world| {
+        world.network.cut.extend((1..11).flat_map(|other| [(0, other), (other, 0)]));
+        world.offer(1000);
+        world.pass(SECOND * 5).await;
+        world.network.link_bytes_a_second = 100_000.0;
+        world.network.heal();
+        let deadline = world.now() + A_WHILE;
+        while world.running().next().unwrap().app.entries() < world.offered() {
+            assert!(!seems_well(world, 0) && world.now() < deadline);
+            world.pass(SECOND / 10).await;
+        }
+        until_all_rest(world).await;
+    });
+}

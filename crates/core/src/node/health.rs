@@ -16,6 +16,8 @@ pub struct Health {
     pub stalled_for_ms: Option<u64>,
     /// Whether the node was paused until just now, and cannot tell yet whether the board has moved on.
     pub has_just_woken: bool,
+    /// Whether the blocks that it gets are old ones, which it has missed.
+    pub is_behind: bool,
     /// How far its clock is ahead of most nodes' (behind, if negative), if that is too far.
     pub clock_error_ms: Option<i64>,
     /// How far its clock has jumped ahead, if it puts off the seal and the end of an embargo by that much.
@@ -42,6 +44,7 @@ impl Health {
     /// Whether nothing here keeps a node that has caught up from calling itself ready.
     pub fn is_ready(&self) -> bool {
         self.stalled_for_ms.is_none()
+            && !self.is_behind
             && !self.has_just_woken
             && self.clock_error_ms.is_none()
             && self.owed_blobs.is_empty()
@@ -75,6 +78,10 @@ impl Core {
         Health {
             stalled_for_ms: peers.presence.stalled_for_ms(steady_ms).filter(|_| is_running),
             has_just_woken: is_running && peers.presence.has_just_woken(now.uptime_ms),
+            // By a wrong clock all blocks may look old.
+            is_behind: is_running
+                && clock_error_ms.is_none()
+                && peers.presence.is_behind(steady_ms),
             clock_error_ms,
             jump_ms: Some(self.ledger.jump_ms()).filter(|&ms| ms > 0 && is_running),
             owed_blobs,

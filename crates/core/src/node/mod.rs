@@ -208,9 +208,12 @@ impl Core {
     /// If the store fails, or the block is invalid, which takes more dishonest nodes than the round tolerates.
     pub fn finalize(&self, block: &Block, now: Now) -> Result<Vec<Entry>, BadBlock> {
         let entries = self.ledger.finalize(block)?;
-        let inputs = self.ledger.snapshot().progress.inputs();
+        let (progress, time_ms) = (self.ledger.snapshot().progress, block.header().time_ms);
+        // Until the seal no block is dated after the cutoff, however late it is made.
+        let is_held_back = time_ms.saturating_add(1) == progress.cutoff_ms();
+        let age_ms = if is_held_back { 0 } else { now.clock_ms.saturating_sub(time_ms) };
         let (mut peers, steady_ms) = self.peers(now);
-        peers.presence.block(inputs, steady_ms);
+        peers.presence.block(progress.inputs(), age_ms, steady_ms);
         Ok(entries)
     }
 

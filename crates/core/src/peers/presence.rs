@@ -56,6 +56,8 @@ pub struct Presence {
     peers: BTreeMap<NodeId, Peer>,
     /// When a block last came, or the board was last seen to need none.
     board_well_ms: Option<u64>,
+    /// As `board_well_ms`, with each block counted from when it was made.
+    up_to_date_ms: u64,
     /// When this node itself was last seen to run, and when it last woke from standing still.
     ran_ms: Option<u64>,
     woke_ms: Option<u64>,
@@ -88,8 +90,17 @@ impl Presence {
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let peers = round.nodes().map(|node| (node, Peer { can_work: true, ..Peer::default() }));
         let peers = peers.collect();
-        let (board_well_ms, ran_ms, woke_ms) = Default::default();
-        Self { peers, round, me, board_well_ms, ran_ms, woke_ms, silence_ms: ABSENT_MS }
+        let (board_well_ms, up_to_date_ms, ran_ms, woke_ms) = Default::default();
+        Self {
+            peers,
+            round,
+            me,
+            board_well_ms,
+            up_to_date_ms,
+            ran_ms,
+            woke_ms,
+            silence_ms: ABSENT_MS,
+        }
     }
 
     /// Notes that this node is running. Call it with each heartbeat that it sends. Unlike the other
@@ -134,16 +145,23 @@ impl Presence {
         self.peers.iter().filter(|(_, peer)| peer.catching_up).map(|(&node, _)| node).collect()
     }
 
-    /// Notes a final block, after which there are `inputs`.
-    pub fn block(&mut self, inputs: u32, now_ms: u64) {
-        self.board_is_well(now_ms);
+    /// Notes a final block, which is `age_ms` old, and after which there are `inputs`.
+    pub fn block(&mut self, inputs: u32, age_ms: u64, now_ms: u64) {
+        self.board_well_ms = self.board_well_ms.max(Some(now_ms));
+        self.up_to_date_ms = self.up_to_date_ms.max(now_ms.saturating_sub(age_ms));
         let rows = u64::from(inputs) / self.round.server_count() as u64;
         self.silence_ms = ABSENT_MS + rows / ROWS_PER_EXTRA_MS;
     }
 
-    /// Notes that the board was well at `seen_ms`: it made a block, or a quorum had no need of one.
+    /// Notes that at `seen_ms` a quorum had no need of a block.
     pub fn board_is_well(&mut self, seen_ms: u64) {
         self.board_well_ms = self.board_well_ms.max(Some(seen_ms));
+        self.up_to_date_ms = self.up_to_date_ms.max(seen_ms);
+    }
+
+    /// Whether blocks come, but only old ones. A block's date is its leader's word, so only readiness rests on this.
+    pub fn is_behind(&self, now_ms: u64) -> bool {
+        self.board_moves(now_ms) && now_ms > self.up_to_date_ms + BOARD_STALLED_MS
     }
 
     /// For how long the board has not been well, if that is too long. This clock starts at 0 when the node

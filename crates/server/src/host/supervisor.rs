@@ -23,6 +23,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A round that has failed is started again after this long, and twice as long each time up to the limit.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
+/// Peers usually bring a restored round's manifest and roll within this time. The log then says once in this long
+/// that they have not.
+const FETCH_PATIENCE: Duration = Duration::from_secs(15);
+const REMIND_EVERY: Duration = Duration::from_secs(600);
 
 type Failure = (RoundId, Error);
 
@@ -40,6 +44,8 @@ struct Supervised {
     run: Option<(Runner, bool)>,
     not_before: Instant,
     retry: Duration,
+    /// When to say that the round is approved and lacks its files, while that is so.
+    remind_at: Option<Instant>,
 }
 
 impl Supervisor {
@@ -73,9 +79,18 @@ impl Supervisor {
 
     fn look_at(&mut self, folder: &RoundFolder) {
         let (id, now) = (folder.id(), Instant::now());
-        let new = || Supervised { run: None, not_before: now, retry: FIRST_RETRY };
+        let new = || Supervised { run: None, not_before: now, retry: FIRST_RETRY, remind_at: None };
         let round = self.rounds.entry(id).or_insert_with(new);
         let state = folder.state();
+        if state != RoundState::Fetching || !folder.is_approved() || folder.is_retired() {
+            round.remind_at = None;
+        } else if now >= *round.remind_at.get_or_insert(now + FETCH_PATIENCE) {
+            round.remind_at = Some(now + REMIND_EVERY);
+            tracing::warn!(
+                "round {id:.12} is approved, but no other node has supplied its manifest and roll yet; \
+                 if every node was restored, none has them, and the organiser must run `parmix propose` again"
+            );
+        }
         let has_secret = state == RoundState::Approved && folder.has_secret();
         match &mut round.run {
             // The failure that ended it must be noted first, or it would start again at once.

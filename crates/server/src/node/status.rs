@@ -95,8 +95,12 @@ impl Node {
         let blobs = self.lost_blobs(&health).map(|lost| lost.message);
         let woken =
             health.has_just_woken.then(|| "this node stood still, and is catching up".to_owned());
-        let troubles =
-            Vec::from_iter([clock, jump, stalled, woken, secret, blobs].into_iter().flatten());
+        let behind = health
+            .is_behind
+            .then(|| "this node is catching up on blocks that it missed".to_owned());
+        let troubles = Vec::from_iter(
+            [clock, jump, stalled, woken, behind, secret, blobs].into_iter().flatten(),
+        );
         (!troubles.is_empty()).then(|| troubles.join("; "))
     }
 
