@@ -19,7 +19,7 @@ use parmix_protocol::{
     tally::Tally,
 };
 use parmix_record::{Outline, RightResult};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Failures, NodeError, http::Endpoint, overview::Views};
 
@@ -144,6 +144,7 @@ impl Client {
             .servers()
             .map(|node| async move { (node, self.skim_result(node).await) })
             .collect();
+        let began = Instant::now();
         let (mut agreeing, mut failures) = (HashMap::<_, Vec<_>>::new(), Failures::default());
         while let Some((node, answer)) = answers.next().await {
             match answer {
@@ -157,7 +158,9 @@ impl Client {
                         return Ok(start.into());
                     }
                     drop(answers);
-                    return self.confirmed_result(servers, hash, len).await;
+                    // A liar that was quick to agree must not be able to take its time now.
+                    let patience = 2 * began.elapsed() + self.0.options.timeout;
+                    return self.confirmed_result(servers, hash, len, patience).await;
                 }
                 Err(fault) => failures.note(&node.url, fault),
             }
@@ -190,10 +193,12 @@ impl Client {
         servers: &[&Endpoint],
         hash: blake3::Hash,
         len: usize,
+        patience: Duration,
     ) -> Result<Bytes, Error> {
         let mut failures = Failures::default();
         for node in servers {
-            match node.get(self.result_path(), len).await {
+            let answer = timeout(patience, node.get(self.result_path(), len)).await;
+            match answer.unwrap_or(Err(NodeError::Slow)) {
                 Ok(bytes) if blake3::hash(&bytes) == hash => return Ok(bytes),
                 Ok(_) => failures.note(&node.url, NodeError::lie("its result has changed")),
                 Err(fault) => failures.note(&node.url, fault),
