@@ -187,7 +187,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [43](bug-43-hidden-tab.md), fixed: a page in a background tab tried one server a minute
 - [44](bug-44-slow-phones.md), fixed: slow phones never got the result, and the public page offered a record too early
 - [45](bug-45-slow-links.md), fixed: `finish` and `propose` failed on a slow link
-- [46](bug-46-half-failures.md), open: receipts are slow when three nodes half fail
+- [46](bug-46-half-failures.md), fixed: receipts are slow when three nodes half fail
 - [47](bug-47-ready-while-behind.md), fixed: a node says "ready" while it is behind, and restored nodes wait in silence
 - [48](bug-48-a-round-that-cannot-end.md), fixed: a round that cannot end does not say so
 - [49](bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency

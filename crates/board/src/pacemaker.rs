@@ -13,17 +13,19 @@
 //! | when | after |
 //! |---|---|
 //! | the leader's reputation says to skip it | no wait |
+//! | so many peers have voted to nullify, and for no block, that none can get a quorum | no wait |
 //! | the leader has given no sign of life in this view or the one before | a third of the timeout |
 //! | otherwise | the timeout: three times what views have lately taken |
 //!
 //! Voting to nullify is always safe. For liveness, the timeout doubles whenever more leaders fail than
-//! can be faulty. Once it reaches [`Timeouts::view`], [`Backoff`] lengthens it further.
+//! can be faulty, until the board next has a long rest. Once it reaches [`Timeouts::view`], [`Backoff`] lengthens it further.
 
 use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
+use commonware_consensus::Viewable;
 use parmix_crypto::Digest;
 use parmix_protocol::chain::NodeId;
 
@@ -32,7 +34,7 @@ use crate::{
     config::Timeouts,
     reputation::{Reputation, Treatment},
     tasks::Tasks,
-    votes::Keys,
+    votes::{Keys, Vote},
     watched::Watched,
 };
 
@@ -41,6 +43,9 @@ const MARGIN: u32 = 3;
 const MAX_GROWTH: f64 = 16.0;
 /// Each view that ends with a block multiplies the short timeout's growth by this.
 const DECAY: f64 = 0.98;
+const SMALL_BLOCK_BYTES: usize = 1 << 15;
+/// After a rest this long, whatever made views slow is taken to be over. A board that owes a block never pauses so long.
+const LULL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Pacemaker {
     keys: Arc<Keys>,
@@ -97,6 +102,25 @@ struct State {
     peers: Vec<Peer>,
 }
 
+impl State {
+    /// The large blocks of key generation, or of a surge, must not set the pace for the ballots after a lull.
+    fn forget_load(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.view_took = peer.small_view_took);
+        // If the timeout was too short for them, the leaders who missed it were not to blame.
+        if self.growth > 1.0 {
+            (self.growth, self.reputation) = (1.0, Reputation::new(self.peers.len()));
+        }
+    }
+
+    /// Whether too few nodes are left to notarize a block in this view. Liars gain nothing by this, since they
+    /// could as well withhold their votes.
+    fn is_view_lost(&self) -> bool {
+        let view = self.position.view;
+        let has_given_up = |peer: &&Peer| peer.nullified_in == view && peer.notarized_in < view;
+        self.peers.iter().filter(has_given_up).count() > self.reputation.tolerated()
+    }
+}
+
 /// What a peer has said. None of it is checked.
 #[derive(Clone, Copy, Default)]
 struct Peer {
@@ -106,8 +130,12 @@ struct Peer {
     busy_in: u64,
     /// The latest view in which it has voted to notarize a block. A leader's such vote is its proposal.
     notarized_in: u64,
+    /// The latest view that it has voted to nullify.
+    nullified_in: u64,
     /// How long the last view in which it led and got a block took, from when that block was due.
     view_took: Option<Duration>,
+    /// The same for its last small block, which took only the time that any block takes.
+    small_view_took: Option<Duration>,
 }
 
 impl Pacemaker {
@@ -192,12 +220,15 @@ impl Pacemaker {
         });
     }
 
-    pub fn note_vote(&self, from: NodeId, view: u64, notarizes: bool) {
+    pub fn note_vote(&self, from: NodeId, vote: &Vote) {
+        let view = vote.view().get();
         self.note_peer(from, |peer| {
             peer.alive_in = peer.alive_in.max(view);
             peer.busy_in = peer.busy_in.max(view);
-            if notarizes {
-                peer.notarized_in = peer.notarized_in.max(view);
+            match vote {
+                Vote::Notarize(_) => peer.notarized_in = peer.notarized_in.max(view),
+                Vote::Nullify(_) => peer.nullified_in = peer.nullified_in.max(view),
+                Vote::Finalize(_) => {}
             }
         });
     }
@@ -211,8 +242,9 @@ impl Pacemaker {
         });
     }
 
-    /// Notes that the engine has left `view` with a block, which has this `digest` and number of `entries`.
-    pub fn note_block(&self, view: u64, digest: Digest, entries: u32) {
+    /// Notes that the engine has left `view` with a block, which has this `digest` and number of `entries`, and `len`
+    /// bytes if that is known.
+    pub fn note_block(&self, view: u64, digest: Digest, entries: u32, len: Option<usize>) {
         self.state.update(|state| {
             let Position { view: current, tip, due, .. } = state.position;
             if tip.is_some_and(|tip| tip.view >= view) {
@@ -232,6 +264,9 @@ impl Pacemaker {
                 && let Some(peer) = state.peers.get_mut(leader.index())
             {
                 peer.view_took = Some(self.tasks.since(since));
+                if len.is_some_and(|len| len <= SMALL_BLOCK_BYTES) {
+                    peer.small_view_took = peer.view_took;
+                }
             }
             state.reputation.note_success(leader);
             state.growth = (state.growth * DECAY).max(1.0);
@@ -243,9 +278,11 @@ impl Pacemaker {
     pub fn note_nullified(&self, view: u64) {
         self.state.update(|state| {
             let Position { view: current, tip, due, .. } = state.position;
-            // A leader has failed only if it owed a block. One that came too late counts against it too.
-            let was_owed =
-                view == current && matches!(due, Some((_, Cause::Work | Cause::Proposal)));
+            // A leader has failed only if it owed a block, and had time for one. If being skipped by others counted,
+            // it would never be forgiven. A block that came too late counts against it too.
+            let was_owed = view == current
+                && matches!(due, Some((since, Cause::Work | Cause::Proposal))
+                    if self.tasks.since(since) >= self.limit(state) / 2);
             let was_late = tip.is_some_and(|tip| tip.view == view);
             if (was_owed || was_late) && self.treatment(state, view) != Treatment::Skip {
                 let leader = self.keys.leader(view);
@@ -268,7 +305,9 @@ impl Pacemaker {
             }
             // A sign of life from the leader may lengthen the limit meanwhile, and the end of an outage may
             // shorten it. If the view ends, the engine asks anew.
-            self.tasks.sleep(left.min(self.backoff.base())).await;
+            let is_lost =
+                self.state.until_true(|state| state.expired.is_none() && state.is_view_lost());
+            self.tasks.within(left.min(self.backoff.base()), is_lost).await;
         }
     }
 
@@ -278,7 +317,7 @@ impl Pacemaker {
         let (since, limit) = match state.expired {
             // The engine has no timer of its own, so it is told again in case it was in another view.
             Some(expired) => (expired, self.backoff.current()),
-            None if cause == Cause::Skip => (due, Duration::ZERO),
+            None if cause == Cause::Skip || state.is_view_lost() => (due, Duration::ZERO),
             None => (due, self.limit(state)),
         };
         Some(limit.saturating_sub(self.tasks.since(since)))
@@ -316,10 +355,10 @@ impl Pacemaker {
 
     fn note_peer(&self, from: NodeId, change: impl FnOnce(&mut Peer)) {
         let has_woken = self.state.with(|state| {
-            let rested = state.position.due.is_none();
+            let (rested, was_lost) = (state.position.due.is_none(), state.is_view_lost());
             state.peers.get_mut(from.index()).map(change);
             self.follow_peers(state);
-            rested && state.position.due.is_some()
+            (rested && state.position.due.is_some()) || (!was_lost && state.is_view_lost())
         });
         if has_woken {
             self.state.wake();
@@ -343,6 +382,9 @@ impl Pacemaker {
 
     fn start_timer(&self, state: &mut State, cause: Cause) {
         if state.position.due.is_none() {
+            if self.tasks.since(state.position.entered) >= LULL {
+                state.forget_load();
+            }
             state.position.due = Some((self.tasks.now(), cause));
             self.backoff.begin(state.position.view, self.tasks.now());
         }

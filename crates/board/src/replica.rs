@@ -8,7 +8,6 @@ use std::{
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
-use commonware_consensus::Viewable;
 use commonware_runtime::Storage;
 use parking_lot::Mutex;
 use parmix_protocol::chain::NodeId;
@@ -207,11 +206,7 @@ impl Replica {
             Channel::Votes => {
                 self.joiner.note_vote(from, &bytes);
                 if let Ok(vote) = Vote::decode(bytes.clone()) {
-                    self.pacemaker.note_vote(
-                        from,
-                        vote.view().get(),
-                        matches!(vote, Vote::Notarize(_)),
-                    );
+                    self.pacemaker.note_vote(from, &vote);
                 }
                 self.network.deliver(from, channel, bytes);
             }

@@ -70,8 +70,9 @@ impl Reputation {
         }
     }
 
-    /// Returns whether the timeout is to blame: more leaders have failed than can be faulty. A leader that
-    /// fails again adds nothing to that evidence, unless most of them fail.
+    /// Returns whether the timeout is to blame: more leaders have failed in one rotation than can be faulty. Older
+    /// failures may be of nodes that have since recovered. Those add nothing to the evidence, and nor does a leader that
+    /// fails again, unless most of them fail.
     pub fn note_failure(&mut self, leader: NodeId, view: u64) -> bool {
         let Some(record) = self.0.get_mut(leader.index()) else { return false };
         if view <= record.failed_in {
@@ -79,8 +80,9 @@ impl Reputation {
         }
         let (is_news, level) = (!record.failed_last, (record.level + PENALTY).min(HIGHEST_LEVEL));
         *record = Record { failed_last: true, failed_in: view, level, good_views: 0 };
-        let failing = self.0.iter().filter(|record| record.failed_last).count();
-        failing > self.tolerated() * if is_news { 1 } else { 2 }
+        let failing = self.0.iter().filter(|record| record.failed_last);
+        let lately = failing.clone().filter(|record| record.failed_in + self.0.len() as u64 > view);
+        (is_news && lately.count() > self.tolerated()) || failing.count() > 2 * self.tolerated()
     }
 }
 

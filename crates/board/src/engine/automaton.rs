@@ -110,9 +110,10 @@ impl Automaton {
             Activity::Nullification(it) => return self.pacemaker.note_nullified(it.view().get()),
             _ => return,
         };
-        let header = self.follower.blocks.store.header(&digest(proposal.payload));
-        let entries = header.map_or(0, |header| header.count);
-        self.pacemaker.note_block(proposal.view().get(), digest(proposal.payload), entries);
+        let (store, name) = (&self.follower.blocks.store, digest(proposal.payload));
+        let entries = store.header(&name).map_or(0, |header| header.count);
+        let len = store.cached(&name).map(|block| block.encoded_len());
+        self.pacemaker.note_block(proposal.view().get(), name, entries, len);
     }
 
     /// Works on a request of the engine's for as long as it waits. `None` declines the request.

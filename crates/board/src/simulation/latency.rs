@@ -8,6 +8,7 @@ use std::{
 };
 
 use parmix_protocol::chain::NodeId;
+use rand::RngExt;
 use rayon::prelude::*;
 
 use super::{
@@ -33,6 +34,16 @@ async fn steady_load(world: &mut World, seconds: u64) -> Waits {
 
 /// Offers an entry after every so many gaps.
 async fn load(world: &mut World, seconds: u64, gaps: usize) -> Waits {
+    disturbed_load(world, seconds, gaps, |_| {}).await
+}
+
+/// Also calls `disturb` in every gap.
+async fn disturbed_load(
+    world: &mut World,
+    seconds: u64,
+    gaps: usize,
+    mut disturb: impl FnMut(&mut World),
+) -> Waits {
     let applied =
         |world: &World| world.running().map(|it| it.app.entries()).max().unwrap() as usize;
     let (before, end) = (world.offered() as usize, world.now() + Duration::from_secs(seconds));
@@ -47,6 +58,7 @@ async fn load(world: &mut World, seconds: u64, gaps: usize) -> Waits {
             offered.push(world.now());
             counted += usize::from(world.now() < end);
         }
+        disturb(world);
         world.pass(GAP).await;
         let done = &offered[waits.len()..applied(world).saturating_sub(before).min(counted)];
         waits.extend(done.iter().map(|at| world.now() - *at));
@@ -332,5 +344,77 @@ fn a_restored_node_keeps_up_with_a_busy_board_until_it_may_vote() {
         world.network.heal();
         steady_load(world, 3).await;
         assert!(world.running().all(|it| it.node.health().mode == Mode::Voting));
+    });
+}
+
+/// One of the ways in which a node can half fail.
+fn half_fail(world: &mut World, node: usize, way: u32, peers: &[usize], is_on: bool) {
+    let all = Vec::from_iter(0..11);
+    let (from, to): (&[usize], &[usize]) = match way {
+        0 if is_on => (&all, &all),
+        1 => (&all, &[]),
+        2 => (&[], &all),
+        3 => (peers, peers),
+        4 => (peers, &[]),
+        5 => (&[], peers),
+        6 if is_on => {
+            world.network.stalled.insert(node, world.now() + Duration::from_millis(100));
+            return;
+        }
+        _ => return,
+    };
+    world.network.cut.extend(from.iter().map(|peer| (*peer, node)));
+    world.network.cut.extend(to.iter().map(|peer| (node, *peer)));
+}
+
+/// Every 15 s three nodes begin to half fail, for 8 s: they stutter, or lose some of their links.
+fn waits_with_half_failures(seed: u64) -> Waits {
+    simulate(seed, 11, async |world| {
+        (world.network.delay, world.network.jitter) = (Duration::from_millis(25), GAP);
+        world.start_all();
+        let_entries_gather(world);
+        steady_load(world, 3).await;
+        let (began, mut faults) = (world.now(), Vec::new());
+        let disturb = |world: &mut World| {
+            let step = (world.now() - began).as_millis() / GAP.as_millis() % 7500;
+            if step >= 4000 {
+                faults.clear();
+            } else if faults.is_empty() {
+                for node in rand::seq::index::sample(&mut world.rng, 11, 3) {
+                    let peers = Vec::from_iter((0..11).filter(|_| world.rng.random()));
+                    faults.push((node, world.rng.random_range(0..7), peers, true));
+                }
+            }
+            world.network.heal();
+            for (node, way, peers, is_on) in &mut faults {
+                *is_on ^= world.rng.random_bool(if *is_on { 0.0015 } else { 0.005 });
+                half_fail(world, *node, *way, peers, *is_on);
+            }
+        };
+        disturbed_load(world, 90, 2, disturb).await
+    })
+}
+
+#[test]
+fn three_nodes_that_half_fail_hold_entries_up_for_less_than_a_second() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let waits = waits_with_half_failures(seed);
+        println!("half failures: {waits:?}");
+        assert!(waits.longest < Duration::from_secs(1), "{seed}: {waits:?}");
+    });
+}
+
+/// On these links a few full blocks outlast the short timeout, as the deals of key generation do.
+#[test]
+fn large_blocks_before_a_lull_do_not_make_three_bad_leaders_cost_more_after_it() {
+    with_three_in_a_row(async |world, _| {
+        world.network.link_bytes_a_second = 2e6;
+        world.finalize(20_000, Duration::from_secs(60)).await;
+        world.network.link_bytes_a_second = 1e9;
+        world.pass(Duration::from_secs(20)).await;
+        liars(world).for_each(|liar| liar.wasteful.store(true, SeqCst));
+        let waits = steady_load(world, 5).await;
+        println!("after large blocks: {waits:?}");
+        assert!(waits.longest < Duration::from_secs(1), "{waits:?}");
     });
 }
