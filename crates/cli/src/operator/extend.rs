@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, process::ExitCode, time::Duration};
 use anyhow::{Context, Result, bail};
 use parmix_client::{Client, Options};
 use parmix_crypto::ServerId;
-use parmix_protocol::{BadExtension, Consent, ExtensionState, Round, Signed, chain::NodeId};
+use parmix_protocol::{BadExtension, Consent, ExtensionState, Round, Signed, Stage, chain::NodeId};
 use parmix_server::folder::RoundState;
 use serde::Serialize;
 use serde_json::json;
@@ -68,12 +68,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (consents, states) = client.extend(signed).await;
     let signers: BTreeSet<ServerId> = consents.iter().map(|consent| consent.server).collect();
     let mut outlook = outlook(&round, signers.len(), &states);
-    // Nodes answer alike for this time and for any later one.
-    let later_ms = match outlook {
-        Outlook::Certain | Outlook::Overtaken => later_cutoff(&client, consent.cutoff_ms).await,
+    // Nodes answer alike for this time and for any later one, and also once the round is aborted.
+    let status = match outlook {
+        Outlook::Certain | Outlook::Overtaken => client.overview().await.ok(),
         _ => None,
     };
-    if later_ms.is_some() {
+    let later_ms =
+        status.as_ref().map(|it| it.cutoff_ms).filter(|&held_ms| held_ms > consent.cutoff_ms);
+    if status.is_some_and(|status| status.stage == Stage::Aborted) {
+        outlook = Outlook::TooLate;
+    } else if later_ms.is_some() {
         outlook = Outlook::Overtaken;
     }
     let holders = count(&states, &[ExtensionState::Held, ExtensionState::OnBoard]);
@@ -121,12 +125,6 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     args.output.print(json, words)?;
     Ok(exit)
-}
-
-/// The cutoff that T+1 servers hold, if it is after `cutoff_ms`.
-async fn later_cutoff(client: &Client, cutoff_ms: u64) -> Option<u64> {
-    let held_ms = client.overview().await.ok()?.cutoff_ms;
-    (held_ms > cutoff_ms).then_some(held_ms)
 }
 
 /// How many nodes can block a seal: without their votes, no quorum is left for one.

@@ -617,6 +617,23 @@ fn an_aborted_round_gets_no_letters() {
 }
 
 #[test]
+fn an_extension_of_a_round_that_has_since_been_aborted_is_not_called_certain() {
+    let (mut federation, organiser) = started_vote(toml::Table::new());
+    let until = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(5);
+    for body in &mut federation.bodies[..3] {
+        body.set("UNTIL", until.strftime("%F %R[UTC]"));
+        body.expect(0, &format!("{} || test $? = 4", block("step=extend").trim()));
+    }
+    for body in &federation.bodies[..4] {
+        body.wait_for(r#"curl -f "$AT/v1/status" | grep '"extension":{'"#);
+    }
+    federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
+    organiser.expect(5, "parmix status --watch");
+    await_all_servers(&federation);
+    assert!(federation.bodies[0].expect(3, block("step=extend")).contains("too late"));
+}
+
+#[test]
 fn a_letter_that_is_reissued_after_an_extension_gives_the_new_cutoff() {
     let (mut federation, organiser) = started_vote(toml::Table::new());
     let until = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(5);
