@@ -34,8 +34,10 @@ The result is later by the extension. Heartbeats and reports each have a new fie
 |---|---|---|
 | A member asks only T + 1 servers at the end, and a burst at just those four moved nothing | Once T + 1 servers say that they had trouble in the last 2 s, all consent | `a_ballot_that_four_busy_servers_read_late_is_counted`, `no_seal_overtakes_the_news_that_four_servers_were_busy` |
 | A cut of under half a second could fall between heartbeats | Around the cutoff nodes send a pulse each 50 ms, and 250 ms without a quorum's are cause | `a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballot_late` |
-| A node did not see its proxy's own overload | In the last 5 s it calls its own public URL, and times that | `a_proxy_is_behind_only_if_it_once_answered_and_now_does_not`, with no real nginx |
+| A node did not see its proxy's own overload | In the last 5 s it calls its own public URL, and times that | `mended/bug_27_an_overloaded_proxy_extends_the_cutoff.py`, whose proxy is not nginx |
 | Status did not show a proxy's slow line | It has a field of its own. Counting it as dropped connections was tried and undone, since none was dropped | `a_slow_line_is_shown_as_a_wait_and_not_as_members_turned_away` |
+
+With them, three calm rounds were sealed within 0.07 s of the cutoff, and two with three dead servers after 1.1 s. No server consented.
 
 They cost a new message, and three liars now need only one honest server with trouble to extend a vote. The checker allows for that. A node that can never reach its own public address still does not see its proxy,
 and no node sees a line before the proxy that its own calls do not cross.
@@ -43,4 +45,7 @@ and no node sees a line before the proxy that its own calls do not cross.
 **What is open.** Two timed cases in `tests/known-issues` show it.
 
 - Overload that outlasts the whole allowance still loses timely ballots. No rule can count them.
-- Far past capacity, a refusal can take over a minute, since it takes four handshakes. The tester lifted the limit on connections after the seal, and 500 members had no answer in place of 826. We tried nothing more.
+- Far past capacity, a refusal can take over a minute, since it takes four handshakes. The tester lifted the limit on connections after the seal, and 500 members had no answer in place of 826.
+  We then tried that together with a page that asks no server again once it has refused. With 23,000 members, two runs without left 0 and 6,346 with no answer in a minute, and two runs with it 0 and 7,751.
+  With 33,000 it was 16,663 without and 23,261 with. The host was crowded, and the lab called all but one of those runs void. They show no gain, so neither change was kept.
+  A refusal that one server could prove would divide the wait by four at best: with any fixed cost, a large enough crowd takes over a minute.

@@ -19,6 +19,8 @@ Tests set `--clock-offset-file` to let time pass. So that offset counts as a jum
 **Tests.** `mended/bug_56_forged_time_does_not_close_a_round.py` failed before. `forged_time_ends_no_embargo_even_after_a_restart_until_the_operators_accept_it` and
 `a_node_whose_slow_clock_is_mended_takes_the_others_word_for_it` step the time of real processes. The rules are in `core/tests/drain/clocks.rs`, and in `a_jump_of_the_clocks_is_cause_until_the_members_have_their_time_back`.
 
+In a rerun of the tester's case with `auto_extend`, the cutoff moved by a minute and no ballot was lost.
+
 **The cost.** If most clocks are rightly put forward together, the seal and the result are late by as much, unless operators act. Heartbeats and status have new fields, and the folder a new file.
 
 **What is open.** A machine that starts with a forged time has nothing to compare it with: `bug_56_time_forged_from_the_start_closes_no_round.py`. Nor can a node tell 200 ppm, which is 17 s a day, from drift.
