@@ -84,6 +84,9 @@ pub struct NoBallot {
     pub now_ms: u64,
     /// As in [`Status`].
     pub extension: Option<Extension>,
+    /// Proof that voting has opened: the header of a block from that time or later, and its finality, in hexadecimal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened: Option<String>,
 }
 
 /// What one issuer has done with a member's slot on the roll.

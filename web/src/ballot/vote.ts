@@ -22,7 +22,7 @@ import { newOrderSeed } from "./order.ts";
 import { ballotForm } from "./questions.ts";
 import { type Draft, forgetDraft, keepDraft, keptDraft } from "./storage.ts";
 
-const JUST_OPENED_MS = 60_000;
+const MINUTE_MS = 60_000;
 
 export const vote = (round: Round, credential: Credential) => new Visit(round, credential).begin();
 
@@ -203,10 +203,16 @@ class Visit {
     await this.#casting.send(sealed.cast());
   }
 
-  /** One server bears out a clock that is some seconds fast, so just after the opening that is not enough. */
+  /**
+   * A liar can bear out a fast clock, so without a proof of the opening it takes T+1 servers. That wait could cost
+   * the ballot if no server answers, or the cutoff is near.
+   */
   #mayBeEarly(): boolean {
-    const sinceMs = this.#servers.clock.nowMs() - this.round.manifest.times.open_ms;
-    return this.#isEarly() || (this.#voting === "not-open" && sinceMs < JUST_OPENED_MS);
+    const { clock, cutoff, hasOpened } = this.#servers;
+    const [nowMs, { open_ms }] = [clock.nowMs(), this.round.manifest.times];
+    if (this.#voting === "not-open" && nowMs < open_ms + MINUTE_MS) return true;
+    const isAgreed = this.#voting === "open" && this.#isSurelyUnused;
+    return this.#isEarly() || (hasOpened === false && !isAgreed && nowMs < cutoff.atMs - MINUTE_MS);
   }
 
   #isEarly(): boolean {

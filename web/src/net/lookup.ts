@@ -6,7 +6,7 @@
 import { attempt, ensure } from "../crypto/bytes.ts";
 import { type NoBallot, VOTING, type Voting } from "../protocol/api.ts";
 import { type Changed, type Credential, changeTo } from "../protocol/credential.ts";
-import { type Receipt, checkReceipt } from "../protocol/receipt.ts";
+import { type Receipt, checkReceipt, provesOpening } from "../protocol/receipt.ts";
 import type { Round } from "../protocol/round.ts";
 import { CLOSELY_MS, type Clock, ROUGHLY_MS } from "./clock.ts";
 import type { Cutoff } from "./cutoff.ts";
@@ -34,6 +34,8 @@ export interface Knowledge {
   clock: Clock;
   cutoff: Cutoff;
   timing: Timing;
+  /** Whether a server has proved that voting has opened. It is absent until one has answered. */
+  hasOpened?: boolean;
 }
 
 /** What one server says of a member who has no ballot. */
@@ -135,8 +137,9 @@ export class Inquiry {
       ensure(receipt.member === this.member, "the receipt is another member's");
       return receipt;
     }
-    const { voting, halves, now_ms, extension } = json<NoBallot>(answer);
+    const { voting, halves, now_ms, extension, opened } = json<NoBallot>(answer);
     ensure(VOTING.includes(voting) && Number.isSafeInteger(now_ms), "not an answer");
+    this.known.hasOpened ||= !!attempt(() => provesOpening(round, opened!));
     const change = this.credential && changeTo(this.credential, halves);
     // After the close, only a member on paper needs to know why the board has no ballot of theirs.
     const changed = (voting !== "closed" || change === "on-paper") && change;

@@ -29,6 +29,7 @@ export type Manner = "quick" | "keep" | "full";
 export class Servers {
   readonly clock: Clock;
   readonly cutoff: Cutoff;
+  hasOpened?: boolean;
   /** The servers in this member's order, with the one to ask next first. */
   #order: number[];
   /** How long the last look-up's answer took, if it got one. */

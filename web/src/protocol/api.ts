@@ -122,6 +122,7 @@ export interface NoBallot {
   halves: HalfState[];
   now_ms: number;
   extension: Extension | null;
+  opened?: string;
 }
 
 export interface Task {

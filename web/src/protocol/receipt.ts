@@ -1,6 +1,6 @@
 // Proof that an entry is final on the board: a member's receipt, or the certificate of the key.
 
-import { Reader, concat, ensure, equalBytes, utf8 } from "../crypto/bytes.ts";
+import { Reader, concat, ensure, equalBytes, fromHex, utf8 } from "../crypto/bytes.ts";
 import { type PublicKey, readKey } from "../crypto/encryption.ts";
 import { tagged } from "../crypto/hash.ts";
 import { SIGNATURE_LEN, verify } from "../crypto/signature.ts";
@@ -56,7 +56,20 @@ export function checkInclusion(
   const header = readHeader(reader);
   const [index, path] = [reader.u32(), reader.list(() => reader.take(32))];
   ensure(equalBytes(rootOfPath(entry, index, header.count, path), header.root), "not included");
+  return { entry, ...checkFinality(round, header, reader) };
+}
 
+/** Whether `hex` is a final block's header and its finality, from the opening or later. */
+export function provesOpening(round: Round, hex: string): boolean {
+  const reader = new Reader(fromHex(hex));
+  return checkFinality(round, readHeader(reader), reader).timeMs >= round.manifest.times.open_ms;
+}
+
+function checkFinality(
+  round: Pick<Round, "id" | "keys" | "quorum">,
+  header: ReturnType<typeof readHeader>,
+  reader: Reader,
+) {
   let last = header;
   for (const next of reader.list(() => readHeader(reader))) {
     ensure(equalBytes(next.parent, last.digest) && next.height === last.height + 1n, "no chain");
@@ -74,7 +87,7 @@ export function checkInclusion(
     ensure(verify(key, message, signature), "a vote is forged");
     previous = node;
   }
-  return { entry, timeMs: Number(header.timeMs), signers: votes.length };
+  return { timeMs: Number(header.timeMs), signers: votes.length };
 }
 
 function readHeader(from: Reader) {

@@ -9,7 +9,7 @@ use axum::{
 use parmix_api::{HalfState, NoBallot, Voting};
 use parmix_crypto::MemberId;
 
-use super::{BUSY, Origin, Shared, Unavailable, openapi::Binary};
+use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary};
 
 /// The receipt of a member's ballot. It shows nothing that the public board does not.
 #[utoipa::path(get, path = "/v1/members/{member}", tag = "member",
@@ -49,6 +49,28 @@ pub(super) async fn member(
             paper: it.is_marked(),
         })
         .collect();
-    let answer = NoBallot { voting, halves, now_ms, extension: node.ledger.extension() };
+    let opened = if voting == Voting::Open { proof_of_opening(&api).await } else { None };
+    let answer = NoBallot { voting, halves, now_ms, extension: node.ledger.extension(), opened };
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
+}
+
+/// A quorum's clocks must have passed the opening for a block to do so. So one server can prove it to a member's page.
+async fn proof_of_opening(api: &Api) -> Option<String> {
+    let mut tried_at = match api.opened.get() {
+        Some(proof) => return Some(proof.clone()),
+        // Members do not wait for each other. Without the proof, a page asks more servers.
+        None => api.opening_tried_at.try_lock().ok()?,
+    };
+    let height = api.node.ledger.snapshot().height;
+    if *tried_at == height {
+        return None;
+    }
+    let (block, finality) = api.node.board.finalized(height).await?;
+    *tried_at = height;
+    let header = block.header();
+    if header.time_ms < api.node.round().manifest().times.open_ms {
+        return None;
+    }
+    let proof = hex::encode(borsh::to_vec(&(header, finality)).ok()?);
+    Some(api.opened.get_or_init(|| proof).clone())
 }

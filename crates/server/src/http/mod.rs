@@ -72,6 +72,9 @@ struct Api {
     certifier: Certifier,
     /// The key's receipt, which every member asks for.
     key: OnceCell<Bytes>,
+    /// The proof that voting has opened, and the height of the last block that was tried for it.
+    opened: OnceLock<String>,
+    opening_tried_at: tokio::sync::Mutex<u64>,
     /// Requests that wait for a block with their submission.
     submitting: Quota<Origin>,
     /// The same, for those that came in bundles.
@@ -161,6 +164,8 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
             site.limits.reading.clone(),
         ),
         key: OnceCell::new(),
+        opened: OnceLock::new(),
+        opening_tried_at: 0.into(),
         submitting: Quota::new(submitting, submitting),
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
         port: site.limits.clone(),
