@@ -268,6 +268,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [122](bug-122-a-slow-first-node.md), fixed: `fetch` never left a slow first node
 - [123](bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic
 - [124](bug-124-a-liar-and-a-fast-device.md), fixed in part: one liar had a fast device sign before the opening
+- [125](bug-125-the-page-stops-sending.md), fixed: the ballot page stopped sending for good
 - [128](bug-128-a-refused-correction.md), fixed: after a change of federation a replaced round stayed
 - [129](bug-129-the-federations-backup.md), fixed: with the federation's folder from a backup, a round could get no letters
 - [130](bug-130-false-words-of-invite-and-propose.md), fixed: `invite` waited for an aborted round, and `propose` called a changed list unchanged

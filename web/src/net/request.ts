@@ -24,15 +24,18 @@ const PARTIAL = 206;
  */
 export async function fetchUncompressed(url: string, options: RequestInit) {
   // With no content type, and a range of this form, a request to another origin needs no preflight.
-  const { status, body } = await fetch(url, {
+  const { status, body, headers } = await fetch(url, {
     ...options,
     headers: { range: "bytes=0-" },
     credentials: "omit",
     cache: "no-store",
     redirect: "error",
   });
+  // A node shows all its headers. A liar could hide that its answer is compressed.
+  const isPlain =
+    headers.get("access-control-expose-headers") === "*" && !headers.has("content-encoding");
   // That range is the whole file.
-  return { status: status === PARTIAL ? OK : status, body };
+  return { status: status === PARTIAL ? OK : status, body, isPlain };
 }
 
 export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().decode(bytes));
@@ -45,7 +48,7 @@ const MAX_UNFINISHED = 5;
 /** An answer that is no longer wanted gets this long to end, so that an honest one does not count. */
 const ENDING_MS = 2000;
 
-/** How many of one server's answers have begun, and are unfinished or were broken off. */
+/** How many of one server's answers may be compressed, and are unfinished or were broken off. */
 export interface Unfinished {
   count: number;
 }
@@ -61,16 +64,16 @@ export async function request(
   const dropped = new AbortController();
   const drop = () => dropped.abort();
   const timer = setTimeout(drop, timeoutMs);
-  let hasBegun = false;
-  const cancel = () => (hasBegun ? setTimeout(drop, ENDING_MS) : drop());
+  let mayBePacked = false;
+  const cancel = () => (mayBePacked ? setTimeout(drop, ENDING_MS) : drop());
   cancelled?.addEventListener("abort", cancel);
   try {
     const response = await fetchUncompressed(url, {
       ...(body && { method: "POST", body: body.slice() }),
       signal: dropped.signal,
     });
-    hasBegun = true;
-    unfinished.count++;
+    mayBePacked = !response.isPlain;
+    if (mayBePacked) unfinished.count++;
     const parts: Uint8Array[] = [];
     const reader = response.body?.getReader();
     for (let part, length = 0; (part = (await reader?.read())?.value); parts.push(part)) {
@@ -80,7 +83,7 @@ export async function request(
     }
     return { status: response.status, bytes: concat(...parts) };
   } finally {
-    if (hasBegun && !dropped.signal.aborted) unfinished.count--;
+    if (mayBePacked && !dropped.signal.aborted) unfinished.count--;
     clearTimeout(timer);
     cancelled?.removeEventListener("abort", cancel);
   }

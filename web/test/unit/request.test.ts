@@ -87,3 +87,20 @@ test("a server whose answers are no longer wanted once they have begun is still 
   }
   assert.equal(unfinished.count, 0);
 });
+
+for (const [headers, isCounted] of [
+  [{ "access-control-expose-headers": "*" }, false],
+  [{ "access-control-expose-headers": "*", "content-encoding": "gzip" }, true],
+  [{ "access-control-expose-headers": "access-control-expose-headers" }, true],
+] as const) {
+  test(`an answer that times out with ${JSON.stringify(headers)} ${isCounted ? "counts" : "never counts"} against its server`, async (t) => {
+    t.mock.method(globalThis, "fetch", async (_: string, { signal }: RequestInit) => {
+      const start = (body: ReadableStreamDefaultController) =>
+        signal!.addEventListener("abort", () => body.error());
+      return new Response(new ReadableStream({ start }), { headers });
+    });
+    const unfinished = { count: 0 };
+    await assert.rejects(request("url", { mostBytes: 1 }, 1, undefined, unfinished));
+    assert.equal(unfinished.count, Number(isCounted));
+  });
+}

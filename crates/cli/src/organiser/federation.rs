@@ -35,7 +35,11 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
 use zeroize::Zeroizing;
 
-use crate::{files, output::Output, source::block_on};
+use crate::{
+    files,
+    output::{Output, confirm},
+    source::block_on,
+};
 
 const FEDERATION: &str = "federation.json";
 /// A node makes new one-time keys every five seconds.
@@ -166,6 +170,9 @@ pub enum Reception {
     Spread,
 }
 
+/// For each node, its word for the keys that each node offers.
+type Offers = Vec<Vec<Vec<OneTimeKey>>>;
+
 /// The organiser's folder.
 pub struct Office {
     dir: PathBuf,
@@ -190,7 +197,7 @@ impl Office {
     pub fn choose_keys(&self, until_ms: u64) -> Result<RoundKeys> {
         let federation = &self.federation;
         let client = FederationClient::new(federation)?;
-        let answers = block_on(self.offered_keys(&client))?;
+        let answers = self.offered_keys(&client)?;
         let mut known: Vec<Vec<OneTimeKey>> = read_json(&self.dir.join(BOX_KEYS))?;
         known.resize(federation.nodes.len(), Vec::new());
         let proposed = self.taken()?;
@@ -222,41 +229,60 @@ impl Office {
         Ok(RoundKeys { salt: Digest(*files::random_seed()?), of_nodes })
     }
 
-    /// Each node's word for the keys on offer. A node whose whole stock went to proposals that never reached it is told
-    /// of one of them, since only that makes it offer a new key.
-    async fn offered_keys(
-        &self,
-        client: &FederationClient<'_>,
-    ) -> Result<Vec<Vec<Vec<OneTimeKey>>>> {
-        let (taken, mut lost) = (self.taken()?, self.all_proposed()?);
-        lost.retain(|(_, proposed)| proposed.reception == Reception::Unknown);
-        // A correction would take effect, so one that corrects nothing is preferred.
-        lost.sort_by_key(|(_, proposed)| (proposed.replaces.is_some(), proposed.at_ms));
-        let (began, mut mentioned) = (Instant::now(), BTreeSet::new());
+    /// Each node's word for the keys on offer. If proposals that never arrived have taken the nodes' whole stock, the
+    /// organiser may send one of them after all, since only that makes a node offer a new key.
+    fn offered_keys(&self, client: &FederationClient<'_>) -> Result<Offers> {
+        let ask = || block_on(async { Ok(client.offered_keys().await) });
+        let answers = ask()?;
+        let Some(terms) = self.holds_the_stock(&answers)? else { return Ok(answers) };
+        let corrects = terms.replaces.map(|old| format!(", which corrects round {old:.12}"));
+        if !confirm(&format!(
+            "Proposals that reached no node have taken the nodes' one-time keys. The nodes offer new ones once they \
+             hear of one.\nShall they be told of round {:.12}{}? Nobody can approve it unless you propose it again.",
+            terms.round,
+            corrects.unwrap_or_default()
+        ))? {
+            return Ok(answers);
+        }
+        let (key, began) = (self.key()?, Instant::now());
+        let proposal = RoundProposal::new(terms, &key);
+        block_on(async {
+            client.mention(&proposal, &key).await;
+            Ok(())
+        })?;
         loop {
-            let (answers, mut is_new_key_due) = (client.offered_keys().await, false);
-            for (number, answer) in answers.iter().enumerate() {
-                let stock =
-                    answer.get(number).filter(|keys| keys.iter().all(|key| taken.contains(key)));
-                let took_one = |(_, proposed): &&(RoundId, Proposed)| {
-                    let key = proposed.keys.of_nodes.get(number).copied().flatten();
-                    key.zip(stock).is_some_and(|(key, stock)| stock.contains(&key))
-                };
-                let Some((_, Proposed { terms: Some(terms), .. })) = lost.iter().find(took_one)
-                else {
-                    continue;
-                };
-                is_new_key_due = true;
-                if mentioned.insert(number) {
-                    let key = self.key()?;
-                    client.mention(&RoundProposal::new(terms.clone(), &key), &key).await;
-                }
-            }
-            if !is_new_key_due || began.elapsed() > NEW_KEY_WAIT {
+            std::thread::sleep(Duration::from_millis(500));
+            let answers = ask()?;
+            if self.exhausted(&answers)?.is_empty() || began.elapsed() > NEW_KEY_WAIT {
                 return Ok(answers);
             }
-            tokio::time::sleep(Duration::from_millis(500)).await;
         }
+    }
+
+    /// The nodes that offer keys, and only such as are taken.
+    fn exhausted<'a>(&self, answers: &'a Offers) -> Result<Vec<(usize, &'a Vec<OneTimeKey>)>> {
+        let taken = self.taken()?;
+        let own =
+            answers.iter().enumerate().filter_map(|(number, it)| Some((number, it.get(number)?)));
+        Ok(own
+            .filter(|(_, keys)| !keys.is_empty() && keys.iter().all(|key| taken.contains(key)))
+            .collect())
+    }
+
+    /// A lost proposal that has taken a key of over T exhausted nodes, so that liars alone cannot have it sent.
+    fn holds_the_stock(&self, answers: &Offers) -> Result<Option<Terms>> {
+        let (exhausted, mut lost) = (self.exhausted(answers)?, self.all_proposed()?);
+        lost.retain(|(_, proposed)| {
+            let key_of = |number: usize| proposed.keys.of_nodes.get(number).copied().flatten();
+            let held = exhausted
+                .iter()
+                .filter(|(number, keys)| key_of(*number).is_some_and(|key| keys.contains(&key)));
+            proposed.reception == Reception::Unknown
+                && held.count() > usize::from(self.federation.tolerate)
+        });
+        // A correction would hold up the round that it names, so one that corrects nothing is preferred.
+        let first = lost.into_iter().min_by_key(|(_, it)| (it.replaces.is_some(), it.at_ms));
+        Ok(first.and_then(|(_, proposed)| proposed.terms))
     }
 
     pub fn proposed(&self, round: RoundId) -> Result<Proposed> {

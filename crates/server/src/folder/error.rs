@@ -33,7 +33,8 @@ pub enum FolderError {
     InUse(PathBuf),
     #[error(
         "{0} belongs to the user with id {1}, and the node could not use what another user leaves there; \
-         run this as that user, for example with `sudo -u parmix`"
+         run this as that user, for example with `sudo -u parmix`. If it is not the node's user, give the folder \
+         back with `chown -R`"
     )]
     OtherUser(PathBuf, u32),
     #[error(

@@ -27,11 +27,11 @@ use axum::{
 };
 use futures::{TryStreamExt, stream};
 use tokio::{
-    sync::{Mutex, MutexGuard},
+    sync::Mutex,
     time::{Instant, sleep_until},
 };
 
-use super::{Api, BUSY, Origin, Quota, Shared};
+use super::{Api, BUSY, Origin, Permit, Quota, Shared};
 
 const PAGES: [&str; 6] =
     ["/", "/v1/overview", "/v1/summary", "/v1/winners", "/v1/result.csv", "/v1/comments"];
@@ -39,7 +39,7 @@ const DOWNLOADS: [&str; 4] =
     ["/v1/record.tar", "/v1/result.json", "/v1/result/{file}", "/v1/comments.csv"];
 const RECORD: [&str; 4] = ["/v1/roll", "/v1/blocks", "/v1/result", "/v1/answers"];
 /// What a client asks before anything else, and does not wait long for.
-const BRIEF: [&str; 6] =
+const STATUSES: [&str; 6] =
     ["/v1/status", "/v1/manifest", "/v1/records", "/v1/rounds", "/healthz", "/readyz"];
 
 /// Downloads may take this many times the pages' rate, when nothing else needs the link.
@@ -50,10 +50,18 @@ const YIELDING_DIVISOR: u64 = 4;
 const LEAST_BYTES: u64 = 1000;
 /// Downloads give way for this long after an auditor has been sent part of the record.
 const AUDITOR_MS: u64 = 2000;
-/// Only each address has a bound. With one for all together, a few addresses could keep every reader out.
+/// The most that wait for the pages. With more, they would be evicted before their visit was over.
+const MAX_WAITING: usize = 128;
+/// Heavy readers wait only while fewer than this do, so that a few addresses cannot keep everyone else out.
+const MAX_WAITING_HEAVY: usize = 64;
 const MAX_WAITING_PER_ADDRESS: usize = 4;
+/// A heavy reader has had more than this share of the pages' rate, by more than a few visits.
+const HEAVY_SHARE: u64 = 1000;
+const HEAVY_BYTES: u64 = 256 << 10;
 /// Addresses are spread at random over this many places in a line.
-const PLACES_IN_A_LINE: usize = 1024;
+const PLACES_IN_A_LINE: usize = 4096;
+/// A body of up to this length goes with its head.
+const SMALL_BYTES: u64 = 2000;
 /// New connections a second while no round is open. Their handshakes take about a tenth of a core.
 const VISITORS_PER_SECOND: u32 = 300;
 /// The addresses that last asked for a part of the record are let in besides those.
@@ -90,53 +98,95 @@ impl Pace {
     /// Charges `bytes` at `rate` without waiting. Those who come next wait for it.
     fn charge(&self, bytes: u64, rate: u64) {
         let mut paid_at = self.paid_at.lock();
-        *paid_at =
-            Instant::now().max(*paid_at) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+        *paid_at = Instant::now().max(*paid_at) + time_for(bytes, rate);
     }
 }
 
 /// A line in which an address has one place, however many connections it has.
 struct Line {
-    places: Vec<Mutex<()>>,
+    /// With each place, when all that its addresses have had is paid for at their share of the rate.
+    places: Vec<(Mutex<()>, parking_lot::Mutex<Instant>)>,
     hasher: RandomState,
-    front: Mutex<()>,
+    pace: Pace,
 }
 
 impl Line {
     fn new() -> Self {
-        let places = Vec::from_iter((0..PLACES_IN_A_LINE).map(|_| Mutex::new(())));
-        Self { places, hasher: RandomState::new(), front: Mutex::new(()) }
+        let place = |_| (Mutex::new(()), Instant::now().into());
+        let places = Vec::from_iter((0..PLACES_IN_A_LINE).map(place));
+        Self { places, hasher: RandomState::new(), pace: Pace::new() }
     }
 
-    /// Waits until `origin` is at the front. It stays there until the guards are dropped.
     #[expect(clippy::indexing_slicing, reason = "the index is a remainder of the length")]
-    async fn turn(&self, origin: Origin) -> [MutexGuard<'_, ()>; 2] {
-        let place = &self.places[self.hasher.hash_one(origin) as usize % PLACES_IN_A_LINE];
-        [place.lock().await, self.front.lock().await]
+    fn place(&self, origin: Origin) -> &(Mutex<()>, parking_lot::Mutex<Instant>) {
+        &self.places[self.hasher.hash_one(origin) as usize % PLACES_IN_A_LINE]
+    }
+
+    /// As [`Pace::admit`], when it is the turn of `origin`.
+    async fn admit(&self, origin: Origin, bytes: u64, rate: u64) {
+        let _turn = self.place(origin).0.lock().await;
+        self.pace.admit(bytes, rate).await;
+    }
+
+    /// Charges `bytes` without waiting, and notes that `origin` has had them.
+    fn charge(&self, origin: Origin, bytes: u64, rate: u64) {
+        self.pace.charge(bytes, rate);
+        let mut paid_at = self.place(origin).1.lock();
+        *paid_at = Instant::now().max(*paid_at) + time_for(bytes * HEAVY_SHARE, rate);
+    }
+
+    fn is_heavy(&self, origin: Origin, rate: u64) -> bool {
+        *self.place(origin).1.lock() > Instant::now() + time_for(HEAVY_BYTES * HEAVY_SHARE, rate)
     }
 }
 
+fn time_for(bytes: u64, rate: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / rate as f64)
+}
+
 /// The part of a host's link that strangers may have for reading.
+///
+/// Heads may take half of it, and long statuses a quarter. Neither waits for the other bodies, which get what is left.
 pub(super) struct Uplink {
-    pace: Pace,
     /// In bytes a second.
     rate: u64,
-    /// The two lines take turns, so a flood of long answers does not delay a status.
-    brief: Line,
-    others: Line,
+    heads: Line,
+    statuses: Line,
+    bodies: Line,
 }
 
 impl Uplink {
     pub(super) fn new(mbit_s: NonZeroU32) -> Self {
         let rate = bytes_per_second(mbit_s);
-        Self { pace: Pace::new(), rate, brief: Line::new(), others: Line::new() }
+        Self { rate, heads: Line::new(), statuses: Line::new(), bodies: Line::new() }
+    }
+
+    async fn admit_head(&self, origin: Origin) {
+        self.heads.admit(origin, LEAST_BYTES, self.rate / 2).await;
+        self.bodies.pace.charge(LEAST_BYTES, self.rate);
+    }
+
+    /// Charges for what a small body adds to its head.
+    fn charge_small(&self, len: u64) {
+        self.heads.pace.charge(len.saturating_sub(LEAST_BYTES), self.rate / 2);
+        self.bodies.pace.charge(len.saturating_sub(LEAST_BYTES), self.rate);
+    }
+
+    async fn admit_piece(&self, origin: Origin, read: Read, len: u64) {
+        let bytes = len.max(LEAST_BYTES);
+        if read == Read::Status {
+            self.statuses.admit(origin, bytes, self.rate / 4).await;
+            self.bodies.pace.charge(bytes, self.rate);
+        } else {
+            self.bodies.admit(origin, bytes, self.rate).await;
+        }
     }
 }
 
 /// What a stranger asks for, as far as the uplink is concerned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Read {
-    Brief,
+    Status,
     /// It has a bound of its own during the mix.
     Blob,
     /// Other parts of the record, of which an address may have only a few at once, and what has a rate in [`Crowd`].
@@ -148,8 +198,8 @@ impl Read {
     /// `path` is within a running round if `is_in_round`, and otherwise the host's.
     pub(super) fn of(path: &str, is_in_round: bool) -> Self {
         let is_listed = [&RECORD[..], &PAGES, &DOWNLOADS].iter().any(|paths| paths.contains(&path));
-        if BRIEF.contains(&path) {
-            Self::Brief
+        if STATUSES.contains(&path) {
+            Self::Status
         } else if is_in_round && path.starts_with("/v1/blobs/") {
             Self::Blob
         } else if is_in_round && (is_listed || path.starts_with("/v1/result/")) {
@@ -183,17 +233,10 @@ pub(super) struct Shares {
 impl Shares {
     fn is_body_paced(&self) -> bool {
         match self.read {
-            Read::Brief | Read::Other => true,
+            Read::Status | Read::Other => true,
             Read::Bounded => (self.need)() >= Need::Mix,
             Read::Blob => (self.need)() == Need::Ballots,
         }
-    }
-
-    async fn admit(&self, origin: Origin, bytes: u64) {
-        let Uplink { pace, rate, brief, others } = &*self.uplink;
-        let line = if self.read == Read::Brief { brief } else { others };
-        let _turn = line.turn(origin).await;
-        pace.admit(bytes.max(LEAST_BYTES), *rate).await;
     }
 }
 
@@ -204,10 +247,13 @@ pub(super) async fn share_uplink(request: Request, next: Next) -> Response {
         return next.run(request).await;
     };
     // Every request pays for its head, and does so first, so that a reader who waits holds no answer.
-    shares.admit(origin, LEAST_BYTES).await;
+    shares.uplink.admit_head(origin).await;
     let mut response = next.run(request).await;
     match response.body().size_hint().exact() {
-        Some(..=LEAST_BYTES) => return response,
+        Some(len @ ..=SMALL_BYTES) => {
+            shares.uplink.charge_small(len);
+            return response;
+        }
         Some(len) => _ = response.headers_mut().insert(header::CONTENT_LENGTH, len.into()),
         None => {}
     }
@@ -223,7 +269,7 @@ pub(super) async fn share_uplink(request: Request, next: Next) -> Response {
             async move {
                 // An auditor's download that began before the seal must not stay slow after it.
                 if shares.is_body_paced() {
-                    shares.admit(origin, piece.len() as u64).await;
+                    shares.uplink.admit_piece(origin, shares.read, piece.len() as u64).await;
                 }
                 Ok::<_, axum::Error>(piece)
             }
@@ -267,8 +313,7 @@ impl Visitors {
 pub(super) struct Crowd {
     /// The pages' usual rate, in bytes a second.
     rate: u64,
-    pages: Pace,
-    readers: Line,
+    pages: Line,
     downloads: Pace,
     waiting: Quota<Origin>,
     /// Until when downloads give way to an auditor, by the node's steady clock.
@@ -281,12 +326,18 @@ impl Crowd {
         let waiting = Quota::new(usize::MAX, MAX_WAITING_PER_ADDRESS);
         Self {
             rate,
-            pages: Pace::new(),
-            readers: Line::new(),
+            pages: Line::new(),
             downloads: Pace::new(),
             waiting,
             auditor_until_ms: 0.into(),
         }
+    }
+
+    /// The right to wait for the pages.
+    fn join(&self, origin: Origin) -> Option<Permit<Origin>> {
+        let is_heavy = self.pages.is_heavy(origin, self.rate);
+        let most = if is_heavy { MAX_WAITING_HEAVY } else { MAX_WAITING };
+        self.waiting.take(origin).filter(|_| self.waiting.taken() <= most)
     }
 }
 
@@ -328,16 +379,15 @@ pub(super) async fn pace(
         let is_download = DOWNLOADS.contains(&route.as_str()) && response.status().is_success();
         return if is_download { response.map(|body| paced_download(body, api)) } else { response };
     };
-    let Some(waiting) = api.crowd.waiting.take(origin) else {
+    let Some(waiting) = api.crowd.join(origin) else {
         // Refusals must have a bound too. The reader has to come through the door again, which has one.
         return ([(header::CONNECTION, "close")], BUSY).into_response();
     };
     // The answer is made after the wait, so that readers who wait hold no memory.
-    let turn = api.crowd.readers.turn(origin).await;
-    api.crowd.pages.admit(LEAST_BYTES, api.pages_rate()).await;
-    drop((turn, waiting));
+    api.crowd.pages.admit(origin, LEAST_BYTES, api.pages_rate()).await;
+    drop(waiting);
     let response = next.run(request).await;
-    api.crowd.pages.charge(response.body().size_hint().lower(), api.pages_rate());
+    api.crowd.pages.charge(origin, response.body().size_hint().lower(), api.pages_rate());
     response
 }
 
@@ -458,6 +508,29 @@ mod tests {
             waits.sort();
             assert!(waits[0] < Duration::from_secs(2), "{waits:?} behind {path}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_answers_have_their_share_of_the_bytes_beside_a_long_one() {
+        let port = Port::new(|| Need::Nothing);
+        tokio::spawn(port.read(0, "/v1/openapi.json", 10_000_000));
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let waits =
+            futures::future::join_all((1..=100).map(|it| port.read(it, "/healthz", 2))).await;
+        // With a turn of the long answer between each two, they would take 13 s.
+        assert!(waits.iter().all(|&wait| wait < Duration::from_secs(2)), "{waits:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_line_for_the_pages_is_short_and_heavy_readers_cannot_fill_it() {
+        let origin = |number: u32| Origin::of(std::net::Ipv4Addr::from_bits(number).into());
+        let crowd = Crowd::new(NonZeroU32::MIN);
+        for number in 0..200 {
+            crowd.pages.charge(origin(number), 2 * HEAVY_BYTES, crowd.rate);
+        }
+        let heavy = Vec::from_iter((0..200).filter_map(|number| crowd.join(origin(number))));
+        let others = Vec::from_iter((200..999).filter_map(|number| crowd.join(origin(number))));
+        assert_eq!((heavy.len(), others.len()), (64, 64));
     }
 
     #[tokio::test(start_paused = true)]

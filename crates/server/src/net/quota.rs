@@ -36,6 +36,11 @@ impl<K: Copy + Eq + Hash> Quota<K> {
         self.take_many(key, 1)
     }
 
+    /// How many permits are held.
+    pub(crate) fn taken(&self) -> usize {
+        self.taken.lock().in_all
+    }
+
     /// Takes `count` permits, if each of them could be taken in turn.
     pub(crate) fn take_many(&self, key: K, count: usize) -> Option<Permit<K>> {
         let mut taken = self.taken.lock();
