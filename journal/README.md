@@ -269,6 +269,8 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [123](bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic
 - [124](bug-124-a-liar-and-a-fast-device.md), fixed in part: one liar had a fast device sign before the opening
 - [125](bug-125-the-page-stops-sending.md), fixed: the ballot page stopped sending for good
+- [126](bug-126-padded-pages.md), fixed: one liar captured the audit page's download of the board
+- [127](bug-127-white-space-in-a-result.md), fixed: white space made a right result wrong
 - [128](bug-128-a-refused-correction.md), fixed: after a change of federation a replaced round stayed
 - [129](bug-129-the-federations-backup.md), fixed: with the federation's folder from a backup, a round could get no letters
 - [130](bug-130-false-words-of-invite-and-propose.md), fixed: `invite` waited for an aborted round, and `propose` called a changed list unchanged

@@ -24,6 +24,9 @@ limit of five. The reviewer's case, with 9 + 2 nodes, now casts. The client libr
 **Cost.** The summary and the winners come uncompressed, about a kilobyte for each constituency, so a page waits 30 s for them in place of 5. A browser too old to know
 that `Range` is safe makes a preflight. In Firefox each such answer still keeps a core busy until the browser is closed.
 
-**What stays open.** The audit's downloads, and a reader's own presses of "Look for the result", have no such limit. An honest node's long answers are cancelled too, on a slow or broken
-connection, and a page cannot tell the two apart. So in Firefox, liars can stop an audit that has to wait or is long. A reload of the ballot page starts its count again, while Firefox may go on unpacking. Chromium and `parmix verify` are not affected.
-`known_issue_26` in `web/test/unit/sources.test.ts` counts the answers.
+**Later.** The audit's downloads and the reader's presses of "Look for the result" had no such limit, because an honest node's long answers are cancelled too. Since
+[bug 125](bug-125-the-page-stops-sending.md) a page knows an honest answer to be plain, so all its requests now share the limit. "a waiting audit takes fewer endless answers from liars than Firefox can unpack"
+in `web/test/unit/sources.test.ts` failed before that.
+
+**What stays open.** A reload starts the count again, while Firefox may go on unpacking. With three liars, the second reload in a long outage can pass what Firefox bears. The page could remember the count only
+by storing it on the device, where the next user would inherit it. Chromium and `parmix verify` are not affected. `known_issue_26` in `web/test/unit/request.test.ts` counts the answers.

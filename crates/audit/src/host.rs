@@ -45,4 +45,6 @@ pub enum News {
     Proofs { done: f64 },
     /// A node sent something false, or said that the board goes no further. It is best asked last.
     PassedOver { node: usize },
+    /// A node sent far more bytes than its blocks need, so its speed says nothing. It too is best asked last.
+    Padded { node: usize },
 }

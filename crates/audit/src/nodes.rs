@@ -12,6 +12,8 @@ use parmix_record::{Flaw, Page, RightResult, Tip};
 use crate::{Download, Failure, Host, News};
 
 const MAX_PAGE_BYTES: u64 = 32 << 20;
+/// Room for a usual finality. Only the last of a page is checked, so a liar could make the others any length.
+const FINALITY_BYTES: usize = 2000;
 /// The host holds each answer whole, so a liar's may be only this much longer than an honest one.
 const SPARE_RESULT_BYTES: u64 = 16 << 20;
 
@@ -23,15 +25,20 @@ pub(crate) struct Nodes<'a> {
 
 impl Nodes<'_> {
     pub async fn roll(self) -> Result<Bytes, Failure> {
-        let accept = |bytes: Bytes| Roll::new(self.round, bytes.clone()).ok().map(|_| bytes);
+        let accept = |_, bytes: Bytes| Roll::new(self.round, bytes.clone()).ok().map(|_| bytes);
         self.get("/v1/roll".into(), Roll::file_len(self.round), Vec::new(), accept).await
     }
 
     /// One or more final blocks that follow those of `state`.
     pub async fn page(self, state: &State) -> Result<Page, Failure> {
-        let accept = |bytes: Bytes| {
+        let accept = |node, bytes: Bytes| {
             let page = read_page(&bytes, state.extent()).ok()?;
             let (blocks, mut finalities): (Vec<_>, Vec<_>) = page.into_iter().unzip();
+            let needed: usize =
+                blocks.iter().map(|block| block.encoded_len() + FINALITY_BYTES).sum();
+            if bytes.len() > 2 * needed {
+                self.host.tell(News::Padded { node });
+            }
             Page::certify(self.round.committee(), Tip::of(state), blocks, finalities.pop()?).ok()
         };
         let short = if state.extent() == Extent::Whole { "" } else { "&short=true" };
@@ -41,7 +48,7 @@ impl Nodes<'_> {
 
     pub async fn blob(self, Held { blob, holders, .. }: Held) -> Result<Bytes, Failure> {
         let holders = holders.iter().map(|server| server.index()).collect();
-        let accept = |bytes: Bytes| (Blob::of(&bytes) == blob).then_some(bytes);
+        let accept = |_, bytes: Bytes| (Blob::of(&bytes) == blob).then_some(bytes);
         self.get(format!("/v1/blobs/{}", blob.digest), blob.len, holders, accept).await
     }
 
@@ -81,13 +88,13 @@ impl Nodes<'_> {
         path: String,
         limit: u64,
         holders: Vec<usize>,
-        accept: impl Fn(Bytes) -> Option<T>,
+        accept: impl Fn(usize, Bytes) -> Option<T>,
     ) -> Result<T, Failure> {
         let mut wanted = Download { path, limit, nodes: self.all(), holders, is_needed: true };
         while !wanted.nodes.is_empty()
             && let Some((node, bytes)) = self.host.download(&wanted).await
         {
-            if let Some(accepted) = accept(bytes) {
+            if let Some(accepted) = accept(node, bytes) {
                 return Ok(accepted);
             }
             self.host.tell(News::PassedOver { node });

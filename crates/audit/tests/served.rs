@@ -276,3 +276,25 @@ fn after_a_remix_the_latest_record_is_verified() {
     assert_eq!(*passed.result(), play.result());
     assert!(block_on(passed.winners(&world)).is_some());
 }
+
+#[test]
+fn a_node_that_pads_true_blocks_is_asked_last() {
+    let play = honest();
+    let extent = play.round().answers_extent();
+    for padding in [0, 10_000] {
+        let conduct: Conduct = &|_, path, bytes| {
+            if !path.starts_with("/v1/blocks") {
+                return Some(bytes);
+            }
+            let extent = if path.ends_with("&short=true") { extent } else { Extent::Whole };
+            let mut page = parmix_protocol::chain::read_page(&bytes, extent).unwrap();
+            for (block, finality) in page.iter_mut().rev().skip(1) {
+                finality.descendants = vec![*block.header(); padding];
+            }
+            Some(borsh::to_vec(&page).unwrap())
+        };
+        let world = World::new(&play, conduct);
+        world.audit(FromNodes::default()).unwrap().unwrap();
+        assert_eq!(world.news.borrow().contains(&News::Padded { node: 0 }), padding > 0);
+    }
+}

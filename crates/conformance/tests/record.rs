@@ -361,3 +361,12 @@ fn a_claim_of_another_version_is_no_way_round_the_id() {
     let forged = verdict(Some(play.round().id()));
     assert!(matches!(forged, Err(Error::Flaw(Flaw::OtherRound { .. }))));
 }
+
+#[test]
+fn no_amount_of_white_space_makes_a_result_wrong() {
+    let dir = written(&finished(Plan::SMALL));
+    let path = dir.path().join("result.json");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, " ".repeat(100 * text.len()) + &text).unwrap();
+    verified(&dir);
+}

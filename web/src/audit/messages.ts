@@ -73,6 +73,7 @@ export type Found = "counted" | "countedInPart" | "aborted" | "dropped" | "badRe
 export type Progress =
   | { news: "board" | "proofs"; done: number }
   | { news: "passed-over"; node: number }
+  | { news: "padded"; node: number }
   | { news: "waiting"; isWaiting: boolean };
 
 /** A worker's messages to the page. The estimates are of everything, and of the answers alone. */

@@ -1,6 +1,6 @@
 // Which node to download from, and when to try another. The verifier judges the bytes, so a node can cost only time.
 
-import { OK, fetchUncompressed } from "../net/request.ts";
+import { MAX_UNFINISHED, OK, type Unfinished, fetchUncompressed } from "../net/request.ts";
 import type { Download, Got, Progress } from "./messages.ts";
 
 export const TIMING = {
@@ -39,6 +39,7 @@ class Transfer {
     readonly node: number,
     url: string,
     readonly limit: number,
+    readonly unfinished: Unfinished,
   ) {
     const end = () => this;
     this.ended = this.#receive(url).then(end, end);
@@ -55,6 +56,8 @@ class Transfer {
 
   async #receive(url: string): Promise<void> {
     const response = await fetchUncompressed(url, { signal: this.#stop.signal });
+    const mayBePacked = !response.isPlain && !!response.body;
+    if (mayBePacked) this.unfinished.count++;
     this.isWhole = response.status === EMPTY;
     if (response.status !== OK) return this.stop();
     const reader = response.body?.getReader();
@@ -63,6 +66,7 @@ class Transfer {
       if (this.length > this.limit) return this.stop();
     }
     this.isWhole = true;
+    if (mayBePacked) this.unfinished.count--;
   }
 }
 
@@ -77,6 +81,8 @@ export class Sources {
     readonly urls: string[],
     readonly tell: (news: Progress) => void,
     readonly timing = TIMING,
+    /** For each node, what it has left unfinished here and in the other requests that share this list. */
+    readonly unfinished: Unfinished[] = [],
   ) {
     // Untried nodes come first, in an order that differs from one reader to the next.
     this.#records = urls.map(() => ({ open: 0, ms: Math.random() * 1e-9, bytes: 1 }));
@@ -105,7 +111,9 @@ export class Sources {
   }
 
   async #glance(wanted: Download, open: Set<Transfer>): Promise<Got | undefined> {
-    this.#begin(wanted, [...wanted.nodes], open);
+    const nodes = wanted.nodes.filter(this.#mayAsk);
+    if (nodes.length === 0) return;
+    this.#begin(wanted, nodes, open);
     const ended = await firstToEnd(open, this.timing.glanceMs);
     return ended?.isWhole ? ended : undefined;
   }
@@ -114,6 +122,7 @@ export class Sources {
   async #insist(wanted: Download, open: Set<Transfer>): Promise<Got | undefined> {
     let [untried, tickMs] = [[...wanted.nodes], this.timing.tickMs];
     for (let needsAnother = true; !this.#isStopped;) {
+      untried = untried.filter(this.#mayAsk);
       if (needsAnother && untried.length > 0) {
         this.#begin(wanted, untried, open);
       } else if (needsAnother) {
@@ -130,6 +139,10 @@ export class Sources {
       needsAnother = ended !== undefined || this.#judge(open);
     }
   }
+
+  #unfinishedOf = (node: number) => (this.unfinished[node] ??= { count: 0 });
+
+  #mayAsk = (node: number) => this.#unfinishedOf(node).count < MAX_UNFINISHED;
 
   /** Keeps the transfer that will end first, and says whether it should race another. */
   #judge(open: Set<Transfer>): boolean {
@@ -160,7 +173,7 @@ export class Sources {
     );
     const node = untried.shift()!;
     this.#records[node]!.open++;
-    const transfer = new Transfer(node, this.urls[node] + path, limit);
+    const transfer = new Transfer(node, this.urls[node] + path, limit, this.#unfinishedOf(node));
     open.add(transfer);
     this.#transfers.add(transfer);
   }

@@ -11,7 +11,7 @@ const GRACE_MS = 500;
 const MOST_BYTES = 4 << 20;
 
 /** For each node. An audit that waits surveys again and again. */
-const unfinished: Unfinished[] = [];
+export const unfinished: Unfinished[] = [];
 
 interface Records {
   end_height: number | null;

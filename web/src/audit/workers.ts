@@ -16,7 +16,8 @@ import {
   type Verdict,
   moving,
 } from "./messages.ts";
-import { Sources } from "./sources.ts";
+import { Sources, TIMING } from "./sources.ts";
+import { unfinished } from "./survey.ts";
 
 /** The build fills this in from `worker.ts`. */
 declare const WORKER_SCRIPT: string;
@@ -88,7 +89,7 @@ export class Workers {
     // The page downloads for its workers. Firefox unpacks a worker's download on the thread that
     // the whole browser needs, so one liar's compressed answer would freeze it.
     const urls = nodesOf(this.round.manifest).map(({ url }) => url);
-    const sources = (this.#sources = new Sources(urls, progressed));
+    const sources = (this.#sources = new Sources(urls, progressed, TIMING, unfinished));
     const download = async (number: number, wanted: Download) => {
       const got = await sources.download(wanted);
       const chunks = got?.chunks.splice(0) ?? [];
@@ -96,7 +97,7 @@ export class Workers {
       lead.postMessage(downloaded, [...new Set(chunks.map(({ buffer }) => buffer))]);
     };
     const hear = (report: Exclude<Report, Parcel>) => {
-      if (report.news === "passed-over") sources.passOver(report.node);
+      if (report.news === "passed-over" || report.news === "padded") sources.passOver(report.node);
       if (report.news === "download") {
         void download(report.download, report.wanted);
       } else if (report.news === "verdict") {

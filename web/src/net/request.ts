@@ -44,7 +44,7 @@ export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().de
  * Firefox unpacks a compressed answer even if it asked for none, and goes on after the request is
  * cancelled. With about 25 that never end, it reads no other answer.
  */
-const MAX_UNFINISHED = 5;
+export const MAX_UNFINISHED = 5;
 /** An answer that is no longer wanted gets this long to end, so that an honest one does not count. */
 const ENDING_MS = 2000;
 

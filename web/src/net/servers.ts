@@ -130,9 +130,14 @@ export class Servers {
    */
   async survey<T>(path: string, gist: (answer: T) => string, withinMs = this.timing.lookUpMs) {
     const { round, timing } = this;
-    // A survey often cancels a long answer of an honest server, which must not count against it.
     const question = { mostBytes: MOST_SUMMARY_BYTES };
-    const walk = new Walk(this.#order, this.#urlsOf(path), question, timing.timeoutMs);
+    const walk = new Walk(
+      this.#order,
+      this.#urlsOf(path),
+      question,
+      timing.timeoutMs,
+      this.#unfinished,
+    );
     const heard: { answer: T; gist: string }[] = [];
     const endMs = performance.now() + withinMs;
     let agreed: T | undefined;

@@ -10,6 +10,7 @@ import { Servers } from "../../src/net/servers.ts";
 import { TIMING } from "../../src/net/timing.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
+import { knownIssue } from "../support/known.ts";
 import { FORM, certify, credential, key, round } from "../support/pretend.ts";
 import { busy, ok } from "../support/serve.ts";
 
@@ -104,3 +105,20 @@ for (const [headers, isCounted] of [
     assert.equal(unfinished.count, Number(isCounted));
   });
 }
+
+test("known_issue_26: each reload of a page takes five more endless answers from each liar", async (t) => {
+  const [MOST_FOR_FIREFOX, LIARS, LOADS] = [25, 3, 3];
+  let endless = 0;
+  t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
+    if (Number(/node(\d+)/.exec(url)![1]) >= LIARS) return busy();
+    endless++;
+    const start = (body: ReadableStreamDefaultController) =>
+      signal!.addEventListener("abort", () => body.error());
+    return new Response(new ReadableStream({ start }));
+  });
+  for (let load = 0; load < LOADS; load++) {
+    const servers = new Servers(round, 0, { ...TIMING, lookUpMs: 1 });
+    for (let asked = 0; asked < 10; asked++) await servers.statuses();
+  }
+  knownIssue(26, "liars cannot stop a page in Firefox", endless < MOST_FOR_FIREFOX);
+});

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { Progress } from "../../src/audit/messages.ts";
 import { Sources, TIMING } from "../../src/audit/sources.ts";
-import { knownIssue } from "../support/known.ts";
 
 const [NODES, LENGTH, STEP_MS] = [5, 100_000, 100];
 
@@ -20,11 +19,11 @@ function network(t: TestContext, paces: (Pace | undefined)[]) {
   t.mock.method(performance, "now", () => nowMs);
   t.mock.method(Math, "random", () => ++drawn / 100);
   const [asked, news, steps] = [[] as number[], [] as Progress[], new Set<() => void>()];
-  const traffic = { bytes: 0 };
+  const [traffic, headers] = [{ bytes: 0 }, new Headers()];
   t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
     const node = parseInt(url);
     asked.push(node);
-    if (paces[node]!(0) < 0) return { status: 503 };
+    if (paces[node]!(0) < 0) return { status: 503, headers };
     let sent = 0;
     const start = (stream: ReadableStreamDefaultController) => {
       const step = () => {
@@ -36,7 +35,7 @@ function network(t: TestContext, paces: (Pace | undefined)[]) {
       steps.add(step);
       signal!.addEventListener("abort", () => steps.delete(step) && stream.error());
     };
-    return { status: 200, body: new ReadableStream({ start }) };
+    return { status: 200, headers, body: new ReadableStream({ start }) };
   });
   const nodes = [...Array(NODES).keys()];
   const sources = new Sources(nodes.map(String), (one) => news.push(one));
@@ -98,10 +97,10 @@ test("while every node withholds a file the page says so, asks gently, and takes
   assert.deepEqual(news.at(-1), { news: "waiting", isWaiting: false });
 });
 
-test("known_issue_26: a waiting audit takes more endless answers from liars than Firefox can unpack", async (t) => {
+test("a waiting audit takes fewer endless answers from liars than Firefox can unpack", async (t) => {
   const MOST_FOR_FIREFOX = 25;
   const { asked, download } = network(t, [silent, silent, silent, refusing, refusing]);
   assert.equal(await download(1000), undefined);
   const endless = asked.filter((node) => node < 3).length;
-  knownIssue(26, "liars cannot keep an auditor in Firefox waiting", endless < MOST_FOR_FIREFOX);
+  assert.ok(endless < MOST_FOR_FIREFOX, "liars cannot keep an auditor in Firefox waiting");
 });

@@ -17,7 +17,8 @@ const TOLERANCE: f64 = 1e-9;
 pub fn check_result_file(folder: &Folder<impl Files>, result: &RoundResult) -> Result<(), Error> {
     let right = RightResult::new(result);
     let mut found = right.empty_outline();
-    folder.read_in_pieces(RESULT, right.max_len(), |piece| found.read(piece))?;
+    // Any amount of white space is allowed, and none of it is kept.
+    folder.read_in_pieces(RESULT, u64::MAX, |piece| found.read(piece))?;
     Ok(check_result(text_of(&found)?, text_of(&right.outline)?)?)
 }
 
@@ -39,7 +40,7 @@ impl RightResult {
         self.len
     }
 
-    /// The longest that its text may be, with room to indent it.
+    /// The longest that a node may serve it, with room to indent it.
     pub fn max_len(&self) -> u64 {
         16 * self.len
     }
