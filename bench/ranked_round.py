@@ -54,6 +54,8 @@ def main():
     print(f"{summary['inputs']} ballots of {args.members} members were counted. Peak memory:")
     for name, mib in peaks.items():
         print(f"{name:>8} {mib:6.0f} MiB")
+    if min(peaks.values()) == 0:
+        sys.exit("A figure of 0 means that it was not measured.")
     sys.exit(max(peaks.values()) > BUDGET_MIB)
 
 

@@ -8,6 +8,6 @@
 
 **Fix.** If the roll takes over 1.4 s, T+1 other nodes are asked for it for two seconds, which shows what the link can carry.
 
-**Test.** `first_nodes_that_trickle_the_roll_are_left`.
+**Test.** `first_nodes_that_trickle_the_roll_are_left`. The tester's case now takes 1.6 s.
 
 **Cost.** Up to two seconds of the link's time for each start of a download.

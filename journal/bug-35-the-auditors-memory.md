@@ -12,7 +12,8 @@ and such a result counts as false. Only outlines are parsed. The verifier's own 
 `parmix result` without a record keeps only hashes until T+1 servers agree, and then reads each list of rankings by itself. Its limit on length now grows with the round's ranked questions.
 
 **Test.** `mended/bug_35_an_auditor_needs_a_gigabyte.py` and `timed/mended/bug_35_rankings_fit_in_an_auditors_memory.py` in `tests/known-issues`, and `conformance/tests/result_text.rs`.
-In `bench/ranked_round.py` with 120,000 members, in one run each, the auditor went from 173 to 86 MiB.
+In the timed case, in one run each, 240,000 rankings cost the auditor 454 MiB before and 9 after. The first figure, times ten, is what the full size had shown.
+The lab read an auditor's memory only while it waited for the verdict, and gave 0 for one that had ended by then. It now reads from the start.
 
 **Cost.** A false ranking is reported by its question, and no longer by its place in the list. `parmix result` without a record fetches a result of over 8 MiB a second time, and holds its text once.
 The audit page still holds each server's answer whole, but takes at most 16 MiB more than the right length.

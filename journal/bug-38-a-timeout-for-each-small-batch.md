@@ -8,6 +8,6 @@
 
 **Fix.** A batch of less than half the largest excuses only its part of a timeout, and 250 ms for what any delivery costs.
 
-**Test.** `one_server_that_is_just_in_time_with_each_share_costs_under_three_times_the_time`, in simulation with 40 constituencies.
+**Test.** `one_server_that_is_just_in_time_with_each_share_costs_under_three_times_the_time`, in simulation with 40 constituencies. With 200 the round now takes 230 s with the liar, and 145 s without.
 
 **Cost.** An honest server that is slow with many small batches is taken over sooner, which repeats some small work.

@@ -3,7 +3,12 @@
 use std::{
     fs::{self, File},
     process::Command,
-    sync::mpsc::{self, Receiver, RecvTimeoutError},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::{self, Receiver, RecvTimeoutError},
+    },
+    thread,
     time::{Duration, Instant},
 };
 
@@ -12,7 +17,7 @@ use parmix_protocol::Round;
 use serde::Deserialize;
 
 use crate::{
-    cluster::{Process, Usage},
+    cluster::{Gauge, Process, Usage},
     judge::Breach,
     out::Out,
     programs,
@@ -26,6 +31,7 @@ pub struct Auditor {
     process: Process,
     /// Each line that it prints, and when.
     lines: Receiver<(Instant, String)>,
+    peak_rss_bytes: Arc<AtomicU64>,
 }
 
 /// An audit that found the record right, and left it in the rehearsal's folder.
@@ -60,7 +66,16 @@ impl Auditor {
         let (printed, lines) = mpsc::channel();
         let on_line = move |line: &str| drop(printed.send((Instant::now(), line.to_owned())));
         let process = Process::start(command, on_line).context("cannot start the auditor")?;
-        Ok(Self { process, lines })
+        // It may end before anyone waits for its verdict, so its memory is read from the start.
+        let (gauge, peak_rss_bytes) = (Gauge::of(process.id()), Arc::new(AtomicU64::new(0)));
+        let wanted = Arc::downgrade(&peak_rss_bytes);
+        thread::Builder::new().name("auditor's memory".into()).spawn(move || {
+            while let Some(peak) = wanted.upgrade() {
+                peak.fetch_max(gauge.read().peak_rss_bytes, Relaxed);
+                thread::sleep(POLL);
+            }
+        })?;
+        Ok(Self { process, lines, peak_rss_bytes })
     }
 
     /// Waits for the verdict on a round that has ended.
@@ -69,11 +84,11 @@ impl Auditor {
             let case = format!("{why}; see logs/auditor.log");
             Breach::new(2, "an auditor could not follow the round to its end", case)
         };
-        let mut usage = Usage::default();
         loop {
             let line = self.lines.recv_timeout(POLL);
             let now = self.process.usage();
-            usage = Usage { peak_rss_bytes: now.peak_rss_bytes.max(usage.peak_rss_bytes), ..now };
+            let peak_rss_bytes = now.peak_rss_bytes.max(self.peak_rss_bytes.load(Relaxed));
+            let usage = Usage { peak_rss_bytes, ..now };
             match line {
                 Ok((at, line)) => {
                     return match serde_json::from_str(&line) {

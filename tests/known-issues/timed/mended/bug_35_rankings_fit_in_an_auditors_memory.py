@@ -31,7 +31,7 @@ def auditor_mib(question, answer):
     flags = "--no-mirror --memory-mib 1024 --threads 2".split()
     subprocess.run([program("parmix-lab"), "rehearse", vote, "--out", vote / "out", *flags], check=True)
     summary = json.loads((vote / "out/summary.json").read_text())
-    assert summary["inputs"] == MEMBERS
+    assert summary["inputs"] == MEMBERS and summary["auditor_rss_mib"] > 0
     return summary["auditor_rss_mib"]
 
 
@@ -41,4 +41,5 @@ ranked = auditor_mib(ranking, lambda: draw.sample(range(CANDIDATES), draw.randin
 # A ranking of 15 takes 60 bits, and so does a set of any of 60.
 plain = auditor_mib({"options": 60, "max": 60}, lambda: sorted(draw.sample(range(60), 3)))
 at_full_size = (ranked - plain) * FULL_SIZE / (MEMBERS * QUESTIONS)
+print(f"{ranked:.0f} MiB with rankings, and {plain:.0f} without")
 promise(at_full_size <= SPARE_MIB, f"rankings took {ranked - plain:.0f} MiB, which at full size is {at_full_size:.0f}")
