@@ -291,6 +291,17 @@ fn a_board_whose_blocks_do_not_become_final_slows_down_says_so_and_recovers() {
         world.offer(1);
         world.pass(A_WHILE * 5).await;
         for _ in 0..100 {
+            // With the liar's heartbeat, a quorum is ready and has no block due.
+            let node = &world.machines[1].process.as_ref().unwrap().node;
+            let view = node.health().view + 1;
+            let idle = Heartbeat {
+                view,
+                final_view: 0,
+                final_block: None,
+                is_due: false,
+                silent_through: 0,
+            };
+            node.receive(NodeId(0), Channel::Control, encode(&Control::Heartbeat(idle)));
             world.pass(SECOND / 10).await;
             assert!(!seems_well(world, 1));
         }
