@@ -14,4 +14,7 @@ in a sorted list for each 64 slots. One issuer's default allowances take 50 MiB 
 
 **Tests.** `one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_of_every_slot`, the corpus's `too-many-revocations`, and `the_changes_take_about_the_memory_that_is_set_aside_for_them`.
 
+Run again on live nodes and scaled by the allowance, the tester's script passes. With a budget of 1 GiB and 40,000 of each, a restarted node grew by 183 bytes a revocation and 266 a reissue,
+which includes its cache of blocks, not yet full. One run with 80,000 and no budget gave 179 and 1,199. The second figure is unexplained, since both kinds take the same row.
+
 **Cost.** A new rule of validity, in both verifiers. An organiser who may have to revoke more than a tenth of the roll must raise `reissues` beforehand, or propose a correction.

@@ -16,6 +16,7 @@ One liar could have kept everybody waiting by claiming a result. So the commands
 still sends a waiting ballot, which counts if the board does come back. The public page gives its own node's word, as it does for everything.
 
 **Tests.** `tests/known-issues/mended/bug_48_a_round_that_cannot_end_says_so.py` has the three commands, `retire`, `forget` and the lapse. `client/tests/liars/status.rs` and `web/test/unit/notices.test.ts` have the liars.
+Run again with `give-up` added, the checker's five lost journals end each of the three commands within seconds, and those that were already waiting within half a minute.
 
 **Cost.** The notice's format changed, and with it the heartbeat. Operators must repeat a notice each day, and after all nodes have restarted. A follower asks each server for its overview every 20 seconds.
 Published answers are a result, so a round that is stuck in its comments is never called given up.

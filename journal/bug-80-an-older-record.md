@@ -20,4 +20,4 @@ Nothing is announced, reported or retired on either verdict. A download no longe
 
 **Cost.** Without `--round`, and on the audit page, a record whose version was tampered with is "not verified" where it was "wrong".
 
-With a real round of version 2, `retire` destroys the secret, and `backup --check` names the version.
+With a real round of version 2, `verify --round` says "not verified", `retire` destroys the secret, and `backup --check` names the version.

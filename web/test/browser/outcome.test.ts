@@ -13,6 +13,7 @@ import type { Manifest } from "../../src/protocol/api.ts";
 import { readRound } from "../../src/protocol/round.ts";
 import { PHONE, device, inspect, launch, press } from "../support/browser.ts";
 import { meeting } from "../support/meeting.ts";
+import { notice } from "../support/pretend.ts";
 
 const CHECKER = "https://checker.example";
 
@@ -75,6 +76,20 @@ test("a member is told when an embargoed result is due", async (t) => {
   await press(page, "Look for the result");
   await page.getByText("There is no result yet.").waitFor();
   await page.getByText(/The result is due on 20 October 2096.*10:00/).waitFor();
+});
+
+test("a member is told that the vote is given up, until there is a result after all", async (t) => {
+  const { manifest, summary, winners } = meeting(1);
+  const round = readRound(utf8(`${JSON.stringify(manifest, null, 2)}\n`));
+  const gave_up = [0, 1, 2, 3, 4].map((server) => notice(server, "No quorum", server, round));
+  const known = { round: toHex(round.id), caught_up: true, gave_up, mirror: { state: "partial" } };
+  let status: object = { ...known, phase: "mixing", stalled: { nodes: [] } };
+  const page = await visit(t, manifest, (path) => ({ summary, winners })[path] ?? status);
+  await press(page, "Look for the result");
+  await page.getByText("A majority of the servers has given up").waitFor();
+  status = { ...known, phase: "published" };
+  await press(page, "Look for the result");
+  await page.getByText("Carried online").first().waitFor();
 });
 
 test("a slow phone gets the result of two hundred constituencies", async (t) => {

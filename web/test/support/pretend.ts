@@ -101,9 +101,9 @@ export function refusal(server: number, submission: Uint8Array, reason: Reason) 
   return { server, body: { reason }, signature: toHex(signature) };
 }
 
-export function notice(server: number, reason = "No quorum", signer = server) {
+export function notice(server: number, reason = "No quorum", signer = server, of = round) {
   const body = { reason, time_ms: manifest.times.cutoff_ms };
-  return { server, body, signature: toHex(sign(seed(signer), noticeDigest(round, server, body))) };
+  return { server, body, signature: toHex(sign(seed(signer), noticeDigest(of, server, body))) };
 }
 
 export function extension(cutoff_ms: number, signers: number[]) {
