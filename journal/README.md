@@ -275,3 +275,5 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [129](bug-129-the-federations-backup.md), fixed: with the federation's folder from a backup, a round could get no letters
 - [130](bug-130-false-words-of-invite-and-propose.md), fixed: `invite` waited for an aborted round, and `propose` called a changed list unchanged
 - [131](bug-131-a-void-slot-filled.md), fixed: a revoked late member came back into the electorate
+- [132](bug-132-silent-links.md), open: a node whose connections fall silent needs 6 s to rejoin
+- [133](bug-133-a-hung-disk.md), fixed: a node whose disk hangs blames the others

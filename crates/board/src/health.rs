@@ -31,6 +31,8 @@ pub struct Health {
     pub height: u64,
     /// If the board makes no block because none is needed: how long ago a quorum's heartbeats showed that.
     pub last_seen_resting: Option<Duration>,
+    /// Whether the board is known to be further on than this node. That is usual for a moment in each view.
+    pub is_left_behind: bool,
     /// The bytes received from other nodes since the start, but for the app's own gossip.
     pub received: Received,
     /// The other nodes that have sent nothing for some seconds.

@@ -149,3 +149,16 @@ impl<S: Sender<PublicKey = PublicKey>> Transport for Mesh<S> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node counts as faulty until 5 s after its fault. Dialling again and catching up take it about a second.
+    #[test]
+    #[should_panic(expected = "bug 132: a silent link is noticed too late")]
+    fn known_issue_132_a_silent_link_is_dropped_in_time_to_rejoin_within_five_seconds() {
+        let rejoined = SILENCE_LIMIT + Duration::from_secs(1);
+        assert!(rejoined <= Duration::from_secs(5), "bug 132: a silent link is noticed too late");
+    }
+}

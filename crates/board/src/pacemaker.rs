@@ -168,6 +168,15 @@ impl Pacemaker {
         self.state.with(|state| state.position)
     }
 
+    /// Whether more peers than can be faulty have been seen in a later view.
+    pub fn is_left_behind(&self) -> bool {
+        self.state.with(|state| {
+            let ahead = state.peers.iter().filter(|peer| peer.alive_in > state.position.view);
+            // This node counts as alive in every view.
+            ahead.count() > state.reputation.tolerated() + 1
+        })
+    }
+
     /// How many nodes may be faulty.
     pub fn tolerated(&self) -> usize {
         self.state.with(|state| state.reputation.tolerated())

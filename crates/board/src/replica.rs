@@ -294,6 +294,8 @@ impl Replica {
             view,
             height: applied.height,
             last_seen_resting: self.heartbeats.last_seen_resting().filter(|_| rests),
+            is_left_behind: applied.view < self.certificates.final_view()
+                || self.pacemaker.is_left_behind(),
             received: self.links.received(),
             unheard,
             not_voting,

@@ -330,3 +330,25 @@ fn a_node_that_lacks_the_last_block_is_not_taken_for_well_while_the_others_rest(
         until_all_rest(world).await;
     });
 }
+
+/// The node hears votes but its engine gets none, as when the disk of its journal hangs.
+#[test]
+fn a_node_knows_whether_only_it_stands_still_or_the_whole_board() {
+    at_rest(0, async |world| {
+        let is_left_behind =
+            |world: &World| world.running().next().unwrap().node.health().is_left_behind;
+        world.offer(1);
+        for _ in 0..50 {
+            let links = &world.running().next().unwrap().node.links;
+            links.others().for_each(|peer| links.mute(peer));
+            world.pass(SECOND / 10).await;
+        }
+        assert!(is_left_behind(world));
+        world.finalize(0, A_WHILE).await;
+
+        world.network.loses_votes_of = (0..5).collect();
+        world.offer(1);
+        world.pass(SECOND * 5).await;
+        assert!(!is_left_behind(world));
+    });
+}

@@ -148,6 +148,7 @@ impl Node {
         }
         let (nodes, message) = match waiting_for_quorum(self.round(), &self.missing(health)) {
             Some(Waiting { nodes, message }) => (nodes, format!("the board has stopped, and is {message}")),
+            None if self.board.health().is_left_behind => (Vec::new(), "the board has stopped at this node, although the others have gone on; check whether its disk hangs or its link is slow".to_owned()),
             None => (Vec::new(), "the board has stopped, although this node hears votes from enough others; they may be overloaded, or unable to hear each other".to_owned()),
         };
         Some(Stalled { for_ms, nodes, for_good: false, message })
