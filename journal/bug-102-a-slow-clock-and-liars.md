@@ -17,7 +17,8 @@ A node whose clock has jumped since the cutoff, or that started after it, says i
 A quorum's eight lists are still enough, and are passed on if the seal waits for them.
 
 `three_liars_and_a_slow_clock_get_no_late_ballot_in` failed before. `late_lists_count_only_if_a_clock_is_shown_to_be_right_or_they_are_too_many_to_be_wrong` and
-`a_slow_clock_that_is_mended_after_the_cutoff_lends_no_credit_to_what_it_listed` are its siblings.
+`a_slow_clock_that_is_mended_after_the_cutoff_lends_no_credit_to_what_it_listed` are its siblings. At first a clock that was set back, and then put right, did not count as having jumped, and a tester got 20 late ballots in.
+`a_clock_that_was_set_back_lends_no_credit_when_it_returns_at_once_or_by_degrees` pins that.
 
 **Its cost.** There is a new message. And an accepted ballot can now be left out in one more case beyond three faults: only four to six nodes held it at the cutoff, and they die or restart before the others return.
 With `auto_extend`, such an outage moves the cutoff instead. A clock that is slow by less than δ still passes for right.

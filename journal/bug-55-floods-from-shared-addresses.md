@@ -12,6 +12,8 @@ The tester also read that forged bundles from an address in `bundles_from` count
 - A bundle that is turned away unchecked counts as ballots only if its sender's last checked bundle brought a new one: `forged_bundles_that_are_told_busy_do_not_count_as_ballots_turned_away`.
   The cost is that a sender's first bundles go uncounted. A full pool counts as before.
 
+Neither showed a gain against the flood itself. In one run each on a crowded host, it cost 13 of 4,052 ballots without them and 24 with them.
+
 The log says "flooded" or "overloaded", status shows it, and the README says what to do.
 
 **Why no more is possible.** Before the handshake a server has only an address and a hello, and a browser's hello can be copied. So any rule treats a member and a flood from the same address alike, and with finite

@@ -21,8 +21,11 @@ Tests set `--clock-offset-file` to let time pass. So that offset counts as a jum
 
 In a rerun of the tester's case with `auto_extend`, the cutoff moved by a minute and no ballot was lost.
 
-**The cost.** If most clocks are rightly put forward together, the seal and the result are late by as much, unless operators act. Heartbeats and status have new fields, and the folder a new file.
+A tester found two faults in the first form. One anchor served all rounds, so honest corrections before a round existed extended it: each round now has its own
+(`a_new_round_inherits_no_jump_and_hides_none_from_an_older_one`). And an earlier extension passed for time given back (`an_earlier_extension_does_not_make_up_for_a_jump`).
 
-**What is open.** A machine that starts with a forged time has nothing to compare it with: `bug_56_time_forged_from_the_start_closes_no_round.py`. Nor can a node tell 200 ppm, which is 17 s a day, from drift.
+**The cost.** If most clocks are rightly put forward during a round, its cutoff is extended, and the seal and the result are late by as much, unless operators act. Heartbeats and status have new fields, and the folder a new file.
+
+**What is open.** A machine that has a forged time from its start, or from before the round, has nothing to compare it with: `bug_56_time_forged_from_the_start_closes_no_round.py`. Nor can a node tell 200 ppm, which is 17 s a day, from drift.
 A jump beyond the whole of `auto_extend` keeps members out until the clocks are put back, since accepting by the older clock would count late ballots after a true correction. Only NTS cures these.
 The warning goes by the daemons' files, and does not show that one is running.

@@ -1,6 +1,7 @@
 //! Watches the time of day for jumps against a clock that NTP can neither step nor slew.
 
 use std::{
+    collections::BTreeMap,
     fs, io,
     path::PathBuf,
     sync::Arc,
@@ -66,30 +67,37 @@ fn raw_ms() -> i64 {
 #[derive(Serialize, Deserialize)]
 struct Saved {
     boot_id: String,
-    anchor: Reading,
+    anchors: Readings,
 }
 
-/// The last reading at which the time of day was taken to be right.
-pub(crate) struct Anchor(Mutex<Reading>);
+/// By a round's id, or by [`HOST`].
+type Readings = BTreeMap<String, Reading>;
+/// The anchor that only the log goes by.
+const HOST: &str = "host";
 
-impl Anchor {
-    pub(crate) fn new() -> Self {
-        Self(Mutex::new(Reading::now()))
-    }
+/// The last readings at which the time of day was taken to be right.
+///
+/// Each round has its own, from when it first runs. Corrections before that took no time from its members, and with
+/// no round running no peer could have vouched for them.
+#[derive(Default)]
+pub(crate) struct Anchors(Mutex<Readings>);
 
-    /// How far the time of day has jumped ahead, or back if negative.
-    pub(crate) fn jump_ms(&self) -> i64 {
-        self.0.lock().follow(Reading::now())
+impl Anchors {
+    /// How far the time of day has jumped ahead in a round, or back if negative.
+    pub(crate) fn jump_ms(&self, round: &str) -> i64 {
+        let (mut anchors, now) = (self.0.lock(), Reading::now());
+        anchors.entry(round.to_owned()).or_insert(now).follow(now)
     }
 
     /// Takes a jump ahead to be a true correction, as far as it leads up to `vouched_ms`.
-    pub(crate) fn accept_up_to(&self, vouched_ms: i64) {
-        let (mut anchor, now) = (self.0.lock(), Reading::now());
+    pub(crate) fn accept_up_to(&self, round: &str, vouched_ms: i64) {
+        let (mut anchors, now) = (self.0.lock(), Reading::now());
+        let Some(anchor) = anchors.get_mut(round) else { return };
         let booted_ms = vouched_ms.saturating_sub(now.raw_ms).min(now.booted_ms);
         anchor.booted_ms = anchor.booted_ms.max(booted_ms);
     }
 
-    /// Takes the anchor from `file` at once, so that a restart hides no jump. Returns a task that keeps the file, and
+    /// Takes the anchors from `file` at once, so that a restart hides no jump. Returns a task that keeps the file, and
     /// logs each jump.
     pub(crate) fn keep(
         self: Arc<Self>,
@@ -100,11 +108,11 @@ impl Anchor {
             fs::read(&file).ok().and_then(|json| serde_json::from_slice::<Saved>(&json).ok());
         // The raw clock starts afresh with the machine.
         let saved = saved.filter(|saved| saved.boot_id == boot_id && !boot_id.is_empty());
-        let saved = saved.map(|saved| saved.anchor);
-        if let Some(anchor) = saved {
-            *self.0.lock() = anchor;
+        let saved = saved.map(|saved| saved.anchors);
+        if let Some(anchors) = &saved {
+            self.0.lock().clone_from(anchors);
         }
-        let mut keeper = Keeper { anchor: self, file, boot_id, saved, logged_ms: 0 };
+        let mut keeper = Keeper { anchors: self, file, boot_id, saved, logged_ms: 0 };
         async move {
             loop {
                 keeper = tokio::task::spawn_blocking(move || keeper.look()).await?;
@@ -115,11 +123,11 @@ impl Anchor {
 }
 
 struct Keeper {
-    anchor: Arc<Anchor>,
+    anchors: Arc<Anchors>,
     file: PathBuf,
     boot_id: String,
     /// What the file holds.
-    saved: Option<Reading>,
+    saved: Option<Readings>,
     logged_ms: i64,
 }
 
@@ -127,9 +135,10 @@ impl Keeper {
     fn look(mut self) -> Self {
         if self.saved.is_some() && matches!(self.file.try_exists(), Ok(false)) {
             tracing::info!("{ANCHOR_FILE} was deleted, so the time is taken to be right");
-            (*self.anchor.0.lock(), self.saved, self.logged_ms) = (Reading::now(), None, 0);
+            self.anchors.0.lock().clear();
+            (self.saved, self.logged_ms) = (None, 0);
         }
-        let jump_ms = self.anchor.jump_ms();
+        let jump_ms = self.anchors.jump_ms(HOST);
         if jump_ms.abs_diff(self.logged_ms) >= MIN_JUMP_MS {
             tracing::warn!(
                 jump_ms,
@@ -137,18 +146,20 @@ impl Keeper {
             );
             self.logged_ms = jump_ms;
         }
-        let anchor = *self.anchor.0.lock();
-        if self.saved.is_none_or(|saved| saved.booted_ms.abs_diff(anchor.booted_ms) >= UNSAVED_MS) {
-            // A full disk is reported by those who cannot do without it. This is tried again.
-            if self.save(anchor).is_ok() {
-                self.saved = Some(anchor);
-            }
+        let anchors = self.anchors.0.lock().clone();
+        let is_saved = |(round, anchor): (&String, &Reading)| {
+            let saved = self.saved.as_ref().and_then(|saved| saved.get(round));
+            saved.is_some_and(|saved| saved.booted_ms.abs_diff(anchor.booted_ms) < UNSAVED_MS)
+        };
+        // A full disk is reported by those who cannot do without it. This is tried again.
+        if !anchors.iter().all(is_saved) && self.save(anchors.clone()).is_ok() {
+            self.saved = Some(anchors);
         }
         self
     }
 
-    fn save(&self, anchor: Reading) -> io::Result<()> {
-        let saved = Saved { boot_id: self.boot_id.clone(), anchor };
+    fn save(&self, anchors: Readings) -> io::Result<()> {
+        let saved = Saved { boot_id: self.boot_id.clone(), anchors };
         write_durably(&self.file, &serde_json::to_vec(&saved)?)
     }
 }
@@ -180,13 +191,27 @@ mod tests {
         assert_eq!(anchor.follow(Reading { raw_ms: 1 << 33, booted_ms: 30_000 }), 30_000);
     }
 
+    /// The clock has jumped an hour ahead while the round "old" ran.
+    fn after_a_jump() -> Anchors {
+        let anchors = Anchors::default();
+        anchors.jump_ms("old");
+        anchors.0.lock().get_mut("old").unwrap().booted_ms -= 3_600_000;
+        anchors
+    }
+
     #[test]
     fn others_can_vouch_for_a_jump_and_for_no_more() {
-        let anchor = Anchor::new();
-        anchor.0.lock().booted_ms -= 3_600_000;
-        anchor.accept_up_to(0);
-        assert!(anchor.jump_ms() > 3_500_000);
-        anchor.accept_up_to(i64::MAX);
-        assert!(anchor.jump_ms().unsigned_abs() < MIN_JUMP_MS);
+        let anchors = after_a_jump();
+        anchors.accept_up_to("old", 0);
+        assert!(anchors.jump_ms("old") > 3_500_000);
+        anchors.accept_up_to("old", i64::MAX);
+        assert!(anchors.jump_ms("old").unsigned_abs() < MIN_JUMP_MS);
+    }
+
+    #[test]
+    fn a_new_round_inherits_no_jump_and_hides_none_from_an_older_one() {
+        let anchors = after_a_jump();
+        assert_eq!(anchors.jump_ms("new"), 0);
+        assert!(anchors.jump_ms("old") > 3_500_000);
     }
 }

@@ -11,8 +11,9 @@ use std::{
 
 use parking_lot::Mutex;
 use parmix_core::{Core, Effects, Event, Now, Unsaved};
+use parmix_crypto::RoundId;
 
-use crate::{Error, anchor::Anchor, time_source::is_time_authenticated};
+use crate::{Error, anchor::Anchors, time_source::is_time_authenticated};
 
 /// A longer gap between readings means that the node itself was stopped.
 const LONGEST_GAP: Duration = Duration::from_millis(250);
@@ -21,7 +22,7 @@ const OFFSET_POLL: Duration = Duration::from_millis(50);
 pub(crate) struct Clock {
     /// What a rehearsal adds to the time of day. The board reads it too.
     pub(crate) offset_ms: Arc<AtomicI64>,
-    pub(crate) anchor: Arc<Anchor>,
+    pub(crate) anchors: Arc<Anchors>,
     /// As of the node's start.
     pub(crate) is_authenticated: bool,
     steady: Mutex<(Instant, Duration)>,
@@ -33,7 +34,7 @@ impl Clock {
         let started = Instant::now();
         Self {
             offset_ms: Arc::default(),
-            anchor: Arc::new(Anchor::new()),
+            anchors: Arc::default(),
             is_authenticated: is_time_authenticated(),
             steady: Mutex::new((started, Duration::ZERO)),
             started,
@@ -87,21 +88,23 @@ pub(crate) struct RoundClock {
     host: Arc<Clock>,
     /// The core's timeouts count from the start of the round, which may be long after the host's.
     started_ms: u64,
+    /// The name of its anchor.
+    round: String,
     /// How much of a rehearsal's offset is no jump.
     accepted_offset_ms: Arc<Mutex<i64>>,
 }
 
 impl RoundClock {
-    pub(crate) fn start(host: Arc<Clock>) -> Self {
+    pub(crate) fn start(host: Arc<Clock>, round: RoundId) -> Self {
         let accepted_offset_ms = Arc::new(Mutex::new(host.offset_ms.load(Ordering::Relaxed)));
-        Self { started_ms: host.steady_ms(), host, accepted_offset_ms }
+        Self { started_ms: host.steady_ms(), host, round: round.to_string(), accepted_offset_ms }
     }
 
     /// Tells the core how far the time of day has jumped ahead.
     pub(crate) fn tell_jump(&self, core: &Core) -> Unsaved<Effects> {
         // Held to the end, so that an older reading cannot overtake a newer one.
         let accepted_offset_ms = self.accepted_offset_ms.lock();
-        let mut jump_ms = self.host.anchor.jump_ms();
+        let mut jump_ms = self.host.anchors.jump_ms(&self.round);
         // A rehearsal sets the offset to let time pass. It stands for a fault only while the round can extend itself.
         let progress = core.ledger().snapshot().progress;
         let times = progress.round().manifest().times;
@@ -109,14 +112,14 @@ impl RoundClock {
             jump_ms += self.host.offset_ms.load(Ordering::Relaxed) - *accepted_offset_ms;
         }
         let now = Now { clock_ms: self.now_ms(), ..Now::default() };
-        core.handle(Event::Jump { ahead_ms: jump_ms.max(0).unsigned_abs() }, now)
+        core.handle(Event::Jump { ahead_ms: jump_ms }, now)
     }
 
     /// Takes a jump ahead to be a true correction, as far as it leads up to `vouched_ms`.
     pub(crate) fn accept_up_to(&self, vouched_ms: u64) {
         let (mut accepted_ms, vouched_ms) =
             (self.accepted_offset_ms.lock(), vouched_ms.min(self.now_ms()) as i64);
-        self.host.anchor.accept_up_to(vouched_ms - *accepted_ms);
+        self.host.anchors.accept_up_to(&self.round, vouched_ms - *accepted_ms);
         let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
         *accepted_ms = offset_ms.min(vouched_ms - unix_ms() as i64).max(*accepted_ms);
     }

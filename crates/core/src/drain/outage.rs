@@ -23,6 +23,7 @@ use parmix_protocol::{
 };
 
 use super::{Cutoff, pulse::Pulse};
+use crate::clock_jump::MIN_JUMP_MS;
 
 const MINUTE_MS: u64 = 60_000;
 /// The rungs, in minutes after the manifest's cutoff. A longer outage earns a longer extension.
@@ -100,6 +101,8 @@ pub(crate) struct Outage {
     pulses_ms: BTreeMap<NodeId, u64>,
     /// How far its clock has [jumped](crate::clock_jump) ahead.
     jump_ms: u64,
+    /// The cutoff that would give the members back the time which that has taken.
+    owed_cutoff_ms: u64,
 }
 
 impl Outage {
@@ -183,8 +186,16 @@ impl Outage {
         self.troubled_at_ms == Some(cutoff_ms)
     }
 
-    /// Notes how far the node's clock has jumped ahead.
-    pub(crate) fn note_jump(&mut self, jump_ms: u64) {
+    /// Notes how far the node's clock has jumped ahead, with `cutoff_ms` in force.
+    pub(crate) fn note_jump(&mut self, jump_ms: u64, cutoff_ms: u64) {
+        if jump_ms.abs_diff(self.jump_ms) < MIN_JUMP_MS {
+            return;
+        }
+        // An extension that came before the jump was granted for something else.
+        self.owed_cutoff_ms = match jump_ms.checked_sub(self.jump_ms) {
+            Some(more_ms) => self.owed_cutoff_ms.max(cutoff_ms).saturating_add(more_ms),
+            None => self.owed_cutoff_ms.saturating_sub(self.jump_ms - jump_ms),
+        };
         self.jump_ms = jump_ms;
     }
 
@@ -251,7 +262,7 @@ impl Outage {
         // A vote may be asked for before the first reading or tick after a start or a pause.
         let is_unnoted = self.was_down(now_ms) || self.has_stalled(now_ms, cutoff_ms);
         // A jump has taken time from the members, and is cause until the extensions have given that back.
-        let is_unnoted = is_unnoted || cutoff_ms < times.cutoff_ms.saturating_add(self.jump_ms);
+        let is_unnoted = is_unnoted || cutoff_ms < self.owed_cutoff_ms;
         let trouble_ms = if is_unnoted { now_ms } else { self.trouble_ms? };
         let from_ms = last_minute_ms(times, cutoff_ms);
         if trouble_ms < from_ms {

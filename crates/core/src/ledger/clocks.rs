@@ -16,21 +16,21 @@ impl Ledger {
     }
 
     /// Notes how far the clock is ahead of the older one. Returns whether a deadline may have come nearer.
-    pub(crate) fn note_jump(&self, ahead_ms: u64, now_ms: u64) -> bool {
+    pub(crate) fn note_jump(&self, ahead_ms: i64, now_ms: u64) -> bool {
         let before_ms = self.jump_ms();
-        self.ahead_ms.store(ahead_ms, SeqCst);
-        let jump_ms = self.jump_ms();
-        if jump_ms == before_ms {
-            return false;
+        self.ahead_ms.store(ahead_ms.max(0).unsigned_abs(), SeqCst);
+        let (jump_ms, intake) = (self.jump_ms(), &mut *self.intake.lock());
+        intake.outage.note_jump(jump_ms, intake.cutoff.at_ms);
+        let has_passed = now_ms >= intake.cutoff.at_ms;
+        intake.least_ahead_ms =
+            if has_passed { ahead_ms.min(intake.least_ahead_ms) } else { ahead_ms };
+        // If the gain is a correction, then what came before it was stamped by a slow clock. That goes too for a clock
+        // that was set back, and only returns to where it was.
+        let gained_ms = ahead_ms.abs_diff(intake.least_ahead_ms);
+        if gained_ms > intake.cutoff.delta_ms() {
+            intake.behind_ms = intake.behind_ms.max(gained_ms);
         }
-        let intake = &mut *self.intake.lock();
-        intake.outage.note_jump(jump_ms);
-        // If the jump is a correction, then what came before it was stamped by a slow clock.
-        let step_ms = jump_ms.saturating_sub(before_ms);
-        if step_ms > intake.cutoff.delta_ms() && now_ms >= intake.cutoff.at_ms {
-            intake.behind_ms = intake.behind_ms.max(step_ms);
-        }
-        jump_ms == 0 || jump_ms + MIN_JUMP_MS <= before_ms
+        jump_ms + MIN_JUMP_MS <= before_ms
     }
 
     /// How far the clock is ahead of the older one, however little.

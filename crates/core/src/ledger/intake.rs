@@ -41,6 +41,8 @@ pub(super) struct Intake {
     pub(super) has_overflowed: bool,
     /// The most by which this node has known its clock to be behind, since the cutoff truly passed.
     pub(super) behind_ms: u64,
+    /// The least by which its clock has been ahead of the monotonic one, from its last reading before the cutoff on.
+    pub(super) least_ahead_ms: i64,
     /// Whether this process ran before the cutoff. If not, it cannot know how good a clock stamped what it has saved.
     pub(super) has_run_before_cutoff: bool,
     /// The submissions in this node's last proposal after C + δ.
@@ -71,6 +73,7 @@ impl Intake {
             prune: Timer::default(),
             has_overflowed: false,
             behind_ms: 0,
+            least_ahead_ms: 0,
             has_run_before_cutoff: false,
             proposed_late: Vec::new(),
             doubted: None,

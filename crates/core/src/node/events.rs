@@ -45,8 +45,9 @@ pub enum Event {
     /// The node's clocks have been compared. This goes before each tick, heartbeat, proposal and vote, and after the
     /// reading of the time that goes with it.
     Jump {
-        /// How far the time of day has run ahead of the monotonic clock. See [`clock_jump`](crate::clock_jump).
-        ahead_ms: u64,
+        /// How far the time of day has run ahead of the monotonic clock, or behind if negative. See
+        /// [`clock_jump`](crate::clock_jump).
+        ahead_ms: i64,
     },
     /// This server's own operator has signed a consent to a later cutoff. It is unchecked.
     OwnConsent(Signed<Consent>),

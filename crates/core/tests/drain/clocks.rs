@@ -99,9 +99,25 @@ fn a_slow_clock_that_is_mended_after_the_cutoff_lends_no_credit_to_what_it_liste
     }
 }
 
+#[test]
+fn a_clock_that_was_set_back_lends_no_credit_when_it_returns_at_once_or_by_degrees() {
+    for step_ms in [4000, 100] {
+        let (net, ballot) = held_by(&[5]);
+        let _ = net.node(5).handle(Event::Jump { ahead_ms: -4000 }, C - 500);
+        let sent = net.node(5).handle(Event::Tick { caught_up: true }, C).send;
+        sent.into_iter().for_each(|outgoing| net.deliver(5, 0, outgoing.gossip));
+        for gained_ms in (0..=4000).step_by(step_ms) {
+            let _ = net
+                .node(5)
+                .handle(Event::Jump { ahead_ms: gained_ms as i64 - 4000 }, C + gained_ms);
+        }
+        assert!(!is_believed(&net, &[5], net.now_ms, &ballot), "in steps of {step_ms} ms");
+    }
+}
+
 fn jump(net: &Net, ahead_ms: u64) {
     for node in ALL {
-        let _ = net.node(node).handle(Event::Jump { ahead_ms }, net.now_ms);
+        let _ = net.node(node).handle(Event::Jump { ahead_ms: ahead_ms as i64 }, net.now_ms);
     }
 }
 

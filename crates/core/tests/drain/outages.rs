@@ -378,7 +378,7 @@ fn a_jump_of_the_clocks_is_cause_until_the_members_have_their_time_back() {
     for (ahead_ms, cutoff_ms) in [(900, C), (5000, C + MINUTE), (MINUTE + 5000, TOP)] {
         let mut net = healthy_until(TIMES.open_ms - 500);
         for node in ALL {
-            let _ = net.node(node).handle(Event::Jump { ahead_ms }, net.now_ms);
+            let _ = net.node(node).handle(Event::Jump { ahead_ms: ahead_ms as i64 }, net.now_ms);
         }
         while !net.is_sealed() {
             assert!(net.now_ms < cutoff_ms + ahead_ms + 2000, "no seal after a jump of {ahead_ms}");
@@ -387,4 +387,18 @@ fn a_jump_of_the_clocks_is_cause_until_the_members_have_their_time_back() {
         }
         assert_eq!(cutoff_on_board(&net), cutoff_ms, "a jump of {ahead_ms}");
     }
+}
+
+#[test]
+fn an_earlier_extension_does_not_make_up_for_a_jump() {
+    let mut net = healthy_until(C - 10_000);
+    shed(&net, 0..5);
+    lead_until(&mut net, C - 9000, &ALL);
+    assert_eq!(cutoff_on_board(&net), C + MINUTE);
+    for node in ALL {
+        let _ = net.node(node).handle(Event::Jump { ahead_ms: 5000 }, net.now_ms);
+    }
+    net.run_until(C + 1000, &ALL);
+    lead_until(&mut net, C + 2000, &ALL);
+    assert_eq!(cutoff_on_board(&net), TOP);
 }

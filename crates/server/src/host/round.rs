@@ -84,7 +84,7 @@ impl RunningRound {
             let honest = Honest::new(me, secret, core.ledger(), files.clone());
             wiring.worker(honest, core.clone(), files.clone())
         });
-        let clock = RoundClock::start(resources.clock.clone());
+        let clock = RoundClock::start(resources.clock.clone(), round.id());
         for consent in folder.kept_consents()? {
             take_consent(&core, consent, clock.now());
         }
