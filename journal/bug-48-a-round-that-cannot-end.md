@@ -12,6 +12,10 @@ since a script may destroy secrets after an abort. The board is untouched, `reti
 
 One liar could have kept everybody waiting by claiming a result. So the commands pass over a claim of at most T servers, unless it comes with a certified block that the others lack.
 
+A tester of the fix got a false "given up" in two ways, each with notices left over from an outage that was mended. Liars and one server that was cut off outvoted those that showed progress,
+so T + 1 of those now prevent it. And `status` took a strict round's short wait for confirmations for a standstill, so it now looks twice, as `finish` did. The pages look once, and can still say it
+in that moment. If the board has forked, the commands now say that too, and exit with 3.
+
 **The pages** fetch no blocks, so any claim of an ending keeps them at "no result yet". The ballot page and the checker may call only servers, and so do not hear witnesses. The ballot page
 still sends a waiting ballot, which counts if the board does come back. The public page gives its own node's word, as it does for everything.
 

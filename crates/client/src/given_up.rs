@@ -19,6 +19,8 @@ pub struct GivenUp {
     pub notices: Vec<Signed<GiveUp>>,
     /// The nodes that claim an ending, and gave no block that could hold one.
     pub unproved: Vec<NodeId>,
+    /// Whether a node has proved that the board has forked. No later result would then stand.
+    pub is_forked: bool,
 }
 
 impl Client {
@@ -37,6 +39,7 @@ impl Client {
     pub async fn given_up(&self, statuses: &[Result<Status, NodeError>]) -> Option<GivenUp> {
         let round = self.round();
         let (mut notices, mut heights, mut claimants) = (Vec::new(), Vec::new(), Vec::new());
+        let mut going_on = 0;
         // T bounds only the servers that lie. Witnesses may lie beside them, so their word counts only against this.
         for status in statuses.iter().flatten() {
             let stands_still = status.stalled.is_some() || status.waiting.is_some();
@@ -48,7 +51,13 @@ impl Client {
                     notices = fresh;
                     heights.push(Some(status.height));
                 }
+            } else if status.caught_up && round.as_server(status.node).is_some() {
+                going_on += 1;
             }
+        }
+        // Notices outlive an outage that was mended, and an honest server may stand still only because it is cut off.
+        if going_on >= round.threshold() {
+            return None;
         }
         // An honest server has come this far and seen no ending, so a true ending is in a later block.
         let height = self.attested(heights)?;
@@ -58,7 +67,12 @@ impl Client {
         }
         // A bare claim must not count, or one liar could keep everybody waiting.
         let offers = join_all(claimants.iter().map(|&node| self.has_block_after(node, height)));
-        (!offers.await.contains(&true)).then_some(GivenUp { notices, unproved: claimants })
+        if offers.await.contains(&true) {
+            return None;
+        }
+        let is_claimed = statuses.iter().flatten().any(|status| status.forked_at.is_some());
+        let is_forked = is_claimed && self.fork().await.is_some();
+        Some(GivenUp { notices, unproved: claimants, is_forked })
     }
 
     async fn has_block_after(&self, node: NodeId, height: u64) -> bool {

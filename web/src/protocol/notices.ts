@@ -24,11 +24,13 @@ export function isGivenUp(round: Round, statuses: (Status | undefined)[]): boole
     });
     return 2 * signers.length > servers.length;
   };
-  const showsIt = (status?: Status) =>
-    (status?.stalled || status?.waiting) && attempt(() => hasMajority(status));
+  const own = statuses.slice(0, servers.length).filter((status) => !!status);
+  const still = own.filter(({ stalled, waiting }) => stalled || waiting);
   return (
     !statuses.some((status) => status && hasEnded(status)) &&
-    statuses.slice(0, servers.length).filter(showsIt).length >= round.threshold
+    // Notices outlive an outage that was mended, and an honest server may stand still only because it is cut off.
+    own.length - still.length < round.threshold &&
+    still.filter((status) => attempt(() => hasMajority(status))).length >= round.threshold
   );
 }
 

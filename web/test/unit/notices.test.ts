@@ -50,3 +50,9 @@ test("the audit page learns that there will be nothing to check", async (t) => {
   serve(t, () => Response.json(still({ end_height: null })));
   assert.equal((await survey(round))?.isGivenUp, true);
 });
+
+test("liars and a server that is cut off cannot give up a round that goes on", () => {
+  const goingOn = (count: number) => Array(count).fill(still({ stalled: null }));
+  assert.ok(!isGivenUp(round, [...liars, still(), ...goingOn(4)]));
+  assert.ok(isGivenUp(round, [...goingOn(3), ...liars, still()]));
+});

@@ -3,7 +3,8 @@
 use std::{process::ExitCode, time::Duration};
 
 use anyhow::Result;
-use parmix_client::{Client, GivenUp, excerpt};
+use parmix_api::Status;
+use parmix_client::{Client, GivenUp, NodeError, excerpt};
 use parmix_protocol::Round;
 use serde_json::json;
 use tokio::time::sleep;
@@ -16,18 +17,24 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_secs(20);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
-/// Returns once the round is given up at two looks in a row, so that one lost answer decides nothing.
+/// Returns once the round is given up.
 pub async fn wait_for(client: &Client) -> GivenUp {
-    let look = async || client.given_up(&client.statuses().await).await;
     loop {
-        if client.may_be_given_up().await && look().await.is_some() {
-            sleep(LOOK_AGAIN_AFTER).await;
-            if let Some(given_up) = look().await {
-                return given_up;
-            }
+        if client.may_be_given_up().await
+            && let Some(given_up) = confirmed(client, &client.statuses().await).await
+        {
+            return given_up;
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// Whether the round is given up by these `statuses`, and again a moment later. One lost answer must decide nothing,
+/// and a healthy round also waits for a block or two.
+pub async fn confirmed(client: &Client, statuses: &[Result<Status, NodeError>]) -> Option<GivenUp> {
+    client.given_up(statuses).await?;
+    sleep(LOOK_AGAIN_AFTER).await;
+    client.given_up(&client.statuses().await).await
 }
 
 /// The exit code is not that of an abort, since a result may yet come, and nothing may be destroyed.
@@ -43,11 +50,16 @@ pub fn report(round: &Round, given_up: &GivenUp, output: Output) -> Result<ExitC
         let names = node_names(round, given_up.unproved.iter().copied());
         words += &format!("\n  Claiming an ending, with no block to show for it: {names}");
     }
-    words += "\nThis is no abort, and there is no result to announce. Keep every file and secret: if the round \
-              does end after all, its result stands.";
-    let GivenUp { notices, unproved } = given_up;
-    let json =
-        json!({"round": round.id(), "given_up": true, "notices": notices, "unproved": unproved});
+    let GivenUp { notices, unproved, is_forked } = given_up;
+    words += if *is_forked {
+        "\nThe board has also FORKED. Announce no result, and keep every file: `parmix status` has the evidence."
+    } else {
+        "\nThis is no abort, and there is no result to announce. Keep every file and secret: if the round does end \
+         after all, its result stands."
+    };
+    let json = json!({
+        "round": round.id(), "given_up": true, "notices": notices, "unproved": unproved, "forked": is_forked,
+    });
     output.print(json, words)?;
-    Ok(Exit::Unavailable.into())
+    Ok(if *is_forked { Exit::Wrong } else { Exit::Unavailable }.into())
 }

@@ -139,3 +139,12 @@ async fn giving_up_yields_to_one_node_with_an_ending_and_not_to_a_bare_claim() {
     assert!(is_given_up(&Nodes::start(move |_| say(old.clone())).await, &ended, &truths).await);
     assert!(!is_given_up(&blockless, &ended, &[truths, vec![ended.clone()]].concat()).await);
 }
+
+#[tokio::test]
+async fn liars_and_a_server_that_is_cut_off_cannot_give_up_a_round_that_goes_on() {
+    let (nodes, still) = (Nodes::start(honest).await, standing_still(0..4));
+    let going_on = with(with(still.clone(), "stalled", Value::Null), "caught_up", json!(true));
+    let truths = [vec![still.clone()], vec![going_on.clone(); 4]].concat();
+    assert!(!is_given_up(&nodes, &still, &truths).await);
+    assert!(is_given_up(&nodes, &going_on, &vec![still; 4]).await);
+}
