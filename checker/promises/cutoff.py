@@ -81,22 +81,24 @@ def servers_with_cause(run, cutoff_ms):
     return servers & run.outages.faulty_nodes(start, run.cutoff_ms)
 
 
-def servers_behind_at_the_last_call(run, cutoff_ms):
-    """The servers that kept a browser waiting just before this cutoff, when no fault explains a slow receipt."""
-    start = cutoff_ms - LAST_CALL_MS
-    if not run.has_browsers or run.outages.faulty_nodes(start, cutoff_ms):
-        return set()
-    closing = (line for line in run.history if start <= line["sent_ms"] < cutoff_ms)
+def servers_that_kept_a_browser_waiting(run, start, cutoff_ms):
+    closing = (line for line in run.history if run.has_browsers and start <= line["sent_ms"] < cutoff_ms)
     slow = (line for line in closing if min(line["done_ms"], cutoff_ms) - line["sent_ms"] >= LAST_CALL_WAIT_MS)
     return {run.requests[line["id"]]["via"] for line in slow}
 
 
+def servers_behind_at_the_last_call(run, cutoff_ms):
+    """The servers that kept a browser waiting just before this cutoff, when no fault explains a slow receipt."""
+    start = cutoff_ms - LAST_CALL_MS
+    return set() if run.outages.faulty_nodes(start, cutoff_ms) else servers_that_kept_a_browser_waiting(run, start, cutoff_ms)
+
+
 def servers_that_share_the_trouble(run, cutoff_ms):
-    """Every server, if T + 1 of them may have said that they had trouble in the last moments."""
-    servers = set(range(run.round["servers"]))
-    faulty = servers & run.outages.faulty_nodes(cutoff_ms - LAST_MOMENTS_MS, cutoff_ms)
-    troubled = faulty | run.lies.keys() | servers_behind_at_the_last_call(run, cutoff_ms)
-    return servers if len(troubled) > run.tolerate else set()
+    """Every server, if T + 1 of them lie or kept a browser waiting in the last moments, and nothing else was at fault."""
+    start = cutoff_ms - LAST_MOMENTS_MS
+    troubled = run.lies.keys() | servers_that_kept_a_browser_waiting(run, start, cutoff_ms)
+    is_shared = len(troubled) > run.tolerate and not run.outages.faulty_nodes(start, cutoff_ms) - run.lies.keys()
+    return set(range(run.round["servers"])) if is_shared else set()
 
 
 @check("7")

@@ -20,6 +20,8 @@ pub(crate) const ANCHOR_FILE: &str = "clock-anchor.json";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The two clocks may drift apart by a millisecond in this many. That is 200 ppm, several times a usual crystal's error.
 const MS_PER_DRIFT_MS: i64 = 5000;
+/// A smaller step leaves the clock steady. It is half of the default δ.
+const STEADY_MS: u64 = 250;
 const SAVE_PAUSE: Duration = Duration::from_millis(500);
 /// The file is written again once the anchor has moved this far.
 const UNSAVED_MS: u64 = 100;
@@ -70,8 +72,18 @@ struct Saved {
     anchors: Readings,
 }
 
+/// What is kept for one round.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Anchor {
+    reading: Reading,
+    /// The [`Reading::booted_ms`] since the last step, with a rehearsal's offset.
+    steady_booted_ms: i64,
+    /// When that step was first seen, by the time of day.
+    steady_since_ms: i64,
+}
+
 /// By a round's id, or by [`HOST`].
-type Readings = BTreeMap<String, Reading>;
+type Readings = BTreeMap<String, Anchor>;
 /// The anchor that only the log goes by.
 const HOST: &str = "host";
 
@@ -84,15 +96,31 @@ pub(crate) struct Anchors(Mutex<Readings>);
 
 impl Anchors {
     /// How far the time of day has jumped ahead in a round, or back if negative.
-    pub(crate) fn jump_ms(&self, round: &str) -> i64 {
+    pub(crate) fn jump_ms(&self, round: &str, offset_ms: i64) -> i64 {
         let (mut anchors, now) = (self.0.lock(), Reading::now());
-        anchors.entry(round.to_owned()).or_insert(now).follow(now)
+        let steady_booted_ms = now.booted_ms + offset_ms;
+        let fresh = Anchor {
+            reading: now,
+            steady_booted_ms,
+            steady_since_ms: steady_booted_ms + now.raw_ms,
+        };
+        let anchor = anchors.entry(round.to_owned()).or_insert(fresh);
+        if anchor.steady_booted_ms.abs_diff(steady_booted_ms) > STEADY_MS {
+            *anchor = Anchor { reading: anchor.reading, ..fresh };
+        }
+        anchor.reading.follow(now)
+    }
+
+    /// Since when a round's clock is known not to have been stepped, by that clock.
+    pub(crate) fn steady_since_ms(&self, round: &str, offset_ms: i64) -> u64 {
+        self.jump_ms(round, offset_ms);
+        self.0.lock().get(round).map_or(u64::MAX, |anchor| anchor.steady_since_ms.unsigned_abs())
     }
 
     /// Takes a jump ahead to be a true correction, as far as it leads up to `vouched_ms`.
     pub(crate) fn accept_up_to(&self, round: &str, vouched_ms: i64) {
         let (mut anchors, now) = (self.0.lock(), Reading::now());
-        let Some(anchor) = anchors.get_mut(round) else { return };
+        let Some(Anchor { reading: anchor, .. }) = anchors.get_mut(round) else { return };
         let booted_ms = vouched_ms.saturating_sub(now.raw_ms).min(now.booted_ms);
         anchor.booted_ms = anchor.booted_ms.max(booted_ms);
     }
@@ -138,7 +166,7 @@ impl Keeper {
             self.anchors.0.lock().clear();
             (self.saved, self.logged_ms) = (None, 0);
         }
-        let jump_ms = self.anchors.jump_ms(HOST);
+        let jump_ms = self.anchors.jump_ms(HOST, 0);
         if jump_ms.abs_diff(self.logged_ms) >= MIN_JUMP_MS {
             tracing::warn!(
                 jump_ms,
@@ -147,9 +175,12 @@ impl Keeper {
             self.logged_ms = jump_ms;
         }
         let anchors = self.anchors.0.lock().clone();
-        let is_saved = |(round, anchor): (&String, &Reading)| {
+        let is_saved = |(round, anchor): (&String, &Anchor)| {
             let saved = self.saved.as_ref().and_then(|saved| saved.get(round));
-            saved.is_some_and(|saved| saved.booted_ms.abs_diff(anchor.booted_ms) < UNSAVED_MS)
+            saved.is_some_and(|saved| {
+                saved.steady_since_ms == anchor.steady_since_ms
+                    && saved.reading.booted_ms.abs_diff(anchor.reading.booted_ms) < UNSAVED_MS
+            })
         };
         // A full disk is reported by those who cannot do without it. This is tried again.
         if !anchors.iter().all(is_saved) && self.save(anchors.clone()).is_ok() {
@@ -194,8 +225,8 @@ mod tests {
     /// The clock has jumped an hour ahead while the round "old" ran.
     fn after_a_jump() -> Anchors {
         let anchors = Anchors::default();
-        anchors.jump_ms("old");
-        anchors.0.lock().get_mut("old").unwrap().booted_ms -= 3_600_000;
+        anchors.jump_ms("old", 0);
+        anchors.0.lock().get_mut("old").unwrap().reading.booted_ms -= 3_600_000;
         anchors
     }
 
@@ -203,15 +234,23 @@ mod tests {
     fn others_can_vouch_for_a_jump_and_for_no_more() {
         let anchors = after_a_jump();
         anchors.accept_up_to("old", 0);
-        assert!(anchors.jump_ms("old") > 3_500_000);
+        assert!(anchors.jump_ms("old", 0) > 3_500_000);
         anchors.accept_up_to("old", i64::MAX);
-        assert!(anchors.jump_ms("old").unsigned_abs() < MIN_JUMP_MS);
+        assert!(anchors.jump_ms("old", 0).unsigned_abs() < MIN_JUMP_MS);
+    }
+
+    #[test]
+    fn a_clock_is_steady_since_its_last_step() {
+        let anchors = Anchors::default();
+        let since_ms = anchors.steady_since_ms("round", 0);
+        assert_eq!(anchors.steady_since_ms("round", 100), since_ms);
+        assert!(anchors.steady_since_ms("round", 4000) >= since_ms + 3900);
     }
 
     #[test]
     fn a_new_round_inherits_no_jump_and_hides_none_from_an_older_one() {
         let anchors = after_a_jump();
-        assert_eq!(anchors.jump_ms("new"), 0);
-        assert!(anchors.jump_ms("old") > 3_500_000);
+        assert_eq!(anchors.jump_ms("new", 0), 0);
+        assert!(anchors.jump_ms("old", 0) > 3_500_000);
     }
 }

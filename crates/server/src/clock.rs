@@ -100,16 +100,22 @@ impl RoundClock {
         Self { started_ms: host.steady_ms(), host, round: round.to_string(), accepted_offset_ms }
     }
 
+    /// Since when the time of day is known not to have been stepped, also in earlier runs.
+    pub(crate) fn steady_since_ms(&self) -> u64 {
+        self.host.anchors.steady_since_ms(&self.round, self.host.offset_ms.load(Ordering::Relaxed))
+    }
+
     /// Tells the core how far the time of day has jumped ahead.
     pub(crate) fn tell_jump(&self, core: &Core) -> Unsaved<Effects> {
         // Held to the end, so that an older reading cannot overtake a newer one.
         let accepted_offset_ms = self.accepted_offset_ms.lock();
-        let mut jump_ms = self.host.anchors.jump_ms(&self.round);
+        let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
+        let mut jump_ms = self.host.anchors.jump_ms(&self.round, offset_ms);
         // A rehearsal sets the offset to let time pass. It stands for a fault only while the round can extend itself.
         let progress = core.ledger().snapshot().progress;
         let times = progress.round().manifest().times;
         if progress.cutoff_ms() < times.cutoff_ms + times.auto_extend_ms {
-            jump_ms += self.host.offset_ms.load(Ordering::Relaxed) - *accepted_offset_ms;
+            jump_ms += offset_ms - *accepted_offset_ms;
         }
         let now = Now { clock_ms: self.now_ms(), ..Now::default() };
         core.handle(Event::Jump { ahead_ms: jump_ms }, now)

@@ -151,13 +151,12 @@ impl Outage {
         if now_ms + SPARE_MS <= cutoff.at_ms || now_ms > cutoff.propose_by_ms() {
             return;
         }
+        // A cut that keeps members from this node silences its peers too, and T liars must not hide it. To ask for a
+        // quorum would take one lost packet for a cut, whenever no node is to spare.
         let mut heard_ms = Vec::from_iter(self.pulses_ms.values().copied());
-        heard_ms.push(now_ms);
         heard_ms.sort_unstable();
-        let Some(&quorum_ms) = heard_ms.iter().nth_back(round.committee().quorum() - 1) else {
-            return;
-        };
-        if quorum_ms < cutoff.at_ms && now_ms >= quorum_ms + round.spread_ms(SPARE_MS) {
+        let Some(&last_ms) = heard_ms.iter().nth_back(round.threshold() - 1) else { return };
+        if last_ms < cutoff.at_ms && now_ms >= last_ms + round.spread_ms(SPARE_MS) {
             self.trouble_ms = Some(now_ms);
             self.troubled_at_ms = Some(cutoff.at_ms);
         }

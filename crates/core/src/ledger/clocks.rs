@@ -9,10 +9,16 @@ impl Ledger {
     /// Notes by how much this node's clock is behind most nodes'.
     pub(crate) fn note_clock(&self, now_ms: u64, behind_ms: u64) {
         let intake = &mut *self.intake.lock();
-        intake.has_run_before_cutoff |= now_ms < intake.cutoff.at_ms;
+        intake.has_watched_clock |= now_ms < intake.cutoff.at_ms;
         // What was stamped by a slow clock after the cutoff keeps its stamp when the clock is mended.
         let has_passed = now_ms.saturating_add(behind_ms) >= intake.cutoff.at_ms;
         intake.behind_ms = if has_passed { behind_ms.max(intake.behind_ms) } else { behind_ms };
+    }
+
+    /// Notes that the present clock is the one that stamped all that has come since `clock_ms`.
+    pub(crate) fn note_steady_since(&self, clock_ms: u64) {
+        let intake = &mut *self.intake.lock();
+        intake.has_watched_clock |= clock_ms < intake.cutoff.at_ms;
     }
 
     /// Notes how far the clock is ahead of the older one. Returns whether a deadline may have come nearer.

@@ -43,8 +43,8 @@ pub(super) struct Intake {
     pub(super) behind_ms: u64,
     /// The least by which its clock has been ahead of the monotonic one, from its last reading before the cutoff on.
     pub(super) least_ahead_ms: i64,
-    /// Whether this process ran before the cutoff. If not, it cannot know how good a clock stamped what it has saved.
-    pub(super) has_run_before_cutoff: bool,
+    /// Whether it has watched its clock since before the cutoff. If not, it cannot know how good a clock stamped what it has saved.
+    pub(super) has_watched_clock: bool,
     /// The submissions in this node's last proposal after C + δ.
     pub(super) proposed_late: Vec<Digest>,
     /// The block that this node could not yet approve, and since when.
@@ -74,7 +74,7 @@ impl Intake {
             has_overflowed: false,
             behind_ms: 0,
             least_ahead_ms: 0,
-            has_run_before_cutoff: false,
+            has_watched_clock: false,
             proposed_late: Vec::new(),
             doubted: None,
         }

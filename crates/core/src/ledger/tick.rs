@@ -107,7 +107,7 @@ impl Ledger {
             cutoff_ms: cutoff.at_ms,
             clock_ms: now_ms,
             had_trouble,
-            trusts_stamps: intake.has_run_before_cutoff && intake.behind_ms == 0,
+            trusts_stamps: intake.has_watched_clock && intake.behind_ms == 0,
         };
         (is_watched || (has_report && has_news)).then(|| Outgoing::to_all(Gossip::Pulse(pulse)))
     }

@@ -49,6 +49,11 @@ pub enum Event {
         /// [`clock_jump`](crate::clock_jump).
         ahead_ms: i64,
     },
+    /// The node has started, and knows from an earlier run that its clock has not been stepped for some time.
+    SteadySince {
+        /// Since when, by that clock.
+        clock_ms: u64,
+    },
     /// This server's own operator has signed a consent to a later cutoff. It is unchecked.
     OwnConsent(Signed<Consent>),
     /// The timer for saving undecided submissions has fired. It has the pace of the tick, but is apart from it so

@@ -123,6 +123,10 @@ impl Core {
                 let wake_board = self.ledger.note_jump(ahead_ms, now.clock_ms);
                 self.nothing_to_save(Effects { wake_board, ..Effects::default() })
             }
+            Event::SteadySince { clock_ms } => {
+                self.ledger.note_steady_since(clock_ms);
+                self.nothing_to_save(Effects::default())
+            }
             Event::OwnConsent(consent) => {
                 self.ledger.take_operators_consent(consent);
                 self.nothing_to_save(Effects::default())

@@ -115,6 +115,17 @@ fn a_clock_that_was_set_back_lends_no_credit_when_it_returns_at_once_or_by_degre
     }
 }
 
+#[test]
+fn a_lister_that_restarts_is_believed_if_its_clock_has_been_steady_since_before_the_cutoff() {
+    for (clock_ms, is_voted_for) in [(C - 5000, true), (C + 3000, false)] {
+        let (mut net, ballot) = held_by(&[5]);
+        let _ = net.node(5).handle(Event::SaveDue, C);
+        net.restart(5);
+        let _ = net.node(5).handle(Event::SteadySince { clock_ms }, net.now_ms);
+        assert_eq!(is_believed(&net, &[5], net.now_ms, &ballot), is_voted_for);
+    }
+}
+
 fn jump(net: &Net, ahead_ms: u64) {
     for node in ALL {
         let _ = net.node(node).handle(Event::Jump { ahead_ms: ahead_ms as i64 }, net.now_ms);

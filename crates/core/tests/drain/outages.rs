@@ -402,3 +402,18 @@ fn an_earlier_extension_does_not_make_up_for_a_jump() {
     lead_until(&mut net, C + 2000, &ALL);
     assert_eq!(cutoff_on_board(&net), TOP);
 }
+
+/// Three servers are dead, and each node hears nothing from one more peer while a lost packet is sent again.
+#[test]
+fn a_stutter_on_single_links_is_no_cause_even_with_no_node_to_spare() {
+    let mut net = healthy_until(C - 5000);
+    net.run_until(C - 300, &HONEST);
+    while net.now_ms < C + 50 {
+        net.now_ms += 50;
+        for (&node, deaf) in HONEST.iter().zip(HONEST.iter().cycle().skip(1)) {
+            let peers = Vec::from_iter(ALL.into_iter().filter(|peer| peer != deaf));
+            net.tick(node, &peers);
+        }
+    }
+    assert_eq!(net.node(0).consents(), []);
+}

@@ -146,6 +146,7 @@ impl Driver {
     }
 
     async fn keep_ticking(self: Arc<Self>) -> Result<(), Error> {
+        self.handle(Event::SteadySince { clock_ms: self.clock.steady_since_ms() })?;
         loop {
             let pace = self.core.pace(self.clock.now_ms());
             let Some(max_ms) = pace.max_tick_ms else {
