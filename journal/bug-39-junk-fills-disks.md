@@ -10,6 +10,9 @@ They offer junk for every shuffle, serve it without its proof, and accuse each o
 **Fix.** Of the shuffles that the mix no longer needs, only each accuser's oldest open accusation of each author is checked (`suspect_shuffles` in `core/scheduler/duty.rs`). The reviewer's trial checked one for each author,
 by the order of the tasks. Liars could then have hidden a provable lie behind junk, or changed the choice with each new accusation.
 
+The other accused shuffles get the spot checks that any beaten one gets, of which a server now has one open for each author. The first version left them out of both, so an accomplice's accusation could have spared a false shuffle its check.
+`an_offer_that_the_round_waits_for_is_checked_before_older_ones_that_are_beaten` caught that, and is unchanged.
+
 Junk that is offered while its task is due is still fetched. So `preflight` asks for the shuffles once more. It also adds up what all approved rounds still need, and deducts what they hold.
 
 **Test.** `three_liars_cannot_make_an_honest_server_store_twice_the_record` in simulation, where the fullest disk now has 1.8 times the record, and `tests/known-issues/mended/bug_39_preflight_asks_for_the_disk_of_all_rounds.py`.

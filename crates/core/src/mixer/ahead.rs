@@ -1,6 +1,8 @@
 //! Jobs that a server does without being called by the scheduler, when it has no duty in the same
 //! [queue](crate::scheduler::Queue).
 
+use std::collections::BTreeMap;
+
 use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Mix, OfferId, Progress, Statement, Task};
 
@@ -68,4 +70,16 @@ impl Mixer {
         });
         wanted.map(|&id| Job::Check(id)).collect()
     }
+}
+
+/// Of these checks, each author's with the lowest step. Junk that nobody can judge would otherwise all be downloaded.
+pub(super) fn first_of_each_author(checks: Vec<Job>) -> Vec<Job> {
+    let mut first = BTreeMap::new();
+    for check in checks {
+        let Job::Check(id) = check else { continue };
+        let rank = (Duty::Check(id).step(), id);
+        let chosen = first.entry(id.author).or_insert(rank);
+        *chosen = rank.min(*chosen);
+    }
+    first.into_values().map(|(_, id)| Job::Check(id)).collect()
 }

@@ -135,6 +135,7 @@ impl Mixer {
                 let (live, beaten): (Vec<_>, Vec<_>) =
                     self.spot_checks(progress, mix).into_iter().partition(is_live);
                 jobs.extend(live);
+                let beaten = ahead::first_of_each_author(beaten);
                 let duties = self.duties(progress, mix, &mut plan);
                 let mut ahead = self.survey.ahead.clone();
                 ahead.retain(

@@ -127,18 +127,19 @@ fn suspect_shuffles(mix: &Mix, threshold: usize) -> BTreeSet<OfferId> {
     oldest.into_values().map(|(_, id)| id).collect()
 }
 
-/// The shuffles that lost to another offer for their task, that nobody has accused, and that `me` has not judged.
+/// The shuffles that lost to another offer for their task, that no accusation gets checked, and that `me` has not judged.
 pub(super) fn beaten_shuffles(
     progress: &Progress,
     mix: &Mix,
     me: Option<ServerId>,
 ) -> Vec<OfferId> {
+    let suspects = suspect_shuffles(mix, progress.round().threshold());
     let beaten = mix.offers().filter(|offered| {
         let OfferId { task, author } = offered.id();
         matches!(task, Task::Shuffle { .. })
             && offered.vouchers().len() < progress.round().threshold()
             && mix.accepted_offer(task).is_some()
-            && offered.accusers().is_empty()
+            && !suspects.contains(&offered.id())
             && !me.is_some_and(|me| offered.judged_by(me))
             && !progress.blamed().contains_key(&author)
     });
