@@ -193,7 +193,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [49](bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency
 - [50](bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
 - [51](bug-51-strangers-hide-the-record.md), fixed: strangers kept everyone from the record
-- [52](bug-52-a-secret-that-stays.md), fixed: a round's secret outlived its time
+- [52](bug-52-a-secret-that-stays.md), fixed in part: a round's secret outlived its time
 - [53](bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
 - [54](bug-54-a-stranger-fills-the-node.md), fixed: a stranger filled the uplink and the kernel's memory
 - [55](bug-55-floods-from-shared-addresses.md), partly fixed: a flood from addresses that members share costs ballots

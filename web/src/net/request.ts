@@ -31,9 +31,8 @@ export async function fetchUncompressed(url: string, options: RequestInit) {
     cache: "no-store",
     redirect: "error",
   });
-  // A node shows all its headers. A liar could hide that its answer is compressed.
-  const isPlain =
-    headers.get("access-control-expose-headers") === "*" && !headers.has("content-encoding");
+  // A liar can hide that its answer is compressed, but cannot make a compressed one say this.
+  const isPlain = headers.get("content-encoding") === "identity";
   // That range is the whole file.
   return { status: status === PARTIAL ? OK : status, body, isPlain };
 }

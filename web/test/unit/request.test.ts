@@ -90,7 +90,9 @@ test("a server whose answers are no longer wanted once they have begun is still 
 });
 
 for (const [headers, isCounted] of [
-  [{ "access-control-expose-headers": "*" }, false],
+  [{ "content-encoding": "identity" }, false],
+  [{ "content-encoding": "identity, gzip" }, true],
+  [{ "access-control-expose-headers": "*" }, true],
   [{ "access-control-expose-headers": "*", "content-encoding": "gzip" }, true],
   [{ "access-control-expose-headers": "access-control-expose-headers" }, true],
 ] as const) {

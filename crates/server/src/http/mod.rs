@@ -30,7 +30,7 @@ use std::{
 use axum::{
     Json, Router,
     extract::State,
-    http::{StatusCode, header},
+    http::{HeaderValue, StatusCode, header},
     middleware,
     response::{IntoResponse, Response},
     routing::get,
@@ -147,7 +147,18 @@ fn any_origin() -> CorsLayer {
 
 /// Makes `router` fit for the public port. The uplink's layer is the outer one, since the other answers by itself.
 fn for_the_public(router: Router) -> Router {
+    let router = router.layer(middleware::map_response(say_if_plain));
     router.layer(any_origin()).layer(middleware::from_fn(crowd::share_uplink))
+}
+
+/// A page's script must know that an answer is not compressed, and a liar can hide that header from it.
+async fn say_if_plain(mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    let kind = headers.get(header::CONTENT_TYPE);
+    if !kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html")) {
+        headers.entry(header::CONTENT_ENCODING).or_insert(HeaderValue::from_static("identity"));
+    }
+    response
 }
 
 /// One round's routes.
