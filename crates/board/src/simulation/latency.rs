@@ -418,3 +418,79 @@ fn large_blocks_before_a_lull_do_not_make_three_bad_leaders_cost_more_after_it()
         assert!(waits.longest < Duration::from_secs(1), "{waits:?}");
     });
 }
+
+/// The longest wait of thirty entries, each offered 2 s after the last became final.
+fn longest_sparse_wait(delay_ms: u64, dead: [usize; 3]) -> Duration {
+    simulate(0, 11, async |world| {
+        (world.network.delay, world.network.jitter) = (Duration::from_millis(delay_ms), GAP);
+        world.start_all();
+        let_entries_gather(world);
+        load(world, 5, 25).await;
+        dead.into_iter().for_each(|node| world.crash(node));
+        world.pass(Duration::from_secs(6)).await;
+        let mut waits = Vec::new();
+        for _ in 0..30 {
+            let offered = world.now();
+            world.finalize(1, Duration::from_secs(60)).await;
+            waits.push(world.now() - offered);
+            world.pass(Duration::from_secs(2)).await;
+        }
+        println!("{delay_ms} ms apart, and {dead:?} dead: {waits:.1?}");
+        waits.into_iter().max().unwrap()
+    })
+}
+
+/// At these distances, entries gather for longer than two hops take, and for less than three.
+#[test]
+#[should_panic(expected = "bug 134: single entries take over two seconds")]
+fn known_issue_134_single_entries_are_final_within_two_seconds_with_three_nodes_down() {
+    let cases = [(85, [2, 3, 4]), (85, [1, 5, 8]), (100, [2, 3, 4]), (100, [1, 5, 8])];
+    let waits = cases.into_par_iter().map(|(delay_ms, dead)| longest_sparse_wait(delay_ms, dead));
+    let longest = waits.max().unwrap();
+    let is_soon = longest < Duration::from_secs(2);
+    assert!(is_soon, "bug 134: single entries take over two seconds: {longest:?}");
+}
+
+/// For so many turns of 5 s, four nodes' journals hang, and each turn one of them is another. Then three hang for good.
+/// Returns the waits from 15 s after that.
+fn waits_after_hung_disks(turns: usize, three: [usize; 3]) -> Waits {
+    let hang_only = |world: &World, hung: &[usize]| {
+        for (node, machine) in world.machines.iter().enumerate() {
+            machine.journal.set_hanging(hung.contains(&node));
+        }
+    };
+    simulate(0, 11, async |world| {
+        world.network.delay = Duration::from_millis(20);
+        world.start_all();
+        let_entries_gather(world);
+        load(world, 3, 25).await;
+        for turn in 0..turns {
+            hang_only(world, &[0, 1, 2, 3].map(|step| (turn + step) % 11));
+            for _ in 0..5 {
+                world.offer(1);
+                world.pass(Duration::from_secs(1)).await;
+            }
+        }
+        hang_only(world, &three);
+        for _ in 0..15 {
+            world.offer(1);
+            world.pass(Duration::from_secs(1)).await;
+        }
+        let waits = load(world, 30, 500).await;
+        println!("{three:?} hung after {turns} turns: {waits:?}");
+        waits
+    })
+}
+
+#[test]
+#[should_panic(expected = "bug 135: the board stays slow after hung disks")]
+fn known_issue_135_entries_are_final_within_two_seconds_after_a_spell_of_hung_disks() {
+    let longest_after = |turns| {
+        let cases = [[2, 3, 4], [1, 5, 8], [0, 6, 10]].into_par_iter();
+        cases.map(|three| waits_after_hung_disks(turns, three).longest).max().unwrap()
+    };
+    assert!(longest_after(0) < Duration::from_secs(2), "three hung disks are slow with no spell");
+    let longest = longest_after(20);
+    let is_soon = longest < Duration::from_secs(2);
+    assert!(is_soon, "bug 135: the board stays slow after hung disks: {longest:?}");
+}

@@ -21,6 +21,7 @@ use parmix_crypto::Digest;
 use rand::{Rng, RngExt};
 
 use super::{Store, file::File};
+use crate::watched::Watched;
 
 type Name = (String, Vec<u8>);
 
@@ -45,6 +46,7 @@ pub struct Folder {
     files: Arc<Mutex<BTreeMap<Name, MemoryFile>>>,
     /// How many more writes and syncs succeed.
     fuse: Arc<AtomicI64>,
+    hangs: Arc<Watched<bool>>,
 }
 
 #[derive(Clone)]
@@ -53,6 +55,7 @@ pub struct MemoryFile {
     kills: bool,
     content: Arc<Mutex<Content>>,
     fuse: Arc<AtomicI64>,
+    hangs: Arc<Watched<bool>>,
 }
 
 #[derive(Default)]
@@ -88,7 +91,8 @@ impl Change {
 impl Folder {
     pub fn empty() -> Self {
         let fuse = Arc::new(AtomicI64::new(i64::MAX));
-        Self { cache: Cache::Misleading, kills: true, files: Arc::default(), fuse }
+        let hangs = Arc::new(Watched::new(false));
+        Self { cache: Cache::Misleading, kills: true, files: Arc::default(), fuse, hangs }
     }
 
     pub fn with_cache(cache: Cache) -> Self {
@@ -110,6 +114,11 @@ impl Folder {
 
     pub fn fail_after(&self, operations: i64) {
         self.fuse.store(operations, SeqCst);
+    }
+
+    /// Makes the engine's syncs wait, or lets them go on.
+    pub fn set_hanging(&self, is_on: bool) {
+        self.hangs.update(|hangs| *hangs = is_on);
     }
 
     pub fn is_failing(&self) -> bool {
@@ -153,7 +162,8 @@ impl Folder {
 
     fn open_or_create(&self, name: Name) -> MemoryFile {
         let (cache, kills, fuse) = (self.cache, self.kills, self.fuse.clone());
-        let new = || MemoryFile { cache, kills, content: Arc::default(), fuse };
+        let hangs = self.hangs.clone();
+        let new = || MemoryFile { cache, kills, content: Arc::default(), fuse, hangs };
         self.files.lock().entry(name).or_insert_with(new).clone()
     }
 }
@@ -275,6 +285,7 @@ impl Blob for MemoryFile {
     }
 
     async fn sync(&self) -> Result<(), Error> {
+        self.hangs.until_true(|hangs| !*hangs).await;
         or_hang(File::sync(self)).await
     }
 
