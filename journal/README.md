@@ -207,7 +207,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [61](bug-61-lost-changes.md), partly fixed: journals lost before the opening undo confirmed changes to the roll
 - [62](bug-62-failed-syncs.md), fixed: after a failed sync a node signed blocks that its disk lacked
 - [63](bug-63-late-slots-of-another-round.md), fixed: after a correction a moved member votes twice
-- [64](bug-64-correction-undoes-changes.md), fixed: a correction undoes every revocation, paper mark and addition
+- [64](bug-64-correction-undoes-changes.md), open in part: a correction undoes every revocation, paper mark and addition
 - [65](bug-65-confirmed-letters-vanish.md), fixed: `reissue --out` confirms codes whose file a power cut then takes
 - [66](bug-66-two-commands-one-folder.md), fixed: of two commands with one `--out`, the second destroys the first one's letters
 - [67](bug-67-a-list-with-two-votes.md), partly fixed: a list gave one member two codes

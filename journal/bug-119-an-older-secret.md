@@ -12,4 +12,7 @@ same protection.
 
 **Test.** `a_secret_from_before_an_addition_gives_no_second_vote` in `cli/tests/guides/interruptions.rs`.
 
+**A fault of the fix.** A list that was cut short leaves its own slots unconfirmed, so running it again asked about each of them for each member: 122 s for 600 members. Now the member
+for whom a slot was set aside is tried first, once, and it takes 3.4 s. The test is `additions_that_were_cut_short_do_not_slow_the_next_list`.
+
 **Cost.** One more request to each node. With notes that are behind, each such command makes a look-up for every late slot, and a request for each member and each unnoted slot.

@@ -17,4 +17,8 @@ in a sorted list for each 64 slots. One issuer's default allowances take 50 MiB 
 Run again on live nodes and scaled by the allowance, the tester's script passes. With a budget of 1 GiB and 40,000 of each, a restarted node grew by 183 bytes a revocation and 266 a reissue,
 which includes its cache of blocks, not yet full. One run with 80,000 and no budget gave 179 and 1,199. The second figure is unexplained, since both kinds take the same row.
 
+**A fault of the fix.** Two issuers with too long a list spent their allowances on different members, and a refused revocation of a half-added member still voided the code. `revoke` now
+changes nothing unless the allowance is enough for all, by the folder's own notes. Another copy's revocations are not in that count. The test is
+`nobody_is_revoked_or_loses_a_code_unless_the_allowance_is_enough_for_all`.
+
 **Cost.** A new rule of validity, in both verifiers. An organiser who may have to revoke more than a tenth of the roll must raise `reissues` beforehand, or propose a correction.

@@ -1,6 +1,6 @@
 # Bug 64: a correction undoes every revocation, paper mark and addition
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force. Open in part: a correction loses no change, but a round that is kept after its correction was aborted lacks that one's changes until they are made again.
 
 **How it showed.** After a corrected title, a member with a paper ballot and a revoked one both voted, and an added one could not. A reviewer of the plan and the
 issuers' work found it.
@@ -25,8 +25,25 @@ copy of the folder that nobody named, after the proposal, while the nodes were o
 after `invite --unapproved`. Three repairs of the count each caused a new fault. A count cannot tell which changes it stands for, and was taken before the board was final. `propose`
 still makes that comparison, as an early warning, and nothing rests on it.
 
+**A later tester's finds.** Each rule refuses where it cannot know.
+
+- The list that `propose` printed went out of date, and following it undid later changes. A member's last change, if it undid an earlier one, is now undone in another round only
+  after `parmix issuer drop`.
+- Silence passed for "no correction has started", so 3 s without a line gave a second vote on paper. T+1 servers that run the round must now say that they know of none.
+- With leading zeros lost, a late member got two votes and a marked one a second paper. `add` refuses an owed id while the round has another spelling of it, and `paper` knows both.
+- One liar stopped the letters by listing a reissue, or an addition that had only asked whose a slot is. The issuer now leaves out reissues itself, and a second addition to a slot that
+  it has certainly filled, unless T+1 nodes list that.
+- Two folders' changes were taken in the order of the folders. The slots now give the order: each is added before it is revoked, and a member gets another only after that.
+- `finish` passed in silence if the nodes did not show the old boards in 5 s. In a correction it now waits 20 s, and exits with 4 unless `--without-changes` is given.
+
+**What stays open.** An open round sends its issuer to the correction. If the bodies then abort that, the round that is kept lacks what was changed there. A correction now leaves its
+address in the old folders, in `corrected-by-ROUND`. There each revocation, mark and addition is then owed: every command names it, and `finish` exits with 3. Until the issuer makes it
+again the old code still votes, since only an issuer can sign for that board, and the old round takes ballots all the while. Sending each change to both boards would prevent it, and
+was not tried. Reissues are not carried back, nor is anything to a copy that the correction was never told of. The refusal says to make them all again. `known_issue_64` shows it.
+
 **Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A change to an open round
 that is on its way while the correction starts and gets its letters is found only later: by the correction's next command if its folder is known, and by `finish`, which then exits with 3.
+`finish` sees only the changes of the issuer who runs it. T liars and one server that has yet to start the correction can hide it from a desk that reaches no other.
 A second issuer whose folder shows no earlier round cannot tell that `invite --unapproved` is for a correction, and is told to
 run `invite` again.
 
@@ -36,5 +53,5 @@ expected to fail. The script passes, with and without a new folder.
 **The cost.** A correction's letters wait until it has started, seven of eleven nodes have answered, and the changes are made again. `--unapproved` alone no longer writes them. A second
 issuer needs those seven answers in any round. Removing a round reads its blocks once, and leaves a file of about 80 bytes a change. With more than 262,144 changes a node keeps none, and
 the check must be waived. `issuer.secret` holds the ids of changed members in clear. The federation's folder notes where each round's folder was. An open round takes no changes from the start of its
-correction, unless that is aborted. There is one new request, one new
+correction, unless that is aborted. A change waits until T+1 servers have listed their rounds. Undoing a move or a reinstatement of a replaced round takes a `drop` first. There is one new request, one new
 command, and two options to find or do without an old folder.

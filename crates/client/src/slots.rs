@@ -106,24 +106,52 @@ impl Client {
         })
     }
 
-    /// A correction that has started and replaces this round, if T+1 servers say so in time.
-    pub async fn replacement(&self) -> Option<RoundId> {
+    /// A correction that has started and replaces this round, if T+1 servers say so. Silence shows nothing, so this
+    /// asks again until T+1 say so or T+1 know of none.
+    pub async fn replacement(&self) -> Result<Option<RoundId>, Error> {
         let (id, threshold) = (self.round().id(), self.round().threshold());
-        let ask = async |server: &Endpoint| {
+        let give_up = Instant::now() + self.0.options.patience;
+        let ask = async |server: &Endpoint, wait| {
             let mut host = server.clone();
-            host.url.truncate(server.url.rfind("/rounds/")?);
-            let json = timeout(self.0.options.retry, host.get("/v1/rounds", 4 * SMALL)).await;
-            let listed: Vec<ListedRound> = serde_json::from_slice(&json.ok()?.ok()?).ok()?;
-            listed.into_iter().find(|it| it.replaces.contains(&id)).map(|it| it.round)
+            let Some(end) = server.url.rfind("/rounds/") else { return Ok(None) };
+            host.url.truncate(end);
+            let json = timeout(wait, host.get("/v1/rounds", 4 * SMALL)).await;
+            let json = json.unwrap_or(Err(NodeError::Slow))?;
+            let listed: Vec<ListedRound> = serde_json::from_slice(&json).map_err(NodeError::lie)?;
+            let new = listed.iter().find(|it| it.replaces.contains(&id)).map(|it| it.round);
+            // A node that has just started lists no round as yet.
+            let is_telling = new.is_some() || listed.iter().any(|it| it.round == id);
+            is_telling.then_some(new).ok_or(NodeError::Slow)
         };
-        let (mut open, mut named) =
-            (FuturesUnordered::from_iter(self.servers().map(ask)), Vec::new());
-        // Silent servers are waited for only while their word could matter.
-        while named.len() < threshold && named.len() + open.len() >= threshold {
-            named.extend(open.next().await.flatten());
+        let mut wait = self.0.options.retry;
+        loop {
+            let ask = |server| async move { (server, ask(server, wait).await) };
+            let mut open = FuturesUnordered::from_iter(self.servers().map(ask));
+            let (mut named, mut denials, mut failures) = (Vec::new(), 0, Failures::default());
+            // Silent servers are waited for only while their word could matter.
+            while named.len() < threshold
+                && (denials < threshold || named.len() + open.len() >= threshold)
+                && let Some((server, answer)) = open.next().await
+            {
+                match answer {
+                    Ok(Some(round)) => named.push(round),
+                    Ok(None) => denials += 1,
+                    Err(error) => failures.note(&server.url, error),
+                }
+            }
+            if named.len() >= threshold {
+                let tellers =
+                    |round: &RoundId| named.iter().filter(|&other| other == round).count();
+                return Ok(named.iter().copied().max_by_key(tellers));
+            } else if denials >= threshold {
+                return Ok(None);
+            } else if Instant::now() >= give_up {
+                return Err(failures.of("whether a correction has replaced this round"));
+            }
+            sleep(self.0.options.retry / 4).await;
+            // The line may only be slow.
+            wait = (wait * 2).min(give_up - Instant::now()).max(self.0.options.retry);
         }
-        let tellers = |round: &RoundId| named.iter().filter(|&other| other == round).count();
-        named.iter().copied().max_by_key(tellers).filter(|_| named.len() >= threshold)
     }
 
     /// Asks every server, and again after each answer that `judge` does not take as the outcome.

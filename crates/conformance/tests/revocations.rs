@@ -5,7 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
 use parmix_conformance::{Plan, Play};
-use parmix_protocol::chain::Block;
+use parmix_protocol::{BadBlock, Invalid, Reason, chain::Block};
 use rayon::prelude::*;
 
 const FEDERATION: u64 = 2_400_000;
@@ -22,14 +22,22 @@ fn one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_of_every_slot() 
     let mut play = Play::new(Plan { inputs: members, ..Plan::TWO_ISSUERS });
     play.open();
     let (mut state, before) = (play.state(), resident_bytes());
-    for first in (0..members).step_by(8192) {
-        let slots = (first..members.min(first + 8192)).into_par_iter();
+    let allowed = play.parties.round.manifest().most_revocations().min(members);
+    for first in (0..allowed).step_by(8192) {
+        let slots = (first..allowed.min(first + 8192)).into_par_iter();
         let entries = slots.map(|member| play.parties.revoke(member, 1, 0)).collect();
         let block = Block::new(state.height() + 1, state.tip(), play.now_ms, entries);
-        if state.apply(&block).is_err() {
-            // The allowance is used up. `changes_in_memory.rs` measures what it takes until then.
-            return;
-        }
+        state.apply(&block).unwrap();
+    }
+    for member in allowed..members {
+        let entries = vec![play.parties.revoke(member, 1, 0)];
+        let refused =
+            state.apply(&Block::new(state.height() + 1, state.tip(), play.now_ms, entries));
+        let spent = Invalid::Refused(Reason::TooManyRevocations);
+        assert!(
+            matches!(refused, Err(BadBlock::Entry { why, .. }) if why == spent),
+            "slot {member}"
+        );
     }
     let each = resident_bytes().saturating_sub(before) / u64::from(members);
     let mib = (each * FEDERATION) >> 20;

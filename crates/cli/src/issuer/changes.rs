@@ -21,12 +21,12 @@ use parmix_api::{HalfState, Voting};
 use parmix_client::{Credential, Slot, printable};
 use parmix_crypto::{Digest, MemberId};
 use parmix_pages::Hosts;
-use parmix_protocol::{IssuerId, constituency::ConstituencyId};
+use parmix_protocol::{Action, IssuerId, Reason, constituency::ConstituencyId};
 use serde_json::{Value, json};
 
 use super::{
     desk::{self, Desk, Found, Setback, changeable_halves, may_be_void},
-    history::{Balance, Change, Event},
+    history::{Balance, ByMember, Change, Event, spellings},
     map::{Pseudonym, Reissue, SlotNote},
     merge,
     out::Out,
@@ -127,7 +127,17 @@ pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCo
         refuse_without_places(&desk, name).await?;
     }
     let vote = desk.terms().vote;
-    let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
+    let mut found = each(desk.people(), async |who| desk.changeable(&who).await).await;
+    let last_words = ByMember::of(desk.map.balance(desk.client.round(), &desk.plan).last_words);
+    for (member, found) in desk.list.members().iter().zip(&mut found) {
+        if let Ok((slot, _)) = found {
+            let change = Change::Revoke { from: desk.home_of(*slot) };
+            if let Err(setback) = refuse_undoing(&last_words, &member.id, &change) {
+                *found = Err(setback);
+            }
+        }
+    }
+    refuse_past_allowance(&desk, &mut found);
     let slots = found.iter().map(|found| found.as_ref().ok().map(|&(slot, _)| slot));
     desk.announce(
         slots.map(|slot| Some((slot, Change::Revoke { from: desk.home_of(slot?) }))).collect(),
@@ -149,6 +159,36 @@ pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCo
     let reports = reports.await;
     desk.note_answers(&reports);
     conclude(&mut desk, args.output, reports)
+}
+
+/// The issuer may be following a list of changes to make again that is older than the member's last one.
+fn refuse_undoing(last_words: &ByMember, id: &[u8], change: &Change) -> Result<(), Setback> {
+    let undone = last_words.about(id).find(|it| it.is_undone_by(change));
+    undone.map_or(Ok(()), |undone| Err(Setback::Undoes(undone.to_string())))
+}
+
+/// Revokes nobody unless all fit. Two issuers would spend what is left on different members, and so revoke none.
+fn refuse_past_allowance(desk: &Desk, found: &mut [Result<(MemberId, Vec<HalfState>), Setback>]) {
+    let confirmed = desk.map.confirmed().iter().filter(|it| it.body.action == Action::Revoke);
+    let mut spent = HashSet::<_>::from_iter(confirmed.map(|it| it.body.member));
+    let (done, wanted): (Vec<_>, Vec<_>) =
+        found.iter().flatten().partition(|(_, halves)| desk.own(halves).revoked);
+    spent.extend(done.iter().map(|(slot, _)| *slot));
+    let most = desk.client.round().manifest().most_revocations() as usize;
+    let left = most.saturating_sub(spent.len());
+    if wanted.iter().filter(|(slot, _)| !spent.contains(slot)).count() <= left {
+        return;
+    }
+    eprintln!(
+        "You have {} left, which is too few, so nobody was revoked. Name fewer members, the same as any other \
+         issuer does, or propose a correction.",
+        count(left, "revocation")
+    );
+    for found in found {
+        if found.as_ref().is_ok_and(|(_, halves)| !desk.own(halves).revoked) {
+            *found = Err(Setback::Refused(Reason::TooManyRevocations));
+        }
+    }
 }
 
 /// A revocation cannot be undone, so a move must know beforehand that each member can be added.
@@ -217,16 +257,16 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     // The servers may show a marked member as unmarked. If this mark had the bytes of the last, it would get that
     // one's receipt, and the member a second paper.
     let noise = files::random_seed()?;
-    let mut owed = HashSet::new();
-    for mark in desk.map.balance(desk.client.round(), &desk.plan).owed {
-        if mark.change == Change::Paper && mark.other_column.is_some() {
-            eprintln!(
-                "Warning: {mark}. Whatever a line below says, that person gets no second paper."
-            );
-        }
-        owed.extend((mark.change == Change::Paper).then_some(mark.id));
+    let mut marks = desk.map.balance(desk.client.round(), &desk.plan).owed;
+    marks.retain(|owed| owed.change == Change::Paper);
+    let mut of_other_columns = HashSet::new();
+    for mark in marks.iter().filter(|mark| mark.other_column.is_some()) {
+        eprintln!("Warning: {mark}. Whatever a line below says, that person gets no second paper.");
+        of_other_columns.insert(mark.id.clone());
     }
-    let had_paper = Vec::from_iter(desk.list.members().iter().map(|it| owed.contains(&it.id)));
+    let marks = ByMember::of(marks);
+    let is_owed = |id: &[u8]| of_other_columns.contains(id) || marks.about(id).next().is_some();
+    let had_paper = Vec::from_iter(desk.list.members().iter().map(|it| is_owed(&it.id)));
 
     let found = each(desk.people(), async |who| {
         let (slot, halves) = desk.changeable(&who).await?;
@@ -269,13 +309,15 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
 
 pub fn drop_earlier(args: &desk::Args) -> Result<ExitCode> {
     let mut desk = Desk::open_offline(args)?;
-    let Balance { owed, made_again, .. } = desk.map.balance(desk.client.round(), &desk.plan);
+    let Balance { owed, made_again, last_words, .. } =
+        desk.map.balance(desk.client.round(), &desk.plan);
     let mut by_id = HashMap::<_, Vec<_>>::new();
     for change in owed {
         by_id.entry(change.id.clone()).or_default().push(change);
     }
     // With two issuers, such a change waits for the other's half until it is dropped.
-    for change in made_again.into_iter().filter(|_| desk.client.round().issuer_count() == 2) {
+    let halved = made_again.into_iter().filter(|_| desk.client.round().issuer_count() == 2);
+    for change in halved.chain(last_words) {
         by_id.entry(change.id.clone()).or_insert(vec![change]);
     }
     let (mut reports, mut dropped) = (Vec::new(), Vec::new());
@@ -354,7 +396,8 @@ async fn reissue_once(
 pub async fn add(args: &AddArgs) -> Result<ExitCode> {
     let (mut desk, hosts, out) = args.issue.open().await?;
     let (people, numbers) = (desk.people(), args.numbers(&desk)?);
-    for owed in desk.map.balance(desk.client.round(), &desk.plan).owed {
+    let Balance { owed, last_words, .. } = desk.map.balance(desk.client.round(), &desk.plan);
+    for owed in &owed {
         // A slot can be marked only once it is filled.
         if owed.change == Change::Paper
             && desk.list.members().iter().any(|it| owed.concerns(&it.id))
@@ -365,10 +408,21 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
         }
     }
     let (mut slots, mut untried) = (Vec::new(), HashMap::new());
-    for ((who, number), home) in people.iter().zip(numbers).zip(args.constituencies(&desk)?) {
+    let (owed, last_words) = (ByMember::of(owed), ByMember::of(last_words));
+    let ids = Vec::from_iter(desk.list.members().iter().map(|member| member.id.clone()));
+    let asked = people.iter().zip(numbers).zip(args.constituencies(&desk)?);
+    for (((who, number), home), id) in asked.zip(ids) {
         let late = desk.client.round().constituencies().late_slots(home);
         let from = untried.entry(home).or_insert(late.start);
-        let slot = late_slot(&desk, who, number, late, from).await;
+        let untaken = *from;
+        let mut slot = late_slot(&desk, who, number, late, from).await;
+        if let Ok(free) = slot
+            && let Err(setback) = refuse_namesake(&desk, &owed, &id).and_then(|()| {
+                refuse_undoing(&last_words, &id, &Change::Add { to: desk.home_of(free) })
+            })
+        {
+            (slot, *from) = (Err(setback), untaken);
+        }
         if let Ok(slot) = slot {
             desk.map.note(slot, SlotNote::Late(*who));
             let (_, change) = desk.addition(who, slot);
@@ -391,6 +445,22 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
     };
     let list = desk.list_digest("add");
     args.issue.deliver(&mut desk, &hosts, out, issued, list, news)
+}
+
+/// A spreadsheet may have changed an id's leading zeros between the rounds. Only the issuer can tell.
+fn refuse_namesake(desk: &Desk, owed: &ByMember, id: &[u8]) -> Result<(), Setback> {
+    let Some(addition) = owed.about(id).find(|it| matches!(it.change, Change::Add { .. })) else {
+        return Ok(());
+    };
+    let has_slot = |id: &Vec<u8>| {
+        let who = desk.map.order.pseudonym(id);
+        desk.map.people.slot(desk.client.round(), &who).is_some() || !desk.map.late(&who).is_empty()
+    };
+    spellings(id).filter(|other| other != id).find(has_slot).map_or(Ok(()), |other| {
+        let [owed, listed] =
+            [&addition.id, &other].map(|id| printable(&String::from_utf8_lossy(id)));
+        Err(Setback::Namesake { owed, listed })
+    })
 }
 
 /// The slot for a late member, among the `late` ones of their constituency: the one that they have, or `number`,

@@ -78,6 +78,13 @@ pub enum Setback {
     Voided,
     /// The round still lacks this change of one that it replaces.
     Owed(String),
+    /// It would undo this change of another round, which itself undid an earlier one.
+    Undoes(String),
+    /// The addition of one id is owed, and the round has another that differs only by leading zeros.
+    Namesake {
+        owed: String,
+        listed: String,
+    },
     Unwritten,
     Refused(Reason),
     Unknown(String),
@@ -137,6 +144,15 @@ impl Setback {
                 "in a round that this one replaces, {change}. First make that again, or give it up with \
                  `parmix issuer drop`"
             ),
+            Self::Undoes(change) => format!(
+                "this would undo the member's last change in another round of this vote: {change}. Any list that \
+                 asks for it is out of date, and `parmix invite` gives the current one. If you do mean to undo \
+                 it, first run `parmix issuer drop` for that id"
+            ),
+            Self::Namesake { owed, listed } => format!(
+                "this round has a member {listed}, who may be the same person, and would have two votes. Run \
+                 `parmix issuer drop {owed}`, and add them after that only if they are two people"
+            ),
             Self::Unwritten => {
                 "the new code is kept, but is in no letter, and any old one is void; run this again".into()
             }
@@ -162,6 +178,8 @@ pub struct Desk {
     confirmed: RefCell<Vec<SignedChange>>,
     /// See [`Self::unnoted_slots`]. A failure is kept in words.
     unnoted: OnceCell<Result<Vec<(MemberId, Slot)>, String>>,
+    /// Why it is not known whether a correction has started. Nobody is found then, so nothing is changed.
+    doubt: Option<String>,
 }
 
 /// Where a person stands on the board.
@@ -187,12 +205,15 @@ impl Desk {
     /// As [`Self::open`], for a command that changes the roll. A round that had opened goes on beside its correction,
     /// and would confirm changes that then count for nothing.
     pub async fn open_to_change(args: &Args) -> Result<Self> {
-        let desk = Self::open(args).await?;
-        if let Some(new) = desk.client.replacement().await {
-            bail!(
-                "round {new:.12} has started, and replaces this one; make the change in its folder. To keep this \
-                 round, have the bodies abort that one"
-            );
+        let mut desk = Self::open(args).await?;
+        match desk.client.replacement().await {
+            Ok(Some(new)) => bail!(
+                "round {new:.12} has started, and replaces this one; make the change in its folder. If the bodies \
+                 abort that one to keep this round, at once make again here every change and reissue that you \
+                 made there"
+            ),
+            Ok(None) => earlier::leave_address(desk.client.round().id(), &desk.map),
+            Err(error) => desk.doubt = Some(format!(" ({error})")),
         }
         Ok(desk)
     }
@@ -201,7 +222,7 @@ impl Desk {
     /// folder did in a replaced round.
     pub async fn open_to_hand_out(args: &Args) -> Result<Self> {
         let desk = Self::open_to_change(args).await?;
-        if desk.map.history().is_matched(desk.client.round().id()) {
+        if desk.doubt.is_some() || desk.map.history().is_matched(desk.client.round().id()) {
             return Ok(desk);
         }
         let Self { client, plan, mut map, .. } = desk;
@@ -234,7 +255,7 @@ impl Desk {
         );
         let (client, run) = (Client::new(round, vec![], options)?, Digest(*files::random_seed()?));
         let (announced, confirmed, unnoted) = Default::default();
-        Ok(Self { client, map, list, plan, run, announced, confirmed, unnoted })
+        Ok(Self { client, map, list, plan, run, announced, confirmed, unnoted, doubt: None })
     }
 
     /// Keeps a change that the board has, so that it can be put back if the board loses it.
@@ -326,6 +347,9 @@ impl Desk {
     }
 
     pub async fn find(&self, who: &Pseudonym) -> Result<Found, Setback> {
+        if let Some(doubt) = &self.doubt {
+            return Err(Setback::Unknown(doubt.clone()));
+        }
         let mut found = self.find_in_notes(who).await?;
         if found.slot.as_ref().is_some_and(|(_, state)| !self.has_revoked(state)) {
             return Ok(found);
@@ -377,7 +401,14 @@ impl Desk {
                     !matches!(state, Slot::Unused { halves, .. } if self.own(halves).version == 0),
                 )
             });
-            filled.try_collect().await.map_err(|error| format!(" ({error})"))
+            let filled: Vec<_> =
+                filled.try_collect().await.map_err(|error| format!(" ({error})"))?;
+            // A command that was cut short has noted whose its slots are, though not that the board agreed.
+            let strange = stream::iter(filled).map(async |(slot, state)| {
+                let Some(who) = self.map.set_aside_for(slot) else { return Some((slot, state)) };
+                self.add(who, slot).await.is_err().then_some((slot, state))
+            });
+            Ok(strange.buffered(LOOK_UPS_AT_ONCE).filter_map(ready).collect().await)
         };
         self.unnoted
             .get_or_init(search)

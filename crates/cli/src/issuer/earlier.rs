@@ -1,7 +1,8 @@
 //! Taking over the changes to the roll from the round that a correction replaces.
 
 use std::{
-    io,
+    ffi::OsStr,
+    fs, io,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -25,6 +26,8 @@ use crate::{
 };
 
 const LOOK_UPS_AT_ONCE: usize = 16;
+/// In a replaced round's folder, a file of this name and a correction's id holds the path of that one's folder.
+const ADDRESS: &str = "corrected-by-";
 
 #[derive(clap::Args)]
 #[group(id = "earlier")]
@@ -170,6 +173,45 @@ pub fn read_again(can_do_without: bool) -> Result<Vec<Event>> {
             ),
         }
     }
+    events.extend(read_corrections()?);
+    Ok(events)
+}
+
+/// Tells the replaced rounds' folders where `round` keeps its changes. They are owed there if it is aborted.
+pub fn leave_address(round: RoundId, map: &Map) {
+    let Ok(here) = Path::new(".").canonicalize() else { return };
+    for (_, folder, _) in map.history().sources() {
+        let (file, address) =
+            (folder.join(format!("{ADDRESS}{round}")), here.as_os_str().as_bytes());
+        if folder != here
+            && folder.join(map::FILE).exists()
+            && !fs::read(&file).is_ok_and(|known| known == address)
+            && let Err(error) = files::replace(&file, address)
+        {
+            eprintln!(
+                "Warning: {error:#}. If this round is aborted, that folder will not know of its changes."
+            );
+        }
+    }
+}
+
+/// The changes that were made in the corrections of this folder's round.
+fn read_corrections() -> Result<Vec<Event>> {
+    let mut events = Vec::new();
+    for entry in fs::read_dir(".")? {
+        let name = entry?.file_name();
+        let round = name.to_str().and_then(|name| name.strip_prefix(ADDRESS)?.parse().ok());
+        let Some(round) = round else { continue };
+        let address = fs::read(&name)?;
+        match map::history_in(Path::new(OsStr::from_bytes(&address))) {
+            Ok((_, history)) => events.extend(history.into_changes_in(round)),
+            Err(error) => eprintln!(
+                "Warning: {error:#}. Check yourself that each change to the roll of the correction {round:.12} \
+                 was made here too, and delete {}.",
+                name.display()
+            ),
+        }
+    }
     Ok(events)
 }
 
@@ -246,7 +288,7 @@ pub fn owed_after_letters(map: &Map, round: &Round, plan: &Plan) -> Option<Strin
     let owed = if map.has_letters() { map.balance(round, plan).owed } else { Vec::new() };
     (!owed.is_empty()).then(|| {
         format!(
-            "this round lacks changes that were made to a replaced round after the letters: {}. Make each again, \
+            "this round lacks changes that were made to another round of this vote after the letters: {}. Make each again, \
              or give it up with `parmix issuer drop ID`.",
             some_of(&Vec::from_iter(owed.iter().map(ToString::to_string)))
         )

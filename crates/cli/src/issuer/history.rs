@@ -71,10 +71,15 @@ struct Standing<'a> {
     revoked_meanwhile: Option<RoundId>,
     /// Whether `place` took over from that of an earlier round.
     is_made_again: bool,
+    /// Whether a change has undone another. A list of what to make again may then be out of date.
+    has_turned: bool,
+    /// The additions whose slots have not been revoked, and their constituencies.
+    added: Vec<(RoundId, MemberId, &'a str)>,
     paper: Option<RoundId>,
+    is_marked_now: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Place<'a> {
     Revoked,
     Added(&'a str),
@@ -96,6 +101,8 @@ pub struct Balance {
     pub made_again: Vec<Owed>,
     /// The ids that were revoked, and are not in the round's list.
     pub left: Vec<Vec<u8>>,
+    /// The changes of other rounds that undid an earlier one. They are undone in turn only once they are dropped.
+    pub last_words: Vec<Owed>,
 }
 
 impl History {
@@ -150,6 +157,9 @@ impl History {
                         matches!(now, Place::Added(home) if is_same(to, home))
                     }
                 };
+                if made_in != round && standing.has_turned {
+                    balance.last_words.push(entry(change.clone()));
+                }
                 if made_in == round {
                     balance.made_again.extend(standing.is_made_again.then(|| entry(change)));
                 } else if !holds || other_column.is_some() {
@@ -158,7 +168,7 @@ impl History {
                     balance.left.push(id.to_vec());
                 }
             }
-            if standing.paper.is_some_and(|made_in| made_in != round) {
+            if standing.paper.is_some() && !standing.is_marked_now {
                 balance.owed.push(entry(Change::Paper));
             }
         }
@@ -234,6 +244,34 @@ impl History {
         ids
     }
 
+    /// The slots of `round` that have certainly been given to a late member.
+    pub fn filled_in(&self, round: RoundId) -> HashSet<MemberId> {
+        let (mut filled, answers) = (HashSet::new(), self.answers());
+        for event in &self.events {
+            if let Event::Asked { round: of, run, id, slot, change: Change::Add { .. }, .. } = event
+                && *of == round
+                && answers.get(&(run, id)) == Some(&true)
+            {
+                filled.extend(*slot);
+            }
+        }
+        filled
+    }
+
+    /// The revocations, marks and additions that were asked for in `round`, and their answers.
+    pub fn into_changes_in(self, round: RoundId) -> Vec<Event> {
+        let mut runs = HashSet::new();
+        let is_wanted = |event: &Event| match event {
+            Event::Asked { round: of, run, change, .. } if *of == round => {
+                runs.insert(*run);
+                *change != Change::Drop
+            }
+            Event::Answered { run, .. } => runs.contains(run),
+            _ => false,
+        };
+        self.events.into_iter().filter(is_wanted).collect()
+    }
+
     /// For each member who was ever to be added, the rounds and the slots.
     pub fn additions(&self) -> HashMap<&[u8], Vec<(RoundId, MemberId)>> {
         let mut additions = HashMap::<_, Vec<_>>::new();
@@ -273,21 +311,42 @@ impl History {
     fn standings(&self, current: RoundId) -> BTreeMap<(&[u8], &str), Standing<'_>> {
         let answers = self.answers();
         let mut standings = BTreeMap::<_, Standing<'_>>::new();
+        let mut revoked = HashSet::new();
         for event in &self.events {
-            let Event::Asked { round, run, column, id, change, .. } = event else { continue };
+            let Event::Asked { round, run, column, id, slot, change } = event else { continue };
+            let answer = answers.get(&(run, id)).copied();
             // An uncertain change may need making again, and never shows that another has been.
-            if answers.get(&(run, id)).copied().unwrap_or(*round != current) {
-                let standing = standings.entry((id.as_slice(), column.as_str())).or_default();
-                standing.apply(*round, change);
-                match change {
-                    Change::Revoke { .. } if *round == current => {
-                        standing.now = Some(Place::Revoked)
-                    }
-                    Change::Add { to } if *round == current => {
-                        standing.now = Some(Place::Added(to))
-                    }
-                    _ => {}
+            if !answer.unwrap_or(*round != current) {
+                continue;
+            }
+            let standing = standings.entry((id.as_slice(), column.as_str())).or_default();
+            // The events of several folders come in any order. On the board a slot is revoked for good, and a
+            // member gets another only after that.
+            let place = match (change, *slot) {
+                (Change::Add { .. }, Some(slot)) if revoked.contains(&(*round, slot)) => {
+                    standing.has_turned = true;
+                    continue;
                 }
+                (Change::Add { to }, slot) => {
+                    let certain = slot.filter(|_| answer.is_some());
+                    standing.added.extend(certain.map(|slot| (*round, slot, to.as_str())));
+                    Some(Place::Added(to))
+                }
+                (Change::Revoke { .. }, slot) => {
+                    revoked.extend(slot.filter(|_| answer.is_some()).map(|slot| (*round, slot)));
+                    standing.added.retain(|&(of, added, _)| (of, Some(added)) != (*round, slot));
+                    let later = standing.added.iter().rfind(|(of, ..)| of == round);
+                    Some(later.map_or(Place::Revoked, |&(.., to)| Place::Added(to)))
+                }
+                (Change::Paper | Change::Drop, _) => None,
+            };
+            standing.apply(*round, change);
+            if let (Change::Revoke { .. }, Some(later @ Place::Added(_))) = (change, place) {
+                standing.put(*round, later, false);
+            }
+            if *round == current {
+                standing.now = place.or(standing.now);
+                standing.is_marked_now |= *change == Change::Paper;
             }
         }
         standings
@@ -317,13 +376,14 @@ impl<'a> Standing<'a> {
     }
 
     fn put(&mut self, round: RoundId, place: Place<'a>, follows_earlier: bool) {
+        self.has_turned |= self.place.is_some_and(|(_, before)| before != place);
         (self.place, self.revoked_meanwhile) = (Some((round, place)), None);
         self.is_made_again |= follows_earlier;
     }
 }
 
 /// An id, and what a spreadsheet may have made of it by adding or dropping leading zeros.
-fn spellings(id: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+pub fn spellings(id: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     let digits = without_zeros(id);
     let zeros = id.len() - digits.len();
     (0..=zeros.max(MAX_LEADING_ZEROS)).map(move |zeros| [&vec![b'0'; zeros], digits].concat())
@@ -343,6 +403,34 @@ impl Owed {
     /// Whether it may be about the member who has this id now.
     pub fn concerns(&self, id: &[u8]) -> bool {
         self.other_column.is_none() && without_zeros(&self.id) == without_zeros(id)
+    }
+
+    /// Whether `change` would leave the member otherwise than this one did. The first half of a move does not.
+    pub fn is_undone_by(&self, change: &Change) -> bool {
+        match (&self.change, change) {
+            (Change::Revoke { .. }, Change::Add { .. }) => true,
+            (Change::Add { to }, Change::Revoke { from }) => is_same(from, to),
+            (Change::Add { to }, Change::Add { to: other }) => !is_same(to, other),
+            _ => false,
+        }
+    }
+}
+
+/// Changes, by their members' ids without leading zeros.
+pub struct ByMember(HashMap<Vec<u8>, Vec<Owed>>);
+
+impl ByMember {
+    pub fn of(changes: Vec<Owed>) -> Self {
+        let mut by_id = HashMap::<_, Vec<_>>::new();
+        for change in changes {
+            by_id.entry(without_zeros(&change.id).to_vec()).or_default().push(change);
+        }
+        Self(by_id)
+    }
+
+    /// Those that may be about the member who has this id now.
+    pub fn about(&self, id: &[u8]) -> impl Iterator<Item = &Owed> {
+        self.0.get(without_zeros(id)).into_iter().flatten().filter(|it| it.other_column.is_none())
     }
 }
 

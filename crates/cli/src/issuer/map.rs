@@ -8,7 +8,7 @@
 //! place that reads them for a round.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, hash_map::Entry},
     path::Path,
 };
 
@@ -234,6 +234,17 @@ pub fn ids_on_roll(
     Ok(ids)
 }
 
+/// How many members a roll has, if the issuer in `folder` has made it.
+pub fn members_on_roll(folder: &Path, digest: Digest) -> Option<u32> {
+    let secrets: Secrets = notebook::read(&folder.join(FILE)).ok()?;
+    secrets.notes.iter().find_map(|note| match note {
+        Note::Roll { roll, people, .. } if *roll == digest => {
+            people.pseudonyms.len().try_into().ok()
+        }
+        _ => None,
+    })
+}
+
 /// What the file says of one round. It is locked: one command at a time may use it.
 pub struct Map {
     /// Signs changes, and is the source of the credentials that they issue.
@@ -244,7 +255,7 @@ pub struct Map {
     round: RoundId,
     has_letters: bool,
     late: HashMap<Pseudonym, Vec<MemberId>>,
-    set_aside: HashSet<MemberId>,
+    set_aside: HashMap<MemberId, Pseudonym>,
     undelivered: HashMap<MemberId, Vec<Reissue>>,
     shown: HashMap<MemberId, (u8, Digest)>,
     done_in: HashMap<MemberId, Digest>,
@@ -295,7 +306,7 @@ impl Map {
             round: round.id(),
             has_letters,
             late: HashMap::new(),
-            set_aside: HashSet::new(),
+            set_aside: HashMap::new(),
             undelivered: HashMap::new(),
             shown: HashMap::new(),
             done_in: HashMap::new(),
@@ -325,7 +336,11 @@ impl Map {
     }
 
     pub fn is_set_aside(&self, slot: MemberId) -> bool {
-        self.set_aside.contains(&slot)
+        self.set_aside.contains_key(&slot)
+    }
+
+    pub fn set_aside_for(&self, slot: MemberId) -> Option<&Pseudonym> {
+        self.set_aside.get(&slot)
     }
 
     /// The reissues of a slot that may be on the board, and whose credentials a command for `list` may hand over.
@@ -397,7 +412,8 @@ impl Map {
     fn apply(&mut self, slot: MemberId, note: SlotNote) {
         match note {
             SlotNote::Late(who) => {
-                if self.set_aside.insert(slot) {
+                if let Entry::Vacant(free) = self.set_aside.entry(slot) {
+                    free.insert(who);
                     self.late.entry(who).or_default().push(slot);
                 }
             }

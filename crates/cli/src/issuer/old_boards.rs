@@ -4,7 +4,7 @@
 //! its issuer's signature, so no node can make one up, and enough nodes are asked that none can be left out.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -47,9 +47,13 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
     folders.extend(history.sources().into_iter().map(|(_, it, key)| (VerifyingKey(key), it)));
 
     let mut boards = BTreeMap::<RoundId, OldBoard>::new();
-    for kept in answers.iter().flatten().filter(|kept| kept.round != round.id()) {
+    let mut tellers = HashMap::<_, HashSet<_>>::new();
+    let said =
+        answers.iter().enumerate().flat_map(|(node, all)| all.iter().map(move |it| (node, it)));
+    for (node, kept) in said.filter(|(_, kept)| kept.round != round.id()) {
         for change in &kept.changes {
             let digest = change.digest();
+            tellers.entry(digest).or_default().insert(node);
             if boards.get(&kept.round).is_some_and(|it| it.changes.contains_key(&digest)) {
                 continue;
             }
@@ -64,13 +68,27 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
     let (mut unnoted, number) = (Unnoted::default(), Terms::of(round.manifest()).number);
     let additions = history.additions();
     for (old, OldBoard { folder, changes }) in boards {
-        let changes = history.unnoted(old, changes.into_values());
+        let mut changes = history.unnoted(old, changes.into_values());
+        if changes.is_empty() {
+            continue;
+        }
+        // A liar can list whatever the issuer has signed: a reissue, or an addition that only asked whose a slot is.
+        let (roll, filled) = (attested_roll(&client, &answers, old), history.filled_in(old));
+        let members =
+            roll.and_then(|roll| folders.iter().find_map(|(_, it)| map::members_on_roll(it, roll)));
+        changes.retain(|change| {
+            let is_attested =
+                tellers.get(&change.digest()).is_some_and(|nodes| nodes.len() >= round.threshold());
+            let is_second = matches!(change.body.action, Action::Issue(_))
+                && filled.contains(&change.body.member);
+            !change.body.is_reissue(members.unwrap_or(0)) && (is_attested || !is_second)
+        });
         if changes.is_empty() {
             continue;
         }
         let mut ids = HashMap::new();
         // A folder or a list that cannot be read only leaves the members nameless.
-        if let Some(roll) = attested_roll(&client, &answers, old)
+        if let Some(roll) = roll
             && let Ok(list) = List::of_issuer(plan, IssuerId((!is_first).into()))
         {
             ids = map::ids_on_roll(&folder, roll, &list).unwrap_or_default();

@@ -10,6 +10,7 @@ use parmix_protocol::{Progress, Round, Stage, result::Outcome};
 use parmix_record::{Verified, export};
 use parmix_server::{durable::create_dir_durably, unix_ms};
 
+use super::federation::Office;
 use crate::{
     exit::Exit,
     files::{self, MANIFEST, RECORD, RESULT, TOTALS},
@@ -31,14 +32,18 @@ use crate::{
 
 const REPORT: &str = "report.html";
 const NODES_PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE_IN_A_CORRECTION: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// In a correction: go on though the nodes no longer show the replaced round's changes to the roll
+    #[arg(long)]
+    without_changes: bool,
     #[command(flatten)]
     output: Output,
 }
 
-pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
+pub fn run(&Args { without_changes, output }: &Args) -> Result<ExitCode> {
     let round = files::own_round()?;
     let cutoff_ms = round.manifest().times.cutoff_ms;
     if unix_ms() < cutoff_ms {
@@ -81,13 +86,14 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
         );
     }
     // The result is written, and must not depend on the issuer's secret.
-    let lost_changes = lost_changes(record.progress(), record.round()).unwrap_or_else(|error| {
+    let lost_changes = lost_changes(record.progress(), record.round(), without_changes);
+    let lost_changes = lost_changes.unwrap_or_else(|error| {
         eprintln!("Warning: the record was not compared with your changes to the roll: {error:#}");
         None
     });
-    if let Some(lost) = lost_changes {
+    if let Some((exit, lost)) = lost_changes {
         eprintln!("ANNOUNCE NOTHING YET: {lost}");
-        return Ok(Exit::Wrong.into());
+        return Ok(exit.into());
     }
     if items.iter().any(Item::awaits_paper) {
         eprintln!(
@@ -104,22 +110,40 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
 }
 
 /// What the round lacks of the changes to the roll that were confirmed to this issuer, in it or in one that it replaces.
-fn lost_changes(progress: &Progress, round: &Arc<Round>) -> Result<Option<String>> {
+fn lost_changes(
+    progress: &Progress,
+    round: &Arc<Round>,
+    without_changes: bool,
+) -> Result<Option<(Exit, String)>> {
     if !files::exists(Path::new(map::FILE))? || progress.stage() == Stage::Aborted {
         return Ok(None);
     }
     let plan = Plan::read()?;
     // A change to a replaced round may have been on its way while the letters were made.
-    if let Ok(unnoted) = block_on(old_boards::unnoted(round, &plan, NODES_PATIENCE))
-        && let Some(trouble) = unnoted.take_over()?
+    let is_correction = match Office::open(&plan.federation).and_then(|it| it.proposed(round.id()))
     {
-        eprintln!("Warning: {trouble}");
+        Ok(proposed) => proposed.replaces.is_some(),
+        Err(_) => map::history_in(Path::new("."))?.1.knows_other_than(round.id()),
+    };
+    let must_match = is_correction && !without_changes;
+    let patience = if must_match { PATIENCE_IN_A_CORRECTION } else { NODES_PATIENCE };
+    let mut unmatched = None;
+    match block_on(old_boards::unnoted(round, &plan, patience)) {
+        Ok(unnoted) => unnoted.take_over()?.iter().for_each(|it| eprintln!("Warning: {it}")),
+        Err(error) if must_match => {
+            unmatched = Some(format!(
+                "a late change to the round that this one replaces may be missing: {error:#}\nRun this again when \
+                 more nodes answer. If they are gone for good, check each desk yourself, and give --without-changes."
+            ));
+        }
+        Err(_) => {}
     }
     let earlier_changes = earlier::read_again(true)?;
     let mut map = Map::open(round)?;
     map.take_over(earlier_changes);
-    Ok(restore::lacking_in(progress, round, &map)
-        .or_else(|| earlier::owed_after_letters(&map, round, &plan)))
+    let lost = restore::lacking_in(progress, round, &map)
+        .or_else(|| earlier::owed_after_letters(&map, round, &plan));
+    Ok(lost.map(|lost| (Exit::Wrong, lost)).or(unmatched.map(|why| (Exit::Unavailable, why))))
 }
 
 fn read_totals(round: RoundId) -> Result<Vec<Added>> {

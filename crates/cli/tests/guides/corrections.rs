@@ -1,5 +1,11 @@
 //! What a round's folder keeps must belong to that very round, through corrections, copies and second thoughts.
 
+use std::{fs, thread, time::Duration};
+
+use parmix_client::Issuer;
+use parmix_crypto::MemberId;
+use parmix_protocol::RoundChanges;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
@@ -41,6 +47,20 @@ fn begin_again(federation: &Federation, old: &Desk, name: &str) -> Desk {
     ["round.toml", "members.csv"].into_iter().for_each(|file| old.send(file, &new, file));
     correct(&new);
     new
+}
+
+fn issuer_in(folder: &std::path::Path) -> Issuer {
+    Issuer::new(fs::read(folder.join("issuer.secret")).unwrap().first_chunk().unwrap())
+}
+
+/// The folders of an open round, and of its correction, which has started.
+fn open_vote_and_its_correction() -> (Federation, Desk, Desk) {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    start(&mut federation, &new);
+    (federation, old, new)
 }
 
 #[test]
@@ -759,6 +779,21 @@ fn a_replaced_round_that_has_opened_shows_its_changes_and_takes_no_more() {
     }
     organiser.expect(0, "cd ../desk && parmix issuer look-up 4");
 
+    // A change that had passed that check before the start reaches the old board only now.
+    let desk = organiser.dir.join("../desk");
+    let manifest = fs::read_to_string(desk.join("manifest.json")).unwrap();
+    let old_round = parmix_protocol::Round::new(serde_json::from_str(&manifest).unwrap()).unwrap();
+    let slot = organiser.expect(0, "cd ../desk && parmix issuer look-up 6 --json 2> /dev/null");
+    let slot = serde_json::from_value(slot.parse::<Value>().unwrap()["voter_number"].clone());
+    let late = issuer_in(&desk).revoke(old_round.id(), slot.unwrap(), 0);
+    fs::write(organiser.dir.join("late.bin"), late.to_entry()).unwrap();
+    let at = &old_round.manifest().servers[0].url;
+    let send = format!(r#"curl -f -o receipt --data-binary @late.bin "{at}/v1/changes""#);
+    organiser.wait_for(&send);
+    issuer(&organiser, 0, "revoke 3");
+    await_all_servers(&federation);
+    assert!(organiser.expect(1, "parmix invite").contains("6 was revoked"));
+
     federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
     organiser.expect(5, "parmix status --watch");
     await_all_servers(&federation);
@@ -824,4 +859,154 @@ fn a_round_that_was_aborted_before_it_had_a_key_is_not_waited_for() {
     }
     organiser.expect(5, "parmix status --watch");
     assert!(organiser.expect(5, "parmix invite").contains("was aborted"));
+}
+
+#[test]
+fn following_an_outdated_list_undoes_no_later_change() {
+    let (mut federation, old) = started_vote(toml::Table::new());
+    old.expect(0, "parmix issuer add eve fay --constituency North && parmix issuer revoke 3");
+    await_all_servers(&federation);
+    let mut new = begin_again(&federation, &old, "again");
+    let said = propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    assert!(said.contains("eve was added") && said.contains("3 was revoked"));
+    old.expect(0, "parmix issuer revoke eve fay");
+    await_all_servers(&federation);
+    old.expect(0, "parmix issuer add 3 --constituency North");
+    old.expect(0, "parmix issuer add fay --constituency Isles");
+    start(&mut federation, &new);
+    for command in ["add eve --constituency North", "add fay --constituency North", "revoke 3"] {
+        assert!(new.expect(3, &format!("parmix issuer {command}")).contains("would undo"));
+    }
+    issuer(&new, 0, "add fay --constituency Isles");
+    new.follow("invite");
+    new.expect(0, "parmix issuer drop 3 eve && parmix issuer revoke 3");
+    issuer(&new, 0, "add eve --constituency North");
+}
+
+fn change_a_correction_and_abort_it() -> (Federation, Desk) {
+    let (federation, old, new) = open_vote_and_its_correction();
+    new.expect(0, "parmix issuer revoke 3 && parmix issuer paper 4");
+    federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
+    new.expect(5, "parmix status --watch");
+    await_all_servers(&federation);
+    (federation, old)
+}
+
+#[test]
+fn the_changes_of_an_aborted_correction_are_owed_in_the_round_that_is_kept() {
+    let (federation, old) = change_a_correction_and_abort_it();
+    let said = old.expect(0, "parmix issuer look-up 1");
+    assert!(said.contains("3 was revoked") && said.contains("4 was marked for paper"), "{said}");
+    assert_eq!(issuer(&old, 0, "paper 4")["state"], "on-paper");
+    assert!(votes(&old, &[&links(&old, "letters")["1"]]));
+    federation.skip_minutes(90);
+    let said = old.expect(3, "parmix finish");
+    assert!(said.contains("3 was revoked") && !said.contains("4 was marked"), "{said}");
+    issuer(&old, 0, "drop 3");
+    old.follow("finish");
+}
+
+#[test]
+#[should_panic(expected = "bug 64: a revoked member cannot vote")]
+fn known_issue_64_a_revocation_outlasts_the_abort_of_its_correction_without_its_issuer() {
+    let (_federation, old) = change_a_correction_and_abort_it();
+    let is_counted = votes(&old, &[&links(&old, "letters")["3"]]);
+    assert!(!is_counted, "bug 64: a revoked member cannot vote");
+}
+
+#[test]
+fn silence_does_not_show_that_no_correction_has_started() {
+    let (federation, old, _new) = open_vote_and_its_correction();
+    let signal = |signal| federation.nodes.iter().flatten().for_each(|node| node.signal(signal));
+    signal(Signal::STOP);
+    assert_eq!(issuer(&old, 4, "paper 4 --patience 1")["state"], "unknown");
+    let said = thread::scope(|scope| {
+        let desk = scope.spawn(|| old.expect(1, "parmix issuer paper 4 --patience 500"));
+        thread::sleep(Duration::from_secs(4));
+        signal(Signal::CONT);
+        desk.join().unwrap()
+    });
+    assert!(said.contains("has started, and replaces this one"), "{said}");
+}
+
+#[test]
+fn finish_says_so_if_it_cannot_see_the_replaced_round_s_board() {
+    let (mut federation, _old, new) = open_vote_and_its_correction();
+    new.follow("invite");
+    assert!(votes(&new, &[&links(&new, "letters")["1"]]));
+    federation.skip_minutes(90);
+    new.follow("finish");
+    federation.nodes[2..].fill_with(|| None);
+    assert!(new.expect(4, "parmix finish").contains("ANNOUNCE NOTHING YET"));
+    new.expect(0, "parmix finish --without-changes");
+}
+
+#[test]
+fn lost_leading_zeros_give_no_second_vote_and_no_second_paper() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "parmix issuer add 0011 0012 --constituency North");
+    await_all_servers(&federation);
+    issuer(&organiser, 0, "paper 0012");
+    organiser.write("members.csv", &(organiser.read("members.csv") + "11,A,North\n12,B,North\n"));
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    let said = organiser.expect(3, "parmix issuer add 0011 --constituency North");
+    assert!(said.contains("has a member 11"), "{said}");
+    assert_eq!(issuer(&organiser, 0, "paper 12")["state"], "on-paper");
+    organiser.expect(0, "parmix issuer drop 0011 0012");
+    organiser.follow("invite");
+}
+
+#[test]
+fn a_liar_s_reissues_and_refused_additions_stop_no_letters() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    let old = organiser.get("ROUND").to_owned();
+    let eve = issuer(&organiser, 0, "add eve --constituency North")["voter_number"].clone();
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    let liar = &federation.bodies[0];
+    liar.wait_for(&format!("test -e node/rounds/{old}/roll-changes"));
+    let file = liar.dir.join(format!("node/rounds/{old}/roll-changes"));
+    let mut kept: RoundChanges = borsh::from_slice(&fs::read(&file).unwrap()).unwrap();
+    let eve = serde_json::from_value(eve).unwrap();
+    for (slot, version) in [(MemberId(2), 0), (eve, 1), (eve, 0)] {
+        kept.changes.push(issuer_in(&organiser.dir).issue(kept.round, slot, version, b"salt").1);
+    }
+    fs::write(file, borsh::to_vec(&kept).unwrap()).unwrap();
+    issuer(&organiser, 0, "drop eve");
+    // The liar's answer is needed now.
+    federation.nodes[3..].fill_with(|| None);
+    organiser.follow("invite");
+}
+
+#[test]
+fn the_changes_of_two_copies_count_in_the_order_of_the_board() {
+    let (federation, old) = started_vote(toml::Table::new());
+    old.expect(0, "cp -r . ../desk");
+    for (folder, command) in [
+        ("../desk", "add eve fay --constituency North"),
+        (".", "revoke eve"),
+        ("../desk", "revoke fay"),
+        (".", "add fay --constituency Isles"),
+    ] {
+        old.expect(0, &format!("cd {folder} && parmix issuer {command}"));
+        await_all_servers(&federation);
+    }
+    let mut new = begin_again(&federation, &old, "again");
+    let both = "--changes-from ../vote --changes-from ../desk";
+    let said = propose(&mut new, 0, &format!("--replaces {} {both}", old.get("ROUND")));
+    assert!(said.contains("fay was added or moved to Isles") && !said.contains("eve was added"));
+}
+
+#[test]
+fn nobody_is_revoked_or_loses_a_code_unless_the_allowance_is_enough_for_all() {
+    let (federation, first, _second) = started_vote_with_two_issuers(toml::toml! { reissues = 2 });
+    issuer(&first, 0, "add eve --constituency North");
+    assert!(first.expect(3, "parmix issuer revoke 1 2 3").contains("2 revocations left"));
+    first.expect(0, "parmix issuer revoke 4 5");
+    await_all_servers(&federation);
+    first.expect(0, "parmix issuer revoke 4 5");
+    issuer(&first, 3, "revoke eve");
+    first.expect(0, "parmix issuer reissue 6 7");
 }

@@ -259,3 +259,23 @@ fn a_round_goes_on_with_the_federation_s_folder_from_before_it() {
         organiser.expect(1, "cd ../copy && echo yes | parmix propose").contains("gave the letters")
     );
 }
+
+/// Asking for each member whether each of those slots is theirs took 160,000 requests, one after the other.
+#[test]
+fn additions_that_were_cut_short_do_not_slow_the_next_list() {
+    let (mut federation, organiser) = invited_vote(toml::toml! { late_members = 1000 });
+    let add = |first: u32, region: &str| {
+        format!("parmix issuer add $(seq {first} {}) --constituency {region}", first + 399)
+    };
+    // Two servers answer a look-up, and make no quorum.
+    federation.nodes[2..].fill_with(|| None);
+    organiser.expect(4, &(add(1000, "North") + " --patience 2 > /dev/null"));
+    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies).skip(2) {
+        *node = Some(body.start("serve"));
+    }
+    organiser.expect(0, "cp issuer.secret cut-short");
+    organiser.expect(0, &(add(1000, "North") + " --patience 500 > /dev/null"));
+    await_all_servers(&federation);
+    organiser.expect(0, "cp cut-short issuer.secret");
+    organiser.expect(0, &format!("timeout 120 {} > /dev/null", add(2000, "Isles")));
+}
