@@ -237,9 +237,10 @@ fn a_mark_for_paper_never_repeats_an_earlier_one() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let desk = Desk::with_server_at(&format!("http://{}", listener.local_addr().unwrap()));
     let (marks, heard) = mpsc::channel();
+    let manifest = desk.0.path().join("manifest.json");
     thread::spawn(move || {
         for stream in listener.incoming() {
-            let _ = show_every_slot_unused(stream.unwrap(), &marks);
+            let _ = show_every_slot_unused(stream.unwrap(), &marks, &manifest);
         }
     });
     desk.propose(&format!("{PLAN}paper_ballots = 2")).unwrap();
@@ -252,8 +253,18 @@ fn a_mark_for_paper_never_repeats_an_earlier_one() {
     assert!(first[..8] == second[..8] && first != second);
 }
 
+/// What `/v1/rounds` says on a server that runs this round, and no correction of it.
+fn listed_alone(manifest: &std::path::Path) -> Value {
+    let manifest = serde_json::from_slice(&std::fs::read(manifest).unwrap()).unwrap();
+    json!([{"round": parmix_protocol::Round::new(manifest).unwrap().id(), "title": "", "url": ""}])
+}
+
 /// Answers one request as a server that is behind, and passes on any mark in it.
-fn show_every_slot_unused(stream: TcpStream, marks: &mpsc::Sender<[u8; 72]>) -> io::Result<()> {
+fn show_every_slot_unused(
+    stream: TcpStream,
+    marks: &mpsc::Sender<[u8; 72]>,
+    manifest: &std::path::Path,
+) -> io::Result<()> {
     let (mut reader, mut head) = (BufReader::new(&stream), String::new());
     while reader.read_line(&mut head)? > "\r\n".len() {}
     let (mut status, mut body) = (503, json!({"error": "try again"}));
@@ -261,6 +272,8 @@ fn show_every_slot_unused(stream: TcpStream, marks: &mpsc::Sender<[u8; 72]>) -> 
         let mut mark = [0; 72];
         reader.read_exact(&mut mark)?;
         marks.send(mark).unwrap();
+    } else if head.contains("GET /v1/rounds ") {
+        (status, body) = (200, listed_alone(manifest));
     } else if head.contains("/v1/members/") {
         let half = json!({"version": 0, "revoked": false, "paper": false});
         (status, body) = (404, json!({"voting": "open", "halves": [half], "now_ms": 0}));
@@ -613,20 +626,29 @@ fn a_reissue_never_repeats_an_earlier_change() {
         let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
         let mut reissue =
             parmix.current_dir(&desk.0).args(["issuer", "reissue", "7"]).spawn().unwrap();
-        let (_unanswered, change) = show_an_unchanged_slot_until_a_change_comes(&server);
+        let (_unanswered, change) = show_an_unchanged_slot_until_a_change_comes(&server, &desk);
         reissue.kill().and_then(|()| reissue.wait()).unwrap();
         change
     });
     assert_ne!(first, second);
 }
 
-fn show_an_unchanged_slot_until_a_change_comes(server: &TcpListener) -> (TcpStream, Vec<u8>) {
+fn show_an_unchanged_slot_until_a_change_comes(
+    server: &TcpListener,
+    desk: &Desk,
+) -> (TcpStream, Vec<u8>) {
     let slot =
         r#"{"voting":"open","halves":[{"version":0,"revoked":false,"paper":false}],"now_ms":0}"#;
     loop {
         let mut stream = BufReader::new(server.accept().unwrap().0);
         let lines = stream.by_ref().lines().map_while(Result::ok);
         let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        if head.first().is_some_and(|line| line.starts_with("GET /v1/rounds ")) {
+            let listed = listed_alone(&desk.0.path().join("manifest.json"));
+            let _ =
+                write!(stream.get_mut(), "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{listed}");
+            continue;
+        }
         if let Some(len) = head.iter().find_map(|line| line.strip_prefix("content-length: ")) {
             let mut change = vec![0; len.parse().unwrap()];
             stream.read_exact(&mut change).unwrap();
