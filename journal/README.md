@@ -171,14 +171,14 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [27](bug-27-overload-at-the-cutoff.md), partly fixed: overload at the cutoff loses timely ballots
 - [28](bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
 - [29](bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
-- [30](bug-30-blocks-that-are-not-final.md), fixed: liars who let no block become final keep an absent node from ever catching up
+- [30](bug-30-blocks-that-are-not-final.md), fixed in part: liars who let no block become final keep an absent node from ever catching up
 - [31](bug-31-one-bad-address.md), fixed: one body's address stops every round
 - [32](bug-32-a-strict-round-without-keys.md), fixed: a strict round can neither decrypt nor abort
 - [33](bug-33-waiting-for-ever.md), fixed: a follower waited for ever
 - [34](bug-34-rankings-in-memory.md), fixed: a ranked question outgrew a node's memory
 - [35](bug-35-the-auditors-memory.md), fixed: the auditor needed more than 1 GiB
 - [36](bug-36-revocations-fill-memory.md), fixed: one issuer's revocations fill every node's memory
-- [37](bug-37-a-long-absence.md), fixed: a node that was cut off for days runs out of memory when its link returns
+- [37](bug-37-a-long-absence.md), fixed in part: a node that was cut off for days runs out of memory when its link returns
 - [38](bug-38-a-timeout-for-each-small-batch.md), fixed: one liar held up a round with many constituencies
 - [39](bug-39-junk-fills-disks.md), fixed: liars filled honest disks with junk
 - [40](bug-40-remixes-in-turn.md), fixed in part: remixes come a few at a time
@@ -189,7 +189,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [45](bug-45-slow-links.md), fixed: `finish` and `propose` failed on a slow link
 - [46](bug-46-half-failures.md), fixed: receipts are slow when three nodes half fail
 - [47](bug-47-ready-while-behind.md), fixed: a node says "ready" while it is behind, and restored nodes wait in silence
-- [48](bug-48-a-round-that-cannot-end.md), fixed: a round that cannot end does not say so
+- [48](bug-48-a-round-that-cannot-end.md), fixed in part: a round that cannot end does not say so
 - [49](bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency
 - [50](bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
 - [51](bug-51-strangers-hide-the-record.md), fixed: strangers kept everyone from the record
@@ -246,7 +246,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [100](bug-100-a-folder-with-the-manifest.md), fixed: `verify --follow` said WRONG before any record existed
 - [101](bug-101-a-second-consent.md), fixed: a second `extend` erased the first consent
 - [102](bug-102-a-slow-clock-and-liars.md), fixed: liars and a slow clock together get late ballots counted
-- [103](bug-103-slow-after-a-bad-spell.md), fixed: after a bad minute the board stays slow
+- [103](bug-103-slow-after-a-bad-spell.md), fixed in part: after a bad minute the board stays slow
 - [104](bug-104-a-forgotten-vote-for-the-seal.md), fixed: `extend` called an extension of a sealed board certain
 - [105](bug-105-an-earlier-time-for-the-cutoff.md), fixed: `extend` called an earlier time the cutoff
 - [106](bug-106-no-consent-on-a-full-disk.md), fixed: a server with a full disk could not sign an extension
@@ -259,7 +259,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [113](bug-113-local-questions-alone.md), fixed: with local questions alone, a short constituency's voter was told that part of the ballot was counted
 - [114](bug-114-signing-before-the-opening.md), fixed: the ballot page signed up to 10 s before the opening
 - [115](bug-115-ready-with-a-hung-disk.md), fixed: a node whose data disk hung said "ready", with none of the ballots
-- [116](bug-116-a-correction-before-the-opening.md), fixed: a correction that nobody approves costs latecomers a round that then opens
+- [116](bug-116-a-correction-before-the-opening.md), fixed in part: a correction that nobody approves costs latecomers a round that then opens
 - [117](bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
 - [118](bug-118-a-list-reissued-twice.md), fixed: a half-finished list of reissues spent them twice
 - [119](bug-119-an-older-secret.md), fixed: an older `issuer.secret` gave a late member a second vote
@@ -275,7 +275,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [129](bug-129-the-federations-backup.md), fixed: with the federation's folder from a backup, a round could get no letters
 - [130](bug-130-false-words-of-invite-and-propose.md), fixed: `invite` waited for an aborted round, and `propose` called a changed list unchanged
 - [131](bug-131-a-void-slot-filled.md), fixed: a revoked late member came back into the electorate
-- [132](bug-132-silent-links.md), open: a node whose connections fall silent needs 6 s to rejoin
+- [132](bug-132-silent-links.md), fixed in part: a node whose connections fall silent needs 6 s to rejoin
 - [133](bug-133-a-hung-disk.md), fixed: a node whose disk hangs blames the others
 - [134](bug-134-a-lone-vote-to-nullify.md), open: single ballots are slow with three nodes down
 - [135](bug-135-slow-after-hung-disks.md), open: after a spell of hung disks the board stays slow

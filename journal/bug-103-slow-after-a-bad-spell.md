@@ -1,6 +1,6 @@
 # Bug 103: after a bad minute the board stays slow
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force. Fixed in part, and open in part.
 
 **How it showed.** A tester of the core made views time out for 70 s, and then left one to three nodes down. Members waited 14 to 31 s more for a receipt, where 10 s are promised.
 On thin or lossy lines, key generation took minutes.
@@ -17,4 +17,7 @@ A block now only names a deal that gossip has spread, and the pause before a dea
 `links_that_seem_to_recover_again_and_again_do_not_keep_the_timeout_short`, and `core/tests/deals.rs`.
 
 **The cost.** Two more kinds of message between nodes. A board on thin links may have to grow its timeout again after a pause between large blocks. A lost deal is repeated up to 8 s later.
-A timeout that slow disks or processors stretched, with quick links, still shrinks by a fifth for each block.
+
+**Still open.** A timeout that slow disks or processors stretched, with quick links, still shrinks by a fifth for each block. Dead leaders cost little even then, since they answer no ping:
+1.2 s in `a_spell_of_slow_disks_is_over_within_ten_seconds_with_three_nodes_down`. Liars who answer pings and waste their views cost more. After two minutes in which each vote waited 5 s for a disk,
+entries waited 11.5 s, where P7 allows 10 s (`known_issue_103`). A ping cannot show that disks are quick again unless its answer waits for one. That was not tried.

@@ -1,6 +1,6 @@
 # Bug 116: a correction that nobody approved cost latecomers a round that then opened
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force. Fixed in part, and open in part.
 
 **How it showed.** A tester of the fixes of the disks sent a correction 20 s before the opening, and had no body approve it. The nodes that had approved the first round opened it.
 Each latecomer had erased its secret and could never join, so the vote had fewer faults to spare. A tester of the repairs did the same after the opening, with a clock that was slow by under an hour.
@@ -17,4 +17,8 @@ When more than eight proposals wait, corrected ones still make room. Those that 
 **Tests.** `a_latecomer_can_join_a_round_that_opens_although_it_was_corrected`, the three tests after it, and `a_corrected_round_can_be_approved_only_once_the_others_have_opened_it` with real nodes.
 `a_replaced_declined_or_old_proposal_cannot_be_replayed` asserted the old rule. It now sees the replaced round refused, approves the correction, and goes on as before.
 
-**Cost.** A rule of spec 3.16 changed. A withdrawn round's secret and roll stay on a node until the correction is approved, or a week after the latest cutoff. Eight unapproved corrections in a row can still cost a latecomer an unopened round.
+**Cost.** A rule of spec 3.16 changed. A withdrawn round's secret and roll stay on a node until the correction is approved, or a week after the latest cutoff.
+
+**Still open.** Eight unapproved corrections in a row can still cost a latecomer an unopened round, which breaks P23. `known_issue_116` shows it with a node that gets the corrections first.
+Only the organiser can bring it about. The node cannot tell which of nine proposals the others will open, so no order of making room is always right, and without a limit the organiser could fill its disk.
+Keeping the secret and fetching the roll again later might do. That was not tried.

@@ -1,11 +1,18 @@
 # Bug 132: a node whose connections fall silent needs 6 s to rejoin
 
-2027-01-06. In force. Open.
+2027-01-06. In force. Fixed in part, and open in part.
 
 The checker of the promises had a firewall forget three nodes' connections, and killed three other nodes 5.05 s later. Receipts took 1.4 s at p99 in two runs of two, where 1 s is promised. No ballot was lost.
 
-**The cause.** A node counts as faulty until 5 s after its fault. A link is dropped only after 5 s of silence (`board/mesh.rs`), and dialling again and catching up come on top.
+**The cause.** A node counts as faulty until 5 s after its fault. A link was dropped only after 5 s of silence, and dialling again and catching up came on top.
 
-No fix was tried. A shorter limit would also drop links on a lossy line in the middle of a large block ([bug 84](bug-84-a-poor-line.md)), and there was no time to measure that.
+**The fix.** A link is dropped after 3 s of silence (`board/port/patience.rs`). That alone would drop links on a lossy line in the middle of a large block ([bug 84](bug-84-a-poor-line.md)).
+So a link keeps its 5 s if, in the last 30 s, a send or a read on it still moved bytes after 1.5 s. Pings come every second, so that an idle link does not look slow.
+Dialling again while the old link stays open is not possible, since the network library keeps one connection for each peer.
 
-**Test.** `known_issue_132_a_silent_link_is_dropped_in_time_to_rejoin_within_five_seconds` only compares the limit with the promise. It plays no fault.
+**Tests.** `a_connection_that_a_firewall_forgets_is_dropped_within_four_seconds` on a real socket, and the tests of `patience.rs`. Run again once, the checker's case gave 0.8 s at p99.
+Bug 84's case with 2% loss still catches up, within 10 s of the restart.
+
+**The cost.** Twice as many pings. A pause of 3 to 5 s on a link that was quick until then now costs a new connection, and the messages that were on their way.
+
+**Still open.** A link that falls silent within 30 s of being slow needs 6 s as before. `known_issue_132` shows that.

@@ -10,7 +10,7 @@
 The limit follows from fields that the manifest has, so no round's id changes.
 
 That alone was not enough. At 384 bytes a revocation and 565 a reissue, the default allowances came to 230 MiB, which a node holds twice. So a change is now one row of 88 bytes,
-in a sorted list for each 64 slots. One issuer's default allowances take 50 MiB at full size, and `expected_peak` counts them twice. It counts one issuer's, since an honest one makes few changes.
+in a sorted list for each 64 slots. One issuer's default allowances take 50 MiB at full size, and `expected_peak` counts them twice. With two issuers it counts both, which adds 98 MiB: an honest one may need its allowances too.
 
 **Tests.** `one_issuer_cannot_use_up_a_nodes_memory_by_revoking_its_half_of_every_slot`, the corpus's `too-many-revocations`, and `the_changes_take_about_the_memory_that_is_set_aside_for_them`.
 

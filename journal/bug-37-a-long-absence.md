@@ -1,6 +1,6 @@
 # Bug 37: a node that was cut off for days runs out of memory when its link returns
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force. Fixed in part, and open in part.
 
 **How it showed.** A tester of scale found it in the simulation: about 30 MiB for each hour away from a live board.
 
@@ -12,5 +12,8 @@ show that they are that far on with no later final block. Such a gap is real, an
 
 **Tests.** `a_node_that_was_cut_off_for_hours_returns_in_little_memory`, and `a_node_returns_to_a_board_that_has_gone_far_without_a_final_block`, which the trial fails.
 
-**The cost.** Each certificate is decoded once more. The same tester noted that a node keeps about 64 bytes for each block, which its estimate of memory leaves out. That has not changed:
-it is up to 150 MB if each of 2.4 million ballots has a block of its own.
+**The cost.** Each certificate is decoded once more.
+
+**Still open.** The same tester measured that a node keeps about 64 bytes for each block. That is 150 MB if each of 2.4 million ballots has a block of its own, and P63 says that memory does not grow with the inputs.
+`expected_peak` now counts it, so `propose` and `preflight` tell the truth (`a_long_windows_blocks_and_a_second_issuers_changes_are_counted`). At full size, with a budget of 1 GiB and the default allowances,
+the estimate rose from 831 to 978 MiB. With two issuers it is 1,076 MiB, so `preflight` asks for more than 1 GiB. Keeping the index of blocks on the disk was not tried. `known_issue_37` shows the store's part of the growth.

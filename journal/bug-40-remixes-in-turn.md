@@ -13,7 +13,8 @@
 **Cost.** On a link so slow that a blob takes a minute, a mirror asks for one blob of every track at once.
 
 **Still open.** Liars who hold several lost blobs of one track can serve each in the tenth minute, and each time the wait begins anew.
-`known_issue_40_liars_who_serve_each_lost_blob_at_the_last_moment_cost_two_waits_at_most` shows that for one server. A loss beyond 32 tracks, or 64 MiB for each server, also takes more waits, and has no test.
+`known_issue_40_liars_who_serve_each_lost_blob_at_the_last_moment_cost_two_waits_at_most` shows that for one server. A loss beyond 32 tracks, or 64 MiB for each server, takes one more wait for each such part.
+Two more tests named `known_issue_40` show a third wait: with 65 tracks, and with three blobs and the limit of bytes scaled down to one of them. With 64 tracks, or two such blobs, two waits are enough.
 
 Two fixes were considered, and neither was built. One keeps a track's clock running from blob to blob, and the other pursues all of a track's blobs at once. Both undo the argument that T faults alone cause no remix,
 which needs each blob to have had five minutes ahead of all else on the link. With either, liars who name many blobs could make a thin link look like a loss.

@@ -1,6 +1,6 @@
 # Bug 48: a round that could not end did not say so
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force. Fixed in part, and open in part.
 
 **How it showed.** After five lost journals nobody could finish or abort the round, and `finish` waited for ever. Found by the checker of the promises.
 
@@ -23,4 +23,10 @@ still sends a waiting ballot, which counts if the board does come back. The publ
 Run again with `give-up` added, the checker's five lost journals end each of the three commands within seconds, and those that were already waiting within half a minute.
 
 **Cost.** The notice's format changed, and with it the heartbeat. Operators must repeat a notice each day, and after all nodes have restarted. A follower asks each server for its overview every 20 seconds.
-Published answers are a result, so a round that is stuck in its comments is never called given up.
+
+**Still open,** both against B10, and each with a test named `known_issue_48`. Neither shows anything false, but the reader is never told to stop waiting.
+
+- One liar's claim of a result keeps the pages from saying "given up". To pass over it safely they would have to fetch and check blocks, as the commands do. Otherwise they could hide a true result that one honest node has.
+- Published answers are a result, so a round that is stuck in its comments is never called given up. That needs a state of its own in spec 3, the commands and the pages, which says that the answers stand.
+
+Neither fix was tried.

@@ -20,14 +20,12 @@ use parmix_protocol::chain::NodeId;
 use crate::{
     Config, Error,
     links::{Channel, MAX_MESSAGE_BYTES, Transport},
-    port::{MAX_HANDSHAKES, PortContext},
+    port::{MAX_HANDSHAKES, PING_INTERVAL, PortContext},
     replica::Replica,
     tasks::Tasks,
     votes::Keys,
 };
 
-/// A connection that delivers nothing for this long is dropped and dialled again.
-const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 /// The clock difference that a handshake allows. A wrong clock must not cut a node off, and ephemeral keys
 /// already prevent replays.
 const ANY_SKEW: Duration = Duration::from_hours(24 * 365 * 100);
@@ -91,13 +89,13 @@ pub(crate) fn connect(
         max_concurrent_handshakes: NZU32!(MAX_HANDSHAKES),
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
-        ping_frequency: Duration::from_secs(2),
+        ping_frequency: PING_INTERVAL,
         dial_frequency: Duration::from_millis(50),
         tracked_peer_sets: NonZeroUsize::MIN,
         block_duration: Duration::from_secs(1),
     };
     let (port, round) = (config.port.clone(), config.committee.round());
-    let context = PortContext::new(context.child("mesh"), port, round, SILENCE_LIMIT);
+    let context = PortContext::new(context.child("mesh"), port, round);
     let (mut network, mut directory) = lookup::Network::new(context, settings);
     // Two nodes that dial each other refuse each other's calls, so only the earlier one dials.
     let mut callers: Vec<_> = keys.in_order().iter().cloned().zip(addresses).collect();
@@ -147,18 +145,5 @@ impl<S: Sender<PublicKey = PublicKey>> Transport for Mesh<S> {
         if let Some(sender) = self.senders.get(channel as usize) {
             sender.lock().send(Recipients::Some(to.collect()), bytes, channel.is_urgent());
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A node counts as faulty until 5 s after its fault. Dialling again and catching up take it about a second.
-    #[test]
-    #[should_panic(expected = "bug 132: a silent link is noticed too late")]
-    fn known_issue_132_a_silent_link_is_dropped_in_time_to_rejoin_within_five_seconds() {
-        let rejoined = SILENCE_LIMIT + Duration::from_secs(1);
-        assert!(rejoined <= Duration::from_secs(5), "bug 132: a silent link is noticed too late");
     }
 }

@@ -12,14 +12,14 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use parmix_conformance::{Parties, Plan, Play};
+use parmix_conformance::{Parties, Plan, Play, Region};
 use parmix_core::{
     Event,
     disk::{Disk, Note, PoolWrite, Release},
     job::{Job, JobError, Worker},
     mixer::{self, Losses, Mixer},
     peers::{Appeal, Contact},
-    tuning::remix::PATIENCE_MS,
+    tuning::remix::{MAX_NAMED_BYTES, MAX_NAMES, PATIENCE_MS},
     worker::Honest,
 };
 use parmix_crypto::{Digest, ServerId};
@@ -161,6 +161,74 @@ fn lost_blobs_of_two_tracks_cost_one_wait() {
     hearer.contact.appeals = [(ServerId(0), appeal)].into();
     hearer.after(0);
     assert_eq!(hearer.after(PATIENCE_MS).appeal.unwrap().consents.len(), 2);
+}
+
+/// Whether a server that has lost a blob of each track consents to all their remixes within two waits, if each remix
+/// follows its consent at once. `max_named_bytes` is given the length of the longest of those blobs.
+fn all_tracks_cost_two_waits(tracks: usize, max_named_bytes: fn(u64) -> u64) -> bool {
+    let region =
+        Region { members: 3, late_members: 0, assumed_known: 0, min_inputs: 2, options: 0 };
+    let mut regions = vec![region; tracks];
+    // The plan's roll has three members who do not submit, and two late slots.
+    regions.first_mut().unwrap().late_members = 2;
+    regions.last_mut().unwrap().members += 3;
+    let plan = Plan {
+        inputs: 3 * tracks as u32,
+        comment_bytes: 20,
+        constituencies: regions.leak(),
+        by_constituency: true,
+        ..Plan::SMALL
+    };
+    let play = Play::new(plan).finish().clone();
+    let state = play.state();
+    let mix = state.progress().mix().unwrap();
+    let track_of = |batch| mix.attempt_of(batch).unwrap().track().layout().first_batch().0;
+    let mut lost = BTreeMap::new();
+    for held in state.progress().record_blobs() {
+        let batch = held.task.batch();
+        lost.entry(track_of(batch)).or_insert(Loss { batch, blob: held.blob });
+    }
+    assert_eq!(BTreeSet::from_iter(lost.values().map(|loss| loss.blob)).len(), tracks);
+
+    let mut server = Server::lacking(play.clone(), &[]);
+    server.contact.appeals.clear();
+    server.disk.0.lock().extend(lost.values().map(|loss| loss.blob));
+    server.contact.downloads = lost.into_values().collect();
+    let longest = server.contact.downloads.iter().map(|loss| loss.blob.len).max().unwrap();
+    let losses = Losses::new(ME, Parties::node_key(ME.into()), PATIENCE_MS)
+        .with_max_named_bytes(max_named_bytes(longest));
+    server.mixer = Mixer::new(ME, server.disk.clone(), losses);
+    while server.now_ms < 2 * (PATIENCE_MS + PATIENCE_MS / 10) {
+        let appeal = server.after(PATIENCE_MS / 100).appeal;
+        for consent in appeal.into_iter().flat_map(|appeal| appeal.consents) {
+            server.disk.0.lock().retain(|&blob| blob != consent.body.loss.blob);
+            server.contact.downloads.retain(|&loss| loss != consent.body.loss);
+        }
+    }
+    server.contact.downloads.is_empty()
+}
+
+#[test]
+fn a_loss_within_twice_what_a_server_may_name_costs_two_waits_at_most() {
+    assert!(all_tracks_cost_two_waits(2 * MAX_NAMES, |_| MAX_NAMED_BYTES));
+    assert!(all_tracks_cost_two_waits(2, |longest| longest));
+}
+
+#[test]
+#[should_panic(expected = "bug 40: many tracks")]
+fn known_issue_40_a_loss_in_very_many_tracks_costs_two_waits_at_most() {
+    let holds = all_tracks_cost_two_waits(2 * MAX_NAMES + 1, |_| MAX_NAMED_BYTES);
+    assert!(holds, "bug 40: many tracks take a third wait");
+}
+
+/// The limit is scaled down, as if each blob had 64 MiB.
+#[test]
+#[should_panic(expected = "bug 40: large blobs")]
+fn known_issue_40_a_loss_of_large_blobs_in_three_tracks_costs_two_waits_at_most() {
+    assert!(
+        all_tracks_cost_two_waits(3, |longest| longest),
+        "bug 40: large blobs take a third wait"
+    );
 }
 
 /// Liars hold the only copies of six blobs of one track, and serve whichever is named just before the server would

@@ -23,6 +23,10 @@ const NEEDED_BYTES: u64 = 768 * MIB;
 const FIXED_BYTES: u64 = 160 * MIB;
 /// What a server's two jobs were measured to take, in units of [`batch_bytes`], with some slack.
 const BATCHES_IN_JOBS: u64 = 8;
+/// What a node was measured to keep for each final block.
+const BYTES_PER_BLOCK: u64 = 64;
+/// A block needs three messages and two syncs in a row, so blocks do not follow each other faster than this for long.
+const LEAST_BLOCK_MS: u64 = 10;
 /// With less than this, the allocator is told to save memory rather than time.
 const AMPLE_BYTES: u64 = 4096 * MIB;
 
@@ -62,15 +66,14 @@ impl Budget {
         let all_batches = batch * u64::from(manifest.batches);
         let indexes = DiskInputs::index_bytes(round).min(self.indexes() as u64);
         let assignment = 4 * u64::from(slots(manifest)) * manifest.form.tracks().len() as u64;
-        // One issuer may be dishonest, and use up its allowances. An honest one makes few changes.
-        let changes = Credentials::most_bytes_per_issuer(manifest);
+        let changes = Credentials::most_bytes_per_issuer(manifest) * round.issuer_count() as u64;
         // The node's own verifier has indexes, an assignment and the changes too.
         let growing = 2 * (indexes + assignment + changes);
         // The answers are added up while the comments are mixed, and the sum is held beside its parts. The last result
         // is added up beside the first, but no job runs then.
         let rankings = Tally::most_ranking_bytes(manifest);
         let at_work = 2 * rankings + rankings.max(BATCHES_IN_JOBS * batch);
-        FIXED_BYTES + at_work + caches.min(4 * all_batches) + growing
+        FIXED_BYTES + at_work + caches.min(4 * all_batches) + growing + block_bytes(manifest)
     }
 
     /// For the pages of the indexes of inputs. A round uses no more of it than 12 bytes a member.
@@ -111,6 +114,12 @@ impl Budget {
 
 fn slots(manifest: &Manifest) -> u32 {
     manifest.members + manifest.issuing.late_members
+}
+
+/// In a long window, nearly every ballot has a block of its own.
+fn block_bytes(manifest: &Manifest) -> u64 {
+    let window_ms = manifest.times.latest_cutoff_ms.saturating_sub(manifest.times.open_ms);
+    BYTES_PER_BLOCK * u64::from(slots(manifest)).min(window_ms / LEAST_BLOCK_MS)
 }
 
 /// The most rows that a batch can have. That need not be at a full turnout: with few more inputs than
@@ -213,6 +222,23 @@ mod tests {
         };
         assert!(peak_mib(240_000) <= 1024, "{} MiB", peak_mib(240_000));
         assert!(peak_mib(2_400_000) > 1024);
+    }
+
+    /// The estimate for 2.4 million members with the default allowances.
+    fn full_size_mib(issuers: u8, window_hours: u64) -> u64 {
+        let mut manifest = federation(2_400_000, 140, 1_000_000).manifest().clone();
+        let with_issuers = Parties::new(Plan { issuers, ..Plan::nine(1) }).round;
+        manifest.issuing = with_issuers.manifest().issuing.clone();
+        (manifest.issuing.late_members, manifest.issuing.reissues) = (24_000, 240_000);
+        manifest.times.latest_cutoff_ms += window_hours * 3_600_000;
+        Budget::new(Some(1024)).expected_peak(&Round::new(manifest).unwrap()) / MIB
+    }
+
+    #[test]
+    fn a_long_windows_blocks_and_a_second_issuers_changes_are_counted() {
+        assert!(full_size_mib(1, 24) >= full_size_mib(1, 0) + 140);
+        assert!(full_size_mib(2, 0) >= full_size_mib(1, 0) + 90);
+        assert!(full_size_mib(1, 24) <= 1024);
     }
 
     #[test]

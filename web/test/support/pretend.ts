@@ -1,6 +1,6 @@
 // A round whose keys the tests hold, so that they can sign whatever a node could.
 
-import { concat, fromHex, toHex, u16, u32, utf8 } from "../../src/crypto/bytes.ts";
+import { concat, fromHex, toHex, u16, u32, u64, utf8 } from "../../src/crypto/bytes.ts";
 import { readKey } from "../../src/crypto/encryption.ts";
 import { G } from "../../src/crypto/group.ts";
 import { hash, tagged } from "../../src/crypto/hash.ts";
@@ -82,14 +82,25 @@ export const credential = {
   signingSeed: seed(1000),
 };
 
-/** A receipt for the only entry of a block, signed by the first `signers` nodes. */
-export function certify(entry: Uint8Array, signers = round.quorum): Uint8Array {
+/**
+ * A receipt for the only entry of a block, signed by the first `signers` nodes. With `later` blocks,
+ * they sign only the last of those.
+ */
+export function certify(entry: Uint8Array, signers = round.quorum, later = 0): Uint8Array {
   const [one, zeros] = [fromHex("0100000000000000"), (length: number) => new Uint8Array(length)];
   const header = concat(one, one, zeros(32), one, u32(1), leaf(entry));
-  const message = voteMessage(round.id, 1n, 0n, tagged("parmix v3 header", header));
+  const descendants = new Uint8Array(later * header.length);
+  let last = tagged("parmix v3 header", header);
+  for (let at = 0; at < later; at++) {
+    const next = concat(u64(at + 2), one, last, one, u32(0), zeros(32));
+    descendants.set(next, at * header.length);
+    last = tagged("parmix v3 header", next);
+  }
+  const message = voteMessage(round.id, 1n, 0n, last);
   const votes = Array.from({ length: signers }, (_, n) => concat(u16(n), sign(seed(n), message)));
   const certificate = concat(one, zeros(8), u32(signers), ...votes);
-  return concat(u32(entry.length), entry, header, u32(0), u32(0), u32(0), certificate);
+  const finality = concat(u32(later), descendants, certificate);
+  return concat(u32(entry.length), entry, header, u32(0), u32(0), finality);
 }
 
 /** The entry of a statement that holds one string of bytes, such as a key (1) or a share of the coin (2). */

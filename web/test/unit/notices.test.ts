@@ -6,6 +6,7 @@ import { survey } from "../../src/audit/survey.ts";
 import type { Status } from "../../src/protocol/api.ts";
 import { isGivenUp } from "../../src/protocol/notices.ts";
 import { troubleIn } from "../../src/protocol/reports.ts";
+import { knownIssue } from "../support/known.ts";
 import { notice, round } from "../support/pretend.ts";
 import { serve } from "../support/serve.ts";
 
@@ -55,4 +56,11 @@ test("liars and a server that is cut off cannot give up a round that goes on", (
   const goingOn = (count: number) => Array(count).fill(still({ stalled: null }));
   assert.ok(!isGivenUp(round, [...liars, still(), ...goingOn(4)]));
   assert.ok(isGivenUp(round, [...goingOn(3), ...liars, still()]));
+});
+
+test("known_issue_48: one liar's bare claim of a result keeps a page waiting", () => {
+  const honest = Array.from({ length: 8 }, () => still());
+  assert.ok(isGivenUp(round, honest));
+  const holds = isGivenUp(round, [...honest, still({ phase: "published" })]);
+  knownIssue(48, "a page says that a round is given up, whatever one server claims", holds);
 });

@@ -8,6 +8,7 @@ import { TIMING as REAL_TIMING } from "../../src/net/timing.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { newsIn, troubleIn } from "../../src/protocol/reports.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
+import { knownIssue } from "../support/known.ts";
 import * as pretend from "../support/pretend.ts";
 import { type Reply, no, busy, ok, serve } from "../support/serve.ts";
 
@@ -240,4 +241,16 @@ test("asking why reads no answer that grows with the round, which a slow phone w
   serve(t, (_server, _lap, url) => (paths.add(new URL(url).pathname), "down"));
   await new Servers(round, 0).statuses();
   assert.deepEqual([...paths], ["/v1/overview"]);
+});
+
+test("known_issue_30: a receipt is too long if half a day of blocks became final at once", async (t) => {
+  const isTaken = async (later: number) => {
+    const long = certify(submission, round.quorum, later);
+    // The short one only ends the test. No real server would have it.
+    serve(t, (_, lap) => ok(lap === 0 ? long : receipt));
+    const outcome = await submit(0, UNHEDGED);
+    return outcome.kind === "receipt" && outcome.receipt.bytes.length === long.length;
+  };
+  assert.ok(await isTaken(11_000));
+  knownIssue(30, "the ballot page takes every true receipt", await isTaken(12_000));
 });

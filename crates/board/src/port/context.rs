@@ -35,19 +35,16 @@ pub(crate) struct PortContext {
 struct Line {
     port: Port,
     round: RoundId,
-    patience: Duration,
 }
 
 pub(crate) struct Listener {
     calls: mpsc::Receiver<Call>,
     handshakes: Handshakes,
-    patience: Duration,
 }
 
 impl PortContext {
-    /// A connection on which a send or a read takes longer than `patience` is dropped.
-    pub fn new(inner: Context, port: Port, round: RoundId, patience: Duration) -> Self {
-        Self { inner, line: Line { port, round, patience } }
+    pub fn new(inner: Context, port: Port, round: RoundId) -> Self {
+        Self { inner, line: Line { port, round } }
     }
 }
 
@@ -55,19 +52,15 @@ impl Network for PortContext {
     type Listener = Listener;
 
     async fn bind(&self, _: SocketAddr) -> Result<Listener, Error> {
-        let Line { port, round, patience } = &self.line;
-        Ok(Listener {
-            calls: port.calls_for(*round),
-            handshakes: Handshakes::default(),
-            patience: *patience,
-        })
+        let Line { port, round } = &self.line;
+        Ok(Listener { calls: port.calls_for(*round), handshakes: Handshakes::default() })
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
         let dial = async {
             let mut socket = TcpStream::connect(address).await?;
             socket.write_all(&self.line.round.0.0).await?;
-            split(socket, self.line.patience, None)
+            split(socket, None)
         };
         let dialled = dial.await.inspect_err(|error| warn_if_short("call another node", error));
         dialled.map_err(|_| Error::ConnectionFailed)
@@ -86,8 +79,7 @@ impl commonware_runtime::Listener for Listener {
             return std::future::pending().await;
         };
         let handshake = Some(self.handshakes.admit(from.ip()));
-        let halves =
-            TcpStream::from_std(socket).and_then(|socket| split(socket, self.patience, handshake));
+        let halves = TcpStream::from_std(socket).and_then(|socket| split(socket, handshake));
         halves.map(|(sink, stream)| (from, sink, stream)).map_err(|_| Error::Closed)
     }
 

@@ -5,6 +5,7 @@
 
 mod context;
 mod handshakes;
+mod patience;
 mod socket;
 
 use std::{
@@ -21,6 +22,7 @@ pub(crate) use handshakes::MAX_HANDSHAKES;
 use parking_lot::Mutex;
 use parmix_api::shortage::warn_if_short;
 use parmix_crypto::{Digest, RoundId};
+pub(crate) use patience::PING_INTERVAL;
 use tokio::{
     io::AsyncReadExt,
     net::{TcpListener, TcpStream},

@@ -1,7 +1,7 @@
 //! The two halves of a TCP connection, as commonware uses them. Its own cannot be made from a connection
 //! that someone else has accepted.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use commonware_runtime::{Error, IoBufs};
@@ -11,10 +11,10 @@ use tokio::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
-    time::timeout,
+    time::Instant,
 };
 
-use super::handshakes::Handshake;
+use super::{handshakes::Handshake, patience::Patience};
 
 const BUFFER_BYTES: usize = 64 << 10;
 /// The most that waits in the kernel and is not yet on the wire. The rest waits in this node's own queues, where a
@@ -25,7 +25,7 @@ const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// A send takes the socket out, and puts it back only if it completes. So nothing follows half a message.
 pub(crate) struct Sink {
     socket: Option<OwnedWriteHalf>,
-    patience: Duration,
+    patience: Arc<Patience>,
     /// Only for an incoming call, until its handshake is over.
     handshake: Option<Arc<Handshake>>,
 }
@@ -33,16 +33,15 @@ pub(crate) struct Sink {
 /// As with [`Sink`], a read that fails or is cancelled closes the socket.
 pub(crate) struct Stream {
     socket: Option<BufReader<OwnedReadHalf>>,
-    patience: Duration,
+    patience: Arc<Patience>,
     /// Only for an incoming call, until its handshake is over.
     handshake: Option<Arc<Handshake>>,
 }
 
-/// A send or a read fails when no byte has moved for `patience`. A whole message may take longer, or a full link
-/// would drop every large one half way and begin it again.
+/// A send or a read fails when no byte has moved for as long as [`Patience`] allows. A whole message may take longer,
+/// or a full link would drop every large one half way and begin it again.
 pub(super) fn split(
     socket: TcpStream,
-    patience: Duration,
     handshake: Option<Arc<Handshake>>,
 ) -> io::Result<(Sink, Stream)> {
     socket.set_nodelay(true)?;
@@ -52,7 +51,9 @@ pub(super) fn split(
     socket.set_zero_linger()?;
     let (reader, writer) = socket.into_split();
     let reader = BufReader::with_capacity(BUFFER_BYTES, reader);
-    let sink = Sink { socket: Some(writer), patience, handshake: handshake.clone() };
+    let patience = Arc::new(Patience::default());
+    let sink =
+        Sink { socket: Some(writer), patience: patience.clone(), handshake: handshake.clone() };
     Ok((sink, Stream { socket: Some(reader), patience, handshake }))
 }
 
@@ -63,9 +64,10 @@ impl commonware_runtime::Sink for Sink {
             handshake.note_send();
             handshake.is_over()
         });
+        let began = Instant::now();
         while bytes.has_remaining() {
-            let sent = timeout(self.patience, socket.write_buf(&mut bytes)).await;
-            let Ok(1..) = sent.map_err(|_| Error::Timeout)? else { return Err(Error::SendFailed) };
+            let sent = self.patience.wait(began, socket.write_buf(&mut bytes)).await;
+            let Ok(1..) = sent.ok_or(Error::Timeout)? else { return Err(Error::SendFailed) };
         }
         self.socket = Some(socket);
         Ok(())
@@ -76,9 +78,10 @@ impl Stream {
     async fn read(&mut self, len: usize) -> Result<Bytes, Error> {
         let mut socket = self.socket.take().ok_or(Error::Closed)?;
         let mut bytes = BytesMut::with_capacity(len).limit(len);
+        let began = Instant::now();
         while bytes.has_remaining_mut() {
-            let read = timeout(self.patience, socket.read_buf(&mut bytes)).await;
-            let Ok(1..) = read.map_err(|_| Error::Timeout)? else { return Err(Error::RecvFailed) };
+            let read = self.patience.wait(began, socket.read_buf(&mut bytes)).await;
+            let Ok(1..) = read.ok_or(Error::Timeout)? else { return Err(Error::RecvFailed) };
         }
         self.socket = Some(socket);
         Ok(bytes.into_inner().freeze())
@@ -108,6 +111,8 @@ impl commonware_runtime::Stream for Stream {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use commonware_runtime::Stream as _;
     use tokio::{net::TcpListener, time::sleep};
 
@@ -117,9 +122,8 @@ mod tests {
     async fn a_message_may_outlast_the_patience_while_its_bytes_keep_coming_and_silence_may_not() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let patience = Duration::from_secs(2);
-        let (_sink, mut stream) =
-            split(listener.accept().await.unwrap().0, patience, None).unwrap();
+        let patience = Duration::from_secs(5);
+        let (_sink, mut stream) = split(listener.accept().await.unwrap().0, None).unwrap();
         let trickle = async {
             for _ in 0..30 {
                 peer.write_all(&[0]).await.unwrap();
@@ -129,5 +133,19 @@ mod tests {
         let (message, ()) = tokio::join!(stream.recv(30), trickle);
         assert!(message.is_ok());
         assert!(matches!(stream.recv(1).await, Err(Error::Timeout)));
+    }
+
+    /// Both timers run on one thread, so a busy machine does not change their order.
+    #[tokio::test]
+    async fn a_connection_that_a_firewall_forgets_is_dropped_within_four_seconds() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _silent = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (_sink, mut stream) = split(listener.accept().await.unwrap().0, None).unwrap();
+        let allowed = async { sleep(Duration::from_secs(4)).await };
+        tokio::select! {
+            biased;
+            read = stream.recv(1) => assert!(matches!(read, Err(Error::Timeout))),
+            () = allowed => panic!("the connection is still open"),
+        }
     }
 }

@@ -326,6 +326,40 @@ fn a_spell_of_cuts_or_delay_is_over_within_ten_seconds_whatever_three_leaders_th
     });
 }
 
+/// The longest wait after two minutes in which disks were slow and links quick, if three leaders in a row then fail.
+async fn wait_after_slow_disks(world: &mut World, fail: impl FnOnce(&mut World)) -> Duration {
+    world.network.vote_sync = Duration::from_secs(5);
+    for _ in 0..60 {
+        world.offer(1);
+        world.pass(Duration::from_secs(2)).await;
+    }
+    world.network.vote_sync = Duration::ZERO;
+    fail(world);
+    // The votes that still wait for a disk are part of the spell.
+    world.pass(Duration::from_secs(5)).await;
+    let waits = load(world, 15, 25).await;
+    println!("after slow disks: {waits:?}");
+    waits.longest
+}
+
+#[test]
+fn a_spell_of_slow_disks_is_over_within_ten_seconds_with_three_nodes_down() {
+    with_three_in_a_row(async |world, three| {
+        let crash = |world: &mut World| three.into_iter().for_each(|node| world.crash(node));
+        assert!(wait_after_slow_disks(world, crash).await < Duration::from_secs(10));
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 103: the board stays slow")]
+fn known_issue_103_a_spell_of_slow_disks_is_over_within_ten_seconds_with_three_wasteful_leaders() {
+    with_three_in_a_row(async |world, _| {
+        let waste = |world: &mut World| liars(world).for_each(|it| it.wasteful.store(true, SeqCst));
+        let longest = wait_after_slow_disks(world, waste).await;
+        assert!(longest < Duration::from_secs(10), "bug 103: the board stays slow");
+    });
+}
+
 /// A node that is not yet voting hears of a finalization with each hello, so one is always near its tip.
 #[test]
 fn a_restored_node_keeps_up_with_a_busy_board_until_it_may_vote() {

@@ -49,6 +49,8 @@ pub struct Network {
     pub loss: f64,
     /// More jitter, until the network is healed.
     pub lag: Duration,
+    /// Each vote waits this long for its sender's disk, and holds up no other message.
+    pub vote_sync: Duration,
     /// This node's votes arrive, and its blocks do not.
     pub withholds_blocks: Option<usize>,
     /// These nodes' votes are lost, and all else that they send arrives.
@@ -75,6 +77,7 @@ impl Network {
             thin_line: None,
             loss: 0.0,
             lag: Duration::ZERO,
+            vote_sync: Duration::ZERO,
             withholds_blocks: None,
             loses_votes_of: Vec::new(),
             loses_finalize_votes: false,
@@ -110,7 +113,8 @@ impl Network {
         *sent = start.max(*sent) + sending;
         *arrives =
             (*sent + self.delay + (self.jitter + self.lag).mul_f64(rng.random())).max(*arrives);
-        self.in_flight.entry(*arrives).or_default().push(packet);
+        let synced = if packet.channel == Channel::Votes { self.vote_sync } else { Duration::ZERO };
+        self.in_flight.entry(*arrives + synced).or_default().push(packet);
     }
 
     pub fn arrived(&mut self, now: Duration) -> Vec<Packet> {

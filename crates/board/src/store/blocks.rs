@@ -291,6 +291,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bug 37: memory grows with the blocks")]
+    fn known_issue_37_a_store_holds_no_more_in_memory_for_ten_times_the_blocks() {
+        let places_held = |blocks| {
+            let store = open(&Folder::empty());
+            chain(blocks).chunks(1).for_each(|next| store.commit(next).unwrap());
+            store.index.lock().finals.len()
+        };
+        assert!(places_held(10_000) <= places_held(1000), "bug 37: memory grows with the blocks");
+    }
+
+    #[test]
     fn a_block_that_is_kept_and_then_committed_is_stored_once() {
         let (folder, chain) = (Folder::empty(), chain(300));
         let store = open(&folder);

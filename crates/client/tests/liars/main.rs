@@ -19,7 +19,7 @@ use parmix_client::{Client, Error, NodeError, Options, Outcome};
 use parmix_crypto::ServerId;
 use parmix_protocol::{
     Reason, Receipt,
-    chain::{Block, NodeId},
+    chain::{Block, Finality, NodeId},
 };
 
 const BRIEF: Duration = Duration::from_millis(20);
@@ -111,6 +111,30 @@ async fn a_false_certificate_is_noticed_even_for_a_block_known_to_be_final() {
     let client = nodes.await.client();
     assert_receipt(&client, input(0)).await;
     assert_receipt(&client, input(0)).await;
+}
+
+/// Whether the client takes a true receipt whose block became final only with so many `later` ones.
+async fn takes_a_receipt_with(later: usize) -> bool {
+    let mut receipt = PLAY.receipt(&input(0));
+    let (mut last, finality) = (receipt.inclusion.header, &mut receipt.inclusion.finality);
+    for _ in 0..later {
+        last = *Block::new(last.height + 1, last.digest(), last.time_ms, vec![]).header();
+        finality.descendants.push(last);
+    }
+    *finality =
+        Finality { descendants: finality.descendants.clone(), ..PLAY.parties.certify(&last) };
+    let bytes = receipt.to_bytes();
+    // The others' short receipt only ends the test. No real server would have it.
+    let nodes = Nodes::start(move |it| if it.node == 0 { say(bytes.clone()) } else { honest(it) });
+    let outcome = submit(&nodes.await.client(), input(0)).await;
+    matches!(outcome, Outcome::Receipt(it) if it.inclusion.finality.descendants.len() == later)
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 30: a true receipt is too long")]
+async fn known_issue_30_a_receipt_is_taken_after_hours_of_blocks_that_were_not_final() {
+    assert!(takes_a_receipt_with(2700).await);
+    assert!(takes_a_receipt_with(3000).await, "bug 30: a true receipt is too long");
 }
 
 #[tokio::test]

@@ -148,3 +148,12 @@ async fn liars_and_a_server_that_is_cut_off_cannot_give_up_a_round_that_goes_on(
     assert!(!is_given_up(&nodes, &still, &truths).await);
     assert!(is_given_up(&nodes, &going_on, &vec![still; 4]).await);
 }
+
+#[tokio::test]
+#[should_panic(expected = "bug 48: the wait for the comments never ends")]
+async fn known_issue_48_a_round_that_is_stuck_in_its_comments_is_given_up() {
+    let stuck = with(standing_still(0..7), "phase", json!("answers-published"));
+    let blockless = Nodes::start(|_| say("")).await;
+    let is_over = is_given_up(&blockless, &stuck, &vec![stuck.clone(); 6]).await;
+    assert!(is_over, "bug 48: the wait for the comments never ends");
+}

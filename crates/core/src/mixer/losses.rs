@@ -41,6 +41,8 @@ pub struct Losses {
     key: SigningKey,
     /// How long it tries to fetch a blob before it consents.
     patience_ms: u64,
+    /// How many bytes may be pursued for one server, unless they are one blob.
+    max_named_bytes: u64,
     /// A clock that runs only while this server hears a quorum. Being cut off says nothing about a blob.
     counted_ms: u64,
     /// Since when each of this node's downloads has been wanted.
@@ -59,12 +61,19 @@ impl Losses {
             me,
             key,
             patience_ms,
+            max_named_bytes: MAX_NAMED_BYTES,
             counted_ms: 0,
             wanted_since_ms,
             named,
             missing,
             appealed_ms: None,
         }
+    }
+
+    /// Replaces [`MAX_NAMED_BYTES`], so that a small round can reach the limit.
+    #[must_use]
+    pub fn with_max_named_bytes(self, max_named_bytes: u64) -> Self {
+        Self { max_named_bytes, ..self }
     }
 
     pub(super) fn patience_ms(&self) -> u64 {
@@ -156,7 +165,7 @@ impl Losses {
             return false;
         }
         let named_bytes: u64 = names.iter().map(|name| name.loss.blob.len).sum();
-        let fits = loss.blob.len <= MAX_NAMED_BYTES.saturating_sub(named_bytes);
+        let fits = loss.blob.len <= self.max_named_bytes.saturating_sub(named_bytes);
         (fits || names.is_empty()) && !disk.holds(loss.blob)
     }
 

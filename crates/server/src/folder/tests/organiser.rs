@@ -383,3 +383,25 @@ fn corrections_that_pile_up_do_not_push_out_a_round_that_has_opened() {
     let kept = folder.rounds().unwrap().into_iter().filter(|it| it.roll_file().exists());
     assert!(kept.count() <= MOST_WAITING && round.has_secret());
 }
+
+#[test]
+#[should_panic(expected = "bug 116: corrections that nobody approved")]
+fn known_issue_116_a_latecomer_can_join_a_round_that_opens_after_eight_unapproved_corrections() {
+    let mut bodies = Bodies::new();
+    let (folder, first) = (bodies.folders[0].clone(), bodies.propose());
+    let approved = [1, 2, 3, WITNESS].map(|node| bodies.approve(&first, node));
+    let mut last = first.id();
+    // A node that was down gets the proposals from its peers, in any order.
+    for _ in 0..MOST_WAITING {
+        let correction = bodies.propose_with(bodies.new_keys(), Some(last), |_| ());
+        last = bodies.deliver(&correction, &folder).unwrap().id();
+        folder.tidy(bodies.now_ms).unwrap();
+    }
+    let late = bodies.deliver(&first, &folder).unwrap();
+    bodies.now_ms += DAY_MS;
+    assert!(approved.iter().all(|round| round.state() == RoundState::Approved));
+    assert!(
+        folder.approve(first.id(), bodies.now_ms).is_ok() && late.has_secret(),
+        "bug 116: corrections that nobody approved have cost a latecomer its secret"
+    );
+}
