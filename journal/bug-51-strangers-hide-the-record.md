@@ -22,3 +22,5 @@ rate, which is 8 Mbit/s while an auditor fetches blobs. `fetch` and the audit pa
 
 **The cost.** In a crowd, readers of the page wait up to twice as long before they are served or told "busy". Strangers get 2,000 answers a second at most. When the readers' table is full, a connection that only polls is evicted sooner. An address can
 fetch `/v1/result` on 16 connections at once, less its other downloads of the record.
+
+A heavy reader is known only after 256 KiB. In a tester's run with 210 addresses, two thirds of the newcomers were told "busy" in the flood's first 16 s, and 3% after 45 s.

@@ -144,7 +144,7 @@ class Rules(BothVerifiers):
             ("a vouch for a blamed author", then(offered, misshapen.stated()), true.vouch(1)),
             ("a vouch by a blamed server", then(offered, shuffle(1, claim=G).stated()), true.vouch(1)),
             ("a vouch by an accuser", then(offered, true.accuse(1)), true.vouch(1)),
-            ("an accusation after acceptance", then(offered, true.vouch(1)), true.accuse(2), "files"),
+            ("an accusation after acceptance", then(offered, true.vouch(1)), true.accuse(2)),
             ("an exposure with no coin", sealed, p.expose(1, true, misshapen)),
             ("an exposure of two tasks", mixing, p.expose(1, true, shuffle(0, batch=1))),
             ("an exposure of no server", mixing, p.expose(1, shuffle(4), shuffle(4, claim=G))),

@@ -40,4 +40,4 @@ for number in range(100, 300):
 until("the crowd to have had many pages each", lambda: len(visits) > 1000)
 statuses = [node.get(stranger(3000 + number), "/v1/summary")[0] for number in range(20)]
 # A node spreads addresses over 4,096 places, so one newcomer in twenty is taken for one of the crowd.
-promise(statuses.count(200) >= 12, f"newcomers who asked for the summary were answered {statuses}")
+promise(statuses.count(200) >= 15, f"newcomers who asked for the summary were answered {statuses}")
