@@ -21,3 +21,4 @@ A block now only names a deal that gossip has spread, and the pause before a dea
 **Still open.** A timeout that slow disks or processors stretched, with quick links, still shrinks by a fifth for each block. Dead leaders cost little even then, since they answer no ping:
 1.2 s in `a_spell_of_slow_disks_is_over_within_ten_seconds_with_three_nodes_down`. Liars who answer pings and waste their views cost more. After two minutes in which each vote waited 5 s for a disk,
 entries waited 11.5 s, where P7 allows 10 s (`known_issue_103`). A ping cannot show that disks are quick again unless its answer waits for one. That was not tried.
+[Bug 135](bug-135-slow-after-hung-disks.md) is the same weakness, with hung disks in place of liars.
