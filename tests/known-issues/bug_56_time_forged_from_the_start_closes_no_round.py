@@ -1,4 +1,4 @@
-"""Every machine starts again, and takes a time two hours ahead from forged NTP before its node runs. The cutoff is an hour off."""
+"""Every node is down, with or without a reboot, when its machine takes a time two hours ahead from forged NTP. The cutoff is an hour off."""
 
 from rig import promise, within
 from rig.cluster import Cluster

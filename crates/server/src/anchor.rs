@@ -23,7 +23,7 @@ const MS_PER_DRIFT_MS: i64 = 5000;
 /// A smaller step leaves the clock steady. It is half of the default δ.
 const STEADY_MS: u64 = 250;
 const SAVE_PAUSE: Duration = Duration::from_millis(500);
-/// The file is written again once the anchor has moved this far.
+/// The file is written again once an anchor, or the time of day, has moved this far.
 const UNSAVED_MS: u64 = 100;
 
 /// One moment by both clocks.
@@ -54,6 +54,15 @@ impl Reading {
         self.booted_ms += (now.booted_ms - self.booted_ms).clamp(-drift_ms, drift_ms);
         now.booted_ms - self.booted_ms
     }
+
+    /// Keeps no more of a jump ahead than the last process saw, at `seen_booted_ms`.
+    ///
+    /// A step made while the node was down is taken to be right, as after a reboot. Otherwise nodes that were stopped
+    /// to have their clocks mended would wait out the whole correction.
+    fn resume(&mut self, seen_booted_ms: i64, now: Self) {
+        let seen_jump_ms = (seen_booted_ms - self.booted_ms).max(0);
+        self.booted_ms = self.booted_ms.max(now.booted_ms - seen_jump_ms);
+    }
 }
 
 /// The hardware's count since the machine started, with the time for which it was suspended.
@@ -69,7 +78,23 @@ fn raw_ms() -> i64 {
 #[derive(Serialize, Deserialize)]
 struct Saved {
     boot_id: String,
+    /// The last [`Reading::booted_ms`] that a running process saw.
+    seen_booted_ms: i64,
     anchors: Readings,
+}
+
+impl Saved {
+    /// Whether `latest` differs too little to be worth a write.
+    fn stands_for(&self, latest: &Self) -> bool {
+        let is_saved = |(round, anchor): (&String, &Anchor)| {
+            self.anchors.get(round).is_some_and(|saved| {
+                saved.steady_since_ms == anchor.steady_since_ms
+                    && saved.reading.booted_ms.abs_diff(anchor.reading.booted_ms) < UNSAVED_MS
+            })
+        };
+        self.seen_booted_ms.abs_diff(latest.seen_booted_ms) < UNSAVED_MS
+            && latest.anchors.iter().all(is_saved)
+    }
 }
 
 /// What is kept for one round.
@@ -125,8 +150,8 @@ impl Anchors {
         anchor.booted_ms = anchor.booted_ms.max(booted_ms);
     }
 
-    /// Takes the anchors from `file` at once, so that a restart hides no jump. Returns a task that keeps the file, and
-    /// logs each jump.
+    /// Takes the anchors from `file` at once, so that a restart hides no jump that was seen. Returns a task that keeps
+    /// the file, and logs each jump.
     pub(crate) fn keep(
         self: Arc<Self>,
         file: PathBuf,
@@ -136,9 +161,12 @@ impl Anchors {
             fs::read(&file).ok().and_then(|json| serde_json::from_slice::<Saved>(&json).ok());
         // The raw clock starts afresh with the machine.
         let saved = saved.filter(|saved| saved.boot_id == boot_id && !boot_id.is_empty());
-        let saved = saved.map(|saved| saved.anchors);
-        if let Some(anchors) = &saved {
-            self.0.lock().clone_from(anchors);
+        if let Some(saved) = &saved {
+            let (mut anchors, now) = (self.0.lock(), Reading::now());
+            anchors.clone_from(&saved.anchors);
+            for anchor in anchors.values_mut() {
+                anchor.reading.resume(saved.seen_booted_ms, now);
+            }
         }
         let mut keeper = Keeper { anchors: self, file, boot_id, saved, logged_ms: 0 };
         async move {
@@ -155,7 +183,7 @@ struct Keeper {
     file: PathBuf,
     boot_id: String,
     /// What the file holds.
-    saved: Option<Readings>,
+    saved: Option<Saved>,
     logged_ms: i64,
 }
 
@@ -175,23 +203,18 @@ impl Keeper {
             self.logged_ms = jump_ms;
         }
         let anchors = self.anchors.0.lock().clone();
-        let is_saved = |(round, anchor): (&String, &Anchor)| {
-            let saved = self.saved.as_ref().and_then(|saved| saved.get(round));
-            saved.is_some_and(|saved| {
-                saved.steady_since_ms == anchor.steady_since_ms
-                    && saved.reading.booted_ms.abs_diff(anchor.reading.booted_ms) < UNSAVED_MS
-            })
-        };
+        let seen_booted_ms = Reading::now().booted_ms;
+        let latest = Saved { boot_id: self.boot_id.clone(), seen_booted_ms, anchors };
+        let is_saved = self.saved.as_ref().is_some_and(|saved| saved.stands_for(&latest));
         // A full disk is reported by those who cannot do without it. This is tried again.
-        if !anchors.iter().all(is_saved) && self.save(anchors.clone()).is_ok() {
-            self.saved = Some(anchors);
+        if !is_saved && self.save(&latest).is_ok() {
+            self.saved = Some(latest);
         }
         self
     }
 
-    fn save(&self, anchors: Readings) -> io::Result<()> {
-        let saved = Saved { boot_id: self.boot_id.clone(), anchors };
-        write_durably(&self.file, &serde_json::to_vec(&saved)?)
+    fn save(&self, saved: &Saved) -> io::Result<()> {
+        write_durably(&self.file, &serde_json::to_vec(saved)?)
     }
 }
 
@@ -220,6 +243,28 @@ mod tests {
         let mut anchor = Reading { raw_ms: 0, booted_ms: 0 };
         assert_eq!(anchor.follow(Reading { raw_ms: 1 << 33, booted_ms: 0 }), 0);
         assert_eq!(anchor.follow(Reading { raw_ms: 1 << 33, booted_ms: 30_000 }), 30_000);
+    }
+
+    /// The jump after a restart, if the last process saw one of `seen_ms` and the clock was then stepped.
+    fn after_a_restart(seen_ms: i64, step_ms: i64) -> i64 {
+        let mut anchor = Reading { raw_ms: 0, booted_ms: 0 };
+        let now = Reading { raw_ms: 0, booted_ms: seen_ms + step_ms };
+        anchor.resume(seen_ms, now);
+        anchor.follow(now)
+    }
+
+    #[test]
+    fn a_restart_keeps_the_jump_that_was_seen_and_adds_none() {
+        assert_eq!(after_a_restart(0, 60_000), 0);
+        assert_eq!(after_a_restart(-30_000, 60_000), 0);
+        assert_eq!(after_a_restart(30_000, 0), 30_000);
+        assert_eq!(after_a_restart(30_000, 60_000), 30_000);
+    }
+
+    #[test]
+    fn a_clock_that_is_put_back_while_the_node_is_down_loses_its_jump() {
+        assert_eq!(after_a_restart(30_000, -30_000), 0);
+        assert_eq!(after_a_restart(30_000, -10_000), 20_000);
     }
 
     /// The clock has jumped an hour ahead while the round "old" ran.

@@ -1,5 +1,6 @@
 //! A library for `LD_PRELOAD`, which makes the time of day half an hour fast while the file `fast` is in the working
 //! folder. The monotonic clock runs on, as it does when NTP steps the time. `clocks.rs` compiles it.
+//! `FAST_FILE` names another file, for a node with a clock of its own.
 
 use std::ffi::{c_char, c_int, c_long, c_void};
 
@@ -9,6 +10,7 @@ const RTLD_NEXT: isize = -1;
 unsafe extern "C" {
     fn dlsym(handle: isize, name: *const c_char) -> *mut c_void;
     fn access(path: *const c_char, mode: c_int) -> c_int;
+    fn getenv(name: *const c_char) -> *const c_char;
     fn __errno_location() -> *mut c_int;
 }
 
@@ -21,7 +23,9 @@ pub unsafe extern "C" fn clock_gettime(clock: c_int, seconds: *mut c_long) -> c_
         let real =
             REAL.get_or_init(|| std::mem::transmute(dlsym(RTLD_NEXT, c"clock_gettime".as_ptr())));
         let (result, errno) = (real(clock, seconds), *__errno_location());
-        if clock == CLOCK_REALTIME && access(c"fast".as_ptr(), 0) == 0 {
+        let file = getenv(c"FAST_FILE".as_ptr());
+        let file = if file.is_null() { c"fast".as_ptr() } else { file };
+        if clock == CLOCK_REALTIME && access(file, 0) == 0 {
             *seconds += 1800;
         }
         *__errno_location() = errno;

@@ -62,7 +62,45 @@ fn forged_time_ends_no_embargo_even_after_a_restart_until_the_operators_accept_i
 }
 
 #[test]
-fn a_node_whose_slow_clock_is_mended_takes_the_others_word_for_it() {
+fn an_embargo_ends_by_itself_after_the_clocks_are_put_forward_while_the_nodes_are_down() {
+    let mut nodes = Nodes::with(json!({"reveal_s": 1500}));
+    use_bad_clock(&mut nodes);
+    nodes.open();
+    nodes.vote(8);
+    nodes.close();
+    nodes.until_status(WITNESS, |status| status.stage == Stage::Embargoed);
+    eventually("each node saved its anchor", || {
+        (0..=WITNESS).all(|node| nodes.path(node).join("clock-anchor.json").exists()).then_some(())
+    });
+
+    (0..=WITNESS).for_each(|node| nodes.kill(node));
+    fs::write(nodes.path("fast"), "").unwrap();
+    (0..=WITNESS).for_each(|node| nodes.start(node));
+    nodes.finish(0);
+}
+
+#[test]
+fn a_node_that_sees_its_slow_clock_mended_takes_the_others_word_for_it() {
+    let mut nodes = Nodes::new();
+    use_bad_clock(&mut nodes);
+    let own_clock = format!("{} FAST_FILE=mended", nodes.prelude);
+    let shared_clock = std::mem::replace(&mut nodes.prelude, own_clock);
+    nodes.start(0);
+    nodes.prelude = shared_clock;
+    fs::write(nodes.path("fast"), "").unwrap();
+    nodes.open();
+    nodes.until_status(0, |status| status.stage == Stage::Intake);
+
+    fs::write(nodes.path("mended"), "").unwrap();
+    nodes.until_status(0, |status| status.ready && status.clock_jump_ms.is_none());
+    nodes.vote(8);
+    // The seal now needs its vote.
+    nodes.kill(1);
+    nodes.finish(0);
+}
+
+#[test]
+fn a_node_whose_slow_clock_is_mended_while_it_is_down_votes_for_the_seal() {
     let mut nodes = Nodes::new();
     nodes.start(0);
     use_bad_clock(&mut nodes);
