@@ -277,5 +277,5 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [131](bug-131-a-void-slot-filled.md), fixed: a revoked late member came back into the electorate
 - [132](bug-132-silent-links.md), fixed in part: a node whose connections fall silent needs 6 s to rejoin
 - [133](bug-133-a-hung-disk.md), fixed: a node whose disk hangs blames the others
-- [134](bug-134-a-lone-vote-to-nullify.md), open: single ballots are slow with three nodes down
+- [134](bug-134-a-lone-vote-to-nullify.md), fixed: single ballots were slow with three nodes down
 - [135](bug-135-slow-after-hung-disks.md), open: after a spell of hung disks the board stays slow

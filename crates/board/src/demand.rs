@@ -79,11 +79,19 @@ impl Demand {
                 tasks.sleep(pause.min(GATHERING_POLL)).await;
                 continue;
             }
-            let idle_for = match self.work(view, follows_empty_block, &pending).await? {
+            let (work, is_for_finality) = self.work(view, follows_empty_block, &pending).await?;
+            let idle_for = match work {
                 Work::Urgent | Work::Gather if is_skipped => return Ok(Cause::Skip),
                 Work::Urgent => return Ok(Cause::Work),
                 Work::Gather => {
-                    let left = left_of(self.timeouts.gather);
+                    // Votes to finalize get their time from the certificate, which all nodes see at about once. The
+                    // leader saw the proposal earlier, so by that it could make this view due, and nullify it, alone.
+                    let left = match tip {
+                        Some(tip) if is_for_finality => {
+                            self.timeouts.gather.saturating_sub(tasks.since(tip.notarized))
+                        }
+                        _ => left_of(self.timeouts.gather),
+                    };
                     tasks.sleep(left.min(GATHERING_POLL)).await;
                     if left.is_zero() {
                         return Ok(Cause::Work);
@@ -111,19 +119,20 @@ impl Demand {
         PAUSE_STEP.saturating_mul(excess.try_into().unwrap_or(u32::MAX)).min(MAX_PAUSE)
     }
 
-    /// The app's work after `pending`, or else what the board itself has left unfinished.
+    /// The app's work after `pending`, or else what the board itself has left unfinished. Also says whether the
+    /// work is only to make earlier blocks final.
     async fn work(
         &self,
         view: u64,
         follows_empty_block: bool,
         pending: &Arc<[Arc<Block>]>,
-    ) -> Result<Work, Error> {
+    ) -> Result<(Work, bool), Error> {
         let (pending, final_view) = (pending.clone(), self.follower.certificates.final_view());
         let judge = move |app: &dyn crate::App, now_ms| {
             let work = app.work(&pending, now_ms);
             if work.is_waiting() {
                 // Entries that a leader has passed over have waited long enough.
-                return if follows_empty_block { Work::Urgent } else { work };
+                return (if follows_empty_block { Work::Urgent } else { work }, false);
             }
             // A block whose votes to finalize were lost becomes final only with a later one.
             let first_open = pending.partition_point(|block| block.header().view <= final_view);
@@ -131,7 +140,8 @@ impl Demand {
             let has_entries = open.iter().any(|block| block.header().count > 0);
             let is_needed =
                 has_entries || (!open.is_empty() && app.work(settled, now_ms).is_waiting());
-            if is_needed || is_unsettled(view, final_view) { Work::Gather } else { work }
+            let is_for_finality = is_needed || is_unsettled(view, final_view);
+            (if is_for_finality { Work::Gather } else { work }, is_for_finality)
         };
         self.app.call(judge).await
     }

@@ -86,6 +86,8 @@ pub(crate) struct Tip {
     pub entries: u32,
     /// When this node made it or first heard of it.
     pub proposed: SystemTime,
+    /// When this node learned of its certificate.
+    pub notarized: SystemTime,
 }
 
 struct State {
@@ -260,8 +262,9 @@ impl Pacemaker {
                 return;
             }
             let proposed = state.proposed.filter(|_| view == current);
-            let proposed = proposed.unwrap_or(self.tasks.now());
-            state.position.tip = Some(Tip { view, digest, entries, proposed });
+            let notarized = self.tasks.now();
+            let proposed = proposed.unwrap_or(notarized);
+            state.position.tip = Some(Tip { view, digest, entries, proposed, notarized });
             if entries > 0 {
                 state.last_entries = view;
             }

@@ -476,13 +476,12 @@ fn longest_sparse_wait(delay_ms: u64, dead: [usize; 3]) -> Duration {
 
 /// At these distances, entries gather for longer than two hops take, and for less than three.
 #[test]
-#[should_panic(expected = "bug 134: single entries take over two seconds")]
-fn known_issue_134_single_entries_are_final_within_two_seconds_with_three_nodes_down() {
+fn single_entries_are_final_within_two_seconds_with_three_nodes_down() {
     let cases = [(85, [2, 3, 4]), (85, [1, 5, 8]), (100, [2, 3, 4]), (100, [1, 5, 8])];
     let waits = cases.into_par_iter().map(|(delay_ms, dead)| longest_sparse_wait(delay_ms, dead));
     let longest = waits.max().unwrap();
     let is_soon = longest < Duration::from_secs(2);
-    assert!(is_soon, "bug 134: single entries take over two seconds: {longest:?}");
+    assert!(is_soon, "single entries take over two seconds: {longest:?}");
 }
 
 /// For so many turns of 5 s, four nodes' journals hang, and each turn one of them is another. Then three hang for good.
