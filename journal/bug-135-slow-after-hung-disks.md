@@ -6,7 +6,7 @@
 Three hung disks with no such spell cost 0.33 s. No ballot was lost.
 
 **The likely cause,** from reading the code. The spell stretches the timeout. The fix of [bug 103](bug-103-slow-after-a-bad-spell.md) starts it afresh when a quorum answers pings again, but a node whose disk hangs answers them all along.
-So the probe sees no outage, and a hung leader gets the stretched timeout, which shrinks only by a fifth for each block.
+So the probe sees no outage, and a hung leader gets the stretched timeout, which shrinks only by a fifth for each block. What is still open of bug 103 has the same root, but takes liars, and this takes none.
 
 No fix was tried, for lack of time. A node could leave pings unanswered while one of its syncs is overdue. That must not keep the timeout short on a board whose disks are all slow.
 
