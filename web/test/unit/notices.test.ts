@@ -64,3 +64,9 @@ test("known_issue_48: one liar's bare claim of a result keeps a page waiting", (
   const holds = isGivenUp(round, [...honest, still({ phase: "published" })]);
   knownIssue(48, "a page says that a round is given up, whatever one server claims", holds);
 });
+
+test("known_issue_48: a page takes a strict round's short wait for a standstill", () => {
+  const confirming = still({ phase: "mixing", stalled: null, waiting: { nodes: [5, 6] } });
+  const holds = !isGivenUp(round, Array(9).fill(confirming));
+  knownIssue(48, "one look at a round that goes on does not give it up", holds);
+});
