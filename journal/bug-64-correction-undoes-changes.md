@@ -36,12 +36,19 @@ still makes that comparison, as an early warning, and nothing rests on it.
 - Two folders' changes were taken in the order of the folders. The slots now give the order: each is added before it is revoked, and a member gets another only after that.
 - `finish` passed in silence if the nodes did not show the old boards in 5 s. In a correction it now waits 20 s, and exits with 4 unless `--without-changes` is given.
 
+The next tester found three faults in those rules.
+
+- `paper 7` withheld the paper because 007 had had one, though both were members. A mark now counts for another spelling only if its own id has no slot in the round.
+- Making an outdated move again gave a revoked member a vote: its first half passed for the revocation. Such a revocation now takes a `drop` before any addition, even once it is made again.
+- An aborted correction's revocation of a moved member passed for half of a move, and was not owed. One that no addition followed is now owed in every other round. If it was half of a move, it takes a `drop`.
+
 **What stays open.** An open round sends its issuer to the correction. If the bodies then abort that, the round that is kept lacks what was changed there. A correction now leaves its
 address in the old folders, in `corrected-by-ROUND`. There each revocation, mark and addition is then owed: every command names it, and `finish` exits with 3. Until the issuer makes it
 again the old code still votes, since only an issuer can sign for that board, and the old round takes ballots all the while. Sending each change to both boards would prevent it, and
 was not tried. Reissues are not carried back, nor is anything to a copy that the correction was never told of. The refusal says to make them all again. `known_issue_64` shows it.
 
-**Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A change to an open round
+**Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A mark whose id has no slot in the round is taken to be that of
+any member whose id differs only by leading zeros, until it is dropped. A change to an open round
 that is on its way while the correction starts and gets its letters is found only later: by the correction's next command if its folder is known, and by `finish`, which then exits with 3.
 `finish` sees only the changes of the issuer who runs it. T liars and one server that has yet to start the correction can hide it from a desk that reaches no other.
 A second issuer whose folder shows no earlier round cannot tell that `invite --unapproved` is for a correction, and is told to

@@ -265,7 +265,11 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
         of_other_columns.insert(mark.id.clone());
     }
     let marks = ByMember::of(marks);
-    let is_owed = |id: &[u8]| of_other_columns.contains(id) || marks.about(id).next().is_some();
+    // An id that has a slot of its own in this round is not another spelling of this one.
+    let is_owed = |id: &[u8]| {
+        of_other_columns.contains(id)
+            || marks.about(id).any(|mark| mark.id == id || !has_slot(&desk, &mark.id))
+    };
     let had_paper = Vec::from_iter(desk.list.members().iter().map(|it| is_owed(&it.id)));
 
     let found = each(desk.people(), async |who| {
@@ -447,16 +451,17 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
     args.issue.deliver(&mut desk, &hosts, out, issued, list, news)
 }
 
+fn has_slot(desk: &Desk, id: &[u8]) -> bool {
+    let who = desk.map.order.pseudonym(id);
+    desk.map.people.slot(desk.client.round(), &who).is_some() || !desk.map.late(&who).is_empty()
+}
+
 /// A spreadsheet may have changed an id's leading zeros between the rounds. Only the issuer can tell.
 fn refuse_namesake(desk: &Desk, owed: &ByMember, id: &[u8]) -> Result<(), Setback> {
     let Some(addition) = owed.about(id).find(|it| matches!(it.change, Change::Add { .. })) else {
         return Ok(());
     };
-    let has_slot = |id: &Vec<u8>| {
-        let who = desk.map.order.pseudonym(id);
-        desk.map.people.slot(desk.client.round(), &who).is_some() || !desk.map.late(&who).is_empty()
-    };
-    spellings(id).filter(|other| other != id).find(has_slot).map_or(Ok(()), |other| {
+    spellings(id).find(|other| other != id && has_slot(desk, other)).map_or(Ok(()), |other| {
         let [owed, listed] =
             [&addition.id, &other].map(|id| printable(&String::from_utf8_lossy(id)));
         Err(Setback::Namesake { owed, listed })

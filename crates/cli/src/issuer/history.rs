@@ -73,6 +73,8 @@ struct Standing<'a> {
     is_made_again: bool,
     /// Whether a change has undone another. A list of what to make again may then be out of date.
     has_turned: bool,
+    /// Whether such a last change was a revocation, and has been made again. That may be half of an outdated move.
+    repeats_last_word: bool,
     /// The additions whose slots have not been revoked, and their constituencies.
     added: Vec<(RoundId, MemberId, &'a str)>,
     paper: Option<RoundId>,
@@ -157,7 +159,7 @@ impl History {
                         matches!(now, Place::Added(home) if is_same(to, home))
                     }
                 };
-                if made_in != round && standing.has_turned {
+                if (made_in != round && standing.has_turned) || standing.repeats_last_word {
                     balance.last_words.push(entry(change.clone()));
                 }
                 if made_in == round {
@@ -167,6 +169,10 @@ impl History {
                 } else if matches!(place, Place::Revoked) {
                     balance.left.push(id.to_vec());
                 }
+            }
+            // No addition followed it in its own round, so it may have been meant for good.
+            if standing.revoked_meanwhile.is_some_and(|made_in| made_in != round) {
+                balance.owed.push(entry(Change::Revoke { from: String::new() }));
             }
             if standing.paper.is_some() && !standing.is_marked_now {
                 balance.owed.push(entry(Change::Paper));
@@ -370,12 +376,16 @@ impl<'a> Standing<'a> {
                     self.place = self.revoked_meanwhile.take().map(|round| (round, Place::Revoked));
                 }
                 self.paper = self.paper.filter(|&made_in| made_in == round);
-                self.is_made_again = false;
+                self.revoked_meanwhile = None;
+                (self.is_made_again, self.repeats_last_word) = (false, false);
             }
         }
     }
 
     fn put(&mut self, round: RoundId, place: Place<'a>, follows_earlier: bool) {
+        let is_repeated = place == Place::Revoked && self.place.is_some_and(|(_, it)| it == place);
+        self.repeats_last_word =
+            is_repeated && (self.repeats_last_word || (follows_earlier && self.has_turned));
         self.has_turned |= self.place.is_some_and(|(_, before)| before != place);
         (self.place, self.revoked_meanwhile) = (Some((round, place)), None);
         self.is_made_again |= follows_earlier;

@@ -1010,3 +1010,57 @@ fn nobody_is_revoked_or_loses_a_code_unless_the_allowance_is_enough_for_all() {
     issuer(&first, 3, "revoke eve");
     first.expect(0, "parmix issuer reissue 6 7");
 }
+
+#[test]
+fn a_mark_withholds_no_paper_from_another_member_whose_id_differs_by_zeros() {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
+    organiser.write("members.csv", &(organiser.read("members.csv") + "007,A,North\n"));
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    issuer(&organiser, 0, "paper 007");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    assert_eq!(issuer(&organiser, 0, "paper 7")["state"], "hand-out");
+    assert_eq!(issuer(&organiser, 0, "paper 007")["state"], "on-paper");
+}
+
+#[test]
+fn an_outdated_move_gives_a_revoked_member_no_vote() {
+    let (mut federation, old) = started_vote(toml::Table::new());
+    for command in ["revoke 3", "add 3 --constituency Isles"] {
+        issuer(&old, 0, command);
+        await_all_servers(&federation);
+    }
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    issuer(&old, 0, "revoke 3");
+    start(&mut federation, &new);
+    issuer(&new, 0, "revoke 3 --to Isles");
+    await_all_servers(&federation);
+    assert!(new.expect(3, "parmix issuer add 3 --constituency Isles").contains("would undo"));
+    new.follow("invite");
+    issuer(&new, 0, "drop 3");
+    issuer(&new, 0, "add 3 --constituency Isles");
+}
+
+#[test]
+fn an_aborted_correction_s_revocation_of_a_moved_member_is_owed() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    for command in ["revoke 3 5", "add 3 5 --constituency Isles"] {
+        old.expect(0, &format!("parmix issuer {command}"));
+        await_all_servers(&federation);
+    }
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    start(&mut federation, &new);
+    new.expect(0, "parmix issuer revoke 3 5 && parmix issuer drop 3");
+    federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
+    new.expect(5, "parmix status --watch");
+    await_all_servers(&federation);
+    assert!(old.expect(0, "parmix issuer look-up 1").contains("3 was revoked"));
+    old.expect(0, "parmix issuer revoke 3 && parmix issuer drop 5");
+    assert!(!old.expect(0, "parmix issuer look-up 1").contains("was revoked"));
+}
