@@ -48,7 +48,7 @@ again the old code still votes, since only an issuer can sign for that board, an
 was not tried. Reissues are not carried back, nor is anything to a copy that the correction was never told of. The refusal says to make them all again. `known_issue_64` shows it.
 
 **Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A mark whose id has no slot in the round is taken to be that of
-any member whose id differs only by leading zeros, until it is dropped. A change to an open round
+any member whose id differs only by leading zeros, until it is dropped. A second `known_issue_64` shows that. A change to an open round
 that is on its way while the correction starts and gets its letters is found only later: by the correction's next command if its folder is known, and by `finish`, which then exits with 3.
 `finish` sees only the changes of the issuer who runs it. T liars and one server that has yet to start the correction can hide it from a desk that reaches no other.
 A second issuer whose folder shows no earlier round cannot tell that `invite --unapproved` is for a correction, and is told to

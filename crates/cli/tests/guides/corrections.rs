@@ -1064,3 +1064,17 @@ fn an_aborted_correction_s_revocation_of_a_moved_member_is_owed() {
     old.expect(0, "parmix issuer revoke 3 && parmix issuer drop 5");
     assert!(!old.expect(0, "parmix issuer look-up 1").contains("was revoked"));
 }
+
+#[test]
+#[should_panic(expected = "bug 64: a member who had no paper gets one")]
+fn known_issue_64_a_late_member_s_mark_withholds_no_paper_from_a_listed_namesake() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    issuer(&organiser, 0, "add 007 --constituency North");
+    await_all_servers(&federation);
+    issuer(&organiser, 0, "paper 007");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    let said = issuer(&organiser, 0, "paper 7");
+    assert!(said["state"] == "hand-out", "bug 64: a member who had no paper gets one");
+}
