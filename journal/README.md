@@ -279,3 +279,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [133](bug-133-a-hung-disk.md), fixed: a node whose disk hangs blames the others
 - [134](bug-134-a-lone-vote-to-nullify.md), fixed: single ballots were slow with three nodes down
 - [135](bug-135-slow-after-hung-disks.md), open: after a spell of hung disks the board stays slow
+- [136](bug-136-a-jump-owed-twice.md), open: a restart owes a clock's jump a second time

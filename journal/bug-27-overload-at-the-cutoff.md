@@ -33,7 +33,7 @@ The result is later by the extension. Heartbeats and reports each have a new fie
 | the gap | the fix | the test |
 |---|---|---|
 | A member asks only T + 1 servers at the end, and a burst at just those four moved nothing | Once T + 1 servers say that they had trouble in the last 2 s, all consent | `a_ballot_that_four_busy_servers_read_late_is_counted`, `no_seal_overtakes_the_news_that_four_servers_were_busy` |
-| A cut of under half a second could fall between heartbeats | Around the cutoff nodes send a pulse each 50 ms, and 250 ms without those of T + 1 peers are cause. At first it took a quorum's, and with three dead servers and 1% loss a tester saw 2 of 9 calm votes extended | `a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballot_late`, `a_stutter_on_single_links_is_no_cause_even_with_no_node_to_spare` |
+| A cut of under half a second could fall between heartbeats | Around the cutoff nodes send a pulse each 50 ms, and 250 ms without those of all but one of a quorum are cause. At first it took a whole quorum's, and with three dead servers and 1% loss a tester saw 2 of 9 calm votes extended. Then T + 1 peers' were enough, and another tester lost ten timely ballots at a site of five servers. Such a lossy network can still extend a calm vote, and a cut that leaves seven nodes together is not seen | `a_short_cut_of_a_site_with_five_servers_is_cause_though_they_hear_each_other`, `a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballot_late`, `a_stutter_on_single_links_is_no_cause_even_with_no_node_to_spare` |
 | A node did not see its proxy's own overload | In the last 5 s it calls its own public URL, and times that | `mended/bug_27_an_overloaded_proxy_extends_the_cutoff.py`, whose proxy is not nginx |
 | Status did not show a proxy's slow line | It has a field of its own. Counting it as dropped connections was tried and undone, since none was dropped | `a_slow_line_is_shown_as_a_wait_and_not_as_members_turned_away` |
 

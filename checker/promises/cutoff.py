@@ -96,9 +96,10 @@ def servers_behind_at_the_last_call(run, cutoff_ms):
 def servers_that_share_the_trouble(run, cutoff_ms):
     """Every server, if T + 1 of them lie or kept a browser waiting in the last moments, and nothing else was at fault."""
     start = cutoff_ms - LAST_MOMENTS_MS
-    troubled = run.lies.keys() | servers_that_kept_a_browser_waiting(run, start, cutoff_ms)
+    servers = set(range(run.round["servers"]))
+    troubled = servers & (run.lies.keys() | servers_that_kept_a_browser_waiting(run, start, cutoff_ms))
     is_shared = len(troubled) > run.tolerate and not run.outages.faulty_nodes(start, cutoff_ms) - run.lies.keys()
-    return set(range(run.round["servers"])) if is_shared else set()
+    return servers if is_shared else set()
 
 
 @check("7")

@@ -25,6 +25,7 @@ class SharedTrouble(unittest.TestCase):
         self.assertTrue(may_all_sign(range(4)))
         self.assertTrue(may_all_sign([3], liars=range(3)))
         self.assertFalse(may_all_sign(range(3)))
+        self.assertFalse(may_all_sign([0, 1, 9, 10]))
         self.assertFalse(may_all_sign([], liars=range(3)))
         self.assertFalse(may_all_sign(range(4), ago_ms=4900))
         self.assertFalse(may_all_sign([3], dead=range(3)))

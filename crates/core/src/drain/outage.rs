@@ -151,11 +151,12 @@ impl Outage {
         if now_ms + SPARE_MS <= cutoff.at_ms || now_ms > cutoff.propose_by_ms() {
             return;
         }
-        // A cut that keeps members from this node silences its peers too, and T liars must not hide it. To ask for a
-        // quorum would take one lost packet for a cut, whenever no node is to spare.
+        // A site that is cut off still hears its own nodes, and T liars must not hide a cut. To ask for a whole quorum
+        // would take one lost packet for a cut, whenever no node is to spare.
+        let peers = round.committee().quorum().saturating_sub(2).max(round.threshold());
         let mut heard_ms = Vec::from_iter(self.pulses_ms.values().copied());
         heard_ms.sort_unstable();
-        let Some(&last_ms) = heard_ms.iter().nth_back(round.threshold() - 1) else { return };
+        let Some(&last_ms) = heard_ms.iter().nth_back(peers - 1) else { return };
         if last_ms < cutoff.at_ms && now_ms >= last_ms + round.spread_ms(SPARE_MS) {
             self.trouble_ms = Some(now_ms);
             self.troubled_at_ms = Some(cutoff.at_ms);

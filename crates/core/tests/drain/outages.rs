@@ -417,3 +417,44 @@ fn a_stutter_on_single_links_is_no_cause_even_with_no_node_to_spare() {
     }
     assert_eq!(net.node(0).consents(), []);
 }
+
+#[test]
+fn a_short_cut_of_a_site_with_five_servers_is_cause_though_they_hear_each_other() {
+    let (mut net, is_at_site) = (healthy_until(C - 400), |node: u16| node < 5);
+    // No heartbeat is due in the cut, so only pulses can show it.
+    for now_ms in (C - 400..=C - 100).step_by(10) {
+        net.now_ms = now_ms;
+        for node in ALL {
+            for sent in net.node(node).handle(Event::Tick { caught_up: true }, now_ms).send {
+                let near = |&peer: &u16| peer != node && is_at_site(peer) == is_at_site(node);
+                ALL.into_iter()
+                    .filter(near)
+                    .for_each(|peer| net.deliver(node, peer, sent.gossip.clone()));
+            }
+        }
+    }
+    ALL.into_iter().for_each(|node| net.tick(node, &ALL));
+    lead_until(&mut net, C + 3000, &ALL);
+    assert_eq!(cutoff_on_board(&net), C + MINUTE);
+}
+
+#[test]
+#[should_panic(expected = "bug 136: a jump earns one extension")]
+fn known_issue_136_a_jump_is_not_owed_again_after_a_restart() {
+    let mut net = healthy_until(C - 10_000);
+    for node in ALL {
+        let _ = net.node(node).handle(Event::Jump { ahead_ms: 5000 }, net.now_ms);
+    }
+    net.run_until(C - 9000, &ALL);
+    lead_until(&mut net, C - 8000, &ALL);
+    assert_eq!(cutoff_on_board(&net), C + MINUTE);
+    for node in ALL {
+        net.restart(node);
+        // A node that starts again tells its round of the jump that it has kept.
+        let _ = net.node(node).handle(Event::Jump { ahead_ms: 5000 }, net.now_ms);
+        net.run_until(net.now_ms + 100, &ALL);
+    }
+    net.run_until(C + 1000, &ALL);
+    lead_until(&mut net, C + 2000, &ALL);
+    assert_eq!(cutoff_on_board(&net), C + MINUTE, "bug 136: a jump earns one extension");
+}
