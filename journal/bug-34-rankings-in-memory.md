@@ -18,3 +18,5 @@ Keeping the files on disk was proposed. Making them as they are sent needs no ro
 
 **Cost.** Memory still grows with the distinct rankings: at most 17 bytes a ballot for 15 candidates, twice with results by constituency. So `preflight` asks for more memory for a ranked vote, and refuses
 a budget that many ranked questions would pass. Each download of a ranked result costs the node the time to format it.
+
+**At full size,** in one run of `bench/ranked_round.py` on `30089d59` with no mirrors, all 2.4 million ballots were counted. Servers held 565 to 605 MiB, and witnesses 244 and 251.

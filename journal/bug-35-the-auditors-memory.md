@@ -17,3 +17,5 @@ The lab read an auditor's memory only while it waited for the verdict, and gave 
 
 **Cost.** A false ranking is reported by its question, and no longer by its place in the list. `parmix result` without a record fetches a result of over 8 MiB a second time, and holds its text once.
 The audit page still holds each server's answer whole, but takes at most 16 MiB more than the right length.
+
+**At full size,** in one run of `bench/ranked_round.py` on `30089d59`, the auditor held 678 MiB.

@@ -62,3 +62,6 @@ issuer needs those seven answers in any round. Removing a round reads its blocks
 the check must be waived. `issuer.secret` holds the ids of changed members in clear. The federation's folder notes where each round's folder was. An open round takes no changes from the start of its
 correction, unless that is aborted. A change waits until T+1 servers have listed their rounds. Undoing a move or a reinstatement of a replaced round takes a `drop` first. There is one new request, one new
 command, and two options to find or do without an old folder.
+
+A last tester found that in a chain of corrections, half a move that was made in the middle one took two `drop`s, though the first said that it was given up. `drop` now spares only a revocation
+of its own round. `tests/known-issues/mended/bug_64_one_drop_gives_up_half_a_move.py` failed before that.

@@ -11,3 +11,6 @@ A tester of networks with delay measured these, with no fault. The promises are 
 | 250 ms | 2.0 to 2.2 s | 1.7 to 2.0 s |
 
 There is no fix. A receipt takes a relay and three steps of consensus, and waits for the view before. `known_issue_94_entries_are_final_within_a_second_when_nodes_are_250_ms_apart` shows that the board alone takes 1.5 s at p99.
+
+With three nodes dead as well, a tester saw 10 of 85 sparse ballots take 2 to 4.6 s, and a first one 6 s. On `97f643a9` none of 31 took 2 s. The cores were crowded and the cause was not traced, so a later
+change to the board's pace may have made this worse.

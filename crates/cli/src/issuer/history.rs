@@ -373,7 +373,8 @@ impl<'a> Standing<'a> {
             // What was made in this very round is on its board, and stays.
             (Change::Drop, _) => {
                 if earlier.is_some() {
-                    self.place = self.revoked_meanwhile.take().map(|round| (round, Place::Revoked));
+                    let made_here = self.revoked_meanwhile.filter(|&made_in| made_in == round);
+                    self.place = made_here.map(|round| (round, Place::Revoked));
                 }
                 self.paper = self.paper.filter(|&made_in| made_in == round);
                 self.revoked_meanwhile = None;

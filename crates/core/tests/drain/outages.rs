@@ -458,3 +458,27 @@ fn known_issue_136_a_jump_is_not_owed_again_after_a_restart() {
     lead_until(&mut net, C + 2000, &ALL);
     assert_eq!(cutoff_on_board(&net), C + MINUTE, "bug 136: a jump earns one extension");
 }
+
+#[test]
+#[should_panic(expected = "bug 27: a cut of six servers extends the cutoff")]
+fn known_issue_27_a_short_cut_of_six_servers_and_a_witness_is_cause() {
+    let (mut net, is_at_site) = (healthy_until(C - 400), |node: u16| node < 6 || node == 9);
+    for now_ms in (C - 400..=C - 100).step_by(10) {
+        net.now_ms = now_ms;
+        for node in ALL {
+            for sent in net.node(node).handle(Event::Tick { caught_up: true }, now_ms).send {
+                let near = |&peer: &u16| peer != node && is_at_site(peer) == is_at_site(node);
+                ALL.into_iter()
+                    .filter(near)
+                    .for_each(|peer| net.deliver(node, peer, sent.gossip.clone()));
+            }
+        }
+    }
+    ALL.into_iter().for_each(|node| net.tick(node, &ALL));
+    lead_until(&mut net, C + 3000, &ALL);
+    assert_eq!(
+        cutoff_on_board(&net),
+        C + MINUTE,
+        "bug 27: a cut of six servers extends the cutoff"
+    );
+}
