@@ -44,7 +44,10 @@ fn restart(server: usize, after: &str, disk: &str) -> Value {
 
 /// The liars leave their blobs with one honest server. It loses its data at `moment`, and they serve it no more.
 fn loss(moment: &str) -> Vec<Value> {
-    let mut faults = vec![restart(HOLDER, moment, "empty")];
+    // A server may begin step 5 ahead, before the board has reached it and the liars have turned. Killed then, the
+    // holder could fetch everything from them again. Nobody begins step 6 that early.
+    let lost_at = if moment == "step:5" { "step:6" } else { moment };
+    let mut faults = vec![restart(HOLDER, lost_at, "empty")];
     for liar in THREE {
         faults.extend([lie(liar, "ration", "setup"), lie(liar, "withhold", moment)]);
     }
