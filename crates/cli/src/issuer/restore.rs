@@ -70,6 +70,14 @@ async fn send_again<'a>(client: &Client, changes: Vec<&'a SignedChange>) -> Vec<
             && !matches!(client.change(change).await, Outcome::Receipt(_))
         {
             lost.push(change);
+            continue;
+        }
+        // A receipt is one server's. The command goes on to ask several, and they may be a block behind.
+        for _ in 0..50 {
+            if is_missing(client, change).await != Some(true) {
+                break;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }
     }
     lost
