@@ -25,6 +25,9 @@ pub struct Options {
     /// The most submissions under way at a time. Others queue, within their patience, so that the
     /// timers of a long backlog do not use up the processor.
     pub submissions: usize,
+    // The answers of 2.4 million ballots take 2.3 GB, where the whole record takes 6.7, and are
+    // ready first. Off, since the comments then go unchecked. Use it when only the outcome matters.
+    // See journal/a-smaller-record.md.
     /// With comments apart, get the result and the record of the answers alone, and no comment.
     pub answers_only: bool,
     /// A root certificate, as PEM, to trust in place of the system's.

@@ -56,9 +56,14 @@ use crate::{
 /// How the nodes are run.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct NodeOptions {
+    // Spares each node a copy of the record, 6.7 GB at full size, and 2.7 ms of CPU a ballot for
+    // checking it. Off, since real nodes mirror. Use it for a large round on one host. See
+    // journal/version-1-benchmarks.md.
     /// Have nodes keep only the blobs that their own work needs, to spare the disk
     #[arg(long)]
     pub no_mirror: bool,
+    // Lets a test play the forks that the witness rule prevents. Off, since witnesses can then read
+    // a ballot. Use it only to show that. There is no gain to measure. See journal/forks.md.
     /// Play a board with more witnesses than `parmix` allows. Its nodes then run `parmix-liar`
     #[arg(long)]
     pub any_witnesses: bool,
@@ -68,6 +73,9 @@ pub struct NodeOptions {
     /// The memory budget of each node, in MiB [default: what the machine has]
     #[arg(long, value_name = "MIB")]
     pub memory_mib: Option<u64>,
+    // A rehearsal of a remix takes 30 to 45 s, and not over ten minutes. Off, since a short wait
+    // takes a slow link for a loss. Use it to rehearse lost disks. See
+    // journal/rehearsing-the-remix.md.
     /// Have servers consent to a remix after this long, and not after ten minutes. They then run `parmix-liar`
     #[arg(long, value_name = "MS")]
     pub remix_after_ms: Option<u64>,
@@ -79,21 +87,32 @@ pub struct Options {
     /// How the nodes are run.
     #[command(flatten)]
     pub nodes: NodeOptions,
+    // Shows that every node ends with a verified record. Off, since that takes 2.7 ms of CPU a
+    // ballot on each. Use it when testing mirrors. See journal/version-1-benchmarks.md.
     /// After the result, wait until every running node has verified its own copy of the record
     #[arg(long, conflicts_with = "no_mirror")]
     pub wait_for_mirrors: bool,
+    // Leaves the auditor's cores to the nodes; the gain was not measured. Off, since following the
+    // round then goes untested. Use it to measure intake. See journal/bundles.md.
     /// Run no auditor during the round, and fetch the record afterwards
     #[arg(long)]
     pub no_auditor: bool,
+    // Keeps the history small; the gain was not measured. Off, since nobody can check the receipts
+    // afterwards. Use it to measure intake. See journal/bundles.md.
     /// Check every receipt, but leave its bytes out of the history
     #[arg(long)]
     pub no_receipts: bool,
+    // Keeps the evidence of a failure. Off, since the folders are large. Use it to trace a fault.
+    // There is no gain to measure. See journal/the-lab.md.
     /// Leave the nodes' folders in DIR/nodes
     #[arg(long)]
     pub keep_nodes: bool,
     /// Play this workload too, as a second round on the same nodes at the same time, into DIR/beside
     #[arg(long, value_name = "WORKLOAD")]
     pub beside: Option<PathBuf>,
+    // Makes a modest flood overload the ports. Off, since real nodes have no such limit. Use it to
+    // test overload on one host. It is meant to slow the nodes, and gains nothing else. See
+    // journal/attack-on-the-port.md.
     /// Hold the public ports of all nodes to this one core, and keep everything else off it
     #[arg(long, value_name = "CORE")]
     pub port_core: Option<usize>,

@@ -93,6 +93,8 @@ pub struct Manifest {
     pub batches: u16,
     /// Fewer batches are used until each sends about this many unknown inputs to each other.
     pub min_cell: u32,
+    // Off unless the organiser asks, since three servers can then withhold the result. It is for
+    // witnesses that are not independent. Its cost in time was not measured. See journal/forks.md.
     /// Nothing is decrypted until more than (M+T)/2 servers have confirmed the same mix. Secrecy then
     /// holds even if the board forks, and fewer servers may be down.
     pub strict_secrecy: bool,

@@ -17,6 +17,9 @@ impl Backend {
     /// The first call tests the backend against known answers, and panics if one is wrong.
     pub fn get() -> Self {
         *SELECTED.get_or_init(|| {
+            // A slower backend gets round a faulty processor, and shows how a lesser machine fares.
+            // Unset, since a shuffle takes 71 to 82 µs a row to verify with `off`, against 10 to 16
+            // with IFMA. Set it if the self-test fails, or to measure. See journal/eight-lanes.md.
             let wish = env::var("PARMIX_SIMD").or_else(|_| env::var("PARMIX_LANES"));
             tested(choose(&wish.unwrap_or_default()))
         })

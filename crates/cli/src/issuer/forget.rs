@@ -35,6 +35,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Args {
     /// Further files to destroy, such as your copies of the letters
     files: Vec<PathBuf>,
+    // Leaves a thief nothing to find. Off, since no letter can be replaced afterwards. Use it once
+    // the round is over and the nodes can no longer say so. There is no gain to measure. See
+    // journal/five-commands.md.
     /// Destroy everything, though the round may still be open. No lost letter can be replaced afterwards
     #[arg(long)]
     everything: bool,

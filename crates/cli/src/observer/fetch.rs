@@ -20,6 +20,9 @@ pub struct Args {
     /// The node to ask first [default: many at once]
     #[arg(long, value_name = "NODE")]
     from: Option<u16>,
+    // The answers of 2.4 million ballots take 2.3 GB, where the whole record takes 6.7, and are
+    // ready first. Off, since the comments then go unchecked. Use it when only the outcome matters.
+    // See journal/a-smaller-record.md.
     /// With comments apart, fetch only the answers. They are ready first, and hold no comment
     #[arg(long)]
     answers: bool,

@@ -31,6 +31,9 @@ pub struct Args {
     record: Option<PathBuf>,
     #[command(flatten)]
     source: NamedRoundLocation,
+    // Gives the outcome before the comments are mixed: 15.7 s after the cutoff for 2.4 million
+    // ballots on fast servers. Off, since it is not the round's whole result. Use it while a
+    // meeting waits. See journal/two-tracks.md and journal/the-slowest-server.md.
     /// With comments apart, ask for the result of the answers, which is ready first
     #[arg(long, conflicts_with = "record")]
     answers: bool,

@@ -54,12 +54,19 @@ pub struct Args {
     /// TMPDIR or else /var/tmp.
     #[arg(required_unless_present = "follow")]
     record: Option<PathBuf>,
+    // Checks while the servers mix: 2.4 million ballots were verified 49 to 52 s after the cutoff,
+    // against 203 to 211 s on an earlier commit that fetched first. Off, since it needs the nodes,
+    // and waits as long as the round takes. Use it to audit a round that is still running. See
+    // journal/following-a-round.md.
     /// Follow the round to its end, and check each part as it appears
     ///
     /// Start it at any time, best before the cutoff. It needs --manifest or --url, and waits however long
     /// the round takes. If it is stopped, the same command goes on from what the folder holds.
     #[arg(long)]
     follow: bool,
+    // The answers of 2.4 million ballots take 2.3 GB, where the whole record takes 6.7, and are
+    // ready first. Off, since the comments then go unchecked. Use it when only the outcome matters.
+    // See journal/a-smaller-record.md.
     /// With --follow and comments apart: stop once the answers are verified, and fetch no comment
     #[arg(long, requires = "follow")]
     answers: bool,
@@ -80,6 +87,9 @@ pub struct Args {
     /// no other output may have, or its "output_batch".
     #[arg(long, value_name = "FILE", requires = "record")]
     known: Option<PathBuf>,
+    // The verdict then owes nothing to this project's own curve arithmetic. Off, since a shuffle
+    // takes 71 to 82 µs a row to verify, against 10 to 16 with IFMA. Use it for a second opinion,
+    // or in a dispute. See journal/eight-lanes.md.
     /// Do all curve arithmetic with the curve25519-dalek library alone, which takes longer
     #[arg(long)]
     reference: bool,

@@ -19,6 +19,9 @@ use crate::{csv_file::CsvFile, output::Output, source, terms::Terms};
 pub struct Args {
     #[command(flatten)]
     round: NodeRound,
+    // Lets the public read and search the comments on this node's page. Off, since the operator
+    // answers for what they say. Turn it on once someone has read them. There is no gain to
+    // measure. See journal/hiding-comments.md.
     /// Show comments, except those that are hidden
     #[arg(long, conflicts_with = "withhold")]
     show: bool,

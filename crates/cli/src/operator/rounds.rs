@@ -56,9 +56,15 @@ pub struct Retire {
     /// The round's whole record, as proof that it has ended. It is verified first
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
+    // Destroys the secret of a round that has no record. Off, since a round that goes on loses this
+    // server for good. Use it for a round that will never end. There is no gain to measure. See
+    // journal/node-folder.md and journal/bug-03-the-answers-for-the-whole.md.
     /// Destroy the secret without that proof. If the round goes on, it must do without this server
     #[arg(long, conflicts_with = "record")]
     unfinished: bool,
+    // Frees the round's memory and disk: a record of 2.4 million ballots is 6.7 GB. Off, since
+    // auditors can then no longer fetch it here. Use it once the record is archived, or to decline
+    // a proposal. See journal/many-rounds.md.
     /// Also stop serving the round, and delete its files. This is how to decline a proposal, too
     #[arg(long)]
     remove: bool,

@@ -26,12 +26,20 @@ pub struct Args {
     /// What to log, as a tracing filter
     #[arg(long, value_name = "FILTER", env = "PARMIX_LOG", default_value = USUAL_LOG)]
     log: String,
+    // Shows a rehearsal's judge what the node does. Off, since an operator has the log, and nothing
+    // else reads them. Turn it on under parmix-lab, or to trace a fault. Its cost was not measured.
+    // See journal/faults-without-root.md.
     /// Print what the node sees and does on standard output, as JSON lines
     #[arg(long)]
     events: bool,
+    // Lets a test move one node's clock without root. Off, since whoever writes the file moves the
+    // node's cutoff. Never use it in a real vote. There is no gain to measure. See
+    // journal/bug-56-forged-time.md.
     /// For rehearsals: a file with the milliseconds to add to the clock
     #[arg(long, value_name = "FILE", hide = true)]
     clock_offset_file: Option<PathBuf>,
+    // No failure of a round goes unnoticed. Off, since one round's failure would stop the node's
+    // others. Use it only in rehearsals. There is no gain to measure. See journal/many-rounds.md.
     /// For rehearsals: end when a round fails, instead of starting that round again
     #[arg(long, hide = true)]
     stop_on_failure: bool,

@@ -21,6 +21,10 @@ pub struct Args {
     /// Its private key
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    // Lets a cache serve the readers: without one, nine servers take about a thousand new visitors
+    // a second. Off, since it is a second thing to set up, and hides members' addresses until
+    // `proxies` names it. Use it if more readers are expected. See journal/a-million-readers.md and
+    // journal/certificates.md.
     /// Leave TLS to a proxy, and take plain HTTP from it at this address, such as 127.0.0.1:8080
     #[arg(long, value_name = "ADDRESS")]
     proxy: Option<SocketAddr>,

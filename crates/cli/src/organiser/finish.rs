@@ -36,6 +36,9 @@ const PATIENCE_IN_A_CORRECTION: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
+    // Goes on when the replaced round's boards are gone. Off, since a lost revocation then goes
+    // unnoticed. Use it only after checking the changes by hand. There is no gain to measure. See
+    // journal/bug-64-correction-undoes-changes.md.
     /// In a correction: go on though the nodes no longer show the replaced round's changes to the roll
     #[arg(long)]
     without_changes: bool,

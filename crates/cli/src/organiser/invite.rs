@@ -39,6 +39,10 @@ const KEY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
+    // Gets the letters to the printer before the bodies have approved. Off, since the round may
+    // never start, and a page without the key needs three connections in place of two. Use it when
+    // the post cannot wait. The time gained was not measured. See
+    // journal/the-page-on-the-network.md.
     /// Do not wait for the bodies. The round may never start, and until you run this again without the
     /// option, the pages lack its key and cost each member one more connection
     #[arg(long)]
@@ -46,6 +50,9 @@ pub struct Args {
     /// In a correction: a copy of your folder that has changed the roll of the replaced round
     #[arg(long, value_name = "FOLDER")]
     changes_from: Vec<PathBuf>,
+    // Goes on when the replaced round's boards are gone. Off, since a lost revocation then goes
+    // unnoticed. Use it only after checking the changes by hand. There is no gain to measure. See
+    // journal/bug-64-correction-undoes-changes.md.
     /// In a correction: go on though the replaced round's changes to the roll cannot all be checked. Make them
     /// again yourself
     #[arg(long)]

@@ -57,15 +57,27 @@ pub struct Plan {
     #[serde(default = "usual_id_column")]
     pub id_column: String,
     pub constituency_column: Option<String>,
+    // Gains a count of every question in each constituency. Off, since a member is then hidden only
+    // among their constituency's voters. Turn it on if the rules demand such counts, and each
+    // constituency has a crowd. What it costs in time by itself was not measured. See
+    // journal/constituencies.md.
     #[serde(default)]
     results_by_constituency: bool,
     #[serde(default)]
     constituency: BTreeMap<String, Overrides>,
     #[serde(default = "usual_issuer")]
     pub issuer: String,
+    // With a second issuer, neither alone can vote for members who abstain. Off, since it takes a
+    // second organisation, two letters for each member and 65 bytes more for each ballot. Turn it
+    // on if members do not trust one issuer. The gain is not a matter of measurement. See
+    // journal/changing-the-roll.md.
     pub second_issuer: Option<String>,
     late_members: Option<u32>,
     reissues: Option<u32>,
+    // Lets members give up their code for a paper ballot. Off, since an issuer can void that many
+    // codes, and a few paper ballots hide nobody. Turn it on if many will vote on paper or in the
+    // room. No gain in turnout was measured. See journal/paper-beside-online.md and
+    // journal/bug-60-all-but-one-of-a-track.md.
     #[serde(default)]
     paper_ballots: u32,
     pub ballot_page: String,
@@ -75,6 +87,9 @@ pub struct Plan {
 
     open: toml::Value,
     cutoff: toml::Value,
+    // Keeps the result from everybody, operators too, until then. Off, since the result is late,
+    // and the servers must stay up for it. Turn it on if the vote closes before the meeting that
+    // hears the result. The gain is not a matter of measurement. See journal/the-embargo.md.
     embargo_until: Option<toml::Value>,
     latest_cutoff: Option<toml::Value>,
     auto_extend: Option<String>,
@@ -85,11 +100,23 @@ pub struct Plan {
     fewest_ballots: Option<u32>,
     batches: Option<u16>,
     min_cell: Option<u32>,
+    // Keeps ballots secret even if three servers and both witnesses fork the board. Off, since the
+    // round then finishes with only two of nine servers down, and three can withhold the result.
+    // Turn it on if the witnesses are not independent, or a leak is worse than a repeated vote. Its
+    // cost in time was not measured. See journal/forks.md.
     #[serde(default)]
     strict_secrecy: bool,
 
+    // Lets members add a comment. Off, since comments are public for good and can give their
+    // authors away, and since they are most of the record: 6.7 GB for 2.4 million ballots, where
+    // the answers take 2.3. Turn it on if members' own words are wanted. That gain was not
+    // measured. See journal/two-tracks.md and journal/a-smaller-record.md.
     #[serde(default)]
     comment_bytes: u16,
+    // "together" saves the second mix: 150,000 ballots took 195 s of CPU against 274, and 396 MiB of
+    // record against 592. Off, since whoever recognises a comment then reads its author's vote. Turn
+    // it on only for a survey in which each comment must stand beside its answers. See
+    // journal/two-tracks.md.
     comments: Option<Comments>,
     #[serde(default)]
     question: Vec<Asked>,

@@ -28,6 +28,9 @@ pub struct Asked {
     only_in: Option<Vec<String>>,
     choose_up_to: Option<u16>,
     rank_up_to: Option<u16>,
+    // No option gains from standing first. Off, since a motion's options and many lists have an
+    // order that means something. Turn it on for candidates. The gain was not measured. See
+    // journal/five-commands.md.
     #[serde(default)]
     random_order: bool,
     seats: Option<u16>,

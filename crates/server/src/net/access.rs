@@ -16,12 +16,22 @@ const READERS_MBIT_S: NonZeroU32 = NonZeroU32::new(32).unwrap();
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Access {
+    // With bundles, one host took 25,000 ballots a second; without, thousands missed the cutoff at
+    // 10,000. Empty, since these networks pass the limits on floods. List a gateway, an auditor or
+    // a load test that you trust. See journal/bundles.md.
     /// The networks that may send bundles. They never count as a flood, and their connections are kept open.
     pub bundles_from: Vec<IpNet>,
+    // Lets another machine watch the node. Empty, since metrics show an attacker how well a flood
+    // works. List your monitoring host. There is no gain to measure. See journal/the-door.md.
     /// The networks that may read `/metrics`, besides this machine.
     pub metrics_from: Vec<IpNet>,
+    // The limits then go by each member's address, and not by the proxy's. Empty, since whoever is
+    // listed can claim any address. List your own proxy, if you have one. The gain was not
+    // measured. See journal/the-door.md.
     /// Proxies that put each client's address at the end of `X-Forwarded-For`.
     pub proxies: Vec<IpNet>,
+    // Lets a few machines play many members. It is 1, since each flooding address gains as much.
+    // Raise it only for a load test. The gain was not measured. See journal/the-door.md.
     /// Each address counts as this many, for load tests from a few machines.
     pub address_scale: NonZeroU32,
     /// The most that a round's public page may send, in Mbit/s. It gets a quarter of that during the mix.
