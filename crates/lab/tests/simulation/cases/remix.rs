@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use parmix_core::tuning::download::STALL_MS;
 use parmix_lab::{
     lies::{Name, TimedLie},
     workload::{Disk, Moment},
@@ -89,6 +90,21 @@ fn a_blob_whose_holder_returns_in_time_causes_no_remix() {
         round.with_strikes([withhold(0), withhold(1), withhold(2), withhold(3).lasting(18_000)]);
     let report = publish_all(&[Scenario { watched_until_ms: LATE_MS + 30_000, ..round }]).remove(0);
     assert!(report.saw("blob named") && report.remixes.is_empty() && report.consenters.is_empty());
+}
+
+/// The holder must be asked again while the liars' requests still stand, and not only once those are dropped.
+#[test]
+fn liars_who_drip_do_not_keep_a_blob_from_being_fetched_once_its_only_holder_is_back() {
+    let rounds = Vec::from_iter((0..8).map(|seed| {
+        let mut round = Scenario { batches: 1, ..Scenario::calm(seed, 9, 2, 3) };
+        for liar in &mut round.machines[4..7] {
+            liar.timed_lies.push(TimedLie { name: Name::Withhold, from: Some(Moment::Decrypt) });
+        }
+        round.with_strikes([Strike::for_good(7, Cue::Decrypt, 0, Harm::Withhold).lasting(8000)])
+    }));
+    for (round, report) in rounds.iter().zip(publish_all(&rounds)) {
+        assert!(report.took_ms < STALL_MS, "seed {}: {} ms", round.seed, report.took_ms);
+    }
 }
 
 /// Liars name one blob after another, and consent to whatever anyone names.

@@ -61,8 +61,8 @@ fn every_promise_holds_under_random_faults_and_lies() {
     assert_eq!(told, lies().iter().collect());
 }
 
-/// In both runs, a blob's only honest holder is away when it is first asked, and a liar that is asked later
-/// keeps its request open for ever.
+/// Both seeds once stalled on this. A seed means another run after any change to the model, so the rule itself is
+/// pinned in [`super::remix`].
 #[test]
 fn a_dripping_liar_does_not_keep_a_blob_from_being_fetched_once_its_holder_is_back() {
     publish_all(&[21154, 29039].map(scenario));
