@@ -18,3 +18,7 @@ Two more tests named `known_issue_40` show a third wait: with 65 tracks, and wit
 
 Two fixes were considered, and neither was built. One keeps a track's clock running from blob to blob, and the other pursues all of a track's blobs at once. Both undo the argument that T faults alone cause no remix,
 which needs each blob to have had five minutes ahead of all else on the link. With either, liars who name many blobs could make a thin link look like a loss.
+
+**Why no rule keeps both promises.** Liars can serve exactly as a sound holder on a thin link would, whatever a server asks for and in whatever order. Take the thinnest link that the limits allow for, 16 Mbit/s,
+and eight servers that ask one holder. Each gets a blob of 25 MB in 100 s, so two dozen take 40 minutes. A server that consented within two waits would therefore also consent with only T faults,
+and a needless remix leaks twice. We keep the promise that T faults cause none. A shorter wait for each further blob would bring the time down, but not to two waits, and was not built.
