@@ -33,6 +33,17 @@ pub enum Slot {
 impl Client {
     /// Asks whether a member has voted, and if not, which credential would count.
     pub async fn look_up(&self, member: MemberId) -> Result<Slot, Error> {
+        self.look_up_where(member, |_, _| true).await
+    }
+
+    /// As [`Self::look_up`], and asks a server again for as long as its answer is not `is_current`.
+    ///
+    /// A receipt comes from the first server to see its block final. T+1 others may still agree on what was before.
+    pub async fn look_up_where(
+        &self,
+        member: MemberId,
+        is_current: impl Fn(Voting, &[HalfState]) -> bool,
+    ) -> Result<Slot, Error> {
         let (round, path) = (self.round(), format!("/v1/members/{member}"));
         let mut said = BTreeMap::new();
         let judge = |server, answer: Answer| {
@@ -44,6 +55,10 @@ impl Client {
             }
             let NoBallot { voting, halves, .. } =
                 serde_json::from_slice(&answer.body).map_err(NodeError::lie)?;
+            if !is_current(voting, &halves) {
+                let message = "it does not show a change that was confirmed".to_owned();
+                return Err(NodeError::Declined { status: answer.status.as_u16(), message });
+            }
             let word = (voting, halves.clone());
             said.insert(server, word.clone());
             if said.values().filter(|&it| *it == word).count() < round.threshold() {

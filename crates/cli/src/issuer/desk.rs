@@ -342,8 +342,10 @@ impl Desk {
         Digest::of(&[people.as_flattened(), command.as_bytes()].concat())
     }
 
+    /// What the board says of a slot. It is never older than a change that was confirmed to this folder.
     pub async fn look_up(&self, slot: MemberId) -> Result<Slot, Setback> {
-        self.client.look_up(slot).await.map_err(|error| Setback::Unknown(format!(" ({error})")))
+        let found = restore::look_up(&self.client, slot, self.map.confirmed_in(slot)).await;
+        found.map_err(|error| Setback::Unknown(format!(" ({error})")))
     }
 
     pub async fn find(&self, who: &Pseudonym) -> Result<Found, Setback> {
@@ -394,8 +396,11 @@ impl Desk {
             let added = HashSet::<_>::from_iter(added.map(|it| it.body.member));
             let late =
                 (manifest.members..manifest.members + manifest.issuing.late_members).map(MemberId);
-            let states = stream::iter(late.filter(|slot| !added.contains(slot)))
-                .map(async |slot| self.client.look_up(slot).await.map(|state| (slot, state)));
+            let states =
+                stream::iter(late.filter(|slot| !added.contains(slot))).map(async |slot| {
+                    let state = restore::look_up(&self.client, slot, self.map.confirmed_in(slot));
+                    state.await.map(|state| (slot, state))
+                });
             let filled = states.buffered(LOOK_UPS_AT_ONCE).try_filter(|(_, state)| {
                 ready(
                     !matches!(state, Slot::Unused { halves, .. } if self.own(halves).version == 0),

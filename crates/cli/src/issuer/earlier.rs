@@ -17,6 +17,7 @@ use parmix_protocol::Round;
 use super::{
     history::{Balance, Change, Event, History, Owed},
     map::{self, Map},
+    restore,
 };
 use crate::{
     files::{self, MANIFEST},
@@ -267,7 +268,8 @@ pub async fn refuse_owed(map: &Map, round: &Arc<Round>, plan: &Plan) -> Result<(
         let who = map.order.pseudonym(&change.id);
         let slot = map.late(&who).last().copied().or_else(|| map.people.slot(round, &who));
         let Some(slot) = slot else { continue };
-        let Slot::Unused { halves, .. } = client.look_up(slot).await? else { continue };
+        let found = restore::look_up(&client, slot, map.confirmed_in(slot)).await?;
+        let Slot::Unused { halves, .. } = found else { continue };
         let is_filled = slot.0 < round.manifest().members || halves.iter().all(|it| it.version > 0);
         let is_whole = match change.change {
             Change::Revoke { .. } => !is_filled || halves.iter().all(|half| half.revoked),

@@ -261,6 +261,7 @@ pub struct Map {
     done_in: HashMap<MemberId, Digest>,
     history: History,
     confirmed: Vec<SignedChange>,
+    confirmed_by_slot: HashMap<MemberId, Vec<SignedChange>>,
     notebook: Notebook,
     unsaved: Vec<Note>,
 }
@@ -311,11 +312,13 @@ impl Map {
             shown: HashMap::new(),
             done_in: HashMap::new(),
             history,
-            confirmed,
+            confirmed: Vec::new(),
+            confirmed_by_slot: HashMap::new(),
             notebook,
             unsaved: Vec::new(),
         };
         slot_notes.into_iter().for_each(|(slot, note)| map.apply(slot, note));
+        confirmed.into_iter().for_each(|change| map.keep_confirmed(change));
         Some(map)
     }
 
@@ -370,13 +373,23 @@ impl Map {
         &self.confirmed
     }
 
+    /// Those of them that concern one slot.
+    pub fn confirmed_in(&self, slot: MemberId) -> &[SignedChange] {
+        self.confirmed_by_slot.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
     /// Notes those that are new.
     pub fn note_confirmed(&mut self, changes: Vec<SignedChange>) {
         let mut known: HashSet<_> = self.confirmed.iter().map(SignedChange::digest).collect();
         for change in changes.into_iter().filter(|change| known.insert(change.digest())) {
             self.unsaved.push(Note::Confirmed(self.round, change.clone()));
-            self.confirmed.push(change);
+            self.keep_confirmed(change);
         }
+    }
+
+    fn keep_confirmed(&mut self, change: SignedChange) {
+        self.confirmed_by_slot.entry(change.body.member).or_default().push(change.clone());
+        self.confirmed.push(change);
     }
 
     /// The members whom this issuer has revoked, marked or added in this round, fit to be shown.

@@ -5,11 +5,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
-use parmix_api::HalfState;
+use parmix_api::{HalfState, Voting};
 use parmix_client::{Client, Options, Outcome, Slot};
+use parmix_crypto::MemberId;
 use parmix_protocol::{Action, Change, Progress, Round, SignedChange};
+use tokio::time::timeout;
 
 use super::{map::Map, old_boards::in_words};
 use crate::{
@@ -19,7 +21,7 @@ use crate::{
 
 const SLOTS_AT_ONCE: usize = 64;
 /// Servers may be a moment behind a receipt.
-const PAUSES_MS: [u64; 5] = [0, 200, 400, 800, 1600];
+const LAG: Duration = Duration::from_secs(3);
 
 /// Sends the confirmed changes again if the board lacks them, and warns of any that it no longer takes.
 pub async fn lost_changes(round: &Arc<Round>, map: &Map, patience: Duration) -> Result<()> {
@@ -48,6 +50,33 @@ pub async fn lost_changes(round: &Arc<Round>, map: &Map, patience: Duration) -> 
     Ok(())
 }
 
+/// A look-up that is no older than the slot's `confirmed` changes, but for any that the board has lost for good.
+pub async fn look_up(client: &Client, slot: MemberId, confirmed: &[SignedChange]) -> Result<Slot> {
+    let found = client.look_up(slot).await?;
+    let Slot::Unused { halves, .. } = &found else { return Ok(found) };
+    let (mut awaited, mut is_behind) = (Vec::new(), false);
+    for change in confirmed {
+        // Sending it again tells servers that are behind from a board that will never show it.
+        if !is_shown(&change.body, halves) {
+            match client.change(change).await {
+                Outcome::Receipt(_) => is_behind = true,
+                Outcome::Refused(_) => continue,
+                Outcome::Unknown(failures) => {
+                    bail!("the servers do not show a change that they had confirmed{failures}")
+                }
+            }
+        }
+        awaited.push(change);
+    }
+    if !is_behind {
+        return Ok(found);
+    }
+    let is_current = |voting, halves: &[HalfState]| {
+        voting == Voting::Closed || awaited.iter().all(|change| is_shown(&change.body, halves))
+    };
+    Ok(client.look_up_where(slot, is_current).await?)
+}
+
 /// What `finish` says of confirmed changes that a verified record lacks.
 pub fn lacking_in(progress: &Progress, round: &Round, map: &Map) -> Option<String> {
     let mut lost = Vec::new();
@@ -66,31 +95,27 @@ pub fn lacking_in(progress: &Progress, round: &Round, map: &Map) -> Option<Strin
 async fn send_again<'a>(client: &Client, changes: Vec<&'a SignedChange>) -> Vec<&'a SignedChange> {
     let mut lost = Vec::new();
     for change in changes {
-        if is_missing(client, change).await != Some(false)
-            && !matches!(client.change(change).await, Outcome::Receipt(_))
-        {
-            lost.push(change);
+        if is_missing(client, change).await == Some(false) {
             continue;
         }
-        // A receipt is one server's. The command goes on to ask several, and they may be a block behind.
-        for _ in 0..50 {
-            if is_missing(client, change).await != Some(true) {
-                break;
-            }
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        // A liar can answer with the receipt from the board that was lost.
+        let has_receipt = matches!(client.change(change).await, Outcome::Receipt(_));
+        if !has_receipt || await_shown(client, change).await.is_none() {
+            lost.push(change);
         }
     }
     lost
 }
 
 async fn stays_missing(client: &Client, change: &SignedChange) -> bool {
-    for pause_ms in PAUSES_MS {
-        tokio::time::sleep(Duration::from_millis(pause_ms)).await;
-        if is_missing(client, change).await != Some(true) {
-            return false;
-        }
-    }
-    true
+    is_missing(client, change).await == Some(true)
+        && !matches!(timeout(LAG, await_shown(client, change)).await, Ok(Some(Slot::Unused { .. })))
+}
+
+/// Waits until T+1 servers show the change, or one shows that its slot is used.
+async fn await_shown(client: &Client, change: &SignedChange) -> Option<Slot> {
+    let is_current = |_, halves: &[HalfState]| is_shown(&change.body, halves);
+    client.look_up_where(change.body.member, is_current).await.ok()
 }
 
 /// `None` if the servers give no certain answer.

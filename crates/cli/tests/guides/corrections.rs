@@ -189,7 +189,7 @@ fn a_second_issuer_who_alone_begins_again_or_is_left_out_loses_no_paper_mark() {
 }
 
 /// The nodes cannot tell this from a round that never began.
-fn lose_every_journal(federation: &mut Federation) {
+pub fn lose_every_journal(federation: &mut Federation) {
     federation.nodes.fill_with(|| None);
     for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
         body.expect(0, r#"cd "node/rounds/$ROUND" && rm -r journal data"#);

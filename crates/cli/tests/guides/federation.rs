@@ -20,6 +20,11 @@ pub struct Federation {
 impl Federation {
     /// All that is done once. No file passes between the organiser and a body after this.
     pub fn set_up() -> Self {
+        Self::set_up_with("https", "--tls-certificate fullchain.pem --tls-key privkey.pem")
+    }
+
+    /// The same, with another `scheme` in the nodes' URLs, and other `tls` options.
+    pub fn set_up_with(scheme: &str, tls: &str) -> Self {
         let (temp, mut ports) = (TempDir::new().unwrap(), Ports::default());
         let authority = temp.path().join("authority.pem");
         let organiser = Desk::new(temp.path().join("organiser"), &authority);
@@ -32,9 +37,9 @@ impl Federation {
             body.set("NAME", name);
             body.set("HOST", "127.0.0.1");
             body.set("PORT", ports.reserve_run(2).unwrap().port());
-            body.set("URL", format!("https://{}", ports.reserve().unwrap()));
+            body.set("URL", format!("{scheme}://{}", ports.reserve().unwrap()));
             body.set("ROLE", if name == "scrutineer" { "--witness" } else { "" });
-            body.set("TLS", "--tls-certificate fullchain.pem --tls-key privkey.pem");
+            body.set("TLS", tls);
             body.follow("init");
             body.send("node/public.json", &organiser, &format!("{name}.json"));
         }

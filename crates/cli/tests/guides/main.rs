@@ -11,6 +11,7 @@ mod federation;
 mod guide;
 mod interruptions;
 mod issuers;
+mod lagging;
 mod meeting;
 mod model;
 mod office;
