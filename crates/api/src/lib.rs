@@ -55,6 +55,9 @@ pub struct ListedRound {
     /// The rounds that it replaces, once it has its key and unless it is aborted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaces: Vec<RoundId>,
+    /// Only for a correction: those of the rounds before it that this node still runs, and has not seen closed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rivals: Option<Vec<RoundId>>,
 }
 
 /// How far a round has come on this node.

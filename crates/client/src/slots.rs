@@ -127,12 +127,8 @@ impl Client {
         let (id, threshold) = (self.round().id(), self.round().threshold());
         let give_up = Instant::now() + self.0.options.patience;
         let ask = async |server: &Endpoint, wait| {
-            let mut host = server.clone();
-            let Some(end) = server.url.rfind("/rounds/") else { return Ok(None) };
-            host.url.truncate(end);
-            let json = timeout(wait, host.get("/v1/rounds", 4 * SMALL)).await;
-            let json = json.unwrap_or(Err(NodeError::Slow))?;
-            let listed: Vec<ListedRound> = serde_json::from_slice(&json).map_err(NodeError::lie)?;
+            let listed = timeout(wait, rounds_on(server)).await.unwrap_or(Err(NodeError::Slow))?;
+            let Some(listed) = listed else { return Ok(None) };
             let new = listed.iter().find(|it| it.replaces.contains(&id)).map(|it| it.round);
             // A node that has just started lists no round as yet.
             let is_telling = new.is_some() || listed.iter().any(|it| it.round == id);
@@ -167,6 +163,40 @@ impl Client {
             // The line may only be slow.
             wait = (wait * 2).min(give_up - Instant::now()).max(self.0.options.retry);
         }
+    }
+
+    /// A round that this one replaces, and that could yet take ballots and be kept in its place.
+    ///
+    /// There is none if T+1 servers say that this is no correction, or if so many nodes have done with the earlier
+    /// rounds that the rest are no quorum, even with the liars.
+    pub async fn rival(&self) -> Result<Option<RoundId>, Error> {
+        let (round, threshold) = (self.round(), self.round().threshold());
+        let needed = self.0.nodes.len() - round.committee().quorum() + threshold;
+        // Nodes may be a moment behind an abort.
+        let settled = Instant::now() + self.0.options.retry / 2;
+        let (mut no_correction, mut done, mut tellers) = (0, 0, BTreeMap::new());
+        let ask = async |node: &Endpoint| {
+            let Some(listed) = rounds_on(node).await? else { return Ok(None) };
+            let own = listed.into_iter().find(|it| it.round == round.id());
+            own.map(|own| own.rivals).ok_or(NodeError::Slow)
+        };
+        let judge = |node: usize, rivals: Option<Vec<RoundId>>| {
+            let Some(&rival) = rivals.iter().flatten().next() else {
+                tellers.remove(&node);
+                no_correction += usize::from(rivals.is_none() && node < round.server_count());
+                done += 1;
+                return Ok((no_correction >= threshold || done >= needed).then_some(None));
+            };
+            tellers.insert(node, rival);
+            let alike = tellers.values().filter(|&&other| other == rival).count();
+            if alike >= threshold && Instant::now() >= settled {
+                return Ok(Some(Some(rival)));
+            }
+            let message = format!("it still runs round {rival:.12}");
+            Err(NodeError::Declined { status: StatusCode::OK.as_u16(), message })
+        };
+        let rival = self.ask_each(self.0.nodes.iter(), ask, judge).await;
+        rival.map_err(|failures| failures.of("whether a round that this one replaces still runs"))
     }
 
     /// Asks every server, and again after each answer that `judge` does not take as the outcome.
@@ -210,6 +240,15 @@ impl Client {
         }
         Err(failures)
     }
+}
+
+/// The rounds that a node serves, or `None` if its address is not one of a federation.
+async fn rounds_on(node: &Endpoint) -> Result<Option<Vec<ListedRound>>, NodeError> {
+    let Some(end) = node.url.rfind("/rounds/") else { return Ok(None) };
+    let mut host = node.clone();
+    host.url.truncate(end);
+    let json = host.get("/v1/rounds", 4 * SMALL).await?;
+    serde_json::from_slice(&json).map(Some).map_err(NodeError::lie)
 }
 
 fn other_entry() -> NodeError {

@@ -45,6 +45,8 @@ const NUMBER_COLUMN: &str = "late_number";
 /// The salt of a key whose credential is never shown.
 const NOBODY: &[u8] = b"nobody";
 const NOT_NOTED: &str = "the lines above are true, but could not be noted as done";
+const MARKED_AGAIN: &str = "is marked again, and the code is void. They were marked in the replaced round too, so \
+                            give them a paper ballot only in exchange for that one";
 
 #[derive(clap::Args)]
 pub struct IssueArgs {
@@ -265,12 +267,20 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
         of_other_columns.insert(mark.id.clone());
     }
     let marks = ByMember::of(marks);
-    // An id that has a slot of its own in this round is not another spelling of this one.
-    let is_owed = |id: &[u8]| {
-        of_other_columns.contains(id)
-            || marks.about(id).any(|mark| mark.id == id || !has_slot(&desk, &mark.id))
-    };
-    let had_paper = Vec::from_iter(desk.list.members().iter().map(|it| is_owed(&it.id)));
+    let mut had_paper = Vec::new();
+    for member in desk.list.members() {
+        let id = &member.id;
+        let is_theirs = of_other_columns.contains(id) || marks.about(id).any(|mark| mark.id == *id);
+        let namesake = marks.about(id).find(|mark| may_be_one_member(&desk, &mark.id, id));
+        had_paper.push(match namesake {
+            _ if is_theirs => Some(MARKED_AGAIN.to_owned()),
+            Some(mark) => Some(format!(
+                "is marked for good, and the code is void. In the replaced round {mark}. If that is the same \
+                 person, give them a paper ballot only in exchange for that one. If not, give them one"
+            )),
+            None => None,
+        });
+    }
 
     let found = each(desk.people(), async |who| {
         let (slot, halves) = desk.changeable(&who).await?;
@@ -284,23 +294,22 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     let found = Vec::from_iter(found.await.into_iter().zip(had_paper));
     let changes = found.iter().map(|(found, had_paper)| {
         // The other issuer, or a run that was cut short, may have made an earlier round's mark again.
-        let is_made_again = *had_paper && matches!(found, Err(Setback::OnPaper));
+        let is_made_again = had_paper.is_some() && matches!(found, Err(Setback::OnPaper));
         let slot = found.as_ref().ok().map(|&(slot, _)| slot);
         (slot.is_some() || is_made_again).then_some((slot, Change::Paper))
     });
     desk.announce(changes.collect())?;
     let reports = each(found, async |(found, had_paper)| {
-        let again = "is marked again, and the code is void. They were marked in the replaced round too, so \
-                     give them a paper ballot only in exchange for that one";
-        if had_paper && matches!(found, Err(Setback::OnPaper)) {
-            return Ok((json!({"state": "on-paper"}), again.to_owned()));
+        if let (Some(again), Err(Setback::OnPaper)) = (&had_paper, &found) {
+            return Ok((json!({"state": "on-paper"}), again.clone()));
         }
         let (slot, halves) = found?;
         let (round, version) = (desk.client.round().id(), desk.own(&halves).version);
         // Until the mark has its receipt, the member's code could still cast a ballot.
         desk.send(&desk.map.issuer.mark(round, slot, version, &noise)).await?;
         let first = "is marked for good, and the code is void. HAND OUT one paper ballot now";
-        let (state, words) = if had_paper { ("on-paper", again) } else { ("hand-out", first) };
+        let (state, words) =
+            had_paper.as_deref().map_or(("hand-out", first), |again| ("on-paper", again));
         Ok((json!({"state": state, "voter_number": slot}), words.to_owned()))
     });
     let reports = reports.await;
@@ -451,9 +460,9 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
     args.issue.deliver(&mut desk, &hosts, out, issued, list, news)
 }
 
-fn has_slot(desk: &Desk, id: &[u8]) -> bool {
-    let who = desk.map.order.pseudonym(id);
-    desk.map.people.slot(desk.client.round(), &who).is_some() || !desk.map.late(&who).is_empty()
+/// Whether the id `old` of an earlier round, with other leading zeros, may be that of the member who has `id` now.
+fn may_be_one_member(desk: &Desk, old: &[u8], id: &[u8]) -> bool {
+    !desk.has_slot(old) && !desk.map.history().were_two_members(desk.client.round().id(), old, id)
 }
 
 /// A spreadsheet may have changed an id's leading zeros between the rounds. Only the issuer can tell.
@@ -461,7 +470,12 @@ fn refuse_namesake(desk: &Desk, owed: &ByMember, id: &[u8]) -> Result<(), Setbac
     let Some(addition) = owed.about(id).find(|it| matches!(it.change, Change::Add { .. })) else {
         return Ok(());
     };
-    spellings(id).find(|other| other != id && has_slot(desk, other)).map_or(Ok(()), |other| {
+    let (history, round) = (desk.map.history(), desk.client.round().id());
+    let is_known_apart =
+        |other: &[u8]| addition.id == id && history.were_two_members(round, id, other);
+    let is_doubtful =
+        |other: &Vec<u8>| other != id && desk.has_slot(other) && !is_known_apart(other);
+    spellings(id).find(is_doubtful).map_or(Ok(()), |other| {
         let [owed, listed] =
             [&addition.id, &other].map(|id| printable(&String::from_utf8_lossy(id)));
         Err(Setback::Namesake { owed, listed })

@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 
 use super::{
     earlier,
-    history::{Change, Event, Owed},
+    history::{Change, Event, Owed, spellings},
     list::List,
     map::{Map, Pseudonym},
     old_boards, restore, roll,
@@ -178,7 +178,7 @@ pub struct Desk {
     confirmed: RefCell<Vec<SignedChange>>,
     /// See [`Self::unnoted_slots`]. A failure is kept in words.
     unnoted: OnceCell<Result<Vec<(MemberId, Slot)>, String>>,
-    /// Why it is not known whether a correction has started. Nobody is found then, so nothing is changed.
+    /// Why it is not known whether another round of this vote is running. Nobody is found then, so nothing is changed.
     doubt: Option<String>,
 }
 
@@ -203,14 +203,22 @@ impl Desk {
     }
 
     /// As [`Self::open`], for a command that changes the roll. A round that had opened goes on beside its correction,
-    /// and would confirm changes that then count for nothing.
+    /// and the bodies may keep either. A change is on one board only, so neither takes any until one is left.
     pub async fn open_to_change(args: &Args) -> Result<Self> {
         let mut desk = Self::open(args).await?;
-        match desk.client.replacement().await {
+        let rival = match desk.client.replacement().await {
             Ok(Some(new)) => bail!(
-                "round {new:.12} has started, and replaces this one; make the change in its folder. If the bodies \
-                 abort that one to keep this round, at once make again here every change and reissue that you \
-                 made there"
+                "round {new:.12} has started, and replaces this one; nothing was changed. Have the bodies abort one \
+                 of the two, and then make the change in the folder of the other"
+            ),
+            Ok(None) => desk.client.rival().await,
+            Err(error) => Err(error),
+        };
+        match rival {
+            Ok(Some(old)) => bail!(
+                "round {old:.12}, which this one replaces, is still running, and would lack this change; nothing \
+                 was changed. First have the bodies abort it. If its board has stopped, each must remove it with \
+                 `parmix retire --round {old:.12} --unfinished --remove`"
             ),
             Ok(None) => earlier::leave_address(desk.client.round().id(), &desk.map),
             Err(error) => desk.doubt = Some(format!(" ({error})")),
@@ -277,6 +285,13 @@ impl Desk {
                 let (column, id) = (self.plan.id_column.clone(), member.id.clone());
                 self.map.take_over([Event::Asked { round, run, column, id, slot, change }]);
                 self.announced.push(row);
+                for other in spellings(&member.id).filter(|other| *other != member.id) {
+                    if self.has_slot(&other) {
+                        let mut ids = [member.id.clone(), other];
+                        ids.sort();
+                        self.map.take_over([Event::Namesakes { round, ids }]);
+                    }
+                }
             }
         }
         // An earlier command may have failed to sync the names of the secret and the manifest.
@@ -314,6 +329,12 @@ impl Desk {
                 self.map.take_over([Event::Answered { run, id, is_made }]);
             }
         }
+    }
+
+    /// Whether this very id is on the roll, or has had a late slot set aside.
+    pub fn has_slot(&self, id: &[u8]) -> bool {
+        let who = self.map.order.pseudonym(id);
+        self.map.people.slot(self.client.round(), &who).is_some() || !self.map.late(&who).is_empty()
     }
 
     pub fn terms(&self) -> Terms {

@@ -38,6 +38,8 @@ pub enum Event {
     Adding(Digest),
     /// This round has been matched against the boards of all those that it replaces.
     Matched(RoundId),
+    /// These ids differ only by leading zeros, and each had a slot of its own in this round. The lesser is first.
+    Namesakes { round: RoundId, ids: [Vec<u8>; 2] },
 }
 
 /// Constituencies are named as in the members' list. The name is empty in a round that has none.
@@ -202,13 +204,43 @@ impl History {
         self.known.contains(&Event::Matched(round))
     }
 
+    /// Whether two ids that differ only by leading zeros were two members of an earlier round than `current`.
+    pub fn were_two_members(&self, current: RoundId, one: &[u8], other: &[u8]) -> bool {
+        let pair = [one.min(other), one.max(other)];
+        self.events.iter().any(|event| match event {
+            // An id may have been mended by revoking one spelling and adding the other.
+            Event::Namesakes { round, ids } if *round != current && *ids == pair => {
+                !pair.iter().any(|id| self.may_end_revoked(*round, id))
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether a member may have had every slot of theirs in `round` revoked.
+    fn may_end_revoked(&self, round: RoundId, member: &[u8]) -> bool {
+        let (mut revoked, mut added, answers) = (HashSet::new(), Vec::new(), self.answers());
+        for event in &self.events {
+            if let Event::Asked { round: of, run, id, slot, change, .. } = event
+                && *of == round
+                && id == member
+            {
+                match (change, answers.get(&(run, id))) {
+                    (Change::Revoke { .. }, None | Some(true)) => _ = revoked.insert(slot),
+                    (Change::Add { .. }, Some(true)) => added.push(slot),
+                    _ => {}
+                }
+            }
+        }
+        !revoked.is_empty() && added.iter().all(|slot| revoked.contains(slot))
+    }
+
     /// Whether there is any sign of another round than this.
     pub fn knows_other_than(&self, current: RoundId) -> bool {
         self.events.iter().any(|event| match event {
             Event::Asked { round, .. } | Event::Copied { round, .. } | Event::Matched(round) => {
                 *round != current
             }
-            Event::Answered { .. } | Event::Adding(_) => false,
+            Event::Answered { .. } | Event::Adding(_) | Event::Namesakes { .. } => false,
         })
     }
 

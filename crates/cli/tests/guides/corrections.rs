@@ -790,7 +790,7 @@ fn a_replaced_round_that_has_opened_shows_its_changes_and_takes_no_more() {
     let at = &old_round.manifest().servers[0].url;
     let send = format!(r#"curl -f -o receipt --data-binary @late.bin "{at}/v1/changes""#);
     organiser.wait_for(&send);
-    issuer(&organiser, 0, "revoke 3");
+    issuer(&organiser, 0, "drop 3");
     await_all_servers(&federation);
     assert!(organiser.expect(1, "parmix invite").contains("6 was revoked"));
 
@@ -883,35 +883,77 @@ fn following_an_outdated_list_undoes_no_later_change() {
     issuer(&new, 0, "add eve --constituency North");
 }
 
-fn change_a_correction_and_abort_it() -> (Federation, Desk) {
+/// The bodies abort the round that is in this folder.
+pub fn abort(federation: &Federation, desk: &Desk) {
+    for body in &federation.bodies[..3] {
+        body.expect(0, &format!("ROUND={}; {}", desk.get("ROUND"), block("step=abort")));
+    }
+    desk.expect(5, "parmix status --watch");
+}
+
+#[test]
+fn a_revocation_outlasts_the_abort_of_its_correction_without_its_issuer() {
     let (federation, old, new) = open_vote_and_its_correction();
-    new.expect(0, "parmix issuer revoke 3 && parmix issuer paper 4");
-    federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
-    new.expect(5, "parmix status --watch");
+    for command in ["revoke 3", "paper 4", "reissue 5", "add eve --constituency North"] {
+        let said = new.expect(1, &format!("parmix issuer {command}"));
+        assert!(said.contains("is still running"), "{said}");
+    }
+    assert!(!new.expect(0, "parmix issuer look-up 3 4").contains(" is "));
+    abort(&federation, &new);
     await_all_servers(&federation);
-    (federation, old)
+    issuer(&old, 0, "revoke 3");
+    let letters = links(&old, "letters");
+    assert!(!votes(&old, &[&letters["3"]]), "a revoked member cannot vote");
+    assert!(votes(&old, &[&letters["4"]]) && votes(&old, &[&letters["5"]]));
+}
+
+#[test]
+fn a_correction_takes_changes_once_too_few_nodes_run_the_round_before_it() {
+    let (mut federation, old, new) = open_vote_and_its_correction();
+    let round = old.get("ROUND");
+    let remove = |body: &Desk| {
+        body.expect(0, &format!("parmix retire node --round {round} --unfinished --remove"));
+        body.wait_for(r#"curl -f "$URL/v1/rounds" | grep -F '"rivals":[]'"#);
+    };
+    // One of these two may be a liar, and with it the other three are a quorum. Their silence shows nothing.
+    federation.bodies[..2].iter().for_each(remove);
+    new.expect(1, "parmix issuer revoke 3");
+    federation.nodes[3..].fill_with(|| None);
+    assert_eq!(issuer(&new, 4, "revoke 3 --patience 3")["state"], "unknown");
+    federation.nodes[3] = Some(federation.bodies[3].start("serve"));
+    remove(&federation.bodies[2]);
+    assert_eq!(issuer(&new, 0, "look-up 3 --patience 500")["state"], "not-voted");
+    issuer(&new, 0, "revoke 3 --patience 500");
+}
+
+/// Corrects an open vote, with a later cutoff. The old round then closes, and so stops no change.
+fn correct_and_close(federation: &mut Federation, old: &Desk) -> Desk {
+    let mut new = begin_again(federation, old, "again");
+    new.write("round.toml", &new.read("round.toml").replace("in 1h", "in 3h"));
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    start(federation, &new);
+    assert!(votes(old, &[&links(old, "letters")["1"]]));
+    federation.skip_minutes(90);
+    for body in &federation.bodies {
+        body.wait_for(r#"curl -f "$URL/v1/rounds" | grep -F '"rivals":[]'"#);
+    }
+    new
 }
 
 #[test]
 fn the_changes_of_an_aborted_correction_are_owed_in_the_round_that_is_kept() {
-    let (federation, old) = change_a_correction_and_abort_it();
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    let new = correct_and_close(&mut federation, &old);
+    new.expect(0, "parmix issuer revoke 3 && parmix issuer paper 4");
+    abort(&federation, &new);
     let said = old.expect(0, "parmix issuer look-up 1");
     assert!(said.contains("3 was revoked") && said.contains("4 was marked for paper"), "{said}");
-    assert_eq!(issuer(&old, 0, "paper 4")["state"], "on-paper");
-    assert!(votes(&old, &[&links(&old, "letters")["1"]]));
-    federation.skip_minutes(90);
+    issuer(&old, 0, "drop 4");
     let said = old.expect(3, "parmix finish");
     assert!(said.contains("3 was revoked") && !said.contains("4 was marked"), "{said}");
     issuer(&old, 0, "drop 3");
     old.follow("finish");
-}
-
-#[test]
-#[should_panic(expected = "bug 64: a revoked member cannot vote")]
-fn known_issue_64_a_revocation_outlasts_the_abort_of_its_correction_without_its_issuer() {
-    let (_federation, old) = change_a_correction_and_abort_it();
-    let is_counted = votes(&old, &[&links(&old, "letters")["3"]]);
-    assert!(!is_counted, "bug 64: a revoked member cannot vote");
 }
 
 #[test]
@@ -1053,21 +1095,16 @@ fn an_aborted_correction_s_revocation_of_a_moved_member_is_owed() {
         old.expect(0, &format!("parmix issuer {command}"));
         await_all_servers(&federation);
     }
-    let mut new = begin_again(&federation, &old, "again");
-    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
-    start(&mut federation, &new);
+    let new = correct_and_close(&mut federation, &old);
     new.expect(0, "parmix issuer revoke 3 5 && parmix issuer drop 3");
-    federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
-    new.expect(5, "parmix status --watch");
-    await_all_servers(&federation);
+    abort(&federation, &new);
     assert!(old.expect(0, "parmix issuer look-up 1").contains("3 was revoked"));
-    old.expect(0, "parmix issuer revoke 3 && parmix issuer drop 5");
+    old.expect(0, "parmix issuer drop 3 5");
     assert!(!old.expect(0, "parmix issuer look-up 1").contains("was revoked"));
 }
 
 #[test]
-#[should_panic(expected = "bug 64: a member who had no paper gets one")]
-fn known_issue_64_a_late_member_s_mark_withholds_no_paper_from_a_listed_namesake() {
+fn a_late_member_s_mark_withholds_no_paper_from_a_listed_namesake() {
     let (mut federation, mut organiser) = started_vote(toml::Table::new());
     issuer(&organiser, 0, "add 007 --constituency North");
     await_all_servers(&federation);
@@ -1077,4 +1114,22 @@ fn known_issue_64_a_late_member_s_mark_withholds_no_paper_from_a_listed_namesake
     start(&mut federation, &organiser);
     let said = issuer(&organiser, 0, "paper 7");
     assert!(said["state"] == "hand-out", "bug 64: a member who had no paper gets one");
+}
+
+#[test]
+fn a_late_namesake_is_added_and_marked_again_and_gets_no_second_paper() {
+    let (mut federation, old) = started_vote(toml::Table::new());
+    old.expect(0, "parmix issuer add 007 --constituency North && parmix issuer paper 007");
+    old.expect(0, "parmix issuer revoke 7 && parmix issuer add 7 --constituency North");
+    // This one only mends an id.
+    old.expect(0, "parmix issuer add 08 --constituency Isles && parmix issuer revoke 8");
+    issuer(&old, 0, "paper 08");
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    start(&mut federation, &new);
+    assert_eq!(issuer(&new, 0, "paper 7")["state"], "hand-out");
+    issuer(&new, 0, "add 007 --constituency North");
+    assert_eq!(issuer(&new, 0, "paper 007")["state"], "on-paper");
+    let said = new.expect(0, "parmix issuer paper 8");
+    assert!(said.contains("08 was marked for paper. If that is") && !said.contains("HAND OUT"));
 }

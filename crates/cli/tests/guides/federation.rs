@@ -86,12 +86,9 @@ impl Federation {
 
     /// These bodies approve the round. From then on it is their `$ROUND`, and `$AT` is its address on their node.
     pub fn approve(&mut self, organiser: &Desk, bodies: impl IntoIterator<Item = usize>) {
-        let manifest: Value = organiser.read("manifest.json").parse().unwrap();
-        let name = &manifest["nonce"].as_str().unwrap()[..16];
         for number in bodies {
             let body = &mut self.bodies[number];
-            body.set("ROUND", organiser.get("ROUND"));
-            body.set("AT", format!("{}/rounds/{name}", body.get("URL")));
+            point_at(body, organiser);
             let said = body.answer(0, "approve", "yes");
             assert!(said.contains("The node starts it now") && !said.contains("lacks its secret"));
             write_down_key(body, &said);
@@ -138,6 +135,14 @@ impl Drop for Federation {
             println!("{}:\n{}", body.dir.display(), body.read("serve.log"));
         }
     }
+}
+
+/// Makes the organiser's round a body's `$ROUND`, and its address on that body's node `$AT`.
+pub fn point_at(body: &mut Desk, organiser: &Desk) {
+    let manifest: Value = organiser.read("manifest.json").parse().unwrap();
+    let name = &manifest["nonce"].as_str().unwrap()[..16];
+    body.set("ROUND", organiser.get("ROUND"));
+    body.set("AT", format!("{}/rounds/{name}", body.get("URL")));
 }
 
 /// Keeps the key that a command has shown as `$PAPER`, and a copy of its backup as `$COPY`.

@@ -39,6 +39,7 @@ pub fn cell(file: &str, row: usize, heading: &str) -> String {
 }
 
 /// One person's folder and shell variables.
+#[derive(Clone)]
 pub struct Desk {
     pub dir: PathBuf,
     variables: BTreeMap<&'static str, String>,

@@ -11,7 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
 use crate::{
-    federation::Federation,
+    corrections::abort,
+    federation::{Federation, point_at},
     guide::Desk,
     office::{
         REGIONS, await_all_servers, correct, issuer, links, list_of, make_roll_with, new_vote,
@@ -54,6 +55,11 @@ fn each_person_has_one_vote_after_random_commands_of_one_issuer() {
 #[test]
 fn each_person_has_one_vote_after_random_commands_of_two_issuers() {
     seeds().for_each(|seed| Game::new(seed, 2).play());
+}
+
+#[test]
+fn each_person_has_one_vote_whichever_of_an_open_round_and_its_correction_is_kept() {
+    seeds().for_each(|seed| Game::new(seed, 1 + seed as usize % 2).play_while_open());
 }
 
 fn seeds() -> std::ops::Range<u64> {
@@ -106,6 +112,58 @@ impl Game {
         }
         self.invite();
         self.try_every_code();
+    }
+
+    /// Each correction is of a round that has opened, and goes on beside it until the bodies abort either.
+    fn play_while_open(mut self) {
+        self.invite();
+        open(&self.federation);
+        let mut is_kept = self.random.random_bool(0.5);
+        for _ in 0..3 {
+            (0..STEPS / 8).for_each(|_| self.change_something());
+            self.correct_an_open_round(is_kept);
+            is_kept = !is_kept;
+        }
+        (0..STEPS / 8).for_each(|_| self.change_something());
+        self.try_every_code();
+    }
+
+    fn change_something(&mut self) {
+        let id = *PEOPLE.choose(&mut self.random).unwrap();
+        let region = *REGIONS.choose(&mut self.random).unwrap();
+        match self.random.random_range(0..8) {
+            0..2 => self.revoke(id),
+            2..5 => self.add(id, region),
+            5..7 => self.reissue(id),
+            _ => self.paper(id),
+        }
+    }
+
+    fn correct_an_open_round(&mut self, is_kept: bool) {
+        let (old, codes) = (self.desks.clone(), self.codes.clone());
+        self.start_correction();
+        // Whichever round confirmed a change now, the other would lack it.
+        for desks in [&old, &self.desks] {
+            let (id, desk) = (PEOPLE.choose(&mut self.random), desks.choose(&mut self.random));
+            let commands = ["revoke", "reissue", "paper", "add --constituency Isles"];
+            let command = commands.choose(&mut self.random).unwrap();
+            desk.unwrap().expect(1, &format!("parmix issuer {command} {}", id.unwrap()));
+        }
+        let given_up = if is_kept { &self.desks[0] } else { &old[0] };
+        abort(&self.federation, given_up);
+        let is_over =
+            if is_kept { r#"grep -v "replaces[^]]*$OLD""# } else { r#"grep -v "rivals[^]]*$OLD""# };
+        for body in &self.federation.bodies {
+            let old = old[0].get("ROUND");
+            body.wait_for(&format!(r#"OLD={old}; curl -f "$URL/v1/rounds" | {is_over}"#));
+        }
+        if is_kept {
+            (self.desks, self.codes, self.has_letters) = (old, codes, true);
+            self.federation.bodies.iter_mut().for_each(|body| point_at(body, &self.desks[0]));
+        } else {
+            self.make_changes_again();
+            self.invite();
+        }
     }
 
     fn run(&self, desk: usize, code: i32, command: &str) -> Value {
@@ -209,6 +267,11 @@ impl Game {
                 None => self.list.remove(id),
             };
         }
+        self.start_correction();
+        self.make_changes_again();
+    }
+
+    fn start_correction(&mut self) {
         let (mut first_options, mut second_options) = (String::new(), String::new());
         if std::mem::take(&mut self.has_letters) {
             first_options = format!("--replaces {}", self.desks[0].get("ROUND"));
@@ -223,7 +286,6 @@ impl Game {
         self.desks[0].write("members.csv", &list_of(&self.list));
         correct(&self.desks[0]);
         self.start_round(&first_options, &second_options);
-        self.make_changes_again();
     }
 
     fn start_round(&mut self, first_options: &str, second_options: &str) {

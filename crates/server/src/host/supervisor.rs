@@ -68,9 +68,10 @@ impl Supervisor {
         // A listing that fails, as for want of file descriptors, is no reason to stop anything.
         let Ok(folders) = self.folder.rounds() else { return };
         self.rounds.retain(|id, _| folders.iter().any(|folder| folder.id() == *id));
-        folders.iter().for_each(|folder| self.look_at(folder));
+        // This comes first, so that a correction that starts sooner than the round before it still names that one.
         let is_due = |folder: &&RoundFolder| folder.is_approved() && !folder.is_retired();
         self.resources.site.expect(folders.iter().filter(is_due).map(RoundFolder::id).collect());
+        folders.iter().for_each(|folder| self.look_at(folder));
         let lacks_secret =
             |folder: &&RoundFolder| !folder.has_secret() && folder.state() == RoundState::Proposed;
         let without_secret = folders.iter().filter(lacks_secret).map(RoundFolder::id);

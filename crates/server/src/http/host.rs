@@ -62,7 +62,10 @@ impl Site {
         let stage = served.node.ledger.snapshot().progress.stage();
         let has_taken_over = ![Stage::KeyGeneration, Stage::Aborted].contains(&stage);
         let replaces = if has_taken_over { served.replaces.clone() } else { Vec::new() };
-        ListedRound { round: served.round.id(), title: title.to_string(), url, replaces }
+        let mut rivals = served.replaces.clone();
+        rivals.retain(|&old| self.may_take_ballots(old));
+        let rivals = (!served.replaces.is_empty()).then_some(rivals);
+        ListedRound { round: served.round.id(), title: title.to_string(), url, replaces, rivals }
     }
 }
 

@@ -146,6 +146,15 @@ impl Site {
         running
     }
 
+    /// Whether a round runs here, or is about to, and has not closed.
+    pub(super) fn may_take_ballots(&self, id: RoundId) -> bool {
+        let served = self.running.read().values().find(|it| it.round.id() == id).cloned();
+        match served {
+            Some(served) => !served.node.ledger.snapshot().progress.closed(),
+            None => self.expected.read().contains(&id),
+        }
+    }
+
     /// Each round that should be running, and its routes if it is.
     pub(super) fn expected(&self) -> Vec<(RoundId, Option<Arc<Served>>)> {
         let running = self.running();
