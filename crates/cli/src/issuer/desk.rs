@@ -193,12 +193,12 @@ pub struct Found {
 impl Desk {
     /// Opens the desk, and puts back any confirmed change that the board has lost.
     pub async fn open(args: &Args) -> Result<Self> {
-        let desk = Self::open_offline(args)?;
+        let mut desk = Self::open_offline(args)?;
         if let Some(owed) = earlier::owed_after_letters(&desk.map, desk.client.round(), &desk.plan)
         {
             eprintln!("WARNING: {owed}");
         }
-        restore::lost_changes(desk.client.round(), &desk.map, args.for_checks()).await?;
+        restore::lost_changes(desk.client.round(), &mut desk.map, args.for_checks()).await?;
         Ok(desk)
     }
 

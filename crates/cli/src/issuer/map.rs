@@ -131,6 +131,8 @@ enum Note {
     Letters(RoundId),
     /// This change has been on that round's board.
     Confirmed(RoundId, SignedChange),
+    /// Whether that round's board may still lack confirmed changes that it would take.
+    Restoring(RoundId, bool),
 }
 
 /// What an issuer must remember about one slot of one round.
@@ -254,6 +256,7 @@ pub struct Map {
     pub people: People,
     round: RoundId,
     has_letters: bool,
+    is_restoring: bool,
     late: HashMap<Pseudonym, Vec<MemberId>>,
     set_aside: HashMap<MemberId, Pseudonym>,
     undelivered: HashMap<MemberId, Vec<Reissue>>,
@@ -285,7 +288,7 @@ impl Map {
         let (id, _) = issuers.into_iter().find(|(_, issuer)| issuer.key == key)?;
 
         let (mut own_roll, mut slot_notes, mut history) = (None, Vec::new(), History::default());
-        let (mut has_letters, mut confirmed) = (false, Vec::new());
+        let (mut has_letters, mut is_restoring, mut confirmed) = (false, false, Vec::new());
         for note in secrets.notes {
             match note {
                 Note::Roll { roll, order, people } if roll == round.manifest().roll => {
@@ -295,7 +298,8 @@ impl Map {
                 Note::Event(event) => _ = history.insert(event),
                 Note::Letters(of) => has_letters |= of == round.id(),
                 Note::Confirmed(of, change) if of == round.id() => confirmed.push(change),
-                Note::Roll { .. } | Note::Slot(..) | Note::Confirmed(..) => {}
+                Note::Restoring(of, is_so) if of == round.id() => is_restoring = is_so,
+                Note::Roll { .. } | Note::Slot(..) | Note::Confirmed(..) | Note::Restoring(..) => {}
             }
         }
         let (order, people) = own_roll.filter(|(_, people)| people.are_divided_as_in(round))?;
@@ -306,6 +310,7 @@ impl Map {
             people,
             round: round.id(),
             has_letters,
+            is_restoring,
             late: HashMap::new(),
             set_aside: HashMap::new(),
             undelivered: HashMap::new(),
@@ -334,6 +339,18 @@ impl Map {
     pub fn note_letters(&mut self) -> Result<()> {
         if !std::mem::replace(&mut self.has_letters, true) {
             self.unsaved.push(Note::Letters(self.round));
+        }
+        self.save()
+    }
+
+    /// Whether a command began to put lost changes back, and none has had a certain answer for each.
+    pub fn is_restoring(&self) -> bool {
+        self.is_restoring
+    }
+
+    pub fn note_restoring(&mut self, is_so: bool) -> Result<()> {
+        if std::mem::replace(&mut self.is_restoring, is_so) != is_so {
+            self.unsaved.push(Note::Restoring(self.round, is_so));
         }
         self.save()
     }

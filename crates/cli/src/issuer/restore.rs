@@ -23,31 +23,49 @@ const SLOTS_AT_ONCE: usize = 64;
 /// Servers may be a moment behind a receipt.
 const LAG: Duration = Duration::from_secs(3);
 
+/// A confirmed change that could not be put back.
+struct Lost<'a> {
+    change: &'a SignedChange,
+    /// Whether the servers have refused it.
+    is_for_good: bool,
+}
+
 /// Sends the confirmed changes again if the board lacks them, and warns of any that it no longer takes.
-pub async fn lost_changes(round: &Arc<Round>, map: &Map, patience: Duration) -> Result<()> {
-    let changes = map.confirmed();
-    let Some((last, others)) = changes.split_last() else { return Ok(()) };
+pub async fn lost_changes(round: &Arc<Round>, map: &mut Map, patience: Duration) -> Result<()> {
+    let (Some(first), Some(last)) = (map.confirmed().first(), map.confirmed().last()) else {
+        return Ok(());
+    };
     let client = Client::new(round.clone(), vec![], Options { patience, ..Options::default() })?;
-    // A board that began again lacks the first change. The last is sent last, so it shows a repair that was cut short.
-    let first = others.first().unwrap_or(last);
-    if tokio::join!(stays_missing(&client, first), stays_missing(&client, last)) == (false, false) {
+    // A board that began again lacks the first change. Another copy of the folder may have put that one back.
+    if !map.is_restoring()
+        && tokio::join!(stays_missing(&client, first), stays_missing(&client, last))
+            == (false, false)
+    {
         return Ok(());
     }
     eprintln!(
         "WARNING: the servers do not show changes to the roll that they had confirmed. Sending those again. \
          Tell the bodies, and any other desk that has made changes."
     );
+    // The first and the last may get through, and one between them not. A full disk must not keep them all back.
+    let noted = map.note_restoring(true);
     let mut by_slot = BTreeMap::<_, Vec<_>>::new();
-    others.iter().for_each(|change| by_slot.entry(change.body.member).or_default().push(change));
-    let mut lost = Vec::new();
-    for batch in [Vec::from_iter(by_slot.into_values()), vec![vec![last]]] {
-        let sent = stream::iter(batch).map(|changes| send_again(&client, changes));
-        lost.extend(sent.buffer_unordered(SLOTS_AT_ONCE).concat().await);
+    for change in map.confirmed() {
+        by_slot.entry(change.body.member).or_default().push(change);
     }
+    let sent = stream::iter(by_slot.into_values()).map(|changes| send_again(&client, changes));
+    let lost = sent.buffer_unordered(SLOTS_AT_ONCE).concat().await;
+    let is_settled = lost.iter().all(|lost| lost.is_for_good);
     if !lost.is_empty() {
-        eprintln!("WARNING: {}", describe(round, map, &lost));
+        let changes = Vec::from_iter(lost.iter().map(|lost| lost.change));
+        eprintln!("WARNING: {}", describe(round, map, &changes));
     }
-    Ok(())
+    if !is_settled {
+        eprintln!(
+            "Some may yet be put back, and the next command tries again. With two issuers, the other must run one too."
+        );
+    }
+    noted.and_then(|()| map.note_restoring(!is_settled))
 }
 
 /// A look-up that is no older than the slot's `confirmed` changes, but for any that the board has lost for good.
@@ -92,16 +110,19 @@ pub fn lacking_in(progress: &Progress, round: &Round, map: &Map) -> Option<Strin
 }
 
 /// One slot's changes, in their order. Returns those that are not on the board afterwards.
-async fn send_again<'a>(client: &Client, changes: Vec<&'a SignedChange>) -> Vec<&'a SignedChange> {
+async fn send_again<'a>(client: &Client, changes: Vec<&'a SignedChange>) -> Vec<Lost<'a>> {
     let mut lost = Vec::new();
     for change in changes {
         if is_missing(client, change).await == Some(false) {
             continue;
         }
-        // A liar can answer with the receipt from the board that was lost.
-        let has_receipt = matches!(client.change(change).await, Outcome::Receipt(_));
-        if !has_receipt || await_shown(client, change).await.is_none() {
-            lost.push(change);
+        match client.change(change).await {
+            // A liar can answer with the receipt from the board that was lost.
+            Outcome::Receipt(_) if await_shown(client, change).await.is_some() => {}
+            Outcome::Refused(_) => lost.push(Lost { change, is_for_good: true }),
+            Outcome::Receipt(_) | Outcome::Unknown(_) => {
+                lost.push(Lost { change, is_for_good: false })
+            }
         }
     }
     lost

@@ -98,6 +98,12 @@ pub fn run(&Args { without_changes, output }: &Args) -> Result<ExitCode> {
         eprintln!("ANNOUNCE NOTHING YET: {lost}");
         return Ok(exit.into());
     }
+    if !is_aborted && record.round().issuer_count() == 2 {
+        eprintln!(
+            "Each issuer knows only its own changes to the roll. Announce nothing until `parmix finish` has passed \
+             in the other's folder too."
+        );
+    }
     if items.iter().any(Item::awaits_paper) {
         eprintln!(
             "THE PAPER BALLOTS ARE NOT COUNTED YET. Write their totals for every question in {TOTALS}, as \
@@ -144,8 +150,15 @@ fn lost_changes(
     let earlier_changes = earlier::read_again(true)?;
     let mut map = Map::open(round)?;
     map.take_over(earlier_changes);
-    let lost = restore::lacking_in(progress, round, &map)
-        .or_else(|| earlier::owed_after_letters(&map, round, &plan));
+    let for_good = restore::lacking_in(progress, round, &map).map(|lost| {
+        format!(
+            "{lost} The board has closed, so this command will always say so. The result's files are complete, \
+             and it is for the scrutineer to decide whether they stand."
+        )
+    });
+    let lost =
+        Vec::from_iter(for_good.into_iter().chain(earlier::owed_after_letters(&map, round, &plan)));
+    let lost = (!lost.is_empty()).then(|| lost.join("\nAlso, "));
     Ok(lost.map(|lost| (Exit::Wrong, lost)).or(unmatched.map(|why| (Exit::Unavailable, why))))
 }
 

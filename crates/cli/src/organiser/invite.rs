@@ -129,7 +129,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         map = match_old_boards(map, &round, &plan, args)?;
     }
     if stage.is_some() {
-        block_on(restore::lost_changes(&round, &map, KEY_PATIENCE))?;
+        block_on(restore::lost_changes(&round, &mut map, KEY_PATIENCE))?;
+    } else if !unapproved && !map.confirmed().is_empty() {
+        eprintln!(
+            "Warning: too few servers answered to show that they still have your changes to the roll. If nodes \
+             were restored, run this again."
+        );
     }
 
     let (mut words, mut listing) = (String::new(), None);

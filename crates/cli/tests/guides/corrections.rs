@@ -230,6 +230,39 @@ fn invite_puts_every_kind_of_change_back_on_a_board_that_began_again() {
     assert!(!organiser.expect(0, "parmix issuer look-up 4").contains("WARNING"));
 }
 
+#[test]
+fn a_change_that_could_not_be_put_back_at_first_is_tried_again() {
+    let (mut federation, first, second) = started_vote_with_two_issuers(toml::Table::new());
+    issuer(&first, 0, "reissue 1");
+    let number = &issuer(&first, 0, "add eve --constituency North")["voter_number"];
+    await_all_servers(&federation);
+    issuer(&second, 0, &format!("add eve --constituency North --number {number}"));
+    first.expect(0, "parmix issuer paper eve && parmix issuer reissue 2");
+
+    lose_every_journal(&mut federation);
+    // The mark has to wait for the second issuer's half of the addition.
+    first.wait_for("parmix issuer look-up 1 2 --patience 20");
+    issuer(&second, 0, "look-up 1 --patience 500");
+    issuer(&first, 0, "look-up 1 --patience 500");
+    await_all_servers(&federation);
+    assert_eq!(issuer(&second, 0, "look-up eve")["state"], "on-paper");
+    assert!(!first.expect(0, "parmix issuer look-up 1").contains("WARNING"));
+}
+
+#[test]
+fn finish_sends_the_organiser_to_the_second_issuer_whose_lost_change_it_cannot_see() {
+    let (mut federation, first, second) = started_vote_with_two_issuers(toml::Table::new());
+    first.follow("invite");
+    second.follow("invite");
+    issuer(&second, 0, "paper 3");
+    lose_every_journal(&mut federation);
+    open(&federation);
+    assert!(votes(&first, &[&links(&first, "letters")["3"], &links(&second, "letters")["3"]]));
+    federation.skip_minutes(90);
+    assert!(first.follow("finish").contains("has passed in the other's folder"));
+    assert!(second.expect(3, "parmix finish").contains("had confirmed: 3 (voter number"));
+}
+
 /// Returns whether the revoked member's ballot was counted.
 fn revoke_lose_every_journal_and_vote() -> (Federation, Desk, bool) {
     let (mut federation, organiser) = started_vote(toml::Table::new());

@@ -8,7 +8,7 @@ use std::{
     net::{SocketAddr, TcpListener, TcpStream},
     sync::{Arc, Mutex},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parmix_lab::Ports;
@@ -140,4 +140,20 @@ fn no_command_goes_by_what_was_before_a_change_that_was_confirmed() {
     vote.run(3, "add eve --constituency North");
     vote.run(0, "paper eve");
     assert_eq!(vote.run(0, "look-up eve")["state"], "on-paper");
+}
+
+#[test]
+fn a_liar_s_receipt_from_a_lost_board_does_not_pass_for_a_change_that_is_put_back() {
+    let mut vote = Vote::new("/v1/changes", 1);
+    vote.run(0, "revoke 3");
+    let deadline = Instant::now() + Duration::from_secs(600);
+    while vote.answers[0].lock().unwrap().is_empty() {
+        assert!(Instant::now() < deadline, "the liar never got the receipt");
+        thread::sleep(Duration::from_millis(100));
+    }
+    lose_every_journal(&mut vote.federation);
+    // The others still answer look-ups, and are no quorum.
+    vote.federation.nodes[3..].fill_with(|| None);
+    let said = vote.organiser.expect(0, "parmix issuer look-up 1 --patience 40");
+    assert!(said.contains("had confirmed: 3 (voter number"), "{said}");
 }
