@@ -261,6 +261,8 @@ impl Folder {
                 || is_surely_over(round, terms, today.sure_ms)?)
         {
             round.remove_locked()?;
+        } else if !round.is_retired() && must_make_room(round, known, today.latest_ms)? {
+            round.shelve()?;
         }
         let Some(unused) = self.own_unused_key(node, terms)? else { return Ok(()) };
         if round.is_retired() {
@@ -341,22 +343,31 @@ fn gives_way(
     known: &[(RoundFolder, Terms)],
     now_ms: u64,
 ) -> Result<bool, FolderError> {
-    if corrections(round.id(), known).next().is_none() {
-        return Ok(false);
-    }
-    // Corrected proposals are taken beyond the limit, so they are the ones to make room: first those that are not
-    // yet due to open.
-    let is_unopened = is_withdrawn(round, known, now_ms)?;
-    let mut waiting = 0;
-    for (other, _) in known.iter().filter(|(it, _)| !it.is_approved() && !it.is_retired()) {
-        waiting += usize::from(is_unopened || !is_withdrawn(other, known, now_ms)?);
-    }
-    if waiting > MOST_WAITING {
-        return Ok(true);
-    }
     // A round that has opened goes on. Only the manifest would tell, but that may never come.
     Ok(has_approved_correction(round.id(), known)
-        && (is_unopened || round.manifest_if_sound()?.is_none()))
+        && (is_withdrawn(round, known, now_ms)? || round.manifest_if_sound()?.is_none()))
+}
+
+/// Whether too many proposals wait for this one to keep its roll.
+///
+/// Corrected proposals are taken beyond the limit, so they are the ones to make room: first those that are not yet due
+/// to open. The node cannot tell which of them the other bodies will open.
+fn must_make_room(
+    round: &RoundFolder,
+    known: &[(RoundFolder, Terms)],
+    now_ms: u64,
+) -> Result<bool, FolderError> {
+    if corrections(round.id(), known).next().is_none() || !round.roll_file().exists() {
+        return Ok(false);
+    }
+    let is_unopened = is_withdrawn(round, known, now_ms)?;
+    let mut waiting = 0;
+    for (other, _) in known {
+        if !other.is_approved() && other.roll_file().exists() {
+            waiting += usize::from(is_unopened || !is_withdrawn(other, known, now_ms)?);
+        }
+    }
+    Ok(waiting > MOST_WAITING)
 }
 
 /// Whether every key that a proposal takes has expired, so that nothing is lost by forgetting it.

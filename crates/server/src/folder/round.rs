@@ -29,6 +29,7 @@ pub(super) const APPROVED: &str = "approved";
 const RETIRED: &str = "retired";
 pub(super) const REMOVED: &str = "removed";
 pub(super) const ROLL_CHANGES: &str = "roll-changes";
+const SHELVED: &str = "shelved";
 const ENDED: &str = "ended.json";
 const CONSENT: &str = "consent-";
 const LOST_JOURNAL: &str = "lost-journal";
@@ -43,6 +44,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `data/inputs/` | the inputs' indexes and ciphertexts | built anew at every start |
 /// | `proposal.json`, `manifest.json`, `roll.bin` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
+/// | `shelved` | marks a corrected proposal whose roll has made room, and is fetched only if it is approved | marked again |
 /// | `roll-changes` | what a removed round's board held of revocations, paper marks and additions | a correction's issuers ask the other nodes |
 /// | `moderation.json` | which comments its page shows | it shows none |
 /// | `consent-TIME.json` | its operator's consent to that later cutoff | run `parmix extend` again |
@@ -136,6 +138,8 @@ impl RoundFolder {
     pub fn state(&self) -> RoundState {
         if self.has(REMOVED) {
             RoundState::Removed
+        } else if self.has(SHELVED) && !self.is_approved() && self.manifest_file().exists() {
+            RoundState::Proposed
         } else if !(self.manifest_file().exists() && self.roll_file().exists()) {
             RoundState::Fetching
         } else if !self.is_approved() {
@@ -308,6 +312,13 @@ impl RoundFolder {
     pub(super) fn remove_locked(&self) -> Result<(), FolderError> {
         self.mark(REMOVED)?;
         self.clear()
+    }
+
+    /// Deletes the roll of a proposal. The secret stays, since no peer could supply it again.
+    pub(super) fn shelve(&self) -> Result<(), FolderError> {
+        self.mark(SHELVED)?;
+        let roll = self.roll_file();
+        unless_missing(remove_durably(&roll)).at(&roll).map(drop)
     }
 
     /// Undoes the removal of a round that was never approved in this folder. Any other retirement stays.

@@ -385,8 +385,7 @@ fn corrections_that_pile_up_do_not_push_out_a_round_that_has_opened() {
 }
 
 #[test]
-#[should_panic(expected = "bug 116: corrections that nobody approved")]
-fn known_issue_116_a_latecomer_can_join_a_round_that_opens_after_eight_unapproved_corrections() {
+fn a_latecomer_can_join_a_round_that_opens_after_eight_unapproved_corrections() {
     let mut bodies = Bodies::new();
     let (folder, first) = (bodies.folders[0].clone(), bodies.propose());
     let approved = [1, 2, 3, WITNESS].map(|node| bodies.approve(&first, node));
@@ -404,4 +403,25 @@ fn known_issue_116_a_latecomer_can_join_a_round_that_opens_after_eight_unapprove
         folder.approve(first.id(), bodies.now_ms).is_ok() && late.has_secret(),
         "bug 116: corrections that nobody approved have cost a latecomer its secret"
     );
+}
+
+#[test]
+fn a_proposal_that_has_made_room_is_fetched_again_only_once_it_is_approved() {
+    let mut bodies = Bodies::new();
+    let (folder, mut chain) = (bodies.folders[0].clone(), vec![bodies.propose()]);
+    for _ in 0..MOST_WAITING + 2 {
+        chain.push(bodies.propose_with(bodies.new_keys(), chain.last().map(Sent::id), |_| ()));
+    }
+    let rounds = Vec::from_iter(chain.iter().rev().map(|it| bodies.deliver(it, &folder).unwrap()));
+    assert_eq!(rounds.iter().filter(|it| it.roll_file().exists()).count(), MOST_WAITING);
+    assert!(rounds.iter().all(|it| it.state() == RoundState::Proposed && it.has_secret()));
+
+    bodies.now_ms += DAY_MS;
+    let first = bodies.deliver(&chain[0], &folder).unwrap();
+    assert!(!first.roll_file().exists());
+    folder.approve(first.id(), bodies.now_ms).unwrap();
+    assert_eq!(first.state(), RoundState::Fetching);
+    bodies.deliver(&chain[0], &folder).unwrap();
+    folder.tidy(bodies.now_ms).unwrap();
+    assert!(first.open().unwrap().joined.round_secret.is_some());
 }
