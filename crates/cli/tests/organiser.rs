@@ -921,3 +921,14 @@ fn the_organiser_is_told_how_few_ballots_read_a_voter_of_the_smallest_constituen
     let shown = desk.propose(&(plan + "[constituency.Isles]\nfewest_ballots = 4\n")).unwrap();
     assert!(shown.contains("Whoever casts 3 in Isles"), "{shown}");
 }
+
+#[test]
+fn two_nodes_with_one_address_make_no_federation() {
+    let desk = Desk::with_server_at("https://north.example");
+    let both = toml::toml! { name = "A" tolerate = 0 servers = ["north/public.json", "south/public.json"] };
+    desk.write("both.toml", &both.to_string());
+    let init = "init south --name south --host south.example --url https://North.example:443";
+    desk.run(&format!("{init} --proxy 127.0.0.1:8080")).unwrap();
+    let refusal = desk.run("federation both.toml --out both").unwrap_err();
+    assert!(refusal.contains("both give the address") && !desk.has("both"), "{refusal}");
+}

@@ -8,6 +8,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::Path,
     process::ExitCode,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -18,7 +19,7 @@ use parmix_client::{Client, FederationClient, Options, printable};
 use parmix_crypto::{
     BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, ciphertext_len, shuffle, submission,
 };
-use parmix_protocol::{Round, Submission};
+use parmix_protocol::{Round, Stage, Submission};
 use parmix_record::Size;
 use parmix_server::{
     MOST_IO_THREADS,
@@ -136,7 +137,7 @@ async fn of_round(
         ("secrets", Ok(secrets(folder, &node))),
         ("journal", journal(folder, &node, &client).await),
         ("clock", Ok(clock(&node, &client).await)),
-        ("space", space(host, folder)),
+        ("space", space(host, folder).await),
         ("memory", Ok(memory(&node))),
         ("link", Ok(link(&node.round))),
         ("speed", speed(&node)),
@@ -339,19 +340,19 @@ async fn clock(node: &Joined, client: &Client) -> Finding {
 }
 
 /// All rounds share one disk, so it must also have room for each other round that is approved and has not ended.
-fn space(host: &Folder, folder: &RoundFolder) -> Result<Finding> {
+async fn space(host: &Folder, folder: &RoundFolder) -> Result<Finding> {
     let replaced = folder.proposal().map(|it| host.replaced_by(&it.terms)).transpose()?;
     let mut beside = 0;
     for other in host.rounds()? {
         let is_replaced = replaced.iter().flatten().any(|old| old.id() == other.id());
         if other.id() != folder.id() && other.state() == RoundState::Approved && !is_replaced {
             // A round that cannot be read fails its own check.
-            beside += still_needed(&other).unwrap_or(0);
+            beside += still_needed(&other).await.unwrap_or(0);
         }
     }
-    let (free, needed) = (free_bytes(folder.path())?, still_needed(folder)?);
-    let mut fact =
-        format!("{} free; a full turnout needs {}", HumanBytes(free), HumanBytes(needed));
+    let (free, needed) = (free_bytes(folder.path())?, still_needed(folder).await?);
+    let what = if folder.ending()?.is_some() { "the rest of the record" } else { "a full turnout" };
+    let mut fact = format!("{} free; {what} needs {}", HumanBytes(free), HumanBytes(needed));
     if beside > 0 {
         fact += &format!(", and the other rounds {}", HumanBytes(beside));
     }
@@ -359,11 +360,16 @@ fn space(host: &Folder, folder: &RoundFolder) -> Result<Finding> {
 }
 
 /// What a round may yet add to the disk.
-fn still_needed(folder: &RoundFolder) -> Result<u64> {
-    let round = folder.manifest()?;
+async fn still_needed(folder: &RoundFolder) -> Result<u64> {
+    let round = Arc::new(folder.manifest()?);
     let all = match folder.ending()? {
         // The node may still be copying the record.
-        Some(_) => Size::of(&round, round.manifest().members, false).record,
+        Some(_) => {
+            let status = Client::new(round.clone(), vec![], Options::default())?.overview().await;
+            let ended = status.ok().filter(|status| status.stage >= Stage::Published);
+            let inputs = ended.map_or(round.manifest().members, |status| status.inputs);
+            Size::of(&round, inputs, false).record
+        }
         None => disk_needed(&round),
     };
     Ok(all.saturating_sub(bytes_in(&folder.data_dir())))

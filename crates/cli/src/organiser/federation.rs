@@ -9,21 +9,21 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{FederationClient, printable};
 use parmix_crypto::{
     Digest, RoundId,
     sign::{SigningKey, VerifyingKey},
 };
 use parmix_protocol::{
-    federation::{Federation, OneTimeKey, RoundKeys, RoundProposal, Terms},
+    federation::{Federation, Identity, OneTimeKey, RoundKeys, RoundProposal, Terms},
     manifest::{VERSION, witnesses_fit},
 };
 use parmix_server::{
@@ -79,6 +79,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let read =
         |(path, witness)| public_file(&dir.join(path), witness).map(|it| (it.node, it.box_keys));
     let (nodes, box_keys): (Vec<_>, Vec<_>) = listed.map(read).collect::<Result<_>>()?;
+    refuse_shared_addresses(&nodes)?;
     let seed = files::random_seed()?;
     let organiser = SigningKey::from_seed(&seed).public();
     let federation =
@@ -98,6 +99,25 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         args.out.join(FEDERATION).display(),
     );
     args.output.done(json!({"federation": federation.id()}), words)
+}
+
+/// One node would answer for both, and count twice where a client needs the word of several.
+fn refuse_shared_addresses(nodes: &[Identity]) -> Result<()> {
+    let mut owners = BTreeMap::new();
+    for node in nodes {
+        for address in [&node.url, &node.board, &node.blobs] {
+            let plain = address.trim_end_matches('/').trim_end_matches(":443").to_lowercase();
+            if let Some(other) = owners.insert(plain, node).filter(|other| other.key != node.key) {
+                bail!(
+                    "{:?} and {:?} both give the address {address:?}; ask the body whose it is not to run \
+                     `parmix init` again, in a new folder",
+                    other.name,
+                    node.name
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// A federation in words.

@@ -1,6 +1,10 @@
 //! Nothing is destroyed, and nothing called wrong, on the evidence of a partial record.
 
-use crate::federation::{Federation, propose_from, write_plan};
+use crate::{
+    corrections::abort,
+    federation::{Federation, propose_from, write_plan},
+    office::{await_all_servers, start},
+};
 
 #[test]
 fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_again() {
@@ -66,4 +70,23 @@ fn a_round_of_an_older_version_can_be_retired() {
     );
     body.expect(0, r#"parmix retire node --round "$ROUND" --unfinished"#);
     body.expect(0, "test -z $(find node -name round.secret)");
+}
+
+#[test]
+fn preflight_keeps_no_room_for_members_who_did_not_vote_in_a_round_that_has_ended() {
+    let mut federation = Federation::set_up();
+    let mut organiser = federation.new_round("vote");
+    let rows = String::from_iter((0..50_000).map(|id| format!("{id}\n")));
+    organiser.write("members.csv", &format!("id\n{rows}"));
+    write_plan(&organiser, toml::toml! { printed_letters = false });
+    propose_from(&mut organiser);
+    start(&mut federation, &organiser);
+    abort(&federation, &organiser);
+    await_all_servers(&federation);
+    let body = &federation.bodies[0];
+    body.wait_for(r#"test -e "node/rounds/$ROUND/ended.json""#);
+    let space = body.expect(0, "(parmix preflight node || true) | grep ' space '");
+    // The roll is 1.5 MiB, and a full record over a hundred.
+    let (amount, unit) = space.rsplit("needs ").next().unwrap().trim().split_once(' ').unwrap();
+    assert!(["B", "KiB"].contains(&unit) || (unit == "MiB" && amount.starts_with("1.")), "{space}");
 }
