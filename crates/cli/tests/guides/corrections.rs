@@ -557,6 +557,22 @@ fn a_corrected_round_can_be_approved_only_once_the_others_have_opened_it() {
 }
 
 #[test]
+fn a_latecomer_fetches_the_roll_of_a_shelved_round_once_it_has_approved_it() {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::toml! { open = "in 0s" });
+    propose(&mut organiser, 0, "");
+    federation.approve(&organiser, [0, 1, 2, 4]);
+    federation.bodies[0].wait_for(r#"curl -f "$AT/v1/key""#);
+    let mut correction = begin_again(&federation, &organiser, "again");
+    propose(&mut correction, 0, &format!("--replaces {}", organiser.get("ROUND")));
+    let round = format!("node/rounds/{}", organiser.get("ROUND"));
+    federation.bodies[3].wait_for(&format!("test -e {round}/manifest.json"));
+    federation.bodies[3].expect(0, &format!("touch {round}/shelved && rm {round}/roll.bin"));
+    federation.approve(&organiser, [3]);
+    federation.bodies[3].wait_for(r#"curl -f "$AT/v1/key""#);
+}
+
+#[test]
 fn replaces_is_never_ignored_and_a_replaced_round_gets_no_letters() {
     let (federation, old) = started_vote(toml::Table::new());
     let replaces = format!("--replaces {}", old.get("ROUND"));

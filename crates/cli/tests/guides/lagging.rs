@@ -106,8 +106,12 @@ impl Front {
             Self::Stuck(path, answers) if line.contains(path) => {
                 let request = [line.as_bytes(), &body].concat();
                 let known = answers.lock().unwrap().get(&request).cloned();
-                let answer = known.map_or_else(ask, Ok)?;
-                if answer.starts_with(b"HTTP/1.1 200") || answer.starts_with(b"HTTP/1.1 404") {
+                let mut answer = known.map_or_else(ask, Ok)?;
+                while answer.starts_with(b"HTTP/1.1 503") {
+                    thread::sleep(Duration::from_millis(100));
+                    answer = ask()?;
+                }
+                if !answer.is_empty() {
                     answers.lock().unwrap().insert(request, answer.clone());
                 }
                 return stream.write_all(&answer);
