@@ -30,6 +30,17 @@ pub enum Slot {
     },
 }
 
+/// What has become of the rounds that a round replaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Earlier {
+    /// It is no correction, say T+1 servers.
+    None,
+    /// So many nodes have done with them that the rest are no quorum, even with the liars.
+    Gone,
+    /// This one could yet take ballots, and be kept in the correction's place.
+    Running(RoundId),
+}
+
 impl Client {
     /// Asks whether a member has voted, and if not, which credential would count.
     pub async fn look_up(&self, member: MemberId) -> Result<Slot, Error> {
@@ -165,11 +176,8 @@ impl Client {
         }
     }
 
-    /// A round that this one replaces, and that could yet take ballots and be kept in its place.
-    ///
-    /// There is none if T+1 servers say that this is no correction, or if so many nodes have done with the earlier
-    /// rounds that the rest are no quorum, even with the liars.
-    pub async fn rival(&self) -> Result<Option<RoundId>, Error> {
+    /// Asks what has become of the rounds that this one replaces.
+    pub async fn earlier_rounds(&self) -> Result<Earlier, Error> {
         let (round, threshold) = (self.round(), self.round().threshold());
         let needed = self.0.nodes.len() - round.committee().quorum() + threshold;
         // Nodes may be a moment behind an abort.
@@ -185,18 +193,21 @@ impl Client {
                 tellers.remove(&node);
                 no_correction += usize::from(rivals.is_none() && node < round.server_count());
                 done += 1;
-                return Ok((no_correction >= threshold || done >= needed).then_some(None));
+                if no_correction >= threshold {
+                    return Ok(Some(Earlier::None));
+                }
+                return Ok((done >= needed).then_some(Earlier::Gone));
             };
             tellers.insert(node, rival);
             let alike = tellers.values().filter(|&&other| other == rival).count();
             if alike >= threshold && Instant::now() >= settled {
-                return Ok(Some(Some(rival)));
+                return Ok(Some(Earlier::Running(rival)));
             }
             let message = format!("it still runs round {rival:.12}");
             Err(NodeError::Declined { status: StatusCode::OK.as_u16(), message })
         };
-        let rival = self.ask_each(self.0.nodes.iter(), ask, judge).await;
-        rival.map_err(|failures| failures.of("whether a round that this one replaces still runs"))
+        let earlier = self.ask_each(self.0.nodes.iter(), ask, judge).await;
+        earlier.map_err(|failures| failures.of("whether a round that this one replaces still runs"))
     }
 
     /// Asks every server, and again after each answer that `judge` does not take as the outcome.

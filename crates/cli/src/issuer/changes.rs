@@ -45,8 +45,6 @@ const NUMBER_COLUMN: &str = "late_number";
 /// The salt of a key whose credential is never shown.
 const NOBODY: &[u8] = b"nobody";
 const NOT_NOTED: &str = "the lines above are true, but could not be noted as done";
-const MARKED_AGAIN: &str = "is marked again, and the code is void. They were marked in the replaced round too, so \
-                            give them a paper ballot only in exchange for that one";
 
 #[derive(clap::Args)]
 pub struct IssueArgs {
@@ -253,34 +251,27 @@ async fn is_void(desk: &Desk, slot: MemberId, own: HalfState) -> Result<bool, Se
 }
 
 pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
-    let mut desk = Desk::open_to_hand_out(args).await?;
+    let mut desk = Desk::open_for_paper(args).await?;
     let allowed = desk.client.round().manifest().issuing.paper;
     ensure!(allowed > 0, "this round's manifest allows no paper ballots");
     // The servers may show a marked member as unmarked. If this mark had the bytes of the last, it would get that
     // one's receipt, and the member a second paper.
     let noise = files::random_seed()?;
-    let mut marks = desk.map.balance(desk.client.round(), &desk.plan).owed;
-    marks.retain(|owed| owed.change == Change::Paper);
+    let owed = desk.map.balance(desk.client.round(), &desk.plan).owed;
     let mut of_other_columns = HashSet::new();
-    for mark in marks.iter().filter(|mark| mark.other_column.is_some()) {
-        eprintln!("Warning: {mark}. Whatever a line below says, that person gets no second paper.");
-        of_other_columns.insert(mark.id.clone());
+    for change in owed.iter().filter(|change| change.other_column.is_some()) {
+        if change.change == Change::Paper {
+            eprintln!(
+                "Warning: {change}. Whatever a line below says, that person gets no second paper."
+            );
+            of_other_columns.insert(change.id.clone());
+        } else {
+            eprintln!(
+                "Warning: {change}. Until then that person gets no paper, whatever a line below says."
+            );
+        }
     }
-    let marks = ByMember::of(marks);
-    let mut had_paper = Vec::new();
-    for member in desk.list.members() {
-        let id = &member.id;
-        let is_theirs = of_other_columns.contains(id) || marks.about(id).any(|mark| mark.id == *id);
-        let namesake = marks.about(id).find(|mark| may_be_one_member(&desk, &mark.id, id));
-        had_paper.push(match namesake {
-            _ if is_theirs => Some(MARKED_AGAIN.to_owned()),
-            Some(mark) => Some(format!(
-                "is marked for good, and the code is void. In the replaced round {mark}. If that is the same \
-                 person, give them a paper ballot only in exchange for that one. If not, give them one"
-            )),
-            None => None,
-        });
-    }
+    let (owed, of_other_issuer) = (ByMember::of(owed), desk.map.history().others_marks());
 
     let found = each(desk.people(), async |who| {
         let (slot, halves) = desk.changeable(&who).await?;
@@ -291,15 +282,34 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
         }
         Ok((slot, halves))
     });
-    let found = Vec::from_iter(found.await.into_iter().zip(had_paper));
-    let changes = found.iter().map(|(found, had_paper)| {
+    let (mut plans, mut changes) = (Vec::new(), Vec::new());
+    for (mut found, member) in found.await.into_iter().zip(desk.list.members()) {
+        let id = member.id.as_slice();
+        let may_be_theirs = |old: &[u8]| old == id || may_be_one_member(&desk, old, id);
+        let theirs = Vec::from_iter(owed.about(id).filter(|change| may_be_theirs(&change.id)));
+        // A mark is for good, so the member could no longer be revoked or moved.
+        if let Ok((slot, _)) = &found {
+            let stay = Change::Add { to: desk.home_of(*slot) };
+            if let Some(change) = theirs.iter().find(|change| change.is_undone_by(&stay)) {
+                found = Err(Setback::Owed(change.to_string()));
+            }
+        }
+        let marks = theirs.iter().filter(|change| change.change == Change::Paper);
+        let mut marked = Vec::from_iter(marks.map(|mark| mark.id.clone()));
+        marked.extend(of_other_columns.get(id).cloned());
+        let slot = found.as_ref().ok().map(|&(slot, _)| slot);
+        if slot.is_some() {
+            marked
+                .extend(spellings(id).filter(|old| of_other_issuer.has(old) && may_be_theirs(old)));
+        }
+        let had_paper = about_earlier_paper(id, &marked);
         // The other issuer, or a run that was cut short, may have made an earlier round's mark again.
         let is_made_again = had_paper.is_some() && matches!(found, Err(Setback::OnPaper));
-        let slot = found.as_ref().ok().map(|&(slot, _)| slot);
-        (slot.is_some() || is_made_again).then_some((slot, Change::Paper))
-    });
-    desk.announce(changes.collect())?;
-    let reports = each(found, async |(found, had_paper)| {
+        changes.push((slot.is_some() || is_made_again).then_some((slot, Change::Paper)));
+        plans.push((found, had_paper));
+    }
+    desk.announce(changes)?;
+    let reports = each(plans, async |(found, had_paper)| {
         if let (Some(again), Err(Setback::OnPaper)) = (&had_paper, &found) {
             return Ok((json!({"state": "on-paper"}), again.clone()));
         }
@@ -318,6 +328,21 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     }
     desk.note_answers(&reports);
     conclude(&mut desk, args.output, reports)
+}
+
+/// What to say in place of HAND OUT, if a replaced round has `marked` ids that are or may be this member's.
+fn about_earlier_paper(id: &[u8], marked: &[Vec<u8>]) -> Option<String> {
+    let namesake = printable(&String::from_utf8_lossy(marked.first()?));
+    Some(if marked.iter().any(|old| old == id) {
+        "is marked again, and the code is void. They were marked in the replaced round too, so give them a paper \
+         ballot only in exchange for that one"
+            .to_owned()
+    } else {
+        format!(
+            "is marked for good, and the code is void. In the replaced round {namesake} was marked for paper. If \
+             that is the same person, give them a paper ballot only in exchange for that one. If not, give them one"
+        )
+    })
 }
 
 pub fn drop_earlier(args: &desk::Args) -> Result<ExitCode> {

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use parmix_api::{HalfState, Voting};
-use parmix_client::{Client, Credential, Options, Outcome, Slot, printable};
+use parmix_client::{Client, Credential, Earlier, Options, Outcome, Slot, printable};
 use parmix_crypto::{Digest, MemberId};
 use parmix_protocol::{Action, Reason, SignedChange};
 use tokio::sync::OnceCell;
@@ -22,7 +22,8 @@ use super::{
     history::{Change, Event, Owed, spellings},
     list::List,
     map::{Map, Pseudonym},
-    old_boards, restore, roll,
+    old_boards::{self, Unnoted},
+    restore, roll,
 };
 use crate::{files, output::Output, plan::Plan, terms::Terms};
 
@@ -180,6 +181,7 @@ pub struct Desk {
     unnoted: OnceCell<Result<Vec<(MemberId, Slot)>, String>>,
     /// Why it is not known whether another round of this vote is running. Nobody is found then, so nothing is changed.
     doubt: Option<String>,
+    is_correction: bool,
 }
 
 /// Where a person stands on the board.
@@ -206,44 +208,77 @@ impl Desk {
     /// and the bodies may keep either. A change is on one board only, so neither takes any until one is left.
     pub async fn open_to_change(args: &Args) -> Result<Self> {
         let mut desk = Self::open(args).await?;
-        let rival = match desk.client.replacement().await {
+        let earlier = match desk.client.replacement().await {
             Ok(Some(new)) => bail!(
                 "round {new:.12} has started, and replaces this one; nothing was changed. Have the bodies abort one \
                  of the two, and then make the change in the folder of the other"
             ),
-            Ok(None) => desk.client.rival().await,
+            Ok(None) => desk.client.earlier_rounds().await,
             Err(error) => Err(error),
         };
-        match rival {
-            Ok(Some(old)) => bail!(
+        match earlier {
+            Ok(Earlier::Running(old)) => bail!(
                 "round {old:.12}, which this one replaces, is still running, and would lack this change; nothing \
                  was changed. First have the bodies abort it. If its board has stopped, each must remove it with \
                  `parmix retire --round {old:.12} --unfinished --remove`"
             ),
-            Ok(None) => earlier::leave_address(desk.client.round().id(), &desk.map),
+            Ok(Earlier::Gone) => {
+                desk.is_correction = true;
+                earlier::leave_address(desk.client.round().id(), &desk.map);
+            }
+            Ok(Earlier::None) => {}
             Err(error) => desk.doubt = Some(format!(" ({error})")),
         }
         Ok(desk)
     }
 
-    /// As [`Self::open_to_change`], for a command that hands out codes or paper. It must also know what other copies of the
+    /// As [`Self::open_to_change`], for a command that hands out codes. It must also know what other copies of the
     /// folder did in a replaced round.
     pub async fn open_to_hand_out(args: &Args) -> Result<Self> {
         let desk = Self::open_to_change(args).await?;
         if desk.doubt.is_some() || desk.map.history().is_matched(desk.client.round().id()) {
             return Ok(desk);
         }
-        let Self { client, plan, mut map, .. } = desk;
-        map.save()?;
-        drop(map);
-        let trouble = match old_boards::unnoted(client.round(), &plan, args.for_checks()).await {
-            Ok(unnoted) => unnoted.take_over()?,
-            Err(error) => Some(format!("{error:#}")),
-        };
-        if let Some(trouble) = trouble {
-            eprintln!("Warning: {trouble}");
+        match desk.read_old_boards(args).await? {
+            Ok(unnoted) => unnoted.take_over()?.iter().for_each(|it| eprintln!("Warning: {it}")),
+            Err(error) => eprintln!("Warning: {error:#}"),
         }
         Self::open_offline(args)
+    }
+
+    /// As [`Self::open_to_hand_out`]. A paper ballot cannot be made void, so this goes on only if it knows who has had
+    /// one, from either issuer.
+    pub async fn open_for_paper(args: &Args) -> Result<Self> {
+        let desk = Self::open_to_change(args).await?;
+        let round = desk.client.round();
+        let (is_matched, is_second) =
+            (desk.map.history().is_matched(round.id()), desk.map.id.0 > 0);
+        if !desk.is_correction || (is_matched && round.issuer_count() == 1) {
+            return Ok(desk);
+        }
+        let mut doubt = None;
+        match desk.read_old_boards(args).await? {
+            Ok(unnoted) => {
+                // The first issuer is never new to a vote, and must be able to go on without a lost folder.
+                ensure!(
+                    !(is_second && unnoted.has_strange_changes),
+                    "members were revoked or given paper in a round that this one replaces, and this folder cannot \
+                     tell who; nothing was changed. Leave paper ballots to the first issuer"
+                );
+                unnoted.take_over()?.iter().for_each(|it| eprintln!("Warning: {it}"));
+            }
+            Err(error) if is_matched => eprintln!("Warning: {error:#}"),
+            Err(error) => doubt = Some(format!(" ({error:#})")),
+        }
+        Ok(Self { doubt, ..Self::open_offline(args)? })
+    }
+
+    /// Closes the desk, and asks the nodes for the replaced rounds' changes. The inner error is theirs.
+    async fn read_old_boards(self, args: &Args) -> Result<Result<Unnoted>> {
+        let Self { client, plan, mut map, .. } = self;
+        map.save()?;
+        drop(map);
+        Ok(old_boards::unnoted(client.round(), &plan, args.for_checks()).await)
     }
 
     pub fn open_offline(args: &Args) -> Result<Self> {
@@ -263,7 +298,18 @@ impl Desk {
         );
         let (client, run) = (Client::new(round, vec![], options)?, Digest(*files::random_seed()?));
         let (announced, confirmed, unnoted) = Default::default();
-        Ok(Self { client, map, list, plan, run, announced, confirmed, unnoted, doubt: None })
+        Ok(Self {
+            client,
+            map,
+            list,
+            plan,
+            run,
+            announced,
+            confirmed,
+            unnoted,
+            doubt: None,
+            is_correction: false,
+        })
     }
 
     /// Keeps a change that the board has, so that it can be put back if the board loses it.

@@ -13,8 +13,10 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_client::printable;
-use parmix_crypto::{Digest, MemberId, RoundId};
+use parmix_crypto::{Digest, MemberId, RoundId, sign::VerifyingKey};
 use parmix_protocol::{Action, SignedChange};
+
+use super::map::{Order, Pseudonym};
 
 const MAX_LEADING_ZEROS: usize = 12;
 
@@ -40,6 +42,11 @@ pub enum Event {
     Matched(RoundId),
     /// These ids differ only by leading zeros, and each had a slot of its own in this round. The lesser is first.
     Namesakes { round: RoundId, ids: [Vec<u8>; 2] },
+    /// The other issuer of some round has this key.
+    Partner([u8; 32]),
+    /// In a replaced round the other issuer made the mark with this digest, for the member who has this pseudonym
+    /// under that `order`. That issuer owes it, and this one only hands out no second paper.
+    MarkedByOther { digest: Digest, order: [u8; 32], who: Pseudonym },
 }
 
 /// Constituencies are named as in the members' list. The name is empty in a round that has none.
@@ -200,6 +207,27 @@ impl History {
         (made.len(), unanswered.difference(&made).copied().collect())
     }
 
+    pub fn partners(&self) -> Vec<VerifyingKey> {
+        let mut keys = Vec::new();
+        for event in &self.events {
+            if let Event::Partner(key) = event {
+                keys.push(VerifyingKey(*key));
+            }
+        }
+        keys
+    }
+
+    pub fn others_marks(&self) -> OthersMarks {
+        let mut marks = OthersMarks::default();
+        for event in &self.events {
+            if let Event::MarkedByOther { digest, order, who } = event {
+                marks.digests.insert(*digest);
+                marks.by_order.entry(*order).or_default().insert(*who);
+            }
+        }
+        marks
+    }
+
     pub fn is_matched(&self, round: RoundId) -> bool {
         self.known.contains(&Event::Matched(round))
     }
@@ -240,7 +268,11 @@ impl History {
             Event::Asked { round, .. } | Event::Copied { round, .. } | Event::Matched(round) => {
                 *round != current
             }
-            Event::Answered { .. } | Event::Adding(_) | Event::Namesakes { .. } => false,
+            Event::Answered { .. }
+            | Event::Adding(_)
+            | Event::Namesakes { .. }
+            | Event::Partner(_)
+            | Event::MarkedByOther { .. } => false,
         })
     }
 
@@ -459,6 +491,19 @@ impl Owed {
     }
 }
 
+/// The marks that another issuer made in replaced rounds.
+#[derive(Default)]
+pub struct OthersMarks {
+    pub digests: HashSet<Digest>,
+    by_order: HashMap<[u8; 32], HashSet<Pseudonym>>,
+}
+
+impl OthersMarks {
+    pub fn has(&self, id: &[u8]) -> bool {
+        self.by_order.iter().any(|(&order, marked)| marked.contains(&Order(order).pseudonym(id)))
+    }
+}
+
 /// Changes, by their members' ids without leading zeros.
 pub struct ByMember(HashMap<Vec<u8>, Vec<Owed>>);
 
@@ -517,4 +562,19 @@ fn a_late_change_to_the_old_round_is_owed_though_it_undoes_one_that_was_made_aga
         Vec::from_iter(owed.iter().map(Owed::to_string)),
         ["3 was added", "eve was revoked"]
     );
+}
+
+#[test]
+fn dropping_a_move_keeps_a_mark_of_the_current_round() {
+    let [old, new, next] = [1, 2, 3].map(|byte| RoundId(Digest([byte; 32])));
+    let mut history = History::default();
+    let changes =
+        [(old, Change::Add { to: "Isles".into() }), (new, Change::Paper), (new, Change::Drop)];
+    for ((round, change), run) in changes.into_iter().zip((0..).map(|it| Digest([it; 32]))) {
+        let column = "id".to_owned();
+        history.insert(Event::Asked { round, run, column, id: "3".into(), slot: None, change });
+        history.insert(Event::Answered { run, id: "3".into(), is_made: true });
+    }
+    let owed = history.balance(next, "id", |_| Some("North")).owed;
+    assert_eq!(Vec::from_iter(owed.iter().map(Owed::to_string)), ["3 was marked for paper"]);
 }

@@ -236,13 +236,11 @@ pub fn ids_on_roll(
     Ok(ids)
 }
 
-/// How many members a roll has, if the issuer in `folder` has made it.
-pub fn members_on_roll(folder: &Path, digest: Digest) -> Option<u32> {
+/// Who is on a roll, if the issuer in `folder` has made it.
+pub fn roll_in(folder: &Path, digest: Digest) -> Option<(Order, Vec<Pseudonym>)> {
     let secrets: Secrets = notebook::read(&folder.join(FILE)).ok()?;
-    secrets.notes.iter().find_map(|note| match note {
-        Note::Roll { roll, people, .. } if *roll == digest => {
-            people.pseudonyms.len().try_into().ok()
-        }
+    secrets.notes.into_iter().find_map(|note| match note {
+        Note::Roll { roll, order, people } if roll == digest => Some((order, people.pseudonyms)),
         _ => None,
     })
 }

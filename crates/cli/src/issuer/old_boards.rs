@@ -12,13 +12,13 @@ use std::{
 
 use anyhow::Result;
 use parmix_client::{Client, Options};
-use parmix_crypto::{Digest, RoundId, sign::VerifyingKey};
+use parmix_crypto::{Digest, MemberId, RoundId, sign::VerifyingKey};
 use parmix_protocol::{Action, IssuerId, Round, RoundChanges, SignedChange};
 
 use super::{
     history::{Change, Event},
     list::List,
-    map,
+    map::{self, Order, Pseudonym},
 };
 use crate::{output::some_of, plan::Plan, terms::Terms};
 
@@ -29,6 +29,8 @@ pub struct Unnoted {
     events: Vec<Event>,
     /// The others, in words.
     nameless: Vec<String>,
+    /// Whether another issuer revoked or marked members of a roll that is not known here.
+    pub has_strange_changes: bool,
 }
 
 /// This issuer's changes in one replaced round.
@@ -47,6 +49,7 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
     folders.extend(history.sources().into_iter().map(|(_, it, key)| (VerifyingKey(key), it)));
 
     let mut boards = BTreeMap::<RoundId, OldBoard>::new();
+    let mut of_others = BTreeMap::<RoundId, BTreeMap<Digest, &SignedChange>>::new();
     let mut tellers = HashMap::<_, HashSet<_>>::new();
     let said =
         answers.iter().enumerate().flat_map(|(node, all)| all.iter().map(move |it| (node, it)));
@@ -54,11 +57,16 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
         for change in &kept.changes {
             let digest = change.digest();
             tellers.entry(digest).or_default().insert(node);
-            if boards.get(&kept.round).is_some_and(|it| it.changes.contains_key(&digest)) {
+            if boards.get(&kept.round).is_some_and(|it| it.changes.contains_key(&digest))
+                || of_others.get(&kept.round).is_some_and(|it| it.contains_key(&digest))
+            {
                 continue;
             }
             let signer = folders.iter().find(|(key, _)| change.is_by(*key, kept.round));
-            let Some((_, folder)) = signer else { continue };
+            let Some((_, folder)) = signer else {
+                of_others.entry(kept.round).or_default().insert(digest, change);
+                continue;
+            };
             let new = || OldBoard { folder: folder.clone(), changes: BTreeMap::new() };
             boards.entry(kept.round).or_insert_with(new).changes.insert(digest, change.clone());
         }
@@ -66,6 +74,27 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
 
     let is_first = round.manifest().issuing.issuers.first().is_some_and(|it| it.key == own_key);
     let (mut unnoted, number) = (Unnoted::default(), Terms::of(round.manifest()).number);
+    let roll_of = |roll| folders.iter().find_map(|(_, it)| map::roll_in(it, roll));
+    let is_attested =
+        |digest: &Digest| tellers.get(digest).is_some_and(|nodes| nodes.len() >= round.threshold());
+    let (partners, known) = (history.partners(), history.others_marks().digests);
+    for (old, mut changes) in of_others {
+        // A revocation takes both issuers, so one who made changes in that round has its own note of it.
+        let had_part = history.column_in(old).is_some();
+        changes.retain(|digest, change| {
+            let matters = match change.body.action {
+                Action::Paper => !known.contains(digest),
+                Action::Revoke => !had_part,
+                Action::Issue(_) => false,
+            };
+            matters && (is_attested(digest) || partners.iter().any(|&key| change.is_by(key, old)))
+        });
+        if !changes.is_empty() {
+            let roll = attested_roll(&client, &answers, old).and_then(roll_of);
+            unnoted.note_others(changes, roll, &history.ids_by_slot(old));
+        }
+    }
+
     let additions = history.additions();
     for (old, OldBoard { folder, changes }) in boards {
         let mut changes = history.unnoted(old, changes.into_values());
@@ -74,14 +103,12 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
         }
         // A liar can list whatever the issuer has signed: a reissue, or an addition that only asked whose a slot is.
         let (roll, filled) = (attested_roll(&client, &answers, old), history.filled_in(old));
-        let members =
-            roll.and_then(|roll| folders.iter().find_map(|(_, it)| map::members_on_roll(it, roll)));
+        let members = roll.and_then(roll_of).map(|(_, people)| people.len() as u32);
         changes.retain(|change| {
-            let is_attested =
-                tellers.get(&change.digest()).is_some_and(|nodes| nodes.len() >= round.threshold());
             let is_second = matches!(change.body.action, Action::Issue(_))
                 && filled.contains(&change.body.member);
-            !change.body.is_reissue(members.unwrap_or(0)) && (is_attested || !is_second)
+            !change.body.is_reissue(members.unwrap_or(0))
+                && (is_attested(&change.digest()) || !is_second)
         });
         if changes.is_empty() {
             continue;
@@ -138,6 +165,27 @@ pub fn in_words(action: Action) -> &'static str {
 }
 
 impl Unnoted {
+    /// Notes whom another issuer marked in one round. Both issuers have its `roll`, and both added the `late` members.
+    fn note_others(
+        &mut self,
+        changes: BTreeMap<Digest, &SignedChange>,
+        roll: Option<(Order, Vec<Pseudonym>)>,
+        late: &HashMap<MemberId, &[u8]>,
+    ) {
+        let Some((order, people)) = roll else {
+            self.has_strange_changes = true;
+            return;
+        };
+        for (digest, change) in changes {
+            let slot = change.body.member;
+            let listed = people.get(slot.0 as usize).copied();
+            let who = listed.or_else(|| late.get(&slot).map(|id| order.pseudonym(id)));
+            if let (Some(who), Action::Paper) = (who, change.body.action) {
+                self.events.push(Event::MarkedByOther { digest, order: order.0, who });
+            }
+        }
+    }
+
     /// Notes the changes whose member could be named, and says what is wrong if there are others.
     pub fn take_over(self) -> Result<Option<String>> {
         map::note_events(self.events)?;

@@ -20,6 +20,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::{
     earlier::{self, Source},
+    history::Event,
     list::List,
     map::{self, Order},
     notebook::{self, Contents, Notebook},
@@ -170,7 +171,9 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     summary.replaces = first.replaces.first().map(|&(round, _)| round);
     let source = |&(round, key): &(_, Option<_>)| Some(Source { round, key: key?, folder: None });
     let chain = Vec::from_iter(first.replaces.iter().filter_map(source));
-    map::note_events(earlier::read(&chain, key, &args.earlier)?)?;
+    let mut events = earlier::read(&chain, key, &args.earlier)?;
+    events.push(Event::Partner(first.key));
+    map::note_events(events)?;
     summary.issuers = vec![
         IssuerInfo { name: plan.issuer.clone(), key: VerifyingKey(first.key) },
         IssuerInfo { name, key },

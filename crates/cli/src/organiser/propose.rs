@@ -244,7 +244,7 @@ fn ask_about_new_round(
         );
     }
     let changes = replaces.map(|old| earlier_changes(office, old, &args.earlier)).transpose()?;
-    let changes = changes.unwrap_or_default();
+    let mut changes = changes.unwrap_or_default();
     let at_ms = unix_ms();
     let until_ms = plan.times(at_ms).with_context(plan::cannot_use)?.latest_cutoff_ms;
     let mut proposed = Proposed {
@@ -286,6 +286,7 @@ fn ask_about_new_round(
         return Ok(None);
     }
     // The bodies' approval removes the old board, and the old folder may go at any time.
+    changes.extend(proposed.second_issuer.map(|key| Event::Partner(key.0)));
     map::note_events(changes)?;
     // The office comes first, so that a manifest in this folder can always be sent.
     office.note_proposed(round.id(), &proposed)?;

@@ -301,7 +301,7 @@ fn dropping_one_change_keeps_those_of_the_current_round() {
     propose(&mut organiser, 0, "");
     start(&mut federation, &organiser);
     organiser
-        .expect(0, "parmix issuer paper 3 && parmix issuer revoke 4 && parmix issuer drop 3 4");
+        .expect(0, "parmix issuer revoke 4 && parmix issuer drop 3 4 && parmix issuer paper 3");
     correct(&organiser);
     let said = propose(&mut organiser, 0, "");
     assert!(said.contains("3 was marked for paper") && said.contains("4 was revoked"));
@@ -1176,9 +1176,65 @@ fn a_late_namesake_is_added_and_marked_again_and_gets_no_second_paper() {
     let mut new = begin_again(&federation, &old, "again");
     propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
     start(&mut federation, &new);
+    new.expect(0, "parmix issuer revoke 7 && parmix issuer add 7 --constituency North");
     assert_eq!(issuer(&new, 0, "paper 7")["state"], "hand-out");
     issuer(&new, 0, "add 007 --constituency North");
     assert_eq!(issuer(&new, 0, "paper 007")["state"], "on-paper");
-    let said = new.expect(0, "parmix issuer paper 8");
+    let said = new.expect(0, "parmix issuer drop 8 && parmix issuer paper 8");
     assert!(said.contains("08 was marked for paper. If that is") && !said.contains("HAND OUT"));
+}
+
+#[test]
+fn no_paper_is_handed_out_while_a_revocation_or_a_move_is_owed() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "parmix issuer revoke 3 4 && parmix issuer add 4 --constituency Isles");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    assert!(organiser.expect(3, "parmix issuer paper 3").contains("3 was revoked"));
+    assert!(organiser.expect(3, "parmix issuer paper 4").contains("moved to Isles"));
+    organiser.expect(0, "parmix issuer revoke 3 4 && parmix issuer add 4 --constituency Isles");
+    assert_eq!(issuer(&organiser, 0, "paper 4")["state"], "hand-out");
+}
+
+#[test]
+fn neither_issuer_hands_out_a_paper_that_the_other_gave_in_the_replaced_round() {
+    let (mut federation, first, second) = started_vote_with_two_issuers(toml::Table::new());
+    let number = &issuer(&first, 0, "add eve --constituency North")["voter_number"];
+    await_all_servers(&federation);
+    issuer(&second, 0, &format!("add eve --constituency North --number {number}"));
+    second.expect(0, "parmix issuer paper 7 eve");
+    issuer(&first, 0, "paper 8");
+
+    let (mut new_first, new_second) =
+        (begin_again(&federation, &first, "again"), federation.desk("second-again"));
+    propose(&mut new_first, 0, &format!("--replaces {}", first.get("ROUND")));
+    make_roll_with(&new_first, &new_second, "--changes-from ../second");
+    propose(&mut new_first, 0, "");
+    start(&mut federation, &new_first);
+    new_first.send("manifest.json", &new_second, "manifest.json");
+    let number = &issuer(&new_first, 0, "add eve --constituency North")["voter_number"];
+    await_all_servers(&federation);
+    issuer(&new_second, 0, &format!("add eve --constituency North --number {number}"));
+    second.expect(0, "rm issuer.secret");
+    for (desk, id) in [(&new_first, "7"), (&new_first, "eve"), (&new_second, "8")] {
+        assert_eq!(issuer(desk, 0, &format!("paper {id}"))["state"], "on-paper", "{id}");
+    }
+    assert_eq!(issuer(&new_second, 0, "paper 9")["state"], "hand-out");
+}
+
+#[test]
+fn a_second_issuer_who_is_new_to_the_vote_leaves_paper_to_the_first() {
+    let (mut federation, mut first) = started_vote(toml::Table::new());
+    issuer(&first, 0, "paper 3");
+    await_all_servers(&federation);
+    first.write("round.toml", &format!("second_issuer = 'B'\n{}", first.read("round.toml")));
+    let second = federation.desk("second");
+    propose(&mut first, 0, "");
+    make_roll_with(&first, &second, "");
+    propose(&mut first, 0, "");
+    start(&mut federation, &first);
+    first.send("manifest.json", &second, "manifest.json");
+    assert!(second.expect(1, "parmix issuer paper 3").contains("Leave paper ballots to the first"));
+    assert_eq!(issuer(&first, 0, "paper 4")["state"], "hand-out");
 }
