@@ -207,7 +207,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [61](bug-61-lost-changes.md), partly fixed: journals lost before the opening undo confirmed changes to the roll
 - [62](bug-62-failed-syncs.md), fixed: after a failed sync a node signed blocks that its disk lacked
 - [63](bug-63-late-slots-of-another-round.md), fixed: after a correction a moved member votes twice
-- [64](bug-64-correction-undoes-changes.md), open in part: a correction undoes every revocation, paper mark and addition
+- [64](bug-64-correction-undoes-changes.md), fixed: a correction undoes every revocation, paper mark and addition
 - [65](bug-65-confirmed-letters-vanish.md), fixed: `reissue --out` confirms codes whose file a power cut then takes
 - [66](bug-66-two-commands-one-folder.md), fixed: of two commands with one `--out`, the second destroys the first one's letters
 - [67](bug-67-a-list-with-two-votes.md), partly fixed: a list gave one member two codes
@@ -259,7 +259,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [113](bug-113-local-questions-alone.md), fixed: with local questions alone, a short constituency's voter was told that part of the ballot was counted
 - [114](bug-114-signing-before-the-opening.md), fixed: the ballot page signed up to 10 s before the opening
 - [115](bug-115-ready-with-a-hung-disk.md), fixed: a node whose data disk hung said "ready", with none of the ballots
-- [116](bug-116-a-correction-before-the-opening.md), fixed in part: a correction that nobody approves costs latecomers a round that then opens
+- [116](bug-116-a-correction-before-the-opening.md), fixed: a correction that nobody approves costs latecomers a round that then opens
 - [117](bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
 - [118](bug-118-a-list-reissued-twice.md), fixed: a half-finished list of reissues spent them twice
 - [119](bug-119-an-older-secret.md), fixed: an older `issuer.secret` gave a late member a second vote
@@ -280,3 +280,8 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [134](bug-134-a-lone-vote-to-nullify.md), fixed: single ballots were slow with three nodes down
 - [135](bug-135-slow-after-hung-disks.md), open: after a spell of hung disks the board stays slow
 - [136](bug-136-a-jump-owed-twice.md), open: a restart owes a clock's jump a second time
+- [137](bug-137-a-look-up-behind-a-receipt.md), fixed: an issuer's command went by a look-up from before its last change
+- [149](bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
+- [150](bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address
+- [151](bug-151-room-for-an-ended-round.md), fixed: `preflight` kept room for a full turnout in a round that had ended
+- [154](bug-154-paper-in-a-correction.md), fixed: in a correction a revoked member got paper, and another got it from both issuers

@@ -1,6 +1,6 @@
 # Bug 64: a correction undoes every revocation, paper mark and addition
 
-2027-01-06. In force. Open in part: a correction loses no change, but a round that is kept after its correction was aborted lacks that one's changes until they are made again.
+2027-01-06. In force. Fixed.
 
 **How it showed.** After a corrected title, a member with a paper ballot and a revoked one both voted, and an added one could not. A reviewer of the plan and the
 issuers' work found it.
@@ -42,13 +42,19 @@ The next tester found three faults in those rules.
 - Making an outdated move again gave a revoked member a vote: its first half passed for the revocation. Such a revocation now takes a `drop` before any addition, even once it is made again.
 - An aborted correction's revocation of a moved member passed for half of a move, and was not owed. One that no addition followed is now owed in every other round. If it was half of a move, it takes a `drop`.
 
-**What stays open.** An open round sends its issuer to the correction. If the bodies then abort that, the round that is kept lacks what was changed there. A correction now leaves its
-address in the old folders, in `corrected-by-ROUND`. There each revocation, mark and addition is then owed: every command names it, and `finish` exits with 3. Until the issuer makes it
-again the old code still votes, since only an issuer can sign for that board, and the old round takes ballots all the while. Sending each change to both boards would prevent it, and
-was not tried. Reissues are not carried back, nor is anything to a copy that the correction was never told of. The refusal says to make them all again. `known_issue_64` shows it.
+**A round that is kept.** An open round goes on beside its correction, and the bodies may abort either. If they aborted the correction, the old round lacked what had been changed there, and a revoked member voted.
+Now **neither takes a change while both can be kept.** Each node lists, for a correction, the earlier rounds that it still runs and has not seen closed (`rivals`, spec 3.16). A command changes a correction's roll only once seven of eleven
+list none, so that the rest are no quorum, even with three liars. For any other round it takes the word of T+1 servers that this is no correction. So every confirmed change is on the board of each round that can still take ballots.
 
-**Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A mark whose id has no slot in the round is taken to be that of
-any member whose id differs only by leading zeros, until it is dropped. A second `known_issue_64` shows that. A change to an open round
+Sending each change to both boards was rejected. The two have other keys, slots and codes, so a late member would need two letters, and one board can refuse what the other has taken.
+
+A round that has closed stops no change, since it could take none and may be past aborting. If that one is kept all the same, its commands and `finish` name the correction's changes, which they find through
+`corrected-by-ROUND` in the old folder.
+
+**7 and 007.** `paper 7` withheld the paper if 007 had had one and was not in the correction. Each change now notes any other spelling of its id that has a slot in the same round. Two such ids are two members,
+unless one of them ended revoked, which is how an id is mended. Where nothing tells, the line names the other id, and says what to do in either case. [Bug 154](bug-154-paper-in-a-correction.md) has two more faults of `paper`.
+
+**Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A change to an open round
 that is on its way while the correction starts and gets its letters is found only later: by the correction's next command if its folder is known, and by `finish`, which then exits with 3.
 `finish` sees only the changes of the issuer who runs it. T liars and one server that has yet to start the correction can hide it from a desk that reaches no other.
 A second issuer whose folder shows no earlier round cannot tell that `invite --unapproved` is for a correction, and is told to
@@ -56,11 +62,14 @@ run `invite` again.
 
 **Tests.** `guides/corrections.rs` has one for each find. Those for the second part begin with `a_mark_from_an_unnamed_copy_after_the_proposal_stops_the_letters`, which was
 expected to fail. The script passes, with and without a new folder.
+`each_person_has_one_vote_whichever_of_an_open_round_and_its_correction_is_kept` plays random commands around three corrections of an open round, of which the bodies keep now one and now the other.
+The test that showed the kept round's fault needed a change in the correction. It now sees each kind refused there, and revokes in the round that is kept.
 
 **The cost.** A correction's letters wait until it has started, seven of eleven nodes have answered, and the changes are made again. `--unapproved` alone no longer writes them. A second
 issuer needs those seven answers in any round. Removing a round reads its blocks once, and leaves a file of about 80 bytes a change. With more than 262,144 changes a node keeps none, and
 the check must be waived. `issuer.secret` holds the ids of changed members in clear. The federation's folder notes where each round's folder was. An open round takes no changes from the start of its
-correction, unless that is aborted. A change waits until T+1 servers have listed their rounds. Undoing a move or a reinstatement of a replaced round takes a `drop` first. There is one new request, one new
+correction, unless that is aborted. The correction takes none until the open round is aborted, closed or removed, so until the bodies act nobody can be revoked or given a new code, and letters that wait for a change wait too.
+A change waits until T+1 servers have listed their rounds, and in a correction seven of eleven nodes. Undoing a move or a reinstatement of a replaced round takes a `drop` first. There is one new request, one new
 command, and two options to find or do without an old folder.
 
 A last tester found that in a chain of corrections, half a move that was made in the middle one took two `drop`s, though the first said that it was given up. `drop` now spares only a revocation
