@@ -210,8 +210,8 @@ impl Desk {
         let mut desk = Self::open(args).await?;
         let earlier = match desk.client.replacement().await {
             Ok(Some(new)) => bail!(
-                "round {new:.12} has started, and replaces this one; nothing was changed. Have the bodies abort one \
-                 of the two, and then make the change in the folder of the other"
+                "round {new:.12} has started, and replaces this one; make the change in its folder. If this round \
+                 still runs too, first have the bodies abort one of the two, and use the folder of the other"
             ),
             Ok(None) => desk.client.earlier_rounds().await,
             Err(error) => Err(error),

@@ -59,7 +59,7 @@ fn each_person_has_one_vote_after_random_commands_of_two_issuers() {
 
 #[test]
 fn each_person_has_one_vote_whichever_of_an_open_round_and_its_correction_is_kept() {
-    seeds().for_each(|seed| Game::new(seed, 1 + seed as usize % 2).play_while_open());
+    seeds().for_each(|seed| Game::opening("in 0s", seed, 1 + seed as usize % 2).play_while_open());
 }
 
 fn seeds() -> std::ops::Range<u64> {
@@ -69,9 +69,14 @@ fn seeds() -> std::ops::Range<u64> {
 
 impl Game {
     fn new(seed: u64, issuers: usize) -> Self {
+        Self::opening("in 10m", seed, issuers)
+    }
+
+    fn opening(open: &str, seed: u64, issuers: usize) -> Self {
         println!("PARMIX_SEED={seed}");
         let federation = Federation::set_up();
         let mut settings = toml::toml! { late_members = 60 reissues = 60 printed_letters = false };
+        settings.insert("open".into(), open.into());
         if issuers == 2 {
             settings.extend(toml::toml! { second_issuer = "The scrutineers" });
         }
@@ -117,7 +122,6 @@ impl Game {
     /// Each correction is of a round that has opened, and goes on beside it until the bodies abort either.
     fn play_while_open(mut self) {
         self.invite();
-        open(&self.federation);
         let mut is_kept = self.random.random_bool(0.5);
         for _ in 0..3 {
             (0..STEPS / 8).for_each(|_| self.change_something());
