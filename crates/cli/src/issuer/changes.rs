@@ -29,6 +29,7 @@ use super::{
     history::{Balance, ByMember, Change, Event, spellings},
     map::{Pseudonym, Reissue, SlotNote},
     merge,
+    old_boards::OthersMarks,
     out::Out,
 };
 use crate::{
@@ -271,7 +272,7 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
             );
         }
     }
-    let (owed, of_other_issuer) = (ByMember::of(owed), desk.map.history().others_marks());
+    let (owed, of_other_issuer) = (ByMember::of(owed), OthersMarks::in_notes(desk.map.history()));
 
     let found = each(desk.people(), async |who| {
         let (slot, halves) = desk.changeable(&who).await?;

@@ -16,8 +16,6 @@ use parmix_client::printable;
 use parmix_crypto::{Digest, MemberId, RoundId, sign::VerifyingKey};
 use parmix_protocol::{Action, SignedChange};
 
-use super::map::{Order, Pseudonym};
-
 const MAX_LEADING_ZEROS: usize = 12;
 
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -46,7 +44,7 @@ pub enum Event {
     Partner([u8; 32]),
     /// In a replaced round the other issuer made the mark with this digest, for the member who has this pseudonym
     /// under that `order`. That issuer owes it, and this one only hands out no second paper.
-    MarkedByOther { digest: Digest, order: [u8; 32], who: Pseudonym },
+    MarkedByOther { digest: Digest, order: [u8; 32], who: [u8; 16] },
 }
 
 /// Constituencies are named as in the members' list. The name is empty in a round that has none.
@@ -217,15 +215,8 @@ impl History {
         keys
     }
 
-    pub fn others_marks(&self) -> OthersMarks {
-        let mut marks = OthersMarks::default();
-        for event in &self.events {
-            if let Event::MarkedByOther { digest, order, who } = event {
-                marks.digests.insert(*digest);
-                marks.by_order.entry(*order).or_default().insert(*who);
-            }
-        }
-        marks
+    pub fn events(&self) -> &[Event] {
+        &self.events
     }
 
     pub fn is_matched(&self, round: RoundId) -> bool {
@@ -488,19 +479,6 @@ impl Owed {
             (Change::Add { to }, Change::Add { to: other }) => !is_same(to, other),
             _ => false,
         }
-    }
-}
-
-/// The marks that another issuer made in replaced rounds.
-#[derive(Default)]
-pub struct OthersMarks {
-    pub digests: HashSet<Digest>,
-    by_order: HashMap<[u8; 32], HashSet<Pseudonym>>,
-}
-
-impl OthersMarks {
-    pub fn has(&self, id: &[u8]) -> bool {
-        self.by_order.iter().any(|(&order, marked)| marked.contains(&Order(order).pseudonym(id)))
     }
 }
 

@@ -16,7 +16,7 @@ use parmix_crypto::{Digest, MemberId, RoundId, sign::VerifyingKey};
 use parmix_protocol::{Action, IssuerId, Round, RoundChanges, SignedChange};
 
 use super::{
-    history::{Change, Event},
+    history::{Change, Event, History},
     list::List,
     map::{self, Order, Pseudonym},
 };
@@ -77,7 +77,7 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
     let roll_of = |roll| folders.iter().find_map(|(_, it)| map::roll_in(it, roll));
     let is_attested =
         |digest: &Digest| tellers.get(digest).is_some_and(|nodes| nodes.len() >= round.threshold());
-    let (partners, known) = (history.partners(), history.others_marks().digests);
+    let (partners, known) = (history.partners(), OthersMarks::in_notes(&history).digests);
     for (old, mut changes) in of_others {
         // A revocation takes both issuers, so one who made changes in that round has its own note of it.
         let had_part = history.column_in(old).is_some();
@@ -197,5 +197,29 @@ impl Unnoted {
                 some_of(&self.nameless)
             )
         }))
+    }
+}
+
+/// The marks that another issuer made in replaced rounds.
+#[derive(Default)]
+pub struct OthersMarks {
+    digests: HashSet<Digest>,
+    by_order: HashMap<[u8; 32], HashSet<Pseudonym>>,
+}
+
+impl OthersMarks {
+    pub fn in_notes(history: &History) -> Self {
+        let mut marks = Self::default();
+        for event in history.events() {
+            if let Event::MarkedByOther { digest, order, who } = event {
+                marks.digests.insert(*digest);
+                marks.by_order.entry(*order).or_default().insert(*who);
+            }
+        }
+        marks
+    }
+
+    pub fn has(&self, id: &[u8]) -> bool {
+        self.by_order.iter().any(|(&order, marked)| marked.contains(&Order(order).pseudonym(id)))
     }
 }
