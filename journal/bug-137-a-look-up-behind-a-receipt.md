@@ -8,7 +8,8 @@ The same fault was worse elsewhere. After `add`, `revoke` and `add` of one membe
 **Cause.** A receipt comes from the first server to see its block final. A look-up takes the first T+1 answers that agree, and those servers may be a block behind.
 T liars and one slow honest server can do that at will.
 
-EVIDENCE
+With five honest nodes on crowded cores, 12 of 200 look-ups straight after a receipt lacked its change. In 2 of 200, a look-up lacked it although the one before had shown it.
+The failed run fits: it took the three seconds that come before a change is sent again, and each node had begun its board anew.
 
 **The wrong turn.** The first repair waited until one look-up showed the change. The command's next look-up could hear other servers, and it gave up after 5 s in silence.
 

@@ -23,6 +23,9 @@ with Cluster() as cluster:
     cluster.ok("issuer", "revoke", 3, "--to", "South", cwd="first")
     until("the move", lambda: cluster.run("issuer", "add", 3, "--constituency", "South", cwd="first").code == 0)
     second = correct("second", first, 0)
+    for name in cluster.names[:3]:
+        cluster.ok("abort", name, "--round", first, "--reason", "It is corrected.")
+    until("every node to have done with it", lambda: all('"rivals":[]' in str(cluster.get(name, "/v1/rounds")) for name in cluster.names))
     cluster.ok("issuer", "revoke", 3, "--to", "South", cwd="second")
     correct("third", second, 3)
     assert "3 was revoked" in cluster.run("invite", cwd="third").text
