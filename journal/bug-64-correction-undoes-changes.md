@@ -49,7 +49,7 @@ list none, so that the rest are no quorum, even with three liars. For any other 
 Sending each change to both boards was rejected. The two have other keys, slots and codes, so a late member would need two letters, and one board can refuse what the other has taken.
 
 A round that has closed stops no change, since it could take none and may be past aborting. If that one is kept all the same, its commands and `finish` name the correction's changes, which they find through
-`corrected-by-ROUND` in the old folder.
+`corrected-by-ROUND` in the old folder. They do the same if an old round comes back to life. That takes liars, nodes that have removed it, and others whose operators approve it only after its correction, all at once.
 
 **7 and 007.** `paper 7` withheld the paper if 007 had had one and was not in the correction. Each change now notes any other spelling of its id that has a slot in the same round. Two such ids are two members,
 unless one of them ended revoked, which is how an id is mended. Where nothing tells, the line names the other id, and says what to do in either case. [Bug 154](bug-154-paper-in-a-correction.md) has two more faults of `paper`.

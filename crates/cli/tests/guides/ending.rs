@@ -86,7 +86,7 @@ fn preflight_keeps_no_room_for_members_who_did_not_vote_in_a_round_that_has_ende
     let body = &federation.bodies[0];
     body.wait_for(r#"test -e "node/rounds/$ROUND/ended.json""#);
     let space = body.expect(0, "(parmix preflight node || true) | grep ' space '");
-    // The roll is 1.5 MiB, and a full record over a hundred.
+    // The roll is 1.5 MiB, and a full record over 80.
     let (amount, unit) = space.rsplit("needs ").next().unwrap().trim().split_once(' ').unwrap();
     assert!(["B", "KiB"].contains(&unit) || (unit == "MiB" && amount.starts_with("1.")), "{space}");
 }

@@ -37,6 +37,8 @@ struct Game {
     desks: Vec<Desk>,
     folders: usize,
     has_letters: bool,
+    /// Whether the commands are those that bring a correction up to date.
+    is_catching_up: bool,
     list: BTreeMap<String, &'static str>,
     /// What the confirmed commands have given each person.
     rights: BTreeMap<String, Right>,
@@ -91,6 +93,7 @@ impl Game {
             desks,
             folders: 1,
             has_letters: false,
+            is_catching_up: false,
             list,
             rights,
             paper_desks: BTreeMap::new(),
@@ -176,6 +179,19 @@ impl Game {
         said
     }
 
+    /// Revokes or adds. To undo a replaced round's move or reinstatement takes a `drop`, which catching up never does.
+    fn change(&self, desk: usize, id: &str, command: &str) -> Value {
+        let attempt = format!("parmix issuer {command} --json 2> /dev/null || test $? = 3");
+        let said: Value = self.desks[desk].expect(0, &attempt).parse().unwrap();
+        if said["state"] != "refused" {
+            await_all_servers(&self.federation);
+            return said;
+        }
+        assert!(!self.is_catching_up && said["why"].to_string().contains("would undo"), "{said}");
+        self.run(desk, 0, &format!("drop {id}"));
+        self.run(desk, 0, command)
+    }
+
     fn any_desk(&mut self) -> usize {
         self.random.random_range(0..self.desks.len())
     }
@@ -186,7 +202,14 @@ impl Game {
             Some(Right::Paper(_)) => 3,
             None => return,
         };
-        (0..self.desks.len()).for_each(|desk| _ = self.run(desk, code, &format!("revoke {id}")));
+        for desk in 0..self.desks.len() {
+            let command = format!("revoke {id}");
+            _ = if code == 0 {
+                self.change(desk, id, &command)
+            } else {
+                self.run(desk, code, &command)
+            };
+        }
         if code == 0 {
             self.rights.remove(id);
         }
@@ -204,9 +227,13 @@ impl Game {
             }
             return;
         }
-        let mut said = vec![self.run(0, 0, &command)];
+        let mut said = vec![self.change(0, id, &command)];
         if self.desks.len() == 2 {
-            said.push(self.run(1, 0, &format!("{command} --number {}", said[0]["voter_number"])));
+            said.push(self.change(
+                1,
+                id,
+                &format!("{command} --number {}", said[0]["voter_number"]),
+            ));
         }
         let links = said.iter().map(|said| said["link"].as_str().unwrap().to_owned());
         self.codes.entry(id.into()).or_default().push(links.collect());
@@ -279,7 +306,12 @@ impl Game {
         let (mut first_options, mut second_options) = (String::new(), String::new());
         if std::mem::take(&mut self.has_letters) {
             first_options = format!("--replaces {}", self.desks[0].get("ROUND"));
-            second_options = format!("--changes-from ../second-{}", self.folders - 1);
+            let last = format!("second-{}", self.folders - 1);
+            second_options = format!("--changes-from ../{last}");
+            // The last folder may be that of a correction that was aborted.
+            for kept in self.desks[1..].iter().filter(|it| !it.dir.ends_with(&last)) {
+                second_options += &format!(" --changes-from {}", kept.dir.display());
+            }
             let plan = self.desks[0].read("round.toml");
             for (desk, name) in self.desks.iter_mut().zip(["organiser/vote", "second"]) {
                 *desk = self.federation.desk(&format!("{name}-{}", self.folders));
@@ -309,6 +341,7 @@ impl Game {
     fn make_changes_again(&mut self) {
         let listed = self.list.iter().map(|(id, &region)| (id.clone(), Right::Online(region)));
         let wanted = std::mem::replace(&mut self.rights, listed.collect());
+        self.is_catching_up = true;
         for id in PEOPLE {
             let region = wanted.get(id).map(|&(Right::Online(it) | Right::Paper(it))| it);
             if self.list.get(id) != region.as_ref() {
@@ -324,6 +357,7 @@ impl Game {
                 self.rights.insert(id.into(), paper);
             }
         }
+        self.is_catching_up = false;
         assert_eq!(self.rights, wanted);
     }
 
