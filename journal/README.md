@@ -189,7 +189,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [45](bug-45-slow-links.md), fixed: `finish` and `propose` failed on a slow link
 - [46](bug-46-half-failures.md), fixed: receipts are slow when three nodes half fail
 - [47](bug-47-ready-while-behind.md), fixed: a node says "ready" while it is behind, and restored nodes wait in silence
-- [48](bug-48-a-round-that-cannot-end.md), fixed in part: a round that cannot end does not say so
+- [48](bug-48-a-round-that-cannot-end.md), fixed: a round that could not end did not say so
 - [49](bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency
 - [50](bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
 - [51](bug-51-strangers-hide-the-record.md), fixed: strangers kept everyone from the record

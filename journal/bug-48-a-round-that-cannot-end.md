@@ -1,6 +1,6 @@
 # Bug 48: a round that could not end did not say so
 
-2027-01-06. In force. Fixed in part, and open in part.
+2027-01-06. In force. Fixed.
 
 **How it showed.** After five lost journals nobody could finish or abort the round, and `finish` waited for ever. Found by the checker of the promises.
 
@@ -13,20 +13,20 @@ since a script may destroy secrets after an abort. The board is untouched, `reti
 One liar could have kept everybody waiting by claiming a result. So the commands pass over a claim of at most T servers, unless it comes with a certified block that the others lack.
 
 A tester of the fix got a false "given up" in two ways, each with notices left over from an outage that was mended. Liars and one server that was cut off outvoted those that showed progress,
-so T + 1 of those now prevent it. And `status` took a strict round's short wait for confirmations for a standstill, so it now looks twice, as `finish` did. The pages look once, and can still say it
-in that moment. If the board has forked, the commands now say that too, and exit with 3.
+so T + 1 of those now prevent it. And `status` took a strict round's short wait for confirmations for a standstill, so it now looks twice, as `finish` did. If the board has forked, the commands now say that too, and exit with 3.
 
-**The pages** fetch no blocks, so any claim of an ending keeps them at "no result yet". The ballot page and the checker may call only servers, and so do not hear witnesses. The ballot page
+**A short wait is no standstill.** The pages looked once, and so still said it in that moment. Two looks would not have been enough either, since a seal can be held back for a minute.
+So the node says that a wait is `recent` for its first 90 s, and nobody counts such a wait. The pages look twice all the same, since an answer may be lost.
+
+**The comments.** Published answers counted as a result, so a round that stopped in its comments was never given up. Once T + 1 servers have the answers, only an ending counts now,
+and the commands and the pages say that the comments are given up and the answers stand. `verify --follow --answers` and `status --until answers-published` go on to their goal.
+
+**The pages** follow the commands' rule. They check a claim of a result against a block, and no longer count a server that has not caught up as going on. The ballot page and the checker may call only servers, and so do not hear witnesses. The ballot page
 still sends a waiting ballot, which counts if the board does come back. The public page gives its own node's word, as it does for everything.
 
 **Tests.** `tests/known-issues/mended/bug_48_a_round_that_cannot_end_says_so.py` has the three commands, `retire`, `forget` and the lapse. `client/tests/liars/status.rs` and `web/test/unit/notices.test.ts` have the liars.
+`web/test/browser/standstill.test.ts` stops a real board beside a liar who claims a result, and reads all four pages in Chromium and Firefox.
 Run again with `give-up` added, the checker's five lost journals end each of the three commands within seconds, and those that were already waiting within half a minute.
 
 **Cost.** The notice's format changed, and with it the heartbeat. Operators must repeat a notice each day, and after all nodes have restarted. A follower asks each server for its overview every 20 seconds.
-
-**Still open,** both against B10, and each with a test named `known_issue_48`. Neither shows anything false, but the reader is never told to stop waiting.
-
-- One liar's claim of a result keeps the pages from saying "given up". To pass over it safely they would have to fetch and check blocks, as the commands do. Otherwise they could hide a true result that one honest node has.
-- Published answers are a result, so a round that is stuck in its comments is never called given up. That needs a state of its own in spec 3, the commands and the pages, which says that the answers stand.
-
-Neither fix was tried.
+A page takes 5 s longer to say it, and a liar that does not answer can make that two minutes. A round that only waits is given up 90 s into the wait at the earliest.

@@ -94,7 +94,8 @@ function scriptOf(root: string, name: Name): string {
   const wordingsOf = (file: string) => {
     const inEach = LANGUAGES.map((tag) => read(`${file}.${tag}`));
     const keys = Object.keys(inEach[0]!).filter((key) => canName(code, key));
-    return Object.fromEntries(keys.map((key) => [key, inEach.map((words) => words[key])]));
+    // A page compresses better if each language's words are together.
+    return { keys, texts: inEach.map((words) => keys.map((key) => words[key])) };
   };
   const words = { usual: wordingsOf("member"), forMessages: wordingsOf("member.messages") };
   const worker = name === "audit" ? bundle(root, "src/audit/worker.ts") : "";

@@ -266,6 +266,9 @@ pub struct Waiting {
     pub nodes: Vec<NodeId>,
     /// A sentence that begins "waiting for" and names them.
     pub message: String,
+    /// Whether the wait is still as short as those of a healthy round.
+    #[serde(default)]
+    pub recent: bool,
 }
 
 /// A board that cannot make blocks, so that no member gets a receipt.

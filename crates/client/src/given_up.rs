@@ -21,6 +21,8 @@ pub struct GivenUp {
     pub unproved: Vec<NodeId>,
     /// Whether a node has proved that the board has forked. No later result would then stand.
     pub is_forked: bool,
+    /// Whether the answers are published, so that only the comments are given up.
+    pub answers_stand: bool,
 }
 
 impl Client {
@@ -40,10 +42,17 @@ impl Client {
         let round = self.round();
         let (mut notices, mut heights, mut claimants) = (Vec::new(), Vec::new(), Vec::new());
         let mut going_on = 0;
+        let has_answers = |status: &&Status| {
+            status.stage == Stage::AnswersPublished && round.as_server(status.node).is_some()
+        };
+        let answers_stand =
+            statuses.iter().flatten().filter(has_answers).count() >= round.threshold();
+        let awaited = if answers_stand { Stage::Published } else { Stage::AnswersPublished };
         // T bounds only the servers that lie. Witnesses may lie beside them, so their word counts only against this.
         for status in statuses.iter().flatten() {
-            let stands_still = status.stalled.is_some() || status.waiting.is_some();
-            if status.stage >= Stage::AnswersPublished || status.end_height.is_some() {
+            let stands_still =
+                status.stalled.is_some() || status.waiting.as_ref().is_some_and(|it| !it.recent);
+            if status.stage >= awaited || status.end_height.is_some() {
                 claimants.push(status.node);
             } else if stands_still && round.as_server(status.node).is_some() {
                 let fresh = fresh_notices(round, status);
@@ -72,7 +81,7 @@ impl Client {
         }
         let is_claimed = statuses.iter().flatten().any(|status| status.forked_at.is_some());
         let is_forked = is_claimed && self.fork().await.is_some();
-        Some(GivenUp { notices, unproved: claimants, is_forked })
+        Some(GivenUp { notices, unproved: claimants, is_forked, answers_stand })
     }
 
     async fn has_block_after(&self, node: NodeId, height: u64) -> bool {

@@ -42,7 +42,7 @@ async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
   const offered = await survey(round);
   const again = () => actions(button("plain", t("retry"), () => showStart(module)));
   if (!offered) return () => [note("warn", t("audit.noServer")), again()];
-  const { inputs, whole, answers, isSure, isGivenUp } = offered;
+  const { inputs, whole, answers, isSure, isGivenUp, areCommentsGivenUp } = offered;
   if ((whole ?? answers) === undefined) {
     if (isGivenUp) return () => [note("warn", t("trouble.givenUp")), again()];
     return () => [note("calm", t(isSure ? "audit.notYet" : "news.unclear")), again()];
@@ -63,6 +63,7 @@ async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
     );
   };
   return () => [
+    areCommentsGivenUp && note("warn", t("trouble.commentsGivenUp")),
     answers !== undefined && choice("answers", answers),
     whole !== undefined && choice("whole", whole),
   ];

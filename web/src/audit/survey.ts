@@ -1,8 +1,9 @@
 // Asking the nodes which records they have. This is only their word, and a false one can cost only time.
 
 import { type Unfinished, json, request } from "../net/request.ts";
+import { givenUp } from "../net/standstill.ts";
+import { TIMING } from "../net/timing.ts";
 import { type Status, nodesOf } from "../protocol/api.ts";
-import { isGivenUp } from "../protocol/notices.ts";
 import type { Round } from "../protocol/round.ts";
 
 const TIMEOUT_MS = 10_000;
@@ -26,6 +27,7 @@ export interface Offered {
   /** Whether T+1 servers answered. Fewer may all be lying that there is no record. */
   isSure: boolean;
   isGivenUp: boolean;
+  areCommentsGivenUp: boolean;
 }
 
 /** `undefined` if no node answers. */
@@ -46,17 +48,22 @@ export async function survey(round: Round): Promise<Offered | undefined> {
   };
   const counts = highestFirst([...statuses.values()].map(({ inputs }) => inputs));
   const inputs = counts[Math.floor(counts.length / 2)] ?? Infinity;
+  const lost = await givenUpIn(round, statuses);
   const { members, issuing } = round.manifest;
   return {
     inputs: Math.min(inputs, members + issuing.late_members),
     whole: heightOf("end_height"),
     answers: heightOf("answers_height"),
     isSure: serversAmong(round, records).length >= round.threshold,
-    isGivenUp: isGivenUp(
-      round,
-      round.keys.map((_, node) => statuses.get(node)),
-    ),
+    isGivenUp: lost === "round",
+    areCommentsGivenUp: lost === "comments",
   };
+}
+
+function givenUpIn(round: Round, overviews: Map<number, Status>) {
+  const inOrder = (answers: Map<number, Status>) => round.keys.map((_, node) => answers.get(node));
+  const statuses = async (path: string) => inOrder(await askAll<Status>(round, path, () => false));
+  return givenUp({ round, timing: TIMING, unfinished, statuses }, inOrder(overviews));
 }
 
 const serversAmong = ({ manifest }: Round, records: Map<number, Records>) =>

@@ -3,6 +3,7 @@
 // Neither page links to a server: a dishonest one could answer with a false ballot page.
 
 import type { Servers } from "../net/servers.ts";
+import { givenUp } from "../net/standstill.ts";
 import {
   type Changes,
   type Constituency,
@@ -16,7 +17,6 @@ import {
   isTransferable,
 } from "../protocol/api.ts";
 import { constituencyOf } from "../protocol/form.ts";
-import { isGivenUp } from "../protocol/notices.ts";
 import { type News, newsFrom, newsIn } from "../protocol/reports.ts";
 import { type Decided, charts } from "../ui/counts.ts";
 import { type Child, type Tone, button, fill, h, note } from "../ui/dom.ts";
@@ -52,7 +52,8 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
     const news = newsIn(round, said);
     const hasEnded = news !== "running" && news !== "unclear";
     // The survey stops at T+1 servers, and any of the others may have a result.
-    if (!hasEnded && hasNotice && isGivenUp(round, await servers.statuses())) {
+    const whatIsGivenUp = async () => hasNotice && givenUp(servers, await servers.statuses());
+    if (!hasEnded && (await whatIsGivenUp()) === "round") {
       hint.remove();
       return fill(answer, note("warn", t("trouble.givenUp")));
     }
@@ -60,7 +61,10 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
     if (news === "published" || news === "verified")
       fill(counts, await agreedCounts(servers, member));
     if (news === "verified" && counts.querySelector(".chart")) offer.remove();
-    fill(answer, note(TONES[news], t(`news.${news}`, { threshold: round.threshold })));
+    const told = note(TONES[news], t(`news.${news}`, { threshold: round.threshold }));
+    fill(answer, told);
+    if (news === "published" && (await whatIsGivenUp()) === "comments")
+      told.after(note("warn", t("trouble.commentsGivenUp")));
   };
   const offer = actions(button("plain", t("news.ask"), ask));
   if (askNow) void ask();

@@ -2,14 +2,14 @@ import LANGUAGES from "../strings/languages.json";
 import type en from "../strings/member.en.json";
 import { type Strings, translator } from "../ui/language.ts";
 
-/** For each string, its wording in each of `LANGUAGES`. */
-type Wordings = Record<string, string[]>;
+/** For each of `LANGUAGES`, the wording of each of the `keys`. */
+type Wordings = { keys: string[]; texts: string[][] };
 
 /** The build fills this in from `strings/member.*`. */
 declare const MEMBER_WORDS: { usual: Wordings; forMessages: Wordings };
 
-function byLanguage(wordings: Wordings): Strings {
-  const inOne = (n: number) => Object.entries(wordings).map(([key, texts]) => [key, texts[n]]);
+function byLanguage({ keys, texts }: Wordings): Strings {
+  const inOne = (n: number) => keys.map((key, at) => [key, texts[n]![at]]);
   return Object.fromEntries(LANGUAGES.map((tag, n) => [tag, Object.fromEntries(inOne(n))]));
 }
 

@@ -4,6 +4,7 @@
 // since every waiting page would otherwise add to an overload.
 
 import type { Servers } from "../net/servers.ts";
+import { givenUp } from "../net/standstill.ts";
 import type { Reply } from "../net/walk.ts";
 import { nodesOf } from "../protocol/api.ts";
 import { type Trouble, troubleIn } from "../protocol/reports.ts";
@@ -77,7 +78,11 @@ export class TroubleNotice {
     if (this.#told === "asking") return;
     this.#told = "asking";
     this.#update();
-    this.#told = troubleIn(this.servers.round, await this.servers.statuses());
+    const statuses = await this.servers.statuses();
+    const isGivenUp = (await givenUp(this.servers, statuses)) === "round";
+    this.#told = isGivenUp
+      ? { kind: "givenUp", nodes: [] }
+      : troubleIn(this.servers.round, statuses);
     this.#update();
   }
 

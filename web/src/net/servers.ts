@@ -35,7 +35,7 @@ export class Servers {
   /** How long the last look-up's answer took, if it got one. */
   #answerMs: number | undefined;
   #failedLookUps = 0;
-  readonly #unfinished: Unfinished[] = [];
+  readonly unfinished: Unfinished[] = [];
 
   constructor(
     readonly round: Round,
@@ -103,18 +103,15 @@ export class Servers {
     return lookup;
   }
 
-  /** Each server's status, in its short form, if it gives one. These are only its word, and may be malformed. */
-  async statuses(): Promise<(Status | undefined)[]> {
+  /** Each server's status, if it gives one. These are only its word, and may be malformed. */
+  async statuses(
+    path = "/v1/overview",
+    withinMs = this.timing.lookUpMs,
+  ): Promise<(Status | undefined)[]> {
     const ask = async ({ url }: { url: string }, server: number) => {
       const limit = { mostBytes: MOST_STATUS_BYTES };
-      const unfinished = (this.#unfinished[server] ??= { count: 0 });
-      const asked = request(
-        `${url}/v1/overview`,
-        limit,
-        this.timing.lookUpMs,
-        undefined,
-        unfinished,
-      );
+      const unfinished = (this.unfinished[server] ??= { count: 0 });
+      const asked = request(url + path, limit, withinMs, undefined, unfinished);
       const answer = await asked.catch(() => undefined);
       const status = answer && attempt(() => json<Status>(answer));
       return status?.round === toHex(this.round.id) ? status : undefined;
@@ -136,7 +133,7 @@ export class Servers {
       this.#urlsOf(path),
       question,
       timing.timeoutMs,
-      this.#unfinished,
+      this.unfinished,
     );
     const heard: { answer: T; gist: string }[] = [];
     const endMs = performance.now() + withinMs;
@@ -163,7 +160,7 @@ export class Servers {
   #walk(path: string, body?: Uint8Array): Walk {
     const question = { ...(body && { body }), mostBytes: MOST_RECEIPT_BYTES };
     const { timeoutMs } = this.timing;
-    return new Walk(this.#order, this.#urlsOf(path), question, timeoutMs, this.#unfinished);
+    return new Walk(this.#order, this.#urlsOf(path), question, timeoutMs, this.unfinished);
   }
 
   #errand(): Omit<Errand<unknown>, "judge"> {

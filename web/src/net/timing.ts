@@ -9,6 +9,8 @@ export const TIMING = {
   keepMs: 30_000,
   /** How long the page tries to get the key, if it was built without. */
   keyMs: 10_000,
+  /** The time between the two looks at a round that seems to be given up. */
+  lookAgainMs: 5_000,
 
   /** A ballot goes to T+1 servers after this long, plus half the time of the last look-up's answer. */
   hedgeMs: 500,

@@ -194,7 +194,7 @@ export interface Status {
   inputs: number;
   electorate: number;
   turned_away: TurnedAway[];
-  waiting: { nodes: number[] } | null;
+  waiting: { nodes: number[]; recent?: boolean } | null;
   absent: number[];
   batches: BatchStatus[];
   /** In an overview, this takes the place of `batches` that are too many to draw. */
@@ -209,6 +209,13 @@ export interface Status {
     error?: string;
   };
 }
+
+/** A healthy round also waits, but not for long. */
+export const standsStill = ({ stalled, waiting }: Status) =>
+  !!stalled || (!!waiting && !waiting.recent);
+
+export const hasEnded = ({ phase, end_height }: Status) =>
+  !!end_height || phase === "published" || phase === "aborted";
 
 /** A server's word that it expects no result. */
 export interface Notice {

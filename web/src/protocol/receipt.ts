@@ -65,7 +65,23 @@ export function provesOpening(round: Round, hex: string): boolean {
   return checkFinality(round, readHeader(reader), reader).timeMs >= round.manifest.times.open_ms;
 }
 
-function checkFinality(
+/** Whether a page of blocks begins with a final one above `height`. Only its header is checked. */
+export function provesBlockAfter(round: Round, page: Uint8Array, height: number): boolean {
+  const reader = new Reader(page);
+  ensure(reader.u32() > 0, "no block");
+  const header = readHeader(reader);
+  for (let entry = 0; entry < header.count; entry++) reader.take(reader.u32());
+  readFinality(round, header, reader);
+  return header.height > height;
+}
+
+function checkFinality(...parts: Parameters<typeof readFinality>) {
+  const final = readFinality(...parts);
+  parts[2].end();
+  return final;
+}
+
+function readFinality(
   round: Pick<Round, "id" | "keys" | "quorum">,
   header: ReturnType<typeof readHeader>,
   reader: Reader,
@@ -77,7 +93,6 @@ function checkFinality(
   }
   const message = voteMessage(round.id, reader.u64(), reader.u64(), last.digest);
   const votes = reader.list(() => ({ node: reader.u16(), signature: reader.take(SIGNATURE_LEN) }));
-  reader.end();
 
   ensure(votes.length >= round.quorum, "no quorum");
   let previous = -1;

@@ -2,7 +2,6 @@
 
 import { attempt } from "../crypto/bytes.ts";
 import type { Status } from "./api.ts";
-import { isGivenUp } from "./notices.ts";
 import type { Round } from "./round.ts";
 
 /** For each server, its status if it gave one. */
@@ -35,7 +34,6 @@ export interface Trouble {
 }
 
 export function troubleIn(round: Round, statuses: Statuses): Trouble {
-  if (isGivenUp(round, statuses)) return { kind: "givenUp", nodes: [] };
   if (agreed(round, statuses, ({ stalled }) => stalled)) {
     const isNamed = (node: number) =>
       agreed(round, statuses, ({ stalled }) => stalled?.nodes.includes(node));

@@ -1,6 +1,13 @@
 // Where the round stands: its phase, the turnout, and anything that holds it up.
 
-import type { Manifest, Phase, Status, TurnedAway } from "../protocol/api.ts";
+import {
+  type Manifest,
+  type Phase,
+  type Status,
+  type TurnedAway,
+  hasEnded,
+  standsStill,
+} from "../protocol/api.ts";
 import { bar } from "../ui/counts.ts";
 import { type Child, foreign, h, note } from "../ui/dom.ts";
 import { moment, number, percent, period, share } from "../ui/language.ts";
@@ -25,7 +32,10 @@ const BEFORE_DECRYPTION: Phase[] = ["ready", "intake", "sealed", "mixing", "emba
 
 export function stages({ times, servers }: Manifest, status: Status): Child {
   const { phase } = status;
-  if (isGivenUp(servers.length, status)) return h("p", { class: "lead" }, t("phase.givenUp"));
+  if (isGivenUp(servers.length, status)) {
+    const what = phase === "answers-published" ? "commentsGivenUp" : "givenUp";
+    return h("p", { class: "lead" }, t(`phase.${what}`));
+  }
   const values = { open: moment(times.open_ms), cutoff: moment(status.cutoff_ms) };
   const isDueLater = times.reveal_ms !== undefined && BEFORE_DECRYPTION.includes(phase);
   const sentence = h(
@@ -46,9 +56,8 @@ export function stages({ times, servers }: Manifest, status: Status): Child {
 }
 
 /** Like all on this page it is the node's word. The node has checked the notices, and lists none that has lapsed. */
-function isGivenUp(servers: number, { stalled, waiting, gave_up, end_height, phase }: Status) {
-  const hasResult = end_height || phase === "answers-published";
-  return (stalled || waiting) && !hasResult && 2 * gave_up.length > servers;
+function isGivenUp(servers: number, status: Status) {
+  return standsStill(status) && !hasEnded(status) && 2 * status.gave_up.length > servers;
 }
 
 /** The phase, unless its usual sentence would promise too much. */

@@ -92,6 +92,18 @@ test("a member is told that the vote is given up, until there is a result after 
   await page.getByText("Carried online").first().waitFor();
 });
 
+test("a member is shown the answers' result, and told that the comments are given up", async (t) => {
+  const { manifest, summary, winners } = meeting(1);
+  const round = readRound(utf8(`${JSON.stringify(manifest, null, 2)}\n`));
+  const gave_up = [0, 1, 2, 3, 4].map((server) => notice(server, "No quorum", server, round));
+  const known = { round: toHex(round.id), caught_up: true, gave_up, mirror: { state: "partial" } };
+  const status = { ...known, phase: "answers-published", stalled: { nodes: [] } };
+  const page = await visit(t, manifest, (path) => ({ summary, winners })[path] ?? status);
+  await press(page, "Look for the result");
+  await page.getByText("has given up on the comments").waitFor();
+  await page.getByText("Carried online").first().waitFor();
+});
+
 test("a slow phone gets the result of two hundred constituencies", async (t) => {
   const { manifest, summary, winners } = meeting(200);
   const status = { caught_up: true, phase: "published", mirror: { state: "verified" } };

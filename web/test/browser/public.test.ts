@@ -98,6 +98,10 @@ test("a round that stands still is given up once a majority of the servers says 
   await page.getByText("is standing still").waitFor();
   says.status = { ...STATUS, stalled, gave_up };
   await page.getByText("A majority of the servers has given up").waitFor();
+  says.status = { ...STATUS, waiting: { nodes: [], recent: true }, gave_up };
+  await page.getByText("A majority of the servers has given up").waitFor({ state: "detached" });
+  says.status = { ...STATUS, phase: "answers-published", stalled, gave_up };
+  await page.getByText("has given up on the comments").waitFor();
 });
 
 test("the grid moves with the round, and says who is waited for", async (t) => {

@@ -35,7 +35,8 @@ test("each page is under 175 KB, or 62 KB compressed, with all that it needs", (
 
 test("each of the members' strings is in some page", () => {
   const pages = Object.values(build()).join("");
-  const isIn = (key: string) => new RegExp(`\\b${key}"?:\\[`).test(pages);
+  const listed = pages.match(/keys:\[".*?"\]/g)!.join();
+  const isIn = (key: string) => listed.includes(`"${key}"`);
   assert.deepEqual(
     Object.keys(memberWords).filter((key) => !isIn(key)),
     [],

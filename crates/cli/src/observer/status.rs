@@ -99,7 +99,9 @@ async fn show(args: Args) -> Result<ExitCode> {
     loop {
         tokio::time::sleep(std::mem::replace(&mut pause, PAUSE)).await;
         let statuses = client.statuses().await;
-        if let Some(given_up) = given_up::confirmed(&client, &statuses).await {
+        if let Some(given_up) = given_up::confirmed(&client, &statuses).await
+            && !(given_up.answers_stand && until.is_some_and(|it| it <= Stage::AnswersPublished))
+        {
             return given_up::report(client.round(), &given_up, args.output);
         }
         let status = match client.overview_of(&statuses) {

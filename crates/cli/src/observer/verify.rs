@@ -213,10 +213,11 @@ async fn follow(args: &Args) -> Result<Verdict> {
     }
     eprintln!("{}", forecast(client.round(), args.answers, args.record.is_some()));
     let progress = ProgressDisplay::new(client.round().clone())?;
-    let has_ended = AtomicBool::new(false);
+    let (has_answers, has_ended) = (AtomicBool::new(false), AtomicBool::new(false));
     let show = |news: Fetched<'_>| {
-        if matches!(news, Fetched::Blocks { stage, .. } if stage >= Stage::AnswersPublished) {
-            has_ended.store(true, Relaxed);
+        if let Fetched::Blocks { stage, .. } = news {
+            has_answers.fetch_or(stage >= Stage::AnswersPublished, Relaxed);
+            has_ended.fetch_or(stage >= Stage::Published, Relaxed);
         }
         // The early answers lack any totals, so their outcomes could be announced in error.
         let has_totals = || args.totals.as_deref().is_some_and(Path::exists);
@@ -240,9 +241,10 @@ async fn follow(args: &Args) -> Result<Verdict> {
         })
     };
     let abandonment = async {
-        let given_up = given_up::wait_for(&client).await;
-        // A certified ending counts for more than anybody's word.
-        if has_ended.load(Relaxed) {
+        let mut given_up = given_up::wait_for(&client).await;
+        // A certified ending counts for more than anybody's word, and so do certified answers.
+        given_up.answers_stand |= has_answers.load(Relaxed);
+        if has_ended.load(Relaxed) || (given_up.answers_stand && args.answers) {
             std::future::pending::<()>().await;
         }
         given_up

@@ -150,10 +150,30 @@ async fn liars_and_a_server_that_is_cut_off_cannot_give_up_a_round_that_goes_on(
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 48: the wait for the comments never ends")]
-async fn known_issue_48_a_round_that_is_stuck_in_its_comments_is_given_up() {
+async fn a_round_that_is_stuck_in_its_comments_is_given_up() {
     let stuck = with(standing_still(0..7), "phase", json!("answers-published"));
     let blockless = Nodes::start(|_| say("")).await;
     let is_over = is_given_up(&blockless, &stuck, &vec![stuck.clone(); 6]).await;
     assert!(is_over, "bug 48: the wait for the comments never ends");
+}
+
+#[tokio::test]
+async fn the_answers_stand_only_if_an_honest_server_has_them() {
+    let (still, blockless) = (standing_still(0..4), Nodes::start(|_| say("")).await);
+    let stuck = with(still.clone(), "phase", json!("answers-published"));
+    for (honest, answers_stand) in [(&still, false), (&stuck, true)] {
+        let answer = |node| Ok(status(node, if LIARS.contains(&node) { &stuck } else { honest }));
+        let given_up = blockless.client().given_up(&Vec::from_iter((0..8).map(answer))).await;
+        assert_eq!(given_up.unwrap().answers_stand, answers_stand);
+    }
+}
+
+#[tokio::test]
+async fn a_wait_as_short_as_a_healthy_rounds_is_no_standstill() {
+    let nodes = Nodes::start(honest).await;
+    for recent in [true, false] {
+        let wait = json!({"nodes": [], "message": "", "recent": recent});
+        let waits = with(with(standing_still(0..4), "stalled", Value::Null), "waiting", wait);
+        assert_eq!(is_given_up(&nodes, &waits, &vec![waits.clone(); 5]).await, !recent);
+    }
 }

@@ -172,6 +172,7 @@ impl RunningRound {
             driver,
             peers,
             results,
+            wait: Default::default(),
         });
 
         let mut tasks = JoinSet::new();

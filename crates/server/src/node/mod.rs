@@ -27,6 +27,7 @@ use parmix_core::{Core, Health};
 use parmix_crypto::{ServerId, sign::SigningKey};
 use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId};
 pub(crate) use results::{Published, Results};
+pub(crate) use status::Wait;
 use turned_away::Spells;
 
 use crate::{
@@ -54,6 +55,7 @@ pub struct Node {
     pub(crate) peers: Arc<SharedPeers>,
     pub(crate) turned_away: Arc<Spells>,
     pub(crate) results: Arc<Results>,
+    pub(crate) wait: parking_lot::Mutex<Wait>,
 }
 
 impl Node {

@@ -30,6 +30,27 @@ struct Missing {
     unable: Vec<ServerId>,
 }
 
+/// The stage in which the round is waiting for some nodes, and since when.
+#[derive(Default)]
+pub(crate) struct Wait(Option<(Stage, u64)>);
+
+impl Wait {
+    /// A healthy round waits longest for a seal that is held back, and that lasts a minute at most.
+    const RECENT_MS: u64 = 90_000;
+
+    fn note(&mut self, waits_in: Option<Stage>, now_ms: u64) {
+        if waits_in != self.0.map(|(stage, _)| stage) {
+            self.0 = waits_in.map(|stage| (stage, now_ms));
+        }
+    }
+
+    fn is_recent(&self, waits_in: Stage, now_ms: u64) -> bool {
+        self.0.is_none_or(|(stage, since_ms)| {
+            stage != waits_in || now_ms < since_ms + Self::RECENT_MS
+        })
+    }
+}
+
 impl Node {
     /// This node's view of the round.
     pub fn status(&self) -> Status {
@@ -39,6 +60,10 @@ impl Node {
         let missing = self.missing(&health);
         let batches = progress.mix().map(|mix| batch_statuses(progress, mix));
         let lost_secret = self.lost_secret();
+        let mut waiting = waiting(progress, &missing, health.is_seal_held_back);
+        if let Some(waiting) = &mut waiting {
+            waiting.recent = self.wait.lock().is_recent(progress.stage(), self.clock.steady_ms());
+        }
         Status {
             round: self.round().id(),
             node: self.me,
@@ -56,7 +81,7 @@ impl Node {
                 progress.credentials().changes().as_ref(),
             ),
             roll_changes: progress.credentials().alterations(),
-            waiting: waiting(progress, &missing, health.is_seal_held_back),
+            waiting,
             stalled: self.stalled(&health),
             clock_error_ms: health.clock_error_ms,
             clock_jump_ms: health.jump_ms,
@@ -104,11 +129,12 @@ impl Node {
         (!troubles.is_empty()).then(|| troubles.join("; "))
     }
 
-    /// Logs each change in what is wrong with this node.
+    /// Logs each change in what is wrong with this node, and times the round's waits.
     pub(crate) async fn log_trouble(self: Arc<Self>) -> Result<(), Error> {
         let mut logged = None;
         loop {
             tokio::time::sleep(Duration::from_millis(HEARTBEAT_MS)).await;
+            self.time_wait();
             let trouble = self.trouble();
             match &trouble {
                 _ if trouble == logged => {}
@@ -117,6 +143,12 @@ impl Node {
             }
             logged = trouble;
         }
+    }
+
+    fn time_wait(&self) {
+        let (progress, health) = (self.ledger.snapshot().progress, self.health());
+        let waiting = waiting(&progress, &self.missing(&health), health.is_seal_held_back);
+        self.wait.lock().note(waiting.map(|_| progress.stage()), self.clock.steady_ms());
     }
 
     /// A retired round has no secret by design.
@@ -142,12 +174,13 @@ impl Node {
     fn stalled(&self, health: &Health) -> Option<Stalled> {
         let for_ms = health.stalled_for_ms?;
         if let stranded @ [_, ..] = self.board.health().stranded.as_slice() {
-            let Waiting { nodes, message } = waiting_for(self.round(), stranded.to_vec(), STRANDED);
+            let Waiting { nodes, message, .. } =
+                waiting_for(self.round(), stranded.to_vec(), STRANDED);
             let message = format!("the board has stopped, and is {message}");
             return Some(Stalled { for_ms, nodes, for_good: true, message });
         }
         let (nodes, message) = match waiting_for_quorum(self.round(), &self.missing(health)) {
-            Some(Waiting { nodes, message }) => (nodes, format!("the board has stopped, and is {message}")),
+            Some(Waiting { nodes, message, .. }) => (nodes, format!("the board has stopped, and is {message}")),
             None if self.board.health().is_left_behind => (Vec::new(), "the board has stopped at this node, although the others have gone on; check whether its disk hangs or its link is slow".to_owned()),
             None => (Vec::new(), "the board has stopped, although this node hears votes from enough others; they may be overloaded, or unable to hear each other".to_owned()),
         };
@@ -246,10 +279,25 @@ fn waiting(progress: &Progress, missing: &Missing, is_seal_held_back: bool) -> O
 
 fn waiting_for(round: &Round, nodes: Vec<NodeId>, why: &str) -> Waiting {
     let message = format!("waiting for {}: {why}", names(round, &nodes));
-    Waiting { nodes, message }
+    Waiting { nodes, message, recent: true }
 }
 
 fn names(round: &Round, nodes: &[NodeId]) -> String {
     let name = |&node: &NodeId| Some(format!("{} (node {node})", round.node(node)?.name));
     Vec::from_iter(nodes.iter().filter_map(name)).join(", ")
+}
+
+#[test]
+fn a_wait_is_recent_until_it_has_outlasted_those_of_a_healthy_round() {
+    let mut wait = Wait::default();
+    assert!(wait.is_recent(Stage::Intake, 500_000));
+    for now_ms in [500_000, 560_000] {
+        wait.note(Some(Stage::Intake), now_ms);
+    }
+    assert!(wait.is_recent(Stage::Intake, 561_000));
+    assert!(!wait.is_recent(Stage::Intake, 590_000));
+    assert!(wait.is_recent(Stage::Decrypting, 590_000));
+    wait.note(None, 591_000);
+    wait.note(Some(Stage::Intake), 592_000);
+    assert!(wait.is_recent(Stage::Intake, 593_000));
 }
