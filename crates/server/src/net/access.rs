@@ -103,7 +103,7 @@ impl Access {
         let mut client = None;
         for line in headers.get_all(FORWARDED_FOR).iter().rev() {
             for hop in line.as_bytes().rsplit(|&byte| byte == b',') {
-                let hop = str::from_utf8(hop).ok()?.trim().parse::<IpAddr>().ok()?.to_canonical();
+                let hop = address_in(str::from_utf8(hop).ok()?.trim())?.to_canonical();
                 if !is_in(&self.proxies, hop) {
                     return Some(hop);
                 }
@@ -112,6 +112,15 @@ impl Access {
         }
         client
     }
+}
+
+/// Some proxies add the client's port, or put an IPv6 address in brackets.
+fn address_in(hop: &str) -> Option<IpAddr> {
+    if let Ok(with_port) = hop.parse::<std::net::SocketAddr>() {
+        return Some(with_port.ip());
+    }
+    let bracketed = hop.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
+    bracketed.unwrap_or(hop).parse().ok()
 }
 
 fn is_in(networks: &[IpNet], address: IpAddr) -> bool {
@@ -133,6 +142,19 @@ mod tests {
             headers.insert(FORWARDED_FOR, hops.parse().unwrap());
         }
         access.sender(peer.parse().unwrap(), [127, 0, 0, 1].into(), &headers)
+    }
+
+    #[test]
+    fn a_proxy_may_add_its_clients_port() {
+        for (hops, client) in [
+            ("10.0.0.1, 192.0.2.7:51000", "192.0.2.7"),
+            ("[2001:db8::7]:51000, 127.0.0.1:80", "2001:db8::7"),
+            ("[2001:db8::7]", "2001:db8::7"),
+        ] {
+            let member = sender("127.0.0.1", Some(hops));
+            assert!(member.origin == Origin::of(client.parse().unwrap()), "{hops}");
+            assert!(!member.rights.may_send_bundles && !member.rights.is_local);
+        }
     }
 
     #[test]
