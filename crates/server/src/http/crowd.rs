@@ -55,8 +55,9 @@ const MAX_WAITING: usize = 128;
 /// Heavy readers wait only while fewer than this do, so that a few addresses cannot keep everyone else out.
 const MAX_WAITING_HEAVY: usize = 64;
 const MAX_WAITING_PER_ADDRESS: usize = 4;
-/// A heavy reader has had more than this share of the pages' rate, by more than a few visits.
-const HEAVY_SHARE: u64 = 1000;
+/// A heavy reader has had more than this share of the pages' rate, by more than a few visits. It must be well below
+/// what each of a thousand addresses can get, or those could take the whole rate and still be light.
+const HEAVY_SHARE: u64 = 4000;
 const HEAVY_BYTES: u64 = 256 << 10;
 /// Addresses are spread at random over this many places in a line.
 const PLACES_IN_A_LINE: usize = 4096;
@@ -531,6 +532,22 @@ mod tests {
         let heavy = Vec::from_iter((0..200).filter_map(|number| crowd.join(origin(number))));
         let others = Vec::from_iter((200..999).filter_map(|number| crowd.join(origin(number))));
         assert_eq!((heavy.len(), others.len()), (64, 64));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_thousand_addresses_that_share_the_rate_leave_room_for_newcomers() {
+        let origin = |number: u32| Origin::of(std::net::Ipv4Addr::from_bits(number).into());
+        let crowd = Crowd::new(NonZeroU32::new(32).unwrap());
+        for _second in 0..120 {
+            for number in 0..1000 {
+                crowd.pages.charge(origin(number), crowd.rate / 1000, crowd.rate);
+            }
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        let _waiting = Vec::from_iter((0..1000).filter_map(|number| crowd.join(origin(number))));
+        // About a fifth of the newcomers share a place in the line with one of those.
+        let served = (1000..2000).filter(|&number| crowd.join(origin(number)).is_some()).count();
+        assert!(served > 600, "{served} of 1,000 newcomers may wait for the page");
     }
 
     #[tokio::test(start_paused = true)]
