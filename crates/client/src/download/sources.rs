@@ -28,6 +28,9 @@ const OVERDUE: f64 = 2.0;
 /// A node that fails is asked last for this long, and twice as long for each failure after that.
 const FIRST_PENALTY: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u32 = 8;
+/// One failure is forgotten for each such time without another. A follower runs for days, in which every node fails
+/// now and then.
+const FORGET_AFTER: Duration = Duration::from_secs(300);
 
 /// Why one attempt gave nothing.
 pub(super) enum Setback {
@@ -61,8 +64,15 @@ struct DownloadSource<'a> {
     endpoint: &'a Endpoint,
     received: AtomicU64,
     under_way: AtomicUsize,
-    /// How often it has failed, and until when it is asked last.
-    penalty: Mutex<(u32, Instant)>,
+    penalty: Mutex<Penalty>,
+}
+
+struct Penalty {
+    /// How often it has failed lately, and when it last did.
+    failures: u32,
+    failed_at: Instant,
+    /// Until when it is asked last.
+    until: Instant,
 }
 
 /// What this machine's link has been seen to carry.
@@ -93,7 +103,7 @@ impl<'a> Sources<'a> {
             endpoint,
             received: 0.into(),
             under_way: 0.into(),
-            penalty: Mutex::new((0, now)),
+            penalty: Mutex::new(Penalty { failures: 0, failed_at: now, until: now }),
         };
         let link = Mutex::new(Link { sampled_at: now, received: 0, best_bytes_per_s: 0.0 });
         Self {
@@ -167,7 +177,7 @@ impl<'a> Sources<'a> {
         sleep(2 * GRACE).await;
         let now = Instant::now();
         let is_idle = |it: &&DownloadSource<'_>| {
-            it.under_way.load(Relaxed) == 0 && it.penalty.lock().1 <= now
+            it.under_way.load(Relaxed) == 0 && it.penalty.lock().until <= now
         };
         let probes = self.sources.iter().filter(is_idle).take(sources).map(|source| {
             let count = |chunk: &[u8]| _ = source.received.fetch_add(chunk.len() as u64, Relaxed);
@@ -185,7 +195,7 @@ impl<'a> Sources<'a> {
         let candidates =
             untried.iter().filter_map(|&index| Some((index, self.sources.get(index)?)));
         let best = candidates.min_by_key(|(index, source)| {
-            let is_penalized = source.penalty.lock().1 > now;
+            let is_penalized = source.penalty.lock().until > now;
             let place = (index + turn) % self.sources.len();
             let suits = (wanted.first != Some(*index), !wanted.holders.contains(index));
             (is_penalized, suits, source.under_way.load(Relaxed), place)
@@ -195,7 +205,7 @@ impl<'a> Sources<'a> {
     }
 
     fn penalize(&self, source: &DownloadSource<'_>, error: &NodeError) {
-        let (failures, until) = &mut *source.penalty.lock();
+        let Penalty { failures, failed_at, until } = &mut *source.penalty.lock();
         let now = Instant::now();
         match error {
             // An honest node says this when it is busy, or a block behind.
@@ -203,8 +213,11 @@ impl<'a> Sources<'a> {
             // Downloads that were under way together count as one failure.
             NodeError::Slow | NodeError::Unreachable(_) if *until > now + TICK => {}
             _ => {
+                let forgotten = (now - *failed_at).div_duration_f64(FORGET_AFTER) as u32;
+                *failures = MOST_DOUBLINGS.min(*failures).saturating_sub(forgotten);
+                *failed_at = now;
                 let is_lie = matches!(error, NodeError::False(_));
-                let doublings = if is_lie { MOST_DOUBLINGS } else { MOST_DOUBLINGS.min(*failures) };
+                let doublings = if is_lie { MOST_DOUBLINGS } else { *failures };
                 (*failures, *until) = (*failures + 1, now + FIRST_PENALTY * (1 << doublings));
                 // On a busy link, an honest node is overtaken now and then.
                 if *error != NodeError::Slow || *failures > 2 {
@@ -286,5 +299,26 @@ impl From<parmix_record::Error> for Setback {
             parmix_record::Error::Flaw(flaw) => Self::Node(NodeError::lie(flaw)),
             error => Self::Disk(error),
         }
+    }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_node_that_fails_once_an_hour_is_never_passed_over_for_long() {
+    let endpoints = Endpoint::all(&["http://node".into()], &crate::Options::default()).unwrap();
+    let sources = Sources::new(endpoints.iter(), Duration::MAX, &|_, _| {});
+    let source = sources.sources.first().unwrap();
+    let fail = || {
+        sources.penalize(source, &NodeError::Slow);
+        source.penalty.lock().until - Instant::now()
+    };
+    // One that fails whenever it is asked earns the longest penalty, and keeps it.
+    for _ in 0..20 {
+        sleep(fail()).await;
+    }
+    assert!(fail() >= Duration::from_secs(256));
+    for _ in 0..20 {
+        sleep(Duration::from_secs(3600)).await;
+        assert_eq!(fail(), FIRST_PENALTY);
     }
 }
