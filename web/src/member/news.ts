@@ -58,9 +58,9 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
       return fill(answer, note("warn", t("trouble.givenUp")));
     }
     if (hasEnded) hint.remove();
+    const isWhole = () => news === "verified" && offer.remove();
     if (news === "published" || news === "verified")
-      fill(counts, await agreedCounts(servers, member));
-    if (news === "verified" && counts.querySelector(".chart")) offer.remove();
+      fill(counts, await agreedCounts(servers, isWhole, member));
     const told = note(TONES[news], t(`news.${news}`, { threshold: round.threshold }));
     fill(answer, told);
     if (news === "published" && (await whatIsGivenUp()) === "comments")
@@ -96,7 +96,12 @@ function shown({ tally, declarations = [], changes, by_track = [] }: Summary) {
   return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies };
 }
 
-async function agreedCounts(servers: Servers, member?: number): Promise<Child> {
+/** It calls `isWhole` if nothing is left to ask for. */
+async function agreedCounts(
+  servers: Servers,
+  isWhole: () => void,
+  member?: number,
+): Promise<Child> {
   const { manifest } = servers.round;
   const questions = allQuestions(manifest.form);
   if (questions.length === 0) return;
@@ -107,9 +112,11 @@ async function agreedCounts(servers: Servers, member?: number): Promise<Child> {
     questions.some(isTransferable) &&
       servers.survey<Count[]>("/v1/winners", JSON.stringify, timeoutMs),
   ]);
+  if (!summary) return note("warn", t("news.unclear"));
+  // A ranked count can take minutes, or fail, and the other outcomes do not depend on it.
   const elected = winners ? winners.agreed : [];
-  if (!summary || !elected) return note("warn", t("news.unclear"));
-  return resultCards(manifest, summary, elected, member);
+  if (elected) isWhole();
+  return resultCards(manifest, summary, elected ?? [], member);
 }
 
 export function resultCards(

@@ -104,6 +104,20 @@ test("a member is shown the answers' result, and told that the comments are give
   await page.getByText("Carried online").first().waitFor();
 });
 
+test("a ranked count that is not done hides no other outcome, and can be asked for again", async (t) => {
+  const { manifest, summary, winners } = meeting(1);
+  const status = { caught_up: true, phase: "published", mirror: { state: "verified" } };
+  const page = await visit(t, manifest, (path) => ({ summary, winners })[path] ?? status);
+  await page.route("**/v1/winners", (route) => route.abort());
+  await press(page, "Look for the result");
+  await page.getByText("the result is out").waitFor();
+  assert.match(await page.innerText(".news"), /Carried online[^]*Not counted yet/);
+  await page.unroute("**/v1/winners");
+  await press(page, "Look for the result");
+  await page.getByText("the result is out").waitFor();
+  assert.doesNotMatch(await page.innerText(".news"), /Not counted yet|Look for the result/);
+});
+
 test("a slow phone gets the result of two hundred constituencies", async (t) => {
   const { manifest, summary, winners } = meeting(200);
   const status = { caught_up: true, phase: "published", mirror: { state: "verified" } };
