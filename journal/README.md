@@ -286,6 +286,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [141](bug-141-penalties-that-stay.md), fixed: a follower never forgot a node's failures
 - [139](bug-139-a-query-fills-the-cache.md), fixed: nginx kept the roll once for each query
 - [142](bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
+- [140](bug-140-an-audit-starts-each-file-again.md), fixed: the audit page began a file again after every pause or break
 - [149](bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
 - [150](bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address
 - [151](bug-151-room-for-an-ended-round.md), fixed: `preflight` kept room for a full turnout in a round that had ended

@@ -18,6 +18,10 @@ export const TIMING = {
 /** An empty file has no range that could be sent. */
 const EMPTY = 416;
 
+/** These are the same at every request, which a page of blocks is not. */
+const RESUMABLE = /\/v1\/(roll|blobs\/\w+)$/;
+const LEAST_TO_RESUME = 16 << 10;
+
 /** A node that did not sign for a blob may have to fetch it first. */
 const NON_HOLDER_HANDICAP = 4;
 
@@ -54,12 +58,30 @@ class Transfer {
     this.ticks++;
   }
 
+  /** A connection that breaks is made again for as long as each brings more. All bytes come from the one node. */
   async #receive(url: string): Promise<void> {
-    const response = await fetchUncompressed(url, { signal: this.#stop.signal });
+    for (;;) {
+      const from = this.length;
+      try {
+        return await this.#receiveRest(url);
+      } catch (error) {
+        const isWorthIt = this.length - from >= LEAST_TO_RESUME && this.length < this.limit;
+        const mayAsk = !this.#stop.signal.aborted && this.unfinished.count < MAX_UNFINISHED;
+        if (!isWorthIt || !mayAsk || !RESUMABLE.test(url)) throw error;
+      }
+    }
+  }
+
+  async #receiveRest(url: string): Promise<void> {
+    const from = this.length;
+    const response = await fetchUncompressed(url, { signal: this.#stop.signal }, from);
     const mayBePacked = !response.isPlain && !!response.body;
     if (mayBePacked) this.unfinished.count++;
-    this.isWhole = response.status === EMPTY;
+    this.isWhole = response.status === EMPTY && from === 0;
     if (response.status !== OK) return this.stop();
+    // A proxy may ignore the range, and send the whole file.
+    const range = response.headers.get("content-range");
+    if (from > 0 && !range?.startsWith(`bytes ${from}-`)) return this.stop();
     const reader = response.body?.getReader();
     for (let chunk; (chunk = (await reader?.read())?.value); this.chunks.push(chunk)) {
       this.length += chunk.length;
@@ -152,9 +174,13 @@ export class Sources {
     const least = Math.min(...newestFirst.map(({ ticksLeft }) => ticksLeft));
     const best = newestFirst.find(({ ticksLeft }) => ticksLeft === least);
     if (!best) return true;
+    // The reader's own connection may have paused. So the furthest stays while it is silent, in case it goes on.
+    const furthest = newestFirst.reduce((a, b) => (b.length > a.length ? b : a));
+    const spare = furthest.ticksLeft === Infinity && furthest.length > best.length && furthest;
+    const losers = newestFirst.filter((other) => other !== best && other !== spare);
     // On a slow connection every node is slow, and racing only takes from it. So each win earns a longer rest.
-    if (open.size > 1) best.restsUntil = 2 * best.ticks;
-    for (const loser of newestFirst.filter((other) => other !== best)) this.#close(loser, open);
+    if (losers.length > 0) best.restsUntil = 2 * best.ticks;
+    for (const loser of losers) this.#close(loser, open);
     const isSlow = best.ticks + best.ticksLeft > this.timing.slowTicks;
     return best.ticksLeft === Infinity || (isSlow && best.ticks >= best.restsUntil);
   }

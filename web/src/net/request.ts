@@ -22,19 +22,19 @@ const PARTIAL = 206;
  * compressed answer. Otherwise a liar could send one that unpacks for hours and yields no byte, which
  * stops all of that browser's networking, even after the request is cancelled.
  */
-export async function fetchUncompressed(url: string, options: RequestInit) {
+export async function fetchUncompressed(url: string, options: RequestInit, from = 0) {
   // With no content type, and a range of this form, a request to another origin needs no preflight.
   const { status, body, headers } = await fetch(url, {
     ...options,
-    headers: { range: "bytes=0-" },
+    headers: { range: `bytes=${from}-` },
     credentials: "omit",
     cache: "no-store",
     redirect: "error",
   });
   // A liar can hide that its answer is compressed, but cannot make a compressed one say this.
   const isPlain = headers.get("content-encoding") === "identity";
-  // That range is the whole file.
-  return { status: status === PARTIAL ? OK : status, body, isPlain };
+  // From 0, that range is the whole file.
+  return { status: status === PARTIAL ? OK : status, body, isPlain, headers };
 }
 
 export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().decode(bytes));

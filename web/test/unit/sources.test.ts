@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { Progress } from "../../src/audit/messages.ts";
 import { Sources, TIMING } from "../../src/audit/sources.ts";
+import { concat } from "../../src/crypto/bytes.ts";
 
 const [NODES, LENGTH, STEP_MS] = [5, 100_000, 100];
 
@@ -72,6 +73,12 @@ test("a node that drips, or keeps promising to end soon, loses the race", async 
   assert.equal(await download(2 * TIMING.slowTicks), 2);
 });
 
+test("a node that stalls near the end does not shield one that drips", async (t) => {
+  const stalling: Pace = (sent) => (sent === 0 ? LENGTH - 1 : 0);
+  const { download } = network(t, [stalling, () => 1, quick, quick, quick]);
+  assert.equal(await download(2 * TIMING.slowTicks), 2);
+});
+
 test("on a slow connection a download ends, and little is fetched twice", async (t) => {
   const { download, traffic, news } = network(
     t,
@@ -81,6 +88,43 @@ test("on a slow connection a download ends, and little is fetched twice", async 
   assert.ok(traffic.bytes < 1.15 * LENGTH, `${traffic.bytes} bytes`);
   assert.deepEqual(news, []);
 });
+
+test("a download outlasts pauses of the reader's own connection", async (t) => {
+  // It takes 20 s, and the connection works for 10 s at a time.
+  const pausing: Pace = () => (performance.now() % 16_000 < 10_000 ? 500 : 0);
+  const { download } = network(t, Array(NODES).fill(pausing));
+  assert.notEqual(await download(25), undefined);
+});
+
+for (const takesRanges of [true, false]) {
+  test(`a blob that breaks off ${takesRanges ? "goes on where it was" : "is not mended from a proxy that ignores ranges"}`, async (t) => {
+    const blob = Uint8Array.from({ length: LENGTH }, (_, at) => at % 251);
+    t.mock.method(globalThis, "fetch", async (_: string, { headers }: RequestInit) => {
+      const asked = Number(/\d+/.exec((headers as { range: string }).range));
+      const from = takesRanges ? asked : 0;
+      const pieces = [blob.slice(from, from + 30_000)];
+      const pull = (body: ReadableStreamDefaultController) => {
+        if (pieces.length > 0) body.enqueue(pieces.pop());
+        else if (from + 30_000 >= LENGTH) body.close();
+        else body.error();
+      };
+      const range = takesRanges && { "content-range": `bytes ${from}-${LENGTH - 1}/${LENGTH}` };
+      return new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), {
+        status: takesRanges ? 206 : 200,
+        headers: { "content-encoding": "identity", ...range },
+      });
+    });
+    const wanted = {
+      path: "/v1/blobs/ab",
+      limit: LENGTH,
+      nodes: [0],
+      holders: [],
+      is_needed: false,
+    };
+    const got = await new Sources(["url"], () => {}).download(wanted);
+    assert.deepEqual(got && concat(...got.chunks), takesRanges ? blob : undefined);
+  });
+}
 
 test("a file that is longer than it can be is never taken", async (t) => {
   assert.equal(await network(t, Array(NODES).fill(quick)).download(5, LENGTH - 1), undefined);

@@ -1,0 +1,15 @@
+# Bug 140: the audit page began a file again after every pause or break
+
+2027-01-06. In force. Fixed.
+
+**How it showed.** On a connection that paused for a few seconds now and then, a file that needed longer than the time between two pauses never arrived. The same held if a crowded node broke
+connections off. A tester of the clients suspected it, and tests confirmed both.
+
+**The cause.** Of two silent downloads the page kept the newer, however far the older had come. And it never asked for the rest of a file.
+
+**The fix.** The download that is furthest stays open while it is silent. If the roll or a blob breaks off, the page asks the same node for the rest, for as long as each try brings 16 KB.
+One node still answers for all of a file's bytes.
+
+**Tests.** "a download outlasts pauses of the reader's own connection" and "a blob that breaks off goes on where it was" in `web/test/unit/sources.test.ts` fail without the fix.
+
+**The cost.** A liar that stalls near a file's end keeps one connection and one partial copy in memory, until an honest node's copy passes it.
