@@ -5,13 +5,14 @@
 import { builtInRound } from "../member/round.ts";
 import { actions, show, showWaiting, working } from "../member/screen.ts";
 import { t } from "../member/text.ts";
+import { rememberedUnfinished } from "../net/unfinished.ts";
 import { type Child, button, fill, h, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
 import { size, time } from "./amounts.ts";
 import type { Order, SavedFiles } from "./messages.ts";
 import { run } from "./running.ts";
 import { claimsOf, fromArchive, fromFolder } from "./saved.ts";
-import { survey } from "./survey.ts";
+import { survey, unfinished } from "./survey.ts";
 import { type Needs, Workers, builtInVerifier } from "./workers.ts";
 
 /** The connection for which a download's time is given, since the reader's own is not known yet. */
@@ -19,6 +20,7 @@ const MEGABITS = 50;
 const MEMORY_WORTH_SAYING = 500e6;
 
 const round = builtInRound();
+unfinished.push(...rememberedUnfinished(round));
 const newWorkers = (module: WebAssembly.Module) => new Workers(module, round);
 
 function showStart(module: WebAssembly.Module): void {

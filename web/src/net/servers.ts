@@ -13,6 +13,7 @@ import { Delivery, type Errand } from "./delivery.ts";
 import { Inquiry, type Lookup } from "./lookup.ts";
 import { type Answer, OK, type Unfinished, json, request } from "./request.ts";
 import { TIMING } from "./timing.ts";
+import { rememberedUnfinished } from "./unfinished.ts";
 import { type Reply, Walk, orderOf } from "./walk.ts";
 
 export const MOST_RECEIPT_BYTES = 1 << 20;
@@ -35,7 +36,7 @@ export class Servers {
   /** How long the last look-up's answer took, if it got one. */
   #answerMs: number | undefined;
   #failedLookUps = 0;
-  readonly unfinished: Unfinished[] = [];
+  readonly unfinished: Unfinished[];
 
   constructor(
     readonly round: Round,
@@ -44,6 +45,7 @@ export class Servers {
   ) {
     this.clock = new Clock(round.threshold);
     this.cutoff = new Cutoff(round);
+    this.unfinished = rememberedUnfinished(round);
     this.#order = orderOf(member, round.manifest.servers.length);
   }
 
@@ -110,8 +112,7 @@ export class Servers {
   ): Promise<(Status | undefined)[]> {
     const ask = async ({ url }: { url: string }, server: number) => {
       const limit = { mostBytes: MOST_STATUS_BYTES };
-      const unfinished = (this.unfinished[server] ??= { count: 0 });
-      const asked = request(url + path, limit, withinMs, undefined, unfinished);
+      const asked = request(url + path, limit, withinMs, undefined, this.unfinished[server]);
       const answer = await asked.catch(() => undefined);
       const status = answer && attempt(() => json<Status>(answer));
       return status?.round === toHex(this.round.id) ? status : undefined;

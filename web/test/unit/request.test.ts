@@ -1,16 +1,16 @@
 // How the pages keep clear of compressed answers that never end.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { Sources } from "../../src/audit/sources.ts";
 import { survey } from "../../src/audit/survey.ts";
 import { concat, utf8 } from "../../src/crypto/bytes.ts";
 import { request } from "../../src/net/request.ts";
 import { Servers } from "../../src/net/servers.ts";
 import { TIMING } from "../../src/net/timing.ts";
+import { rememberedUnfinished } from "../../src/net/unfinished.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
-import { knownIssue } from "../support/known.ts";
 import { FORM, certify, credential, key, round } from "../support/pretend.ts";
 import { busy, ok } from "../support/serve.ts";
 
@@ -108,7 +108,21 @@ for (const [headers, isCounted] of [
   });
 }
 
-test("known_issue_26: each reload of a page takes five more endless answers from each liar", async (t) => {
+/** Gives the test a browser's storage, which Node.js lacks. */
+function storage(t: TestContext): Map<string, string> {
+  const stored = new Map<string, string>();
+  const localStorage = {
+    getItem: (name: string) => stored.get(name) ?? null,
+    setItem: (name: string, value: string) => stored.set(name, value),
+    removeItem: (name: string) => stored.delete(name),
+  };
+  Object.defineProperty(globalThis, "localStorage", { value: localStorage, configurable: true });
+  t.after(() => Reflect.deleteProperty(globalThis, "localStorage"));
+  return stored;
+}
+
+test("a reload of a page takes no more endless answers from a liar", async (t) => {
+  storage(t);
   const [MOST_FOR_FIREFOX, LIARS, LOADS] = [25, 3, 3];
   let endless = 0;
   t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
@@ -122,5 +136,14 @@ test("known_issue_26: each reload of a page takes five more endless answers from
     const servers = new Servers(round, 0, { ...TIMING, lookUpMs: 1 });
     for (let asked = 0; asked < 10; asked++) await servers.statuses();
   }
-  knownIssue(26, "liars cannot stop a page in Firefox", endless < MOST_FOR_FIREFOX);
+  assert.ok(endless < MOST_FOR_FIREFOX, "liars cannot stop a page in Firefox");
+});
+
+test("a reload forgets the counts if more servers are passed over than can be lying", (t) => {
+  const stored = storage(t);
+  for (const unfinished of rememberedUnfinished(round).slice(0, 3)) unfinished.count = 5;
+  assert.equal(rememberedUnfinished(round)[0]!.count, 5);
+  rememberedUnfinished(round)[3]!.count = 5;
+  assert.equal(rememberedUnfinished(round)[0]!.count, 0);
+  assert.equal(stored.size, 0);
 });
