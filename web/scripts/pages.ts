@@ -24,7 +24,7 @@ const FOR_MEMBERS = {
 
 const PAGES = {
   ballot: FOR_MEMBERS,
-  checker: FOR_MEMBERS,
+  checker: { ...FOR_MEMBERS, style: "src/checker/style.css" },
   audit: {
     style: "src/audit/style.css",
     connect: "%NODES%",
@@ -91,13 +91,14 @@ function scriptOf(root: string, name: Name): string {
   const code = bundle(root, entry, { MEMBER_WORDS: "{}" });
   const read = (file: string): Record<string, string> =>
     JSON.parse(readFileSync(join(root, `src/strings/${file}.json`), "utf8"));
-  const wordingsOf = (file: string) => {
-    const inEach = LANGUAGES.map((tag) => read(`${file}.${tag}`));
-    const keys = Object.keys(inEach[0]!).filter((key) => canName(code, key));
-    // A page compresses better if each language's words are together.
-    return { keys, texts: inEach.map((words) => keys.map((key) => words[key])) };
-  };
-  const words = { usual: wordingsOf("member"), forMessages: wordingsOf("member.messages") };
+  const keys = Object.keys(read(`member.${LANGUAGES[0]}`)).filter((key) => canName(code, key));
+  // A page compresses best if each language's words are together.
+  const texts = LANGUAGES.map((tag) =>
+    [read(`member.${tag}`), read(`member.messages.${tag}`)].map((words) =>
+      keys.map((key) => words[key] ?? ""),
+    ),
+  );
+  const words = { keys, texts };
   const worker = name === "audit" ? bundle(root, "src/audit/worker.ts") : "";
   return bundle(root, entry, {
     MEMBER_WORDS: JSON.stringify(words),

@@ -65,7 +65,7 @@ async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
     );
   };
   return () => [
-    areCommentsGivenUp && note("warn", t("trouble.commentsGivenUp")),
+    areCommentsGivenUp && note("warn", t("result.commentsGivenUp")),
     answers !== undefined && choice("answers", answers),
     whole !== undefined && choice("whole", whole),
   ];

@@ -64,7 +64,7 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
     const told = note(TONES[news], t(`news.${news}`, { threshold: round.threshold }));
     fill(answer, told);
     if (news === "published" && (await whatIsGivenUp()) === "comments")
-      told.after(note("warn", t("trouble.commentsGivenUp")));
+      told.after(note("warn", t("result.commentsGivenUp")));
   };
   const offer = actions(button("plain", t("news.ask"), ask));
   if (askNow) void ask();

@@ -2,18 +2,16 @@ import LANGUAGES from "../strings/languages.json";
 import type en from "../strings/member.en.json";
 import { type Strings, translator } from "../ui/language.ts";
 
-/** For each of `LANGUAGES`, the wording of each of the `keys`. */
-type Wordings = { keys: string[]; texts: string[][] };
+/**
+ * The build fills this in from `strings/member.*`. For each of `LANGUAGES` it has the usual wordings of
+ * the `keys`, and then those that speak of messages, which are empty where the usual one will do.
+ */
+declare const MEMBER_WORDS: { keys: string[]; texts: string[][][] };
 
-/** The build fills this in from `strings/member.*`. */
-declare const MEMBER_WORDS: { usual: Wordings; forMessages: Wordings };
-
-function byLanguage({ keys, texts }: Wordings): Strings {
-  const inOne = (n: number) => keys.map((key, at) => [key, texts[n]![at]]);
+function byLanguage(wording: number): Strings {
+  const { keys, texts } = MEMBER_WORDS;
+  const inOne = (n: number) => keys.map((key, at) => [key, texts[n]![wording]![at]]);
   return Object.fromEntries(LANGUAGES.map((tag, n) => [tag, Object.fromEntries(inOne(n))]));
 }
 
-export const t = translator<keyof typeof en>(
-  byLanguage(MEMBER_WORDS.usual),
-  byLanguage(MEMBER_WORDS.forMessages),
-);
+export const t = translator<keyof typeof en>(byLanguage(0), byLanguage(1));

@@ -33,7 +33,7 @@ const BEFORE_DECRYPTION: Phase[] = ["ready", "intake", "sealed", "mixing", "emba
 export function stages({ times, servers }: Manifest, status: Status): Child {
   const { phase } = status;
   if (isGivenUp(servers.length, status)) {
-    const what = phase === "answers-published" ? "commentsGivenUp" : "givenUp";
+    const what = phase === "answers-published" ? "answersStand" : "givenUp";
     return h("p", { class: "lead" }, t(`phase.${what}`));
   }
   const values = { open: moment(times.open_ms), cutoff: moment(status.cutoff_ms) };
