@@ -28,5 +28,13 @@ that `Range` is safe makes a preflight. In Firefox each such answer still keeps 
 [bug 125](bug-125-the-page-stops-sending.md) a page knows an honest answer to be plain, so all its requests now share the limit. "a waiting audit takes fewer endless answers from liars than Firefox can unpack"
 in `web/test/unit/sources.test.ts` failed before that.
 
-**What stays open.** A reload starts the count again, while Firefox may go on unpacking. With three liars, the second reload in a long outage can pass what Firefox bears. The page could remember the count only
-by storing it on the device, where the next user would inherit it. Chromium and `parmix verify` are not affected. `known_issue_26` in `web/test/unit/request.test.ts` counts the answers.
+**Reloads.** A reload started the count again, while Firefox went on unpacking, so three liars passed what it bears at the second reload. The count is now in the browser's storage, by round and node,
+and every tab shares it. The next user of the device inherits it, as they inherit the unpacking. Nothing is stored unless an answer that may be compressed is unfinished.
+If T + 1 servers are at the limit, one is honest and has a proxy that drops the mark of a plain answer, so a new load forgets all counts.
+"a reload of a page takes no more endless answers from a liar" in `web/test/unit/request.test.ts` failed before that, and `liars.test.ts` reloads a real Firefox.
+
+**The cost of that.** Up to T honest servers behind such proxies can stay passed over on a device for the round. Each site has its own storage, so the ballot page and the scrutineer's
+pages each take five answers from a liar, and a browser that stores nothing still starts again at each load.
+
+**What stays open.** With three liars, a member who meets the limit on both sites in one session of Firefox has had 30 such answers. No page can see another site's count. A limit of four
+would give 24, with no margin and more risk to honest servers. `known_issue_26` in `web/test/unit/request.test.ts` counts them. Chromium and `parmix verify` are not affected.

@@ -172,6 +172,13 @@ class Visit {
   /** Nothing is signed before the opening: a server could keep it, and cast it later. */
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {
     if (this.#mayBeEarly() && !(await this.#mayStillVote("full", true))) return;
+    if (this.#isUnproved() && !this.#isEarly() && !this.#servers.clock.isAgreed) {
+      showWaiting(() => t("loading.member"));
+      if (await this.#servers.isBeforeOpening(this.credential.member, this.#hasTime)) {
+        this.#voting = "not-open";
+        this.#servers.clock.forget();
+      }
+    }
     if (this.#isEarly() && this.#voting === "unknown") {
       return show(() => ({
         standing: "uncast",
@@ -208,12 +215,18 @@ class Visit {
    * the ballot if no server answers, or the cutoff is near.
    */
   #mayBeEarly(): boolean {
-    const { clock, cutoff, hasOpened } = this.#servers;
-    const [nowMs, { open_ms }] = [clock.nowMs(), this.round.manifest.times];
+    const [nowMs, { open_ms }] = [this.#servers.clock.nowMs(), this.round.manifest.times];
     if (this.#voting === "not-open" && nowMs < open_ms + MINUTE_MS) return true;
-    const isAgreed = this.#voting === "open" && this.#isSurelyUnused;
-    return this.#isEarly() || (hasOpened === false && !isAgreed && nowMs < cutoff.atMs - MINUTE_MS);
+    return this.#isEarly() || this.#isUnproved();
   }
+
+  /** Whether servers have answered and left the opening in doubt, while there is time to ask more. */
+  #isUnproved(): boolean {
+    const isAgreed = this.#voting === "open" && this.#isSurelyUnused;
+    return this.#servers.hasOpened === false && !isAgreed && this.#hasTime();
+  }
+
+  #hasTime = () => this.#servers.clock.nowMs() < this.#servers.cutoff.atMs - MINUTE_MS;
 
   #isEarly(): boolean {
     if (this.#voting === "open") return false;

@@ -2,9 +2,9 @@
 
 import { attempt, ensure, equalBytes, toHex } from "../crypto/bytes.ts";
 import type { PublicKey } from "../crypto/encryption.ts";
-import type { Status } from "../protocol/api.ts";
+import type { NoBallot, Status } from "../protocol/api.ts";
 import type { Credential } from "../protocol/credential.ts";
-import { type Receipt, checkKey, checkReceipt } from "../protocol/receipt.ts";
+import { type Receipt, checkKey, checkReceipt, provesOpening } from "../protocol/receipt.ts";
 import { type Reason, checkRefusal } from "../protocol/refusal.ts";
 import type { Round } from "../protocol/round.ts";
 import { Clock } from "./clock.ts";
@@ -98,11 +98,38 @@ export class Servers {
     const isFull = manner === "full" || this.clock.nowMs() >= this.cutoff.atMs;
     const lookup = await new Inquiry(this, walk, member, credential).run(isFull);
     // The ballot goes to a server that has just answered, or else to one that has not just failed.
-    const first = this.#order.indexOf(lookup.last?.server ?? walk.nextInTurn);
-    this.#order = [...this.#order.slice(first), ...this.#order.slice(0, first)];
+    this.#beginAt(lookup.last?.server ?? walk.nextInTurn);
     this.#answerMs = lookup.last?.tookMs;
     this.#failedLookUps = lookup.last ? 0 : this.#failedLookUps + 1;
     return lookup;
+  }
+
+  /**
+   * Asks as patiently as a ballot is sent, until a server proves the opening, T+1 say the same, or there is no
+   * time left. Returns whether T+1 said that voting has not opened.
+   */
+  async isBeforeOpening(member: number, hasTime: () => boolean): Promise<boolean> {
+    const walk = this.#walk(`/v1/members/${member}?keep`);
+    const said: unknown[] = [];
+    let isBefore = false;
+    const hear = ({ server, answer }: Reply) => {
+      const { voting, opened } = attempt(() => ({ ...json<NoBallot>(answer!) })) ?? {};
+      const word = (said[server] = answer?.status === OK ? "receipt" : (voting ?? said[server]));
+      const isAgreed =
+        word && said.filter((other) => other === word).length >= this.round.threshold;
+      this.hasOpened ||= !!attempt(() => provesOpening(this.round, opened!));
+      if (!this.hasOpened && !isAgreed && hasTime()) return;
+      isBefore = !!isAgreed && word === "not-open";
+      this.#beginAt(server);
+      walk.end();
+    };
+    await new Delivery(walk, { ...this.#errand(), judge() {}, failed: hear }, this.timing).run();
+    return isBefore;
+  }
+
+  #beginAt(server: number): void {
+    const first = this.#order.indexOf(server);
+    this.#order = [...this.#order.slice(first), ...this.#order.slice(0, first)];
   }
 
   /** Each server's status, if it gives one. These are only its word, and may be malformed. */

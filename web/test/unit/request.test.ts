@@ -11,6 +11,7 @@ import { TIMING } from "../../src/net/timing.ts";
 import { rememberedUnfinished } from "../../src/net/unfinished.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
+import { knownIssue } from "../support/known.ts";
 import { FORM, certify, credential, key, round } from "../support/pretend.ts";
 import { busy, ok } from "../support/serve.ts";
 
@@ -146,4 +147,22 @@ test("a reload forgets the counts if more servers are passed over than can be ly
   rememberedUnfinished(round)[3]!.count = 5;
   assert.equal(rememberedUnfinished(round)[0]!.count, 0);
   assert.equal(stored.size, 0);
+});
+
+test("known_issue_26: the ballot page's site and the checker's each take five endless answers from a liar", async (t) => {
+  const [MOST_FOR_FIREFOX, LIARS, SITES] = [25, 3, 2];
+  let endless = 0;
+  t.mock.method(globalThis, "fetch", async (url: string, { signal }: RequestInit) => {
+    if (Number(/node(\d+)/.exec(url)![1]) >= LIARS) return busy();
+    endless++;
+    const start = (body: ReadableStreamDefaultController) =>
+      signal!.addEventListener("abort", () => body.error());
+    return new Response(new ReadableStream({ start }));
+  });
+  for (let site = 0; site < SITES; site++) {
+    storage(t);
+    const servers = new Servers(round, 0, { ...TIMING, lookUpMs: 1 });
+    for (let asked = 0; asked < 10; asked++) await servers.statuses();
+  }
+  knownIssue(26, "liars cannot stop a page in Firefox", endless < MOST_FOR_FIREFOX);
 });
