@@ -290,4 +290,6 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [149](bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
 - [150](bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address
 - [151](bug-151-room-for-an-ended-round.md), fixed: `preflight` kept room for a full turnout in a round that had ended
+- [152](bug-152-the-fifth-server-waits.md), open: past four silent servers, a ballot waits up to 16 s for the fifth
+- [153](bug-153-two-pages-over-150-kb.md), open: the ballot page and the checker are over 150 KB
 - [154](bug-154-paper-in-a-correction.md), fixed: in a correction a revoked member got paper, and another got it from both issuers

@@ -8,6 +8,7 @@ import openapi from "../../../docs/openapi.json";
 import { WEB, build } from "../../scripts/pages.ts";
 import memberWords from "../../src/strings/member.en.json";
 import words from "../../src/strings/public.en.json";
+import { knownIssue } from "../support/known.ts";
 
 const MOST_BYTES = 175_000;
 const MOST_COMPRESSED_BYTES = 62_000;
@@ -31,6 +32,11 @@ test("each page is under 175 KB, or 62 KB compressed, with all that it needs", (
     assert.ok(Buffer.byteLength(read("dist", name)) < MOST_BYTES, name);
     assert.ok(gzipSync(read("dist", name)).length < MOST_COMPRESSED_BYTES, name);
   }
+});
+
+test("known_issue_153: the ballot page and the checker are over 150 KB", () => {
+  const isSmall = (name: string) => Buffer.byteLength(read("dist", name)) < 150_000;
+  knownIssue(153, "each page is under 150 KB", ["ballot.html", "checker.html"].every(isSmall));
 });
 
 test("each of the members' strings is in some page", () => {

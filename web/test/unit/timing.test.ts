@@ -6,6 +6,7 @@ import { Servers } from "../../src/net/servers.ts";
 import { orderOf } from "../../src/net/walk.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
+import { knownIssue } from "../support/known.ts";
 import * as pretend from "../support/pretend.ts";
 import { type Reply, busy, no, ok, serve } from "../support/serve.ts";
 
@@ -251,6 +252,13 @@ test("with no answer there is no outcome, and silence brings in every server in 
   assert.deepEqual(asked.slice(0, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
   assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 16_500, 30_500, 34_500, 38_500, 46_500]);
   assert.ok(times.at(-1)! >= 120_000 - 16_000, "the page gave up");
+});
+
+test("known_issue_152: past T+1 silent servers, the next is asked only after 16 s", async (t) => {
+  const visit = new Visit(t);
+  await visit.lookUp();
+  const { times } = await visit.cast(silent, 120_000);
+  knownIssue(152, "a fifth server is asked within 1.5 s", times[4]! <= 1_500);
 });
 
 test("T servers whose clocks are slow cannot keep a ballot cast half a second before the cutoff from T+1", async (t) => {

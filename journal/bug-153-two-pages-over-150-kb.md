@@ -1,0 +1,10 @@
+# Bug 153: the ballot page and the checker are over 150 KB
+
+2027-01-06. In force. Open.
+
+**How it showed.** A test once held each page to 150 KB. When the pages grew, it was changed to 175 KB, or 62 KB compressed. A reviewer of the tests found that. No promise rests on the size.
+
+**What was tried.** Laying out the words by language, and moving the checker's styles out of the ballot page, saved about a kilobyte, which later fixes took. The ballot page has 173 KB: 43 are words,
+and about 60 are the libraries for the curve, the hashes and the QR code. It would just fit without French, which is 23 KB. Packing the words would need a newer browser than the pages ask for, and nobody could read them in the file.
+
+**Test.** `known_issue_153` in `web/test/unit/build.test.ts` keeps the old limit, beside the limits in force.
