@@ -281,12 +281,12 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [135](bug-135-slow-after-hung-disks.md), open: after a spell of hung disks the board stays slow
 - [136](bug-136-a-jump-owed-twice.md), open: a restart owes a clock's jump a second time
 - [137](bug-137-a-look-up-behind-a-receipt.md), fixed: an issuer's command went by a look-up from before its last change
-- [143](bug-143-a-port-in-the-proxys-header.md), fixed: behind a proxy that adds ports, all members counted as one address
 - [138](bug-138-a-thousand-light-readers.md), fixed: a thousand light readers kept newcomers from the public page
-- [141](bug-141-penalties-that-stay.md), fixed: a follower never forgot a node's failures
 - [139](bug-139-a-query-fills-the-cache.md), fixed: nginx kept the roll once for each query
-- [142](bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
 - [140](bug-140-an-audit-starts-each-file-again.md), fixed: the audit page began a file again after every pause or break
+- [141](bug-141-penalties-that-stay.md), fixed: a follower never forgot a node's failures
+- [142](bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
+- [143](bug-143-a-port-in-the-proxys-header.md), fixed: behind a proxy that adds ports, all members counted as one address
 - [149](bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
 - [150](bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address
 - [151](bug-151-room-for-an-ended-round.md), fixed: `preflight` kept room for a full turnout in a round that had ended
