@@ -89,7 +89,7 @@ def row(name):
         return Row([(35, int(detail))], think_s=10, one_core=True)
     if kind == "overload":
         capacity, times = map(int, detail.split("x"))
-        burst_s, calm = max(10, 60 // times), capacity // 10
+        burst_s, calm = 20, capacity // 10
         drain_s = round(burst_s * (times - 0.8) / 0.7) + 20
         stretches = [(20, capacity * 4 // 5), (burst_s, capacity * times), (drain_s, calm)]
         return Row(stretches, think_s=10, one_core=True, burst=(20, 20 + burst_s), capacity=capacity)

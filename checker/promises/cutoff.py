@@ -11,10 +11,6 @@ IN_TIME_MS, IN_TIME_UNDER_FLOOD_MS = 250, 5000
 ROUND_TRIPS = 5
 SEAL_MS, SEAL_WITH_FAULTS_MS = 1000, 15_000
 RECEIPT_P99_MS, SLOWEST_RECEIPT_MS = 1000, 2000
-# The page waits up to a second before it asks other servers, so one silent server costs its members that much.
-BROWSERS_WITH_FAULTS_P99_MS = 1500
-# A server takes two blocks of 1 MiB before it says "busy". A submission of a rehearsal has at most about 400 bytes.
-QUEUE = 5000
 # The exit code of `parmix extend` when no seal can come before the new cutoff.
 CERTAIN = 0
 MINUTE_MS = HOLD_MS = 60_000
@@ -24,6 +20,8 @@ PLAIN_OUTAGE_MS, PLAIN_CLOSING_OUTAGE_MS = 3000, 1000
 # So near the cutoff, a port that keeps a caller waiting for 250 ms has cause. That caller's receipt takes longer still.
 LAST_CALL_MS, LAST_CALL_WAIT_MS = 5000, 500
 LAST_MOMENTS_MS = 2000
+# A server that stands still for 250 ms, until 250 ms before the cutoff or later, has had last trouble. A signal takes a moment.
+PLAIN_STALL_MS, PLAIN_STALL_ENDS_MS = 300, 200
 
 
 def in_time_ms(run):
@@ -32,10 +30,12 @@ def in_time_ms(run):
     return IN_TIME_MS + (ROUND_TRIPS * run.round.get("round_trip_ms", 50) if run.has_browsers else 0)
 
 
-def left_out(run, margin_ms):
+def left_out(run, margin_ms, waits=()):
+    """Time in one of the spells `waits` does not count."""
     for line in missed(run):
         early_ms = run.cutoff_ms - line["sent_ms"]
-        if early_ms >= margin_ms and run.outages.tolerable(line["sent_ms"], run.cutoff_ms + DOCUMENTED_TOLERANCE_MS):
+        waited_ms = sum(max(0, min(end, run.cutoff_ms) - max(start, line["sent_ms"])) for start, end in waits)
+        if early_ms - waited_ms >= margin_ms and run.outages.tolerable(line["sent_ms"], run.cutoff_ms + DOCUMENTED_TOLERANCE_MS):
             yield f"request {line['id']} began {early_ms:.0f} ms before the cutoff, and its member has no input"
 
 
@@ -46,12 +46,9 @@ def ballots_started_in_time_are_counted(run):
 
 
 @check("7")
-def ballots_started_in_time_are_counted_unless_overloaded(run):
-    """The part of the promise that holds on any host. It excuses full queues, and clients that started late."""
-    closing = (line for line in run.history if abs(line["sent_ms"] - run.cutoff_ms) < 2000)
-    lag_ms = max((line["sent_ms"] - run.requests[line["id"]]["at_ms"] for line in closing), default=0)
-    if sum(line["sent_ms"] <= run.cutoff_ms < line["done_ms"] for line in run.history) <= QUEUE:
-        yield from left_out(run, max(in_time_ms(run), 10 * lag_ms))
+def ballots_started_in_time_are_counted_on_a_crowded_host(run):
+    """The same, without the time for which `--crowded` saw a thread wait for a core. Full queues excuse nothing."""
+    return left_out(run, in_time_ms(run), run.summary["crowded"] or ())
 
 
 @check("9", timed=True)
@@ -88,18 +85,37 @@ def servers_that_kept_a_browser_waiting(run, start, cutoff_ms):
 
 
 def servers_behind_at_the_last_call(run, cutoff_ms):
-    """The servers that kept a browser waiting just before this cutoff, when no fault explains a slow receipt."""
-    start = cutoff_ms - LAST_CALL_MS
-    return set() if run.outages.faulty_nodes(start, cutoff_ms) else servers_that_kept_a_browser_waiting(run, start, cutoff_ms)
+    """The servers that kept a browser waiting just before this cutoff. Another's fault takes no cause from them."""
+    return servers_that_kept_a_browser_waiting(run, cutoff_ms - LAST_CALL_MS, cutoff_ms)
 
 
 def servers_that_share_the_trouble(run, cutoff_ms):
-    """Every server, if T + 1 of them lie or kept a browser waiting in the last moments, and nothing else was at fault."""
-    start = cutoff_ms - LAST_MOMENTS_MS
-    servers = set(range(run.round["servers"]))
-    troubled = servers & (run.lies.keys() | servers_that_kept_a_browser_waiting(run, start, cutoff_ms))
-    is_shared = len(troubled) > run.tolerate and not run.outages.faulty_nodes(start, cutoff_ms) - run.lies.keys()
-    return servers if is_shared else set()
+    """Every server, if T + 1 of them lie, kept a browser waiting or had a fault in the last moments."""
+    start, servers = cutoff_ms - LAST_MOMENTS_MS, set(range(run.round["servers"]))
+    struck = {spell.node for spell in run.outages.spells if spell.start < cutoff_ms and start < spell.end}
+    # A server that stays away tells nobody of its trouble.
+    gone = {spell.node for spell in run.outages.absences() if spell.start < cutoff_ms and spell.end > cutoff_ms + HOLD_MS}
+    troubled = run.lies.keys() | struck | servers_that_kept_a_browser_waiting(run, start, cutoff_ms)
+    return servers if len(servers & troubled - gone) > run.tolerate else set()
+
+
+def servers_in_plain_last_trouble(run):
+    """The honest servers that certainly had last trouble, and were there at the cutoff to say so."""
+    troubled = set()
+    for spell in run.outages.absences():
+        ends_late = run.cutoff_ms - PLAIN_STALL_ENDS_MS <= spell.end < run.cutoff_ms
+        if spell.fault["do"] == "pause" and spell.end - spell.start >= PLAIN_STALL_MS and ends_late:
+            troubled.add(spell.node)
+    for line in run.statuses:
+        for spell in line.get("turned_away") or []:
+            # Dropped connections may be a small flood's, which is no trouble.
+            ahead_ms = run.record.cutoff_ms - spell["until_ms"]
+            if spell["ballots"] and not spell["connections"] and IN_TIME_MS <= ahead_ms <= LAST_MOMENTS_MS - IN_TIME_MS:
+                troubled.add(line["node"])
+    start, end = run.cutoff_ms - LAST_MOMENTS_MS, run.cutoff_ms + DOCUMENTED_TOLERANCE_MS
+    near = (spell for spell in run.outages.spells if spell.start < end and start < spell.end)
+    unheard = {spell.node for spell in near if spell.fault["do"] != "pause" or spell.end >= run.cutoff_ms}
+    return set(range(run.round["servers"])) & troubled - unheard - run.lies.keys()
 
 
 @check("7")
@@ -153,6 +169,17 @@ def an_outage_at_the_cutoff_extends_it_if_the_manifest_says_so(run):
             yield f"the board was down from {start:.0f} to {end:.0f} ms, and the cutoff stayed {run.cutoff_ms:.0f} ms"
 
 
+@check("7", timed=True)
+def last_trouble_of_t_plus_1_servers_extends_the_cutoff(run):
+    """A member who asks only those has no time to ask more. A majority must be there to sign."""
+    if not run.record or run.cutoff_ms >= max(ladder(run), default=0):
+        return
+    troubled = servers_in_plain_last_trouble(run)
+    away = {spell.node for spell in run.outages.spells if spell.start < run.cutoff_ms + HOLD_MS and run.cutoff_ms <= spell.end}
+    if len(troubled) > run.tolerate and len(away | run.lies.keys()) <= run.tolerate:
+        yield f"servers {sorted(troubled)} had trouble in the last moments, and the cutoff stayed {run.cutoff_ms:.0f} ms"
+
+
 @check("D", timed=True)
 def the_seal_follows_the_cutoff_soon(run):
     start, end = run.cutoff_ms - DOCUMENTED_TOLERANCE_MS, run.cutoff_ms + SEAL_WITH_FAULTS_MS
@@ -176,13 +203,8 @@ def receipts_come_soon(run):
     owed = (line for line in served if run.outages.tolerable(line["sent_ms"], line["done_ms"]))
     # A flood may delay receipts. Promise 9 says only that it costs no ballot.
     owed = [line for line in owed if not (run.has_browsers and run.is_flooded(line["sent_ms"], line["done_ms"]))]
-
-    def is_late(line):
-        is_hedging = run.has_browsers and run.outages.faulty_nodes(line["sent_ms"], line["done_ms"])
-        return line["done_ms"] - line["sent_ms"] >= (BROWSERS_WITH_FAULTS_P99_MS if is_hedging else RECEIPT_P99_MS)
-
     if waits := sorted(line["done_ms"] - line["sent_ms"] for line in owed):
-        if (late := sum(map(is_late, owed))) > len(owed) - ceil(0.99 * len(owed)):
+        if (late := sum(wait >= RECEIPT_P99_MS for wait in waits)) > len(owed) - ceil(0.99 * len(owed)):
             yield f"the slowest 1% of receipts took too long: {late} of {len(owed)} were late"
         if waits[-1] >= SLOWEST_RECEIPT_MS:
             yield f"the slowest receipt took {waits[-1]:.0f} ms"

@@ -212,6 +212,13 @@ def auto_extended(random):
 
 
 @scenario
+def shared_trouble(random):
+    """Four servers stand still, too briefly for the other five to have cause of their own."""
+    faults = [fault("pause", server, "close", -0.45, 0.35) for server in random.sample(range(9), 4)]
+    return Scenario(faults, {"window_s": 12, "auto_extend_s": 20}, 3000, crowd_the_cutoff(32_000))
+
+
+@scenario
 def small_auto_extended(_):
     faults = [fault("kill", node, "close", -4, 4 + node / 2) for node in range(5)]
     return Scenario(faults, SMALL | {"window_s": 8, "auto_extend_s": 18}, 300, crowd_the_cutoff(26_000))

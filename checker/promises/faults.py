@@ -48,7 +48,7 @@ def a_flood_sent_something(run):
         yield "the flood sent nothing"
 
 
-@check("R", timed=True)
+@check("R")
 def the_browsers_kept_their_times(run):
     if void := (run.summary.get("generator") or {}).get("void"):
         yield f"the run is void: {void}"

@@ -26,7 +26,7 @@ from .rehearsal import write_lines
 # No document bounds a download. This is twice the wait before a lost blob is computed again, and as much for the work.
 PATIENCE_S = 120
 STATUS_EVERY_S = 0.5
-STATUS_FIELDS = ("height", "phase", "inputs", "ready", "stalled", "clock_error_ms", "blamed", "forked_at", "waiting")
+STATUS_FIELDS = ("height", "phase", "inputs", "ready", "stalled", "clock_error_ms", "blamed", "forked_at", "waiting", "turned_away")
 # Any of these would tell of the result. During an embargo, each status is followed by a request for the next.
 TELLING = ("result", "answers", "summary", "winners", "result.csv", "comments", "comments.csv", "record.tar")
 OPENER = build_opener(ProxyHandler({}))

@@ -116,7 +116,7 @@ def rehearse(parmix, workload, out, flags, log, scenario):
         held.callback(shutil.rmtree, out / "nodes")
         held.callback(operators.stop, operators.processes)
         operators.start(everyone)
-        with subprocess.Popen([*command, "--attach"], stdout=log, stderr=log) as clients:
+        with subprocess.Popen([*command, "--attach", *{"--crowded"}.intersection(flags)], stdout=log, stderr=log) as clients:
             with onlooker.watching():
                 if scenario.operate:
                     scenario.operate(operators)

@@ -18,8 +18,6 @@ from .scenarios import SCENARIOS
 from .verdict import BROKEN, judge
 
 ROOT = Path(__file__).resolve().parents[2]
-# The exit code of a rehearsal whose browsers were late. A timed check reports that.
-VOID = 5
 # Each of these names stands for the scenarios of its module.
 GROUPS = {
     group: [name for name, make in SCENARIOS.items() if make.__module__ == module.__name__ and "small" not in name]
@@ -57,6 +55,7 @@ def play(parmix, folder, scenario, flags=(), timed=True):
     """Rehearses `folder/workload` into `folder/out`, and returns the verdict on it."""
     workload, out = folder / "workload", folder / "out"
     shutil.rmtree(out, ignore_errors=True)
+    flags = flags if timed else [*flags, "--crowded"]
     with open(folder / "rehearse.log", "w") as log:
         if scenario.wiped_after_result or scenario.operate:
             code = operators.rehearse(parmix, workload, out, flags, log, scenario)
@@ -72,7 +71,6 @@ def play(parmix, folder, scenario, flags=(), timed=True):
     if not (out / "summary.json").exists():
         return False, complaint
     held, report = judge(workload, out, timed)
-    code = 0 if code == VOID else code
     # The rehearsal verifies the proofs, so its "no" counts, though its "yes" does not.
     return (False, complaint + report) if code else (held, report)
 

@@ -121,13 +121,18 @@ def a_first_ballot_called_a_second(run):
 
 
 @caught_by(cutoff.ballots_started_in_time_are_counted)
-@caught_by(cutoff.ballots_started_in_time_are_counted_unless_overloaded)
+@caught_by(cutoff.ballots_started_in_time_are_counted_on_a_crowded_host)
 def a_ballot_sealed_out_with_250_ms_to_spare(run):
     request = line(run, "receipt")
     uncount(run, request)
     request.update(outcome="refused", reason="closed", sent_ms=run.cutoff_ms - 250, done_ms=run.cutoff_ms + 100)
-    for each in run.history:
-        run.requests[each["id"]] = run.requests[each["id"]] | {"at_ms": each["sent_ms"]}
+    run.summary["crowded"] = [[0, run.cutoff_ms - 250], [run.cutoff_ms, run.cutoff_ms + 1000]]
+
+
+@caught_by(cutoff.ballots_started_in_time_are_counted_on_a_crowded_host)
+def a_ballot_sealed_out_behind_a_long_queue(run):
+    a_ballot_sealed_out_with_250_ms_to_spare(run)
+    run.history += [line(run, "receipt") | {"done_ms": run.cutoff_ms + 500}] * 6000
 
 
 @caught_by(cutoff.a_flood_costs_no_ballot_begun_five_seconds_before_the_cutoff, "small-browsers")
@@ -439,6 +444,13 @@ def a_seal_in_spite_of_an_outage(run):
     run.cutoff_ms = run.window_ms
 
 
+@caught_by(cutoff.last_trouble_of_t_plus_1_servers_extends_the_cutoff, "small-browsers")
+def a_seal_although_two_servers_stood_still(run):
+    run.round["auto_extend_s"] = 60
+    stall = {"do": "pause", "applied_ms": run.cutoff_ms - 400, "for_ms": 300}
+    run.summary["faults"] += [stall | {"server": server} for server in (0, 1)]
+
+
 @caught_by(cutoff.the_seal_follows_the_cutoff_soon, "small-aftermath")
 def a_slow_seal_when_all_is_well(run):
     run.summary["close_to_seal_s"] = 1.001
@@ -465,6 +477,12 @@ def one_very_slow_receipt(run):
 def receipts_that_all_take_a_second(run):
     for request in run.history:
         request["done_ms"] = request["sent_ms"] + 1001
+
+
+@caught_by(cutoff.receipts_come_soon, "small-browsers")
+def browsers_that_wait_a_second_beside_a_dead_server(run):
+    run.summary["faults"] = [{"do": "kill", "server": 0, "applied_ms": 0}]
+    receipts_that_all_take_a_second(run)
 
 
 @caught_by(opening.the_round_opens)

@@ -1,23 +1,38 @@
-"""Who may consent to an extension for other servers' trouble."""
+"""Who may consent to an extension for other servers' trouble, and when that extension is owed."""
 
 import unittest
 from types import SimpleNamespace
 
-from promises.cutoff import servers_that_share_the_trouble
+from promises.cutoff import last_trouble_of_t_plus_1_servers_extends_the_cutoff, servers_that_share_the_trouble
 from promises.outages import Outages
 
 CUTOFF_MS = 100_000
 
 
-def may_all_sign(slow, ago_ms=1000, liars=(), dead=()):
+def faults(dead, paused, pause_ms=300):
+    kills = [{"do": "kill", "server": server, "applied_ms": CUTOFF_MS - 1000} for server in dead]
+    return kills + [{"do": "pause", "server": server, "applied_ms": CUTOFF_MS - 400, "for_ms": pause_ms} for server in paused]
+
+
+def may_all_sign(slow, ago_ms=1000, liars=(), dead=(), paused=()):
     """Each of the servers `slow` kept a browser waiting, so long before the cutoff."""
-    faults = [{"do": "kill", "server": server, "applied_ms": CUTOFF_MS - 1000} for server in dead]
     history = [{"id": server, "sent_ms": CUTOFF_MS - ago_ms, "done_ms": CUTOFF_MS - ago_ms + 600} for server in slow]
     run = SimpleNamespace(
         round={"servers": 9}, tolerate=3, lies=dict.fromkeys(liars), has_browsers=True, history=history,
-        requests={server: {"via": server} for server in slow}, outages=Outages(faults, liars, 11, 3),
+        requests={server: {"via": server} for server in slow}, outages=Outages(faults(dead, paused), liars, 11, 3),
     )
     return bool(servers_that_share_the_trouble(run, CUTOFF_MS))
+
+
+def is_owed(busy=(), ago_ms=1000, dead=(), paused=(), pause_ms=300, auto_extend_s=60):
+    """Each of the servers `busy` says that it had no room for a ballot, so long before a cutoff that did not move."""
+    spell = {"until_ms": CUTOFF_MS - ago_ms, "ballots": 1, "connections": 0}
+    run = SimpleNamespace(
+        round={"servers": 9, "auto_extend_s": auto_extend_s}, tolerate=3, lies={}, window_ms=CUTOFF_MS, cutoff_ms=CUTOFF_MS,
+        record=SimpleNamespace(cutoff_ms=CUTOFF_MS), statuses=[{"node": server, "turned_away": [spell]} for server in busy],
+        outages=Outages(faults(dead, paused, pause_ms), (), 11, 3),
+    )
+    return any(last_trouble_of_t_plus_1_servers_extends_the_cutoff(run))
 
 
 class SharedTrouble(unittest.TestCase):
@@ -29,3 +44,18 @@ class SharedTrouble(unittest.TestCase):
         self.assertFalse(may_all_sign([], liars=range(3)))
         self.assertFalse(may_all_sign(range(4), ago_ms=4900))
         self.assertFalse(may_all_sign([3], dead=range(3)))
+
+    def test_a_dead_server_neither_adds_to_the_trouble_nor_hides_it(self):
+        self.assertTrue(may_all_sign(range(1, 5), dead=[0]))
+        self.assertTrue(may_all_sign(range(1, 4), paused=[0]))
+        self.assertFalse(may_all_sign(range(4), dead=[0]))
+
+    def test_plain_trouble_of_t_plus_1_servers_is_owed_an_extension(self):
+        self.assertTrue(is_owed(range(1, 5), dead=[0]))
+        self.assertTrue(is_owed(range(1, 4), paused=[0]))
+        self.assertTrue(is_owed(paused=range(4)))
+        self.assertFalse(is_owed(range(4), dead=[0]))
+        self.assertFalse(is_owed([0, 1, 9, 10]))
+        self.assertFalse(is_owed(range(4), ago_ms=2100))
+        self.assertFalse(is_owed(paused=range(4), pause_ms=200))
+        self.assertFalse(is_owed(range(4), auto_extend_s=0))

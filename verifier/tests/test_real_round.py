@@ -98,7 +98,7 @@ class RealRound(BothVerifiers):
         settings = "-n 60 --window-s 10 --servers 7 --tolerate 2 --batches 4 --ranked"
         run("parmix-lab", "workload", workload, *settings.split())
         (workload / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in FAULTS))
-        run("parmix-lab", "rehearse", workload, "--out", out, "--threads", 1, "--no-mirror")
+        run("parmix-lab", "rehearse", workload, "--out", out, "--threads", 1, "--no-mirror", "--crowded")
 
         record = out / "record"
         result = json.loads((record / "result.json").read_bytes())

@@ -33,6 +33,7 @@ mod setup;
 mod start;
 mod testbed;
 mod verdict;
+mod waits;
 mod watch;
 
 use std::{path::PathBuf, sync::Arc};
@@ -116,6 +117,9 @@ pub struct Options {
     /// Hold the public ports of all nodes to this one core, and keep everything else off it
     #[arg(long, value_name = "CORE")]
     pub port_core: Option<usize>,
+    /// Other work shares this host: judge promise 7 without the time in which it leaves a thread without a core for 50 ms or more
+    #[arg(long)]
+    pub crowded: bool,
     /// Members beyond the workload's, whose credentials are for people.
     #[arg(skip)]
     pub guests: u32,

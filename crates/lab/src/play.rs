@@ -4,7 +4,10 @@ use std::{
     collections::BTreeMap,
     fs,
     net::{SocketAddr, ToSocketAddrs},
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, RecvTimeoutError},
+    },
     thread::{self, ScopedJoinHandle},
     time::{Duration, Instant},
 };
@@ -28,9 +31,11 @@ use crate::{
     clock::shifted,
     cluster,
     cues::RunState,
+    judge::Crowding,
     meter::Readings,
     progress,
     summary::{Applied, Breach, Costs, Generator, RoundOutcome},
+    waits::{self, Waits},
     watch::{Ending, View, Watch},
     workload::{Fault, FaultLine, Harm, Moment},
 };
@@ -47,6 +52,8 @@ pub struct Played {
     pub(crate) answers: Vec<Answer>,
     /// With browsers, how well this host kept up with playing them.
     pub(crate) generator: Option<Generator>,
+    /// Empty unless the host was said to be crowded.
+    pub(crate) crowding: Crowding,
     /// The connections and requests that floods sent.
     pub(crate) flooded: u64,
     pub(crate) ending: Option<Ending>,
@@ -136,15 +143,26 @@ impl Rehearsal {
         let voting = progress::stage("Voting", in_window);
         // A weak handle, since late requests go on after this progress bar has been replaced by the next.
         let history = History::create(&self.out.history(), &self.lines, voting.downgrade())?;
+        let (waits, is_decided) = (Waits::new(self.clock), AtomicBool::new(false));
 
         thread::scope(|scope| {
-            let clients = scope.spawn(|| self.play_clients(history));
+            if self.options.crowded {
+                let is_done = || watch.view.borrow().sealed.is_some() || is_decided.load(Relaxed);
+                let waits = &waits;
+                scope.spawn(move || match &self.cluster {
+                    Some(cluster) => waits.follow(|| cluster.process_ids(), is_done),
+                    None => waits
+                        .follow(waits::others_nodes(&self.round.manifest().to_bytes()), is_done),
+                });
+            }
+            let clients = scope.spawn(|| self.play_clients(history, &waits));
             let [at_open, at_cutoff] = [open, cutoff].map(|moment| {
                 thread::sleep(moment - Instant::now());
                 self.usage(&watch)
             });
             drop(voting);
             let ending = runtime.block_on(self.await_ending(&watch, give_up));
+            is_decided.store(true, Relaxed);
             let at_result = self.usage(&watch);
             let result = ending.filter(|ending| ending.outcome == RoundOutcome::Published);
             result.inspect(|ending| self.events.cues.give(Moment::Result, 0, ending.at));
@@ -179,6 +197,7 @@ impl Rehearsal {
             Ok(Played {
                 answers,
                 generator,
+                crowding: waits.stalls(),
                 flooded: 0,
                 ending,
                 audit,
@@ -197,7 +216,11 @@ impl Rehearsal {
     }
 
     /// Blocks until every request has ended.
-    fn play_clients(&self, history: History<'_>) -> Result<(Vec<Answer>, Option<Generator>)> {
+    fn play_clients(
+        &self,
+        history: History<'_>,
+        waits: &Waits,
+    ) -> Result<(Vec<Answer>, Option<Generator>)> {
         let (lines, keep_receipts) = (&self.lines[..], !self.options.no_receipts);
         if !self.workload.round.has_browsers() {
             let (client, runtime, clock) = (&self.client, self.runtime.handle(), self.clock);
@@ -212,7 +235,7 @@ impl Rehearsal {
             }
         };
         let settings = &self.workload.round;
-        let browsers = Browsers { round, settings, lines, servers, cluster, keep_receipts };
+        let browsers = Browsers { round, settings, lines, servers, cluster, waits, keep_receipts };
         browsers.play(history).map(|(answers, generator)| (answers, Some(generator)))
     }
 

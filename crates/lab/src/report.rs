@@ -139,6 +139,7 @@ impl Rehearsal {
             connections_per_member: (connections.filter(|&all| all > 0.0))
                 .map(|all| rounded(all / played.answers.len() as f64)),
             generator: played.generator,
+            crowded: self.options.crowded.then_some(played.crowding),
             flooded: played.flooded,
             cutoff_ms: judge.cutoff_ms() as i64,
             inputs: inputs.map_or(0, |inputs| inputs.len()),

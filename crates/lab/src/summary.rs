@@ -7,7 +7,7 @@ use parmix_crypto::{BatchId, Digest, RoundId, ServerId, Step};
 use serde::{Deserialize, Serialize};
 
 pub use crate::judge::{Breach, RoundOutcome};
-use crate::workload::FaultLine;
+use crate::{judge::Crowding, workload::FaultLine};
 
 /// What a rehearsal measured and found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +49,8 @@ pub struct Summary {
     pub connections_per_member: Option<f64>,
     /// With browsers, how well this host kept up with playing them.
     pub generator: Option<Generator>,
+    /// With `--crowded`, the spells that did not count for promise 7.
+    pub crowded: Option<Crowding>,
     /// The connections and requests that floods sent.
     pub flooded: u64,
     /// The final cutoff, from open.
@@ -151,8 +153,10 @@ pub struct Requests {
     /// How long before the cutoff the earliest of those was sent.
     pub earliest_left_out_ms: Option<f64>,
     /// Valid ballots of members who have no input, that were due early enough for promise 7. If no promise is
-    /// broken, they were excused by overload or by too many faults.
+    /// broken, too many nodes were faulty, or they were held up.
     pub left_out_in_time: usize,
+    /// Valid ballots of members who have no input, that promise 7 would have covered if this host had kept up.
+    pub held_up: usize,
     /// How long before the cutoff is early enough, for these clients and with any flood.
     pub in_time_ms: f64,
 }
@@ -211,6 +215,7 @@ impl fmt::Display for Summary {
                     unserved,
                     missed_cutoff,
                     left_out_in_time,
+                    held_up,
                     in_time_ms,
                     ..
                 },
@@ -265,9 +270,11 @@ impl fmt::Display for Summary {
             writeln!(
                 f,
                 "PROMISE 7 WAS NOT KEPT: {left_out_in_time} ballots that were due {in_time_ms} ms or more \
-                 before the cutoff were not counted. This host was overloaded or too many nodes failed, \
-                 so the exit code excuses that."
+                 before the cutoff were not counted. Too many nodes failed, or this host sent them late."
             )?;
+        }
+        if *held_up > 0 {
+            writeln!(f, "This host held up {held_up} ballots until they were too late.")?;
         }
         if self.remixes > 0 {
             writeln!(f, "Remixes, each for a lost blob: {}.", self.remixes)?;
@@ -298,7 +305,7 @@ impl fmt::Display for Summary {
                 f,
                 "No answer was wrong. {unknown} requests got none, with so many nodes failing."
             )
-        } else if *left_out_in_time > 0 {
+        } else if left_out_in_time + held_up > 0 {
             f.write_str("No answer was wrong, but not every ballot sent in time was counted.")
         } else {
             f.write_str("Every promise held.")
@@ -307,9 +314,15 @@ impl fmt::Display for Summary {
 }
 
 impl Summary {
-    /// Why this host could not play the browsers as the workload asks, if it could not.
+    /// Why this host could not play the clients as the workload asks, if it could not.
     pub fn void(&self) -> Option<&str> {
-        self.generator.as_ref()?.void.as_deref()
+        let Requests { receipt, held_up, .. } = self.requests;
+        // On a crowded host the last ballots may be late. Unless most were counted, the run shows too little.
+        let most_held_up = if self.crowded.is_some() { receipt } else { 0 };
+        let browsers = self.generator.as_ref().and_then(|generator| generator.void.as_deref());
+        browsers
+            .or((held_up > most_held_up)
+                .then_some("this host held up ballots that were due in time"))
     }
 }
 

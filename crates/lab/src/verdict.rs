@@ -5,26 +5,21 @@ use std::collections::{BTreeSet, HashSet};
 use parmix_api::Mirror;
 use parmix_core::tuning::remix::PATIENCE_MS;
 use parmix_crypto::ServerId;
-use parmix_protocol::{
-    Reason, Stage, Submission,
-    chain::{Block, MAX_BLOCK_BYTES},
-};
+use parmix_protocol::{Reason, Stage, chain::Block};
 
 use crate::{
     Played, Rehearsal,
     clients::{Answer, Outcome},
     events::Sighting,
     judge::{
-        Breach, IN_TIME_MS, IN_TIME_UNDER_FLOOD_MS, Judge, Load, Outage, Outages, Pace,
-        RoundOutcome, Terms, Valid,
+        Breach, Crowding, Deadline, IN_TIME_MS, IN_TIME_UNDER_FLOOD_MS, Judge, Outage, Outages,
+        Pace, RECOVERY_MS, RoundOutcome, Terms, Valid,
     },
     script::Line,
     summary::{Applied, Requests, Spread},
     workload::{Disk, FaultLine, Harm, Moment},
 };
 
-/// With less than this waiting in all, no server's queue is full, so none may say "busy".
-const QUEUE_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 /// A browser may need a new connection to reach an honest server, and one more if that is refused.
 const ROUND_TRIPS_TO_A_SERVER: f64 = 5.0;
 
@@ -42,7 +37,10 @@ impl Rehearsal {
         for (line, answer) in requests() {
             judge.sent(line.id, line.digest, line.valid, answer.sent_ms);
         }
-        self.owed_inputs(played).into_iter().for_each(|line| judge.owes_input(line.digest));
+        let is_owed = self.is_owed(played, &played.crowding);
+        for (line, _) in requests().filter(|(_, answer)| is_owed(answer.sent_ms)) {
+            judge.owes_input(line.digest);
+        }
         blocks.for_each(|block| drop(judge.block(&self.round, &block)));
         for (line, _) in requests().filter(|(_, answer)| answer.outcome == Outcome::Receipt) {
             judge.receipt(line.digest);
@@ -64,26 +62,17 @@ impl Rehearsal {
         judge
     }
 
-    /// The requests that promise 7 covers: those sent in time, to a round that had few enough faults and
-    /// was not overloaded.
-    fn owed_inputs(&self, played: &Played) -> Vec<&Line> {
-        let (outages, cutoff_ms) = (self.outages(played), self.final_cutoff_ms(played));
+    /// Whether promise 7 covers a ballot that was begun at some time: early enough, and with few enough faults.
+    fn is_owed<'a>(
+        &self,
+        played: &Played,
+        crowding: &'a Crowding,
+    ) -> impl Fn(f64) -> bool + use<'a> {
+        let (outages, cutoff_ms) =
+            (self.outages_with(played, crowding), self.final_cutoff_ms(played));
         let drained_ms = cutoff_ms + self.round.manifest().times.tolerance_ms as f64;
-        let requests = || self.lines.iter().zip(&played.answers);
-        // Servers turn browsers away by delay, and not by the length of a queue.
-        let pace = self.workload.round.has_browsers().then(|| self.pace(played));
-        let is_excused =
-            |sent_ms| pace.as_ref().is_some_and(|pace| pace.excuses(sent_ms, cutoff_ms));
-        let queue_len =
-            if pace.is_some() { usize::MAX } else { QUEUE_BYTES / Submission::len(&self.round) };
-        let times = requests().map(|(_, it)| [it.sent_ms - it.lag_ms, it.sent_ms, it.done_ms]);
-        let load = Load::new(times, cutoff_ms, queue_len).allowing(self.in_time_ms(played));
-        let is_owed = |sent_ms| {
-            load.owes_input(sent_ms)
-                && !is_excused(sent_ms)
-                && outages.owes_drain(sent_ms, drained_ms)
-        };
-        requests().filter(|(_, answer)| is_owed(answer.sent_ms)).map(|(line, _)| line).collect()
+        let deadline = Deadline { cutoff_ms, margin_ms: self.in_time_ms(played), crowding };
+        move |begun_ms| deadline.is_met(begun_ms) && outages.owes_drain(begun_ms, drained_ms)
     }
 
     /// How long before the cutoff a ballot must be begun, to be sure to count.
@@ -114,10 +103,12 @@ impl Rehearsal {
     pub(crate) fn load_breaches(&self, played: &Played, judge: &Judge) -> Vec<Breach> {
         let (outages, cutoff_ms) = (self.outages(played), self.final_cutoff_ms(played));
         let drained_ms = cutoff_ms + self.round.manifest().times.tolerance_ms as f64;
+        let deadline =
+            Deadline { cutoff_ms, margin_ms: IN_TIME_UNDER_FLOOD_MS, crowding: &played.crowding };
         let mut kept_out = Vec::new();
         for (line, &Answer { sent_ms, .. }) in self.lines.iter().zip(&played.answers) {
             if line.valid.is_some_and(|it| judge.is_sealed() && !judge.has_input(it.member))
-                && sent_ms + IN_TIME_UNDER_FLOOD_MS <= cutoff_ms
+                && deadline.is_met(sent_ms)
                 && is_flooded(played, sent_ms, cutoff_ms)
                 && outages.owes_drain(sent_ms, drained_ms)
             {
@@ -216,7 +207,14 @@ impl Rehearsal {
                 || (is_left_out(line) && owed_by(gives_up_ms.min(cutoff_ms)))
         };
         let in_time_ms = self.in_time_ms(played);
-        let is_due_in_time = |line: &&Line| line.at_ms as f64 + in_time_ms <= cutoff_ms;
+        let deadline = Deadline { cutoff_ms, margin_ms: in_time_ms, crowding: &played.crowding };
+        let is_due_in_time = |line: &&Line| deadline.is_met(line.at_ms as f64);
+        let idle = Crowding::default();
+        let (was_planned, is_owed) =
+            (self.is_owed(played, &idle), self.is_owed(played, &played.crowding));
+        let is_held_up = |&(line, answer): &(&Line, &Answer)| {
+            is_left_out(line) && was_planned(line.at_ms as f64) && !is_owed(answer.sent_ms)
+        };
         let closed = || requests().filter(|(_, answer)| answer.reason == Some(Reason::Closed));
         let left_out: Vec<_> = (requests().filter(|(line, _)| is_left_out(line)))
             .map(|(_, answer)| cutoff_ms - answer.sent_ms)
@@ -236,6 +234,7 @@ impl Rehearsal {
                 .filter(is_due_in_time)
                 .filter(|it| is_left_out(it))
                 .count(),
+            held_up: requests().filter(is_held_up).count(),
             in_time_ms,
             earliest_left_out_ms: left_out.into_iter().reduce(f64::max).map(f64::round),
         }
@@ -249,6 +248,12 @@ impl Rehearsal {
     }
 
     fn outages(&self, played: &Played) -> Outages {
+        self.outages_with(played, &played.crowding)
+    }
+
+    fn outages_with(&self, played: &Played, crowding: &Crowding) -> Outages {
+        // A node that has no core cannot catch up.
+        let delayed = |ended_ms| crowding.after(ended_ms, RECOVERY_MS) - RECOVERY_MS;
         let give_up_ms = self.window_ms() as f64 + self.workload.round.give_up().as_millis() as f64;
         let outage = |Applied { fault, applied_ms }: &Applied| match fault {
             FaultLine::Dishonest(lie) => Some(Outage::throughout(lie.server)),
@@ -260,7 +265,7 @@ impl Rehearsal {
                 Outage {
                     node: fault.server,
                     from_ms: from_ms as f64,
-                    until_ms: ended_ms.filter(|&ms| ms < give_up_ms).unwrap_or(f64::INFINITY),
+                    until_ms: ended_ms.filter(|&ms| ms < give_up_ms).map_or(f64::INFINITY, delayed),
                     disk: if let Harm::Kill { disk, .. } = fault.harm { disk } else { Disk::Kept },
                 }
             }),

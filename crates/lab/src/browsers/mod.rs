@@ -33,6 +33,7 @@ use crate::{
     programs,
     script::Line,
     summary::{Generator, Spread, mib, rounded},
+    waits::{self, Waits},
     workload,
 };
 
@@ -59,6 +60,7 @@ pub struct Browsers<'a> {
     /// Where the servers' public ports are, without the proxies that cuts need: a worker plays those itself.
     pub servers: Vec<SocketAddr>,
     pub cluster: Option<&'a Cluster>,
+    pub waits: &'a Waits,
     /// Whether the history holds the receipts themselves.
     pub keep_receipts: bool,
 }
@@ -83,15 +85,18 @@ impl Browsers<'_> {
         let start = |index| self.start_worker(index, count, reported.clone());
         let mut workers = (0..count).into_par_iter().map(start).collect::<Result<Vec<_>>>()?;
 
-        let (mut lags_ms, mut shortage) = (Vec::new(), None);
+        workers.iter().for_each(|worker| self.waits.include(worker.process.id()));
+
+        let (mut casts, mut shortage) = (Vec::new(), None);
         let (mut cuts, mut next_poll) = (Vec::new(), Instant::now());
         for _ in self.lines {
             let report = self.next_report(&reports, &mut workers, &mut cuts, &mut next_poll)?;
             let number = usize::try_from(report.number)?;
             // After the cutoff the mix takes every core, which says nothing about intake.
-            if self.lines.get(number).is_some_and(|it| it.at_ms < self.settings.window_ms() as i64)
+            if let Some(line) = self.lines.get(number)
+                && line.at_ms < self.settings.window_ms() as i64
             {
-                lags_ms.push(report.lag_ms);
+                casts.push((line.at_ms as f64, report.lag_ms));
             }
             shortage = shortage.or(report.shortage);
             history.note(
@@ -103,6 +108,12 @@ impl Browsers<'_> {
 
         let usage: Vec<_> = workers.iter().map(|worker| worker.process.usage()).collect();
         let shortage = shortage.map(|why| format!("a browser could not open a connection: {why}"));
+        let (crowding, mut lags_ms) = (self.waits.all(), Vec::new());
+        for (due_ms, lag_ms) in casts {
+            // A wait is dated by the reading that finds it, which comes after its end.
+            let seen_ms = due_ms + lag_ms + 2.0 * waits::INTERVAL_MS;
+            lags_ms.push(lag_ms - crowding.waited_ms(due_ms, seen_ms));
+        }
         let generator = Generator {
             processes: count,
             cpu_s: rounded(usage.iter().map(|usage| usage.cpu.as_secs_f64()).sum()),

@@ -195,8 +195,12 @@ impl Cluster {
 
     /// Moves the threads of every running node's public port to `core`, and returns how many there are.
     pub fn pin_ports(&self, core: usize) -> usize {
-        let running = self.machines.iter().filter_map(|machine| machine.process_id());
-        running.map(|node| pinning::pin_port(node, core)).sum()
+        self.process_ids().into_iter().map(|node| pinning::pin_port(node, core)).sum()
+    }
+
+    /// The processes of the nodes that are not dead.
+    pub fn process_ids(&self) -> Vec<u32> {
+        self.machines.iter().filter_map(|machine| machine.process_id()).collect()
     }
 
     /// Whether the fault on this line of the workload is over.

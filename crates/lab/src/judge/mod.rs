@@ -7,13 +7,13 @@
 
 mod ballots;
 mod findings;
-mod load;
 mod outages;
 mod pace;
 mod shuffles;
 mod terms;
 #[cfg(test)]
 mod tests;
+mod timely;
 mod tracks;
 
 use std::collections::BTreeSet;
@@ -28,11 +28,11 @@ use self::{ballots::Ballots, findings::Findings};
 pub use self::{
     ballots::{Valid, fingerprint},
     findings::Breach,
-    load::{IN_TIME_MS, Load},
-    outages::{Outage, Outages},
+    outages::{Outage, Outages, RECOVERY_MS},
     pace::{IN_TIME_UNDER_FLOOD_MS, Pace},
     shuffles::{Shuffles, Slot, slot},
     terms::{Region, Terms},
+    timely::{Crowding, Deadline, IN_TIME_MS},
     tracks::Expected,
 };
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::workload::Disk;
 
 /// A node counts as faulty for this long after its fault ends, while it catches up.
-const RECOVERY_MS: f64 = 5000.0;
+pub const RECOVERY_MS: f64 = 5000.0;
 /// What a client may lose on each useless server that it meets, and on each of two blocks.
 const DELAY_MS: f64 = 2000.0;
 

@@ -1,9 +1,7 @@
-//! How fast a round counted the ballots of browsers: promise 9, and when overload excuses promise 7.
+//! How fast a round counted the ballots of browsers, for promise 9.
 //!
 //! A rehearsal is not told the round's capacity. It knows a lower bound, which is the best rate that the
 //! same run served well, and it holds the round to that.
-
-use std::collections::BTreeSet;
 
 /// The floods of a workload cost no ballot that was begun this long before the cutoff.
 pub const IN_TIME_UNDER_FLOOD_MS: f64 = 5000.0;
@@ -14,10 +12,6 @@ const GOOD_WAIT_MS: f64 = 1000.0;
 /// Promise 9 holds up to this many times the capacity, and keeps this share of it.
 const OVERLOAD: f64 = 10.0;
 const KEPT_SHARE: f64 = 0.8;
-/// A round is overloaded once so many seconds of its work are waiting.
-const BACKLOG_S: f64 = 2.0;
-/// Ports that share one core must count this many a second. A slower round is broken, and not overloaded.
-const LEAST_CAPACITY: f64 = 400.0;
 /// Pages that are turned away pause for up to 16 s. Only so many seconds of work keep a round busy all the time.
 const BUSY_BACKLOG_S: f64 = 16.0;
 
@@ -31,20 +25,17 @@ pub struct Pace {
     counted_ms: Vec<f64>,
     /// The round can count at least this many a second.
     capacity: f64,
-    /// The spans whose ballots were served well.
-    well_served: BTreeSet<i64>,
 }
 
 impl Pace {
     /// Takes each ballot that had to be counted if it could.
     pub fn new(mut waits: Vec<Wait>) -> Self {
         waits.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let (mut capacity, mut well_served) = (0.0_f64, BTreeSet::new());
+        let mut capacity = 0.0_f64;
         for span in waits.chunk_by(|a, b| span_of(a.0) == span_of(b.0)) {
             let is_good = |&&(cast, done, counted): &&Wait| counted && done - cast < GOOD_WAIT_MS;
             if 100 * span.iter().filter(is_good).count() >= 99 * span.len() {
                 capacity = capacity.max(span.len() as f64 * 1000.0 / SPAN_MS);
-                well_served.extend(span.first().map(|wait| span_of(wait.0)));
             }
         }
         let ends = |only_counted: bool| {
@@ -54,18 +45,7 @@ impl Pace {
             ends
         };
         let cast_ms = waits.iter().map(|wait| wait.0).collect();
-        Self { cast_ms, done_ms: ends(false), counted_ms: ends(true), capacity, well_served }
-    }
-
-    /// Whether overload excuses a ballot that was cast at this time and missed the cutoff. Others must have waited
-    /// too when it was cast, and a backlog must have lasted to the cutoff. A round that had stalled by then has
-    /// no excuse, however many were waiting.
-    pub fn excuses(&self, cast_ms: f64, cutoff_ms: f64) -> bool {
-        let counted = rate(&self.counted_ms, cutoff_ms - SPAN_MS, cutoff_ms);
-        let is_working = counted > 0.0 && counted >= KEPT_SHARE * self.capacity;
-        let capacity = counted.max(self.capacity).max(LEAST_CAPACITY);
-        let has_backlog = self.waiting(cutoff_ms) > BACKLOG_S * capacity;
-        is_working && has_backlog && !self.well_served.contains(&span_of(cast_ms))
+        Self { cast_ms, done_ms: ends(false), counted_ms: ends(true), capacity }
     }
 
     fn waiting(&self, at_ms: f64) -> f64 {
@@ -123,20 +103,5 @@ mod tests {
         let slumps = burst(900, 30.0).slumps(40_000.0);
         assert_eq!(slumps, [[20_000.0, 30_000.0, 30.0], [30_000.0, 40_000.0, 30.0]]);
         assert!(burst(1100, 30.0).slumps(40_000.0).is_empty());
-    }
-
-    #[test]
-    fn a_backlog_excuses_a_round_that_is_working_and_not_one_that_has_stalled() {
-        assert!(burst(900, 90.0).excuses(11_000.0, 20_000.0));
-        assert!(!burst(900, 90.0).excuses(9000.0, 20_000.0), "it was cast in a calm");
-        assert!(!burst(900, 30.0).excuses(11_000.0, 20_000.0));
-        assert!(!burst(105, 100.0).excuses(19_000.0, 20_000.0), "few were waiting");
-    }
-
-    #[test]
-    fn a_round_that_never_served_a_trickle_well_is_not_overloaded() {
-        // Ten ballots a second are cast, and one is counted.
-        let waits = (0..200).map(|n| (f64::from(n) * 100.0, f64::from(n + 1) * 1000.0, n < 19));
-        assert!(!Pace::new(waits.collect()).excuses(10_000.0, 20_000.0));
     }
 }

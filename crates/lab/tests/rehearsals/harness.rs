@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Output},
     sync::LazyLock,
     thread,
     time::{Duration, Instant},
@@ -95,21 +95,37 @@ pub fn play(dir: TempDir, options: &[&str]) -> Played {
 
 fn run(mut dir: TempDir, options: &[&str]) -> Played {
     dir.disable_cleanup(true);
-    let output = (lab().current_dir(&dir))
-        .args(["rehearse", "workload", "--out", "out", "--threads", "2"])
-        .args(options)
-        .output()
-        .unwrap();
+    let output = rehearsal(dir.path()).args(options).output().unwrap();
+    let summary = passed(dir.path(), &output);
+    Played { dir, has_auditor: !options.contains(&"--no-auditor"), summary }
+}
+
+/// The command that rehearses `dir`'s folder `workload`. Tests share their cores with other tests.
+pub fn rehearsal(dir: &Path) -> Command {
+    let mut lab = lab();
+    lab.current_dir(dir).args([
+        "rehearse",
+        "workload",
+        "--out",
+        "out",
+        "--threads",
+        "2",
+        "--crowded",
+    ]);
+    lab
+}
+
+/// Asserts that a rehearsal in `dir` broke no promise, was not void, and lost no timely ballot, whatever its faults.
+pub fn passed(dir: &Path, output: &Output) -> Summary {
     let said = String::from_utf8_lossy(&output.stderr) + String::from_utf8_lossy(&output.stdout);
-    // A crowded host makes browsers late, which spoils only timings. Tests take none.
-    const VOID: i32 = 5;
-    assert!(matches!(output.status.code(), Some(0 | VOID)), "{said}\nsee {}", dir.path().display());
-    let summary = fs::read(dir.path().join("out/summary.json")).unwrap();
-    let has_auditor = !options.contains(&"--no-auditor");
-    let played = Played { dir, has_auditor, summary: serde_json::from_slice(&summary).unwrap() };
-    assert!(!played.summary.requests.went_unanswered());
-    assert_eq!(played.summary.crashes, [""; 0]);
-    played
+    let said = format!("{said}\nsee {}", dir.display());
+    assert!(output.status.success(), "{}: {said}", output.status);
+    let summary = fs::read(dir.join("out/summary.json")).unwrap();
+    let summary: Summary = serde_json::from_slice(&summary).unwrap();
+    assert_eq!(summary.requests.left_out_in_time, 0, "timely ballots were lost: {said}");
+    assert!(!summary.requests.went_unanswered());
+    assert_eq!(summary.crashes, [""; 0]);
+    summary
 }
 
 /// Waits until there are cores for one more cluster. File locks make this hold across test processes.

@@ -9,6 +9,7 @@ mod cutoff;
 mod driver;
 mod faults;
 mod harness;
+mod judged;
 mod lies;
 mod opening;
 mod remixes;

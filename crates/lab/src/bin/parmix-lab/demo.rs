@@ -72,6 +72,8 @@ pub fn run(Args { submissions, open, messages, out }: Args) -> Result<ExitCode> 
         nodes: NodeOptions { no_mirror: submissions > MOST_MIRRORED, ..NodeOptions::default() },
         no_receipts: submissions > MOST_MIRRORED,
         guests: if open.is_some() { GUESTS } else { 0 },
+        // The demo runs beside whatever else the machine does.
+        crowded: true,
         ..Options::default()
     };
 

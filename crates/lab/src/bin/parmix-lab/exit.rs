@@ -11,7 +11,7 @@ Exit codes:
   2  the command line is wrong
   3  a promise was broken
   4  clients got no answer from the nodes, and no fault explains it
-  5  the run is void: this host could not play its browsers";
+  5  the run is void: this host could not play its clients";
 
 const BROKEN: u8 = 3;
 const UNANSWERED: u8 = 4;
