@@ -293,3 +293,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [152](bug-152-the-fifth-server-waits.md), open: past four silent servers, a ballot waits up to 16 s for the fifth
 - [153](bug-153-two-pages-over-150-kb.md), open: the ballot page and the checker are over 150 KB
 - [154](bug-154-paper-in-a-correction.md), fixed: in a correction a revoked member got paper, and another got it from both issuers
+- [160](bug-160-a-shuffle-redone-after-catching-up.md), fixed: a server that caught up slowly computed an accepted shuffle again

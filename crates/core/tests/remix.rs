@@ -19,12 +19,15 @@ use parmix_core::{
     job::{Job, JobError, Worker},
     mixer::{self, Losses, Mixer},
     peers::{Appeal, Contact},
-    tuning::remix::{MAX_NAMED_BYTES, MAX_NAMES, PATIENCE_MS},
+    tuning::{
+        remix::{MAX_NAMED_BYTES, MAX_NAMES, PATIENCE_MS},
+        repeat::LOST_BLOB_MS,
+    },
     worker::Honest,
 };
 use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{
-    Blob, CONSENT_LIFE_MS, Loss, Progress, Remix, Signed, Statement,
+    Blob, CONSENT_LIFE_MS, Loss, Progress, Remix, Signed, Statement, Task,
     chain::{NodeId, Verdict},
 };
 use support::Node;
@@ -126,6 +129,21 @@ fn only_time_with_a_quorum_counts_towards_consent() {
     server.contact.in_step = true;
     assert!(!server.consents_after(500));
     assert!(server.consents_after(500));
+}
+
+#[test]
+fn a_server_that_was_long_catching_up_asks_its_peers_before_it_shuffles_again() {
+    let mut server = Server::lacking(Play::new(Plan::SMALL).finish().clone(), &[]);
+    for offered in server.progress.mix().unwrap().accepted_offers() {
+        if offered.id().author == ME && matches!(offered.id().task, Task::Shuffle { .. }) {
+            server.disk.0.lock().extend(offered.held().into_iter().map(|held| held.blob));
+            break;
+        }
+    }
+    let first_look = server.after(2 * LOST_BLOB_MS);
+    assert!(first_look.start.is_empty() && !first_look.fetch.is_empty());
+    assert!(server.after(LOST_BLOB_MS / 2).start.is_empty());
+    assert!(!server.after(LOST_BLOB_MS / 2).start.is_empty());
 }
 
 #[test]

@@ -67,8 +67,8 @@ pub struct Mixer {
     /// The scheduler's clock. It stops while this node sees no blocks, so that nobody seems late then.
     scheduler_ms: u64,
     polled_ms: u64,
-    /// When this server last held every blob that it had signed for.
-    whole_ms: u64,
+    /// Since when this server has known that it lacks blobs which it signed for.
+    lacking_since_ms: Option<u64>,
     /// The blobs that this server was fetching when it could last work.
     fetching: Vec<Held>,
     running: BTreeMap<Option<Queue>, Job>,
@@ -95,7 +95,7 @@ impl Mixer {
             survey: Survey::default(),
             scheduler_ms: 0,
             polled_ms: 0,
-            whole_ms: 0,
+            lacking_since_ms: None,
             fetching: Vec::new(),
             running: BTreeMap::new(),
             expected: None,
@@ -228,12 +228,15 @@ impl Mixer {
     ) -> (Vec<Job>, Vec<Held>) {
         let repair = Repair::new(progress, self.me, self.disk.as_ref());
         if repair.as_ref().is_none_or(|repair| repair.fetch.is_empty()) {
-            self.whole_ms = now_ms;
+            self.lacking_since_ms = None;
+        } else {
+            // The last look may have been before a long catching up, in which no peer was asked.
+            self.lacking_since_ms.get_or_insert(now_ms);
         }
         let Some((mix, mut repair)) = progress.mix().zip(repair) else { return Default::default() };
         // One timer serves all blobs, so that a chain of lost shuffles costs one wait.
         let wait_ms = repeat::LOST_BLOB_MS.min(self.losses.patience_ms() / REDO_DIVISOR);
-        if now_ms >= self.whole_ms + wait_ms {
+        if self.lacking_since_ms.is_some_and(|since_ms| now_ms >= since_ms + wait_ms) {
             repair.add_unserved();
         }
         // A node that is catching up redoes nothing: a task that looks due may have been done long ago.
