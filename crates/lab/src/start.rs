@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, fs, path::Path, sync::Arc, thread, time::Durati
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::Client;
 use parmix_crypto::PublicKey;
-use parmix_protocol::{Round, Stage};
+use parmix_protocol::{Round, Stage, State, chain::NodeId};
 use parmix_server::unix_ms;
 use rayon::prelude::*;
 use tokio::runtime::{self, Runtime};
@@ -24,7 +24,7 @@ use crate::{
     script::{Author, Survey},
     setup::{self, Bodies, Organiser, Seed},
     watch::Watch,
-    workload::Workload,
+    workload::{Moment, Workload},
 };
 
 const ATTEMPTS: u32 = 5;
@@ -239,7 +239,37 @@ impl Rehearsal {
             bail!(crash);
         }
         ensure!(all_have_it, Late("every node had the key"));
+        let ready = watch.view.borrow().statuses.iter().flatten().next().map(|status| status.node);
+        if let Some(node) = ready.filter(|_| !self.is_attached) {
+            ensure!(self.has_each_bad_deal(node).await, Late("each bad deal was on the board"));
+        }
         Ok(self.client.key().await?.clone())
+    }
+
+    /// Whether the servers that only cheat in their deal have dealt. After the deadline for dealing the key is made
+    /// without them, and a lie that misses the board tests nothing.
+    async fn has_each_bad_deal(&self, node: NodeId) -> bool {
+        let mut awaited = BTreeSet::new();
+        for lie in self.workload.lies().filter(|it| it.lie == "bad-deal") {
+            awaited.insert(lie.server);
+        }
+        for lie in self.workload.lies().filter(|it| it.lie == "silent") {
+            awaited.remove(&lie.server);
+        }
+        for fault in self.workload.timed_faults().filter(|it| it.after == Moment::Setup) {
+            awaited.remove(&fault.server);
+        }
+        let mut state = State::new(self.round.clone());
+        while !awaited.is_empty()
+            && let Ok(page) = self.observer.blocks(node, state.height() + 1).await
+            && !page.is_empty()
+            && page.iter().all(|(block, _)| state.apply(block).is_ok())
+        {
+            for dealer in state.progress().keygen().dealt() {
+                awaited.remove(&dealer.index());
+            }
+        }
+        awaited.is_empty()
     }
 }
 
