@@ -132,6 +132,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [checking-the-promises](checking-the-promises.md): a checker written from the promises alone
 - [checking-version-3](checking-version-3.md): browsers, floods, the quiet board, extensions and a real remix, under faults and with new seeds
 - [checking-constituencies](checking-constituencies.md): pools, outcomes, embargoes and paper under faults, and remixes that wait in turn
+- [hearing-the-judge](hearing-the-judge.md): overload excuses no lost ballot, and how tests judge that on crowded cores
 - [the-lab](the-lab.md): keeping the test rig out of `parmix`, and one judge for rehearsals and simulations
 - [tidying](tidying.md): a reading of all the Rust as a newcomer, and the licence check
 - [a-federations-first-year](a-federations-first-year.md): the package and its guides, tried independently over four rounds

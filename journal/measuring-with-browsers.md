@@ -35,7 +35,7 @@ pages that do not exist. A flood now stops the rehearsal if a forgery is answere
 
 The rehearsal does not know a round's capacity. It takes the best five seconds in which 99 of 100 waited under a second as a lower bound, and holds the round to 80% of that.
 The same bound separates overload from a stall: a backlog excuses a lost ballot only if the round was still counting at that pace. At first the excuse needed a backlog already when the ballot was cast.
-That blamed the port for members whom it shed in the first seconds of an overload, who then lost to newer ones until the cutoff.
+That blamed the port for members whom it shed in the first seconds of an overload, who then lost to newer ones until the cutoff. [No backlog excuses a ballot any longer](hearing-the-judge.md).
 
 The rule for promise 9 applies only while 16 s of work is waiting, since pages pause for that long. So it does not see the slow end of a backlog, which [the benchmarks](../docs/benchmarks.md#members-with-browsers) report.
 

@@ -97,4 +97,5 @@ def comments_are_mixed_while_the_answers_wait(run):
 def the_embargo_held_something_back(run):
     if run.published and run.statuses and run.cutoff_ms < reveal_ms(run):
         if not any(line["phase"] == "embargoed" for line in asked_too_soon(run)):
-            yield "the mix outlasted the embargo, so this run does not test it"
+            phases = sorted({line["phase"] for line in run.statuses})
+            yield f"the mix outlasted the embargo, so this run does not test it; the nodes showed only {phases}"
