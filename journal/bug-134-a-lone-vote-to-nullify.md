@@ -15,4 +15,4 @@ With three nodes down, the next ballot's block needed that node's vote. The othe
 The tester's case, played once more with real processes, gave 1.5 s for the first ballot after the three died, 0.8 s for one other, and about 0.4 s for the other fourteen. The first is still over the 1 s that 99% must meet.
 
 **The cost.** When votes to finalize are lost, the block that makes up for them comes up to two hops later.
-A view that is due still never rests again. So by the code, a node can still nullify one alone if votes to finalize take about 250 ms, as between [distant nodes](bug-94-distant-nodes.md). That was not tested.
+A node could still nullify a view alone if votes to finalize took about 250 ms, which was [bug 156](bug-156-a-late-finalization.md).

@@ -12,5 +12,5 @@ A tester of networks with delay measured these, with no fault. The promises are 
 
 There is no fix. A receipt takes a relay and three steps of consensus, and waits for the view before. `known_issue_94_entries_are_final_within_a_second_when_nodes_are_250_ms_apart` shows that the board alone takes 1.5 s at p99.
 
-With three nodes dead as well, a tester saw 10 of 85 sparse ballots take 2 to 4.6 s, and a first one 6 s. On `97f643a9` none of 31 took 2 s. The cores were crowded and the cause was not traced, so a later
-change to the board's pace may have made this worse.
+With three nodes dead as well, a tester saw 10 of 85 sparse ballots take 2 to 4.6 s. Most of that was [bug 156](bug-156-a-late-finalization.md). What remains in the simulation is 1.3 to 1.9 s when dead leaders get a trial,
+and one wait of 3 to 4 s soon after the distance has grown from 20 to 240 ms, while the timeout follows it.

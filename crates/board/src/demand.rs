@@ -46,10 +46,25 @@ impl Demand {
     pub async fn watch(self: Arc<Self>) -> Result<(), Error> {
         loop {
             let position = self.pacemaker.resting().await;
-            tokio::select! {
+            let cause = tokio::select! {
                 biased;
-                () = self.pacemaker.moved_from(position) => {}
-                cause = self.wait_for_cause(position) => self.pacemaker.make_due(position.view, cause?),
+                () = self.pacemaker.moved_from(position) => continue,
+                cause = self.wait_for_cause(position) => cause?,
+            };
+            self.pacemaker.make_due(position.view, cause);
+            self.watch_for_late_finality().await;
+        }
+    }
+
+    /// Between distant nodes, votes to finalize can be late for some nodes and in time for the others.
+    async fn watch_for_late_finality(&self) {
+        let position = self.pacemaker.position();
+        let (Some((_, Cause::Finality)), Some(tip)) = (position.due, position.tip) else { return };
+        tokio::select! {
+            biased;
+            () = self.pacemaker.moved_from(position) => {}
+            () = self.follower.certificates.until_final(tip.view) => {
+                self.pacemaker.note_late_finality(position.view);
             }
         }
     }
@@ -79,6 +94,8 @@ impl Demand {
                 tasks.sleep(pause.min(GATHERING_POLL)).await;
                 continue;
             }
+            let final_view = self.follower.certificates.final_view();
+            let is_tip_open = tip.is_some_and(|tip| tip.view > final_view);
             let (work, is_for_finality) = self.work(view, follows_empty_block, &pending).await?;
             let idle_for = match work {
                 Work::Urgent | Work::Gather if is_skipped => return Ok(Cause::Skip),
@@ -94,7 +111,8 @@ impl Demand {
                     };
                     tasks.sleep(left.min(GATHERING_POLL)).await;
                     if left.is_zero() {
-                        return Ok(Cause::Work);
+                        let awaits_tip = is_for_finality && is_tip_open;
+                        return Ok(if awaits_tip { Cause::Finality } else { Cause::Work });
                     }
                     continue;
                 }

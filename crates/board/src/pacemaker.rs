@@ -60,6 +60,8 @@ pub(crate) struct Pacemaker {
 pub(crate) enum Cause {
     /// This node has work for a block.
     Work,
+    /// The last block is not final, and only another can make it so if its votes were lost.
+    Finality,
     /// The leader has proposed a block.
     Proposal,
     /// More peers are busy with the view than can be faulty.
@@ -112,6 +114,12 @@ impl State {
         if self.growth > 1.0 {
             (self.growth, self.reputation) = (1.0, Reputation::new(self.peers.len()));
         }
+    }
+
+    /// If more peers are busy than can be faulty, an honest one knows of work that has not reached this node.
+    fn are_peers_busy(&self) -> bool {
+        let busy = self.peers.iter().filter(|peer| peer.busy_in >= self.position.view);
+        busy.count() > self.reputation.tolerated()
     }
 
     /// Whether too few nodes are left to notarize a block in this view. Liars gain nothing by this, since they
@@ -222,6 +230,22 @@ impl Pacemaker {
         });
     }
 
+    /// Lets `view` rest again if it was due only for a finalization, which has now come. Otherwise this node could be
+    /// the only one to time out, and its vote would then be missing from the view's block.
+    pub fn note_late_finality(&self, view: u64) {
+        self.state.update(|state| {
+            let is_for_finality = matches!(state.position.due, Some((_, Cause::Finality)));
+            let has_begun = state.proposed.is_some() || state.expired.is_some();
+            if state.position.view == view
+                && is_for_finality
+                && !has_begun
+                && !state.are_peers_busy()
+            {
+                state.position.due = None;
+            }
+        });
+    }
+
     /// Notes that this node is making the block of `view`.
     pub fn note_own_proposal(&self, view: u64) {
         self.state.with(|state| {
@@ -293,7 +317,7 @@ impl Pacemaker {
             // A leader has failed only if it owed a block, and had time for one. If being skipped by others counted,
             // it would never be forgiven. A block that came too late counts against it too.
             let was_owed = view == current
-                && matches!(due, Some((since, Cause::Work | Cause::Proposal))
+                && matches!(due, Some((since, Cause::Work | Cause::Finality | Cause::Proposal))
                     if self.tasks.since(since) >= self.limit(state) / 2);
             let was_late = tip.is_some_and(|tip| tip.view == view);
             if (was_owed || was_late) && self.treatment(state, view) != Treatment::Skip {
@@ -385,9 +409,7 @@ impl Pacemaker {
             state.proposed.get_or_insert_with(|| self.tasks.now());
             self.start_timer(state, Cause::Proposal);
         }
-        // If more peers are busy than can be faulty, an honest one knows of work that has not reached this node.
-        let busy = state.peers.iter().filter(|peer| peer.busy_in >= view).count();
-        if busy > state.reputation.tolerated() {
+        if state.are_peers_busy() {
             self.start_timer(state, Cause::Peers);
         }
     }

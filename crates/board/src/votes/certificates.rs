@@ -75,6 +75,11 @@ impl Certificates {
         self.known.with(|known| known.finalization.clone())
     }
 
+    /// Waits until the block of `view`, or a later one, is known to be final.
+    pub async fn until_final(&self, view: u64) {
+        self.known.until_true(|known| view_of(&known.finalization) >= view).await;
+    }
+
     /// Waits for the lowest final block above `view`. Those at or below it are forgotten.
     pub async fn next_final_after(&self, view: u64) -> (Digest, Certificate) {
         let next = |known: &mut Known| {
