@@ -2,7 +2,8 @@
 
 use std::{
     convert::Infallible,
-    net::{IpAddr, SocketAddr},
+    hash::{BuildHasher, RandomState},
+    net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::LazyLock,
     time::{Duration, Instant, SystemTime},
 };
@@ -20,7 +21,7 @@ use tokio::{io::AsyncWriteExt, net::TcpStream, sync::mpsc};
 
 use super::{
     Call, Port,
-    handshakes::Handshakes,
+    handshakes::{Handshakes, host_of},
     socket::{Sink, Stream, split},
 };
 use crate::names::resolve;
@@ -80,12 +81,20 @@ impl commonware_runtime::Listener for Listener {
         };
         let handshake = Some(self.handshakes.admit(from.ip()));
         let halves = TcpStream::from_std(socket).and_then(|socket| split(socket, handshake));
-        halves.map(|(sink, stream)| (from, sink, stream)).map_err(|_| Error::Closed)
+        halves.map(|(sink, stream)| (alias_of(from), sink, stream)).map_err(|_| Error::Closed)
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
         Err(std::io::ErrorKind::Unsupported.into())
     }
+}
+
+/// The address that the network is told for a caller. It uses that only to ration calls, also for each /24 or /48, so a
+/// stranger could use up the ration of a peer nearby. Here each host gets a /48 of its own, which nobody can predict.
+fn alias_of(caller: SocketAddr) -> SocketAddr {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    let hash = HASHER.hash_one(host_of(caller.ip()));
+    SocketAddr::new(Ipv6Addr::from_bits(u128::from(hash) << 64).into(), caller.port())
 }
 
 impl Resolver for PortContext {
@@ -197,3 +206,32 @@ impl TryRng for PortContext {
 }
 
 impl TryCryptoRng for PortContext {}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::Listener as _;
+    use commonware_utils::{IpAddrExt, net::SubnetMask};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn neighbours_share_no_ration_of_calls_and_one_host_has_only_one() {
+        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (sender, calls) = mpsc::channel(1);
+        let mut listener = Listener { calls, handshakes: Handshakes::default() };
+        let mut ration_of = async |from: &str| {
+            let socket = std::net::TcpStream::connect(port.local_addr().unwrap()).unwrap();
+            socket.set_nonblocking(true).unwrap();
+            sender.send((socket, from.parse().unwrap())).await.unwrap();
+            listener.accept().await.unwrap().0.ip().subnet(&SubnetMask::new(24, 48))
+        };
+        for (one, other, is_one_host) in [
+            ("192.0.2.1:1", "192.0.2.2:1", false),
+            ("[2001:db8:0:1::1]:1", "[2001:db8:0:2::1]:1", false),
+            ("192.0.2.1:1", "192.0.2.1:2", true),
+            ("[2001:db8::1]:1", "[2001:db8::2]:1", true),
+        ] {
+            assert_eq!(ration_of(one).await == ration_of(other).await, is_one_host, "{other}");
+        }
+    }
+}

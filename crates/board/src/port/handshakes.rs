@@ -20,6 +20,8 @@ const MAX_UNDER_WAY: usize = 128;
 const MAX_WITH_ENDING: usize = 192;
 /// A caller begins with its key, after one byte of length.
 const CLAIM_LEN: usize = 1 + 32;
+/// Enough for that and its signed hello.
+const MAX_HELLO_LEN: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Handshakes {
@@ -37,7 +39,8 @@ pub(super) struct Handshake {
 
 #[derive(Default)]
 struct State {
-    claim: Vec<u8>,
+    /// What the caller sent before this node answered.
+    hello: Vec<u8>,
     sends: u8,
 }
 
@@ -47,6 +50,8 @@ enum Holder {
     Address(IpAddr),
     /// Known once the caller has shown a signature. Before that, anyone could claim an honest node's key.
     Key(Vec<u8>),
+    Hello(Vec<u8>),
+    KeyAtAddress(Vec<u8>, IpAddr),
 }
 
 impl Handshakes {
@@ -66,11 +71,7 @@ impl Handshakes {
         if self.under_way.len() >= MAX_UNDER_WAY {
             self.end_one();
         }
-        let from = match from.to_canonical() {
-            // One host usually has a whole /64.
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+        let from = host_of(from);
         let handshake = Arc::new(Handshake { from, state: Mutex::default(), ended: Notify::new() });
         self.under_way.push(Arc::downgrade(&handshake));
         handshake
@@ -83,17 +84,23 @@ impl Handshakes {
     }
 
     /// Ends the oldest handshake of whoever holds the most. Among equals, an unsigned one goes first.
+    ///
+    /// Anyone who has overheard a node's hello can send it again. So of one key's calls, those go first that share
+    /// their hello or their address with the most others.
     fn end_one(&mut self) {
-        let (mut holders, mut counts) = (Vec::new(), HashMap::<Holder, usize>::new());
+        let (mut calls, mut counts) = (Vec::new(), HashMap::<Holder, usize>::new());
         for (at, handshake) in self.under_way.iter().enumerate() {
-            let Some(holder) = handshake.upgrade().map(|it| it.holder()) else { continue };
-            *counts.entry(holder.clone()).or_default() += 1;
-            holders.push((at, holder));
+            let Some(holders) = handshake.upgrade().map(|it| it.holders()) else { continue };
+            for holder in &holders {
+                *counts.entry(holder.clone()).or_default() += 1;
+            }
+            calls.push((at, holders));
         }
-        let rank = |(_, holder): &&(usize, Holder)| {
-            (counts.get(holder).copied(), matches!(holder, Holder::Address(_)))
+        let rank = |(_, holders): &&(usize, Vec<Holder>)| {
+            let mut shares = holders.iter().map(|holder| counts.get(holder).unwrap_or(&0));
+            (shares.next(), matches!(holders[..], [Holder::Address(_)]), shares.sum::<usize>())
         };
-        let Some(&(at, _)) = holders.iter().rev().max_by_key(rank) else { return };
+        let Some(&(at, _)) = calls.iter().rev().max_by_key(rank) else { return };
         let victim = self.under_way.remove(at);
         if let Some(victim) = victim.upgrade() {
             victim.ended.notify_one();
@@ -104,8 +111,10 @@ impl Handshakes {
 
 impl Handshake {
     pub fn note_received(&self, bytes: &[u8]) {
-        let claim = &mut self.state.lock().claim;
-        claim.extend(bytes.iter().take(CLAIM_LEN - claim.len()));
+        let State { hello, sends } = &mut *self.state.lock();
+        if *sends == 0 {
+            hello.extend(bytes.iter().take(MAX_HELLO_LEN - hello.len()));
+        }
     }
 
     pub fn note_send(&self) {
@@ -123,9 +132,23 @@ impl Handshake {
         self.ended.notified().await;
     }
 
-    fn holder(&self) -> Holder {
-        let state = self.state.lock();
-        if state.sends == 0 { Holder::Address(self.from) } else { Holder::Key(state.claim.clone()) }
+    /// Whom the call counts against, and then what tells it from that holder's other calls.
+    fn holders(&self) -> Vec<Holder> {
+        let State { hello, sends } = &*self.state.lock();
+        if *sends == 0 {
+            return vec![Holder::Address(self.from)];
+        }
+        let key = Vec::from_iter(hello.iter().copied().take(CLAIM_LEN));
+        let at_address = Holder::KeyAtAddress(key.clone(), self.from);
+        vec![Holder::Key(key), Holder::Hello(hello.clone()), at_address]
+    }
+}
+
+/// One address for all those of one host, which usually has a whole /64.
+pub(super) fn host_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }
 
@@ -168,5 +191,27 @@ mod tests {
     fn strangers_push_out_no_signed_call_from_whatever_addresses() {
         assert!(survives(Some(0), |address| (address, None)));
         assert!(survives(Some(0), |_| (0, None)));
+    }
+
+    /// Whether a node's call outlasts a thousand of its old hellos, each with the address and number from `replay`.
+    fn survives_replays(replay: impl Fn(u32) -> (u32, u32)) -> bool {
+        let mut handshakes = Handshakes::default();
+        let mut call = |(address, hello): (u32, u32)| {
+            let handshake = handshakes.admit(Ipv4Addr::from_bits(address).into());
+            handshake.note_received(&[0; CLAIM_LEN]);
+            handshake.note_received(&hello.to_le_bytes());
+            handshake.note_send();
+            handshake
+        };
+        let honest = call((0, 0));
+        let _open = Vec::from_iter((1..=1000).map(replay).map(call));
+        honest.ended().now_or_never().is_none()
+    }
+
+    #[test]
+    fn replays_of_a_nodes_hellos_push_out_only_each_other() {
+        assert!(survives_replays(|number| (1, number)));
+        assert!(survives_replays(|number| (number, 1 + number % 50)));
+        assert!(survives_replays(|_| (0, 1)));
     }
 }
