@@ -58,14 +58,16 @@ impl Rivals {
                     self.blocks.links.send_control(peer, &Control::Rival(tip));
                 }
             }
-            for second in shown.into_values() {
+            for (peer, second) in shown {
                 // If the peer's side is the longer, it is the one that finds the conflict, and it tells everyone.
                 let Some(first) = self.stored(second.header.height).await? else { continue };
-                let (fork, app) = (Fork { first, second }, self.app.clone());
+                let (fork, app) = (Fork { first: first.clone(), second }, self.app.clone());
                 let report = move |blocks: &Blocks| {
                     Ok(fork.verify(&blocks.committee).is_ok().then(|| app.forked(fork)))
                 };
                 if self.blocks.blocking(report).await?.is_some() {
+                    // This node now compares no more, and the peer may not have seen this side yet.
+                    self.blocks.links.send_control(peer, &Control::Rival(first));
                     return std::future::pending().await;
                 }
             }
