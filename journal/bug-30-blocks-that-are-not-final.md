@@ -1,6 +1,6 @@
 # Bug 30: liars who let no block become final keep an absent node from ever catching up
 
-2027-01-06. In force. Fixed in part, and open in part.
+2027-01-06. In force. Fixed.
 
 **How it showed.** A reviewer of the board had liars vote for blocks and withhold their votes to finalize, while one honest node was away. After 699 s a node held 937 MiB, and the absent one never caught up.
 
@@ -19,6 +19,11 @@ and `a_node_catches_up_across_a_run_of_fifteen_thousand_blocks_with_one_certific
 **The cost.** The nodes' messages for history changed. Such an outage ends up to 4 s later, and the returning node needs a round trip for each block that is not final.
 The published format stays, so a receipt or a page of blocks from such a run still lists the later headers. That is at most 130 kB for each hour of the outage, where it was over 1.3 MB.
 
-**Still open.** A receipt has 92 bytes for each later block of its run. The client library, and so `parmix submit`, takes 256 KiB, or about 2,800 blocks. The pages take 1 MiB, or about 11,000.
-That is two and eight hours of the attack at the least. Those ballots are counted, but their members are shown no receipt, which breaks P2 and P7. `known_issue_30` shows both limits.
-Higher limits would only put that off, and let each liar send more. A fix needs a shorter proof, and so a new format. None was tried.
+**Long receipts.** A receipt has 92 bytes for each later block of its run. The client library took 256 KiB and the pages 1 MiB, so after two and eight hours of the attack a counted ballot had no receipt.
+Higher limits would only put that off, and let each liar send more. Now the limit grows fourfold whenever T + 1 servers have exceeded it, since one of them is honest (`client/receipt_limit.rs`, `net/servers.ts`).
+That holds for submissions, look-ups, changes and the key. The pages read a saved receipt of up to 256 MiB.
+
+`a_receipt_is_taken_after_hours_of_blocks_that_were_not_final`, `too_few_servers_cannot_make_the_client_read_a_long_answer` and their twins in `servers.test.ts` show it, with up to 60,000 later headers.
+They replace expected failures in which one server alone had the long receipt, which is just what a liar would send.
+
+Such a receipt is downloaded in part from T + 1 servers for each step of the limit, and liars can then send four times its length. A page must still get it within its 30 s for one request.

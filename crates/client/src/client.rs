@@ -12,11 +12,8 @@ use tokio::{
 };
 
 use crate::{
-    Error, Failures, NodeError, Options,
-    clock::ClockCheck,
-    hedge::HedgeDelay,
-    http::{Endpoint, SMALL},
-    outbox::Outbox,
+    Error, Failures, NodeError, Options, clock::ClockCheck, hedge::HedgeDelay, http::Endpoint,
+    outbox::Outbox, receipt_limit::ReceiptLimit,
 };
 
 /// A client of one round. Clones share their connections and what they have checked.
@@ -46,7 +43,8 @@ impl Client {
         let manifest = round.manifest();
         urls.truncate(manifest.node_count());
         urls.extend(manifest.nodes().skip(urls.len()).map(|node| node.url.clone()));
-        let nodes = Endpoint::all(&urls, &options)?;
+        let receipt_limit = ReceiptLimit::new(round.server_count(), round.threshold());
+        let nodes = Endpoint::sharing(&urls, &options, receipt_limit)?;
         let (key, clock, certified) = Default::default();
         let under_way = Semaphore::new(options.submissions);
         let outbox =
@@ -98,12 +96,20 @@ impl Client {
         let threshold = self.round().threshold();
         let at_first = if self.until_closing(self.now_ms()).is_zero() { threshold } else { 1 };
         let ask = |node| self.key_from(node);
-        let found = first_good(&self.0.nodes, self.0.options.hedge, [at_first, threshold], ask);
-        found.await.map_err(|failures| failures.of("a certified key"))
+        let limit = || self.0.nodes.first().map(Endpoint::receipt_limit);
+        loop {
+            let before = limit();
+            let found = first_good(&self.0.nodes, self.0.options.hedge, [at_first, threshold], ask);
+            match found.await {
+                // The receipt is long, and there is now more room for it.
+                Err(_) if limit() > before => {}
+                found => return found.map_err(|failures| failures.of("a certified key")),
+            }
+        }
     }
 
     async fn key_from(&self, node: &Endpoint) -> Result<(PublicKey, Receipt), NodeError> {
-        let bytes = node.get("/v1/key", SMALL).await?;
+        let bytes = node.ask("/v1/key").await?.accepted()?;
         let receipt = Receipt::from_bytes(&bytes).map_err(NodeError::lie)?;
         Ok((receipt.key(self.round()).map_err(NodeError::lie)?, receipt))
     }

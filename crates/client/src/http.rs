@@ -14,9 +14,9 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::{Error, NodeError, Options, excerpt};
+use crate::{Error, NodeError, Options, excerpt, receipt_limit::ReceiptLimit};
 
-/// Enough for a receipt, a refusal or an error.
+/// Enough for a refusal, an error or a short answer.
 pub(crate) const SMALL: usize = 1 << 18;
 /// Each byte received extends a request's deadline by this much, times the number of downloads that share the link.
 /// So a node times out if it sends less than its share of 50 kB/s.
@@ -37,6 +37,9 @@ pub(crate) struct Endpoint {
     /// How long a POST waits for a free connection.
     queueing: Duration,
     timeout: Duration,
+    /// Its place among the nodes that share `receipt_limit`.
+    number: usize,
+    receipt_limit: Arc<ReceiptLimit>,
 }
 
 /// What a node said.
@@ -47,7 +50,17 @@ pub(crate) struct Answer {
 }
 
 impl Endpoint {
+    /// Nodes of no known round, so that no answer of theirs raises a limit.
     pub fn all(urls: &[String], options: &Options) -> Result<Vec<Self>, Error> {
+        Self::sharing(urls, options, ReceiptLimit::new(0, 1))
+    }
+
+    pub fn sharing(
+        urls: &[String],
+        options: &Options,
+        receipt_limit: ReceiptLimit,
+    ) -> Result<Vec<Self>, Error> {
+        let receipt_limit = Arc::new(receipt_limit);
         let mut builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(redirect::Policy::none())
@@ -60,14 +73,16 @@ impl Endpoint {
             builder = builder.tls_certs_only([]);
         }
         let http = builder.build().map_err(|error| Error::Setup(root_cause(&error)))?;
-        let endpoint = |url: &String| Self {
+        let endpoint = |(number, url): (usize, &String)| Self {
             url: url.trim_end_matches('/').to_owned(),
             http: http.clone(),
             connections: Arc::new(Semaphore::new(options.connections)),
             queueing: options.retry / 8 * 7,
             timeout: options.timeout,
+            number,
+            receipt_limit: receipt_limit.clone(),
         };
-        Ok(urls.iter().map(endpoint).collect())
+        Ok(urls.iter().enumerate().map(endpoint).collect())
     }
 
     /// A PUT with the organiser's pass, which may take as long as `patience`.
@@ -146,16 +161,16 @@ impl Endpoint {
         self.read_into(response, limit, take).await
     }
 
-    /// A GET of something small, whose answer is of use whatever its status.
+    /// A GET of a receipt or something smaller, whose answer is of use whatever its status.
     pub async fn ask(&self, path: &str) -> Result<Answer, NodeError> {
         let _connection = self.connections.acquire().await;
         let response = self.begin(self.http.get(format!("{}{path}", self.url))).await?;
-        self.answer(response, SMALL, &|_| 1).await
+        self.receipt(response).await
     }
 
     pub async fn post(&self, path: &str, kind: &str, body: Bytes) -> Result<Answer, NodeError> {
         let _connection = self.connection().await?;
-        self.answer(self.begin_post(path, kind, body).await?, SMALL, &|_| 1).await
+        self.receipt(self.begin_post(path, kind, body).await?).await
     }
 
     /// Waits for a free connection, but gives up before the next node is asked: a post that is sent
@@ -180,8 +195,32 @@ impl Endpoint {
         by(Instant::now() + self.timeout, request.send()).await
     }
 
+    /// Reads the whole of a response that may hold a receipt.
+    pub async fn receipt(&self, response: Response) -> Result<Answer, NodeError> {
+        let (status, limit, mut body) = (response.status(), self.receipt_limit(), Vec::new());
+        let take = |chunk: &[u8]| {
+            body.extend_from_slice(chunk);
+            1
+        };
+        match self.read_into(response, limit as u64, take).await {
+            Ok(()) => Ok(Answer { status, body: body.into() }),
+            Err(error) if error == too_long() => Err(self.note_exceeded(limit)),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn receipt_limit(&self) -> usize {
+        self.receipt_limit.current()
+    }
+
+    /// Notes that this node's answer was longer than `limit`, and returns that as its fault.
+    pub fn note_exceeded(&self, limit: usize) -> NodeError {
+        self.receipt_limit.note_exceeded(self.number, limit);
+        too_long()
+    }
+
     /// Reads the whole of a response.
-    pub async fn answer(
+    async fn answer(
         &self,
         response: Response,
         limit: usize,
@@ -218,7 +257,7 @@ impl Endpoint {
         while let Some(chunk) = by(deadline, response.chunk()).await? {
             len += chunk.len() as u64;
             if len > limit {
-                return Err(NodeError::lie("it is too long"));
+                return Err(too_long());
             }
             let earned =
                 TIME_PER_BYTE * take(&chunk) * u32::try_from(chunk.len()).unwrap_or(u32::MAX);
@@ -240,6 +279,10 @@ impl Answer {
         };
         NodeError::Declined { status: self.status.as_u16(), message }
     }
+}
+
+fn too_long() -> NodeError {
+    NodeError::lie("it is too long")
 }
 
 pub(crate) async fn by<T>(

@@ -40,6 +40,7 @@ mod issuer;
 mod options;
 mod outbox;
 mod overview;
+mod receipt_limit;
 mod slots;
 mod statements;
 mod submit;

@@ -26,7 +26,7 @@ use tokio::{
 
 use crate::{
     NodeError, Options,
-    http::{Answer, Endpoint, SMALL, by},
+    http::{Answer, Endpoint, by},
 };
 
 const BINARY: &str = "application/octet-stream";
@@ -137,10 +137,12 @@ impl Outbox {
         let head = self.server.begin_post(path, BINARY, submissions.concat().into());
         let response = replies.while_wanted(head).await?;
         if is_bundle && response.status().is_success() {
-            replies.read_frames(response, Instant::now() + self.options.timeout).await?;
+            replies
+                .read_frames(&self.server, response, Instant::now() + self.options.timeout)
+                .await?;
             return Err(NodeError::lie("it left a submission of a bundle unanswered"));
         }
-        replies.while_wanted(self.server.answer(response, SMALL, &|_| 1)).await
+        replies.while_wanted(self.server.receipt(response)).await
     }
 }
 
@@ -172,6 +174,7 @@ impl Replies {
 
     async fn read_frames(
         &mut self,
+        server: &Endpoint,
         mut response: Response,
         deadline: Instant,
     ) -> Result<(), NodeError> {
@@ -183,8 +186,9 @@ impl Replies {
                 self.deliver(frame).ok_or_else(|| NodeError::lie("it sent a stray frame"))?;
                 rest = after;
             }
-            if rest.len() > SMALL {
-                return Err(NodeError::lie("it is too long"));
+            let limit = server.receipt_limit();
+            if rest.len() > limit {
+                return Err(server.note_exceeded(limit));
             }
             unread.drain(..unread.len() - rest.len());
         }

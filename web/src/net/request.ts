@@ -7,6 +7,8 @@ export interface Request {
   body?: Uint8Array;
   /** The longest answer that is read. */
   mostBytes: number;
+  /** Hears that the answer from `url` was longer than `mostBytes`. */
+  onTooLong?: (url: string, mostBytes: number) => void;
 }
 
 export interface Answer {
@@ -54,7 +56,7 @@ export interface Unfinished {
 
 export async function request(
   url: string,
-  { body, mostBytes }: Request,
+  { body, mostBytes, onTooLong }: Request,
   timeoutMs: number,
   cancelled?: AbortSignal,
   unfinished: Unfinished = { count: 0 },
@@ -77,7 +79,10 @@ export async function request(
     const reader = response.body?.getReader();
     for (let part, length = 0; (part = (await reader?.read())?.value); parts.push(part)) {
       length += part.length;
-      if (length > mostBytes) drop();
+      if (length > mostBytes) {
+        drop();
+        onTooLong?.(url, mostBytes);
+      }
       ensure(length <= mostBytes, "the answer is too long");
     }
     return { status: response.status, bytes: concat(...parts) };

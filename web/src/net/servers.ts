@@ -16,7 +16,10 @@ import { TIMING } from "./timing.ts";
 import { rememberedUnfinished } from "./unfinished.ts";
 import { type Reply, Walk, orderOf } from "./walk.ts";
 
-export const MOST_RECEIPT_BYTES = 1 << 20;
+/** A receipt grows by 130 kB for each hour in which liars let no block become final. */
+const FIRST_RECEIPT_BYTES = 1 << 20;
+/** For a file that the member has chosen. */
+export const MOST_RECEIPT_BYTES = 1 << 28;
 /** A summary takes about a kilobyte for each constituency. */
 const MOST_SUMMARY_BYTES = 4 << 20;
 const MOST_STATUS_BYTES = 4 << 20;
@@ -37,6 +40,9 @@ export class Servers {
   #answerMs: number | undefined;
   #failedLookUps = 0;
   readonly unfinished: Unfinished[];
+  /** The longest receipt that is read. It grows once T+1 servers have exceeded it, since one of them is honest. */
+  #receiptBytes = FIRST_RECEIPT_BYTES;
+  readonly #exceeders = new Set<string>();
 
   constructor(
     readonly round: Round,
@@ -96,7 +102,10 @@ export class Servers {
   async lookUp(member: number, manner: Manner, credential?: Credential): Promise<Lookup> {
     const walk = this.#walk(`/v1/members/${member}${manner === "keep" ? "?keep" : ""}`);
     const isFull = manner === "full" || this.clock.nowMs() >= this.cutoff.atMs;
+    const receiptBytes = this.#receiptBytes;
     const lookup = await new Inquiry(this, walk, member, credential).run(isFull);
+    const hasMoreRoom = lookup.found === "unknown" && this.#receiptBytes > receiptBytes;
+    if (hasMoreRoom) return this.lookUp(member, manner, credential);
     // The ballot goes to a server that has just answered, or else to one that has not just failed.
     this.#beginAt(lookup.last?.server ?? walk.nextInTurn);
     this.#answerMs = lookup.last?.tookMs;
@@ -186,7 +195,19 @@ export class Servers {
   #urlsOf = (path: string) => (server: number) => this.round.manifest.servers[server]!.url + path;
 
   #walk(path: string, body?: Uint8Array): Walk {
-    const question = { ...(body && { body }), mostBytes: MOST_RECEIPT_BYTES };
+    const servers = this;
+    const question = {
+      ...(body && { body }),
+      get mostBytes() {
+        return servers.#receiptBytes;
+      },
+      onTooLong: (url: string, mostBytes: number) => {
+        if (mostBytes < this.#receiptBytes) return;
+        if (this.#exceeders.add(url.slice(0, -path.length)).size < this.round.threshold) return;
+        this.#exceeders.clear();
+        this.#receiptBytes *= 4;
+      },
+    };
     const { timeoutMs } = this.timing;
     return new Walk(this.#order, this.#urlsOf(path), question, timeoutMs, this.unfinished);
   }

@@ -8,7 +8,6 @@ import { TIMING as REAL_TIMING } from "../../src/net/timing.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { newsIn, troubleIn } from "../../src/protocol/reports.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
-import { knownIssue } from "../support/known.ts";
 import * as pretend from "../support/pretend.ts";
 import { type Reply, no, busy, ok, serve } from "../support/serve.ts";
 
@@ -243,14 +242,28 @@ test("asking why reads no answer that grows with the round, which a slow phone w
   assert.deepEqual([...paths], ["/v1/overview"]);
 });
 
-test("known_issue_30: a receipt is too long if half a day of blocks became final at once", async (t) => {
-  const isTaken = async (later: number) => {
-    const long = certify(submission, round.quorum, later);
-    // The short one only ends the test. No real server would have it.
-    serve(t, (_, lap) => ok(lap === 0 ? long : receipt));
-    const outcome = await submit(0, UNHEDGED);
-    return outcome.kind === "receipt" && outcome.receipt.bytes.length === long.length;
-  };
-  assert.ok(await isTaken(11_000));
-  knownIssue(30, "the ballot page takes every true receipt", await isTaken(12_000));
+/** Whether the page takes a true receipt with so many `later` headers, which the first so many `servers` have. */
+async function takesLongReceipt(t: TestContext, later: number, servers: number) {
+  const long = certify(submission, round.quorum, later);
+  // The short one only ends the test. No real server would have it.
+  serve(t, (server, lap) => (lap > 3 ? ok(receipt) : server < servers ? ok(long) : "down"));
+  const outcome = await submit(0, TIMING);
+  return outcome.kind === "receipt" && outcome.receipt.bytes.length === long.length;
+}
+
+test("a receipt is taken even if days of blocks became final at once", async (t) => {
+  assert.ok(await takesLongReceipt(t, 11_000, 1));
+  assert.ok(await takesLongReceipt(t, 12_000, round.threshold));
+  assert.ok(await takesLongReceipt(t, 60_000, round.threshold));
+});
+
+test("T servers cannot make the page read a long answer", async (t) => {
+  assert.ok(!(await takesLongReceipt(t, 12_000, round.threshold - 1)));
+});
+
+test("a look-up finds a long receipt", async (t) => {
+  const long = certify(submission, round.quorum, 60_000);
+  serve(t, () => ok(long));
+  const { found } = await new Servers(round, 0, TIMING).lookUp(credential.member, "full");
+  assert.equal(typeof found !== "string" && found.bytes.length, long.length);
 });

@@ -15,7 +15,7 @@ use std::{
 use axum::http::StatusCode;
 use bytes::Bytes;
 use nodes::*;
-use parmix_client::{Client, Error, NodeError, Options, Outcome};
+use parmix_client::{Client, Error, NodeError, Options, Outcome, Slot};
 use parmix_crypto::ServerId;
 use parmix_protocol::{
     Reason, Receipt,
@@ -113,9 +113,13 @@ async fn a_false_certificate_is_noticed_even_for_a_block_known_to_be_final() {
     assert_receipt(&client, input(0)).await;
 }
 
-/// Whether the client takes a true receipt whose block became final only with so many `later` ones.
-async fn takes_a_receipt_with(later: usize) -> bool {
-    let mut receipt = PLAY.receipt(&input(0));
+/// A client that soon asks a server again.
+fn persistent() -> Options {
+    Options { retry: Duration::from_millis(500), ..untimed() }
+}
+
+/// `receipt` as it would be if its block had become final only with so many `later` ones.
+fn lengthened(mut receipt: Receipt, later: usize) -> Vec<u8> {
     let (mut last, finality) = (receipt.inclusion.header, &mut receipt.inclusion.finality);
     for _ in 0..later {
         last = *Block::new(last.height + 1, last.digest(), last.time_ms, vec![]).header();
@@ -123,18 +127,43 @@ async fn takes_a_receipt_with(later: usize) -> bool {
     }
     *finality =
         Finality { descendants: finality.descendants.clone(), ..PLAY.parties.certify(&last) };
-    let bytes = receipt.to_bytes();
-    // The others' short receipt only ends the test. No real server would have it.
-    let nodes = Nodes::start(move |it| if it.node == 0 { say(bytes.clone()) } else { honest(it) });
-    let outcome = submit(&nodes.await.client(), input(0)).await;
+    receipt.to_bytes()
+}
+
+/// Whether the client takes a true receipt with so many `later` headers, which the first so many `servers` have.
+async fn takes_a_receipt_with(later: usize, servers: u16, options: Options) -> bool {
+    let bytes = lengthened(PLAY.receipt(&input(0)), later);
+    let nodes =
+        Nodes::start(move |it| if it.node < servers { say(bytes.clone()) } else { honest(it) });
+    let outcome = submit(&nodes.await.client_with(options), input(0)).await;
     matches!(outcome, Outcome::Receipt(it) if it.inclusion.finality.descendants.len() == later)
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 30: a true receipt is too long")]
-async fn known_issue_30_a_receipt_is_taken_after_hours_of_blocks_that_were_not_final() {
-    assert!(takes_a_receipt_with(2700).await);
-    assert!(takes_a_receipt_with(3000).await, "bug 30: a true receipt is too long");
+async fn a_receipt_is_taken_after_hours_of_blocks_that_were_not_final() {
+    assert!(takes_a_receipt_with(2700, 1, untimed()).await);
+    for later in [3000, 60_000] {
+        assert!(
+            takes_a_receipt_with(later, u16::MAX, persistent()).await,
+            "a true receipt is too long"
+        );
+    }
+}
+
+#[tokio::test]
+async fn too_few_servers_cannot_make_the_client_read_a_long_answer() {
+    assert!(!takes_a_receipt_with(3000, PLAY.round().threshold() as u16 - 1, untimed()).await);
+}
+
+#[tokio::test]
+async fn the_key_and_a_look_up_are_taken_after_days_of_blocks_that_were_not_final() {
+    let long = |request: &Request| {
+        say(lengthened(Receipt::from_bytes(&truth(&PLAY, request)).unwrap(), 60_000))
+    };
+    Nodes::start(long).await.client().key().await.unwrap();
+    let bytes = lengthened(PLAY.receipt(&input(0)), 60_000);
+    let client = Nodes::start(move |_| say(bytes.clone())).await.client_with(persistent());
+    assert!(matches!(client.look_up(PLAY.inputs[0].member()).await, Ok(Slot::Used(_))));
 }
 
 #[tokio::test]
