@@ -172,7 +172,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [27](bug-27-overload-at-the-cutoff.md), partly fixed: overload at the cutoff loses timely ballots
 - [28](bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
 - [29](bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
-- [30](bug-30-blocks-that-are-not-final.md), fixed in part: liars who let no block become final keep an absent node from ever catching up
+- [30](bug-30-blocks-that-are-not-final.md), fixed: liars who let no block become final keep an absent node from ever catching up
 - [31](bug-31-one-bad-address.md), fixed: one body's address stops every round
 - [32](bug-32-a-strict-round-without-keys.md), fixed: a strict round can neither decrypt nor abort
 - [33](bug-33-waiting-for-ever.md), fixed: a follower waited for ever
@@ -247,7 +247,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [100](bug-100-a-folder-with-the-manifest.md), fixed: `verify --follow` said WRONG before any record existed
 - [101](bug-101-a-second-consent.md), fixed: a second `extend` erased the first consent
 - [102](bug-102-a-slow-clock-and-liars.md), fixed: liars and a slow clock together get late ballots counted
-- [103](bug-103-slow-after-a-bad-spell.md), fixed in part: after a bad minute the board stays slow
+- [103](bug-103-slow-after-a-bad-spell.md), fixed: after a bad minute the board stays slow
 - [104](bug-104-a-forgotten-vote-for-the-seal.md), fixed: `extend` called an extension of a sealed board certain
 - [105](bug-105-an-earlier-time-for-the-cutoff.md), fixed: `extend` called an earlier time the cutoff
 - [106](bug-106-no-consent-on-a-full-disk.md), fixed: a server with a full disk could not sign an extension
@@ -279,7 +279,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [132](bug-132-silent-links.md), fixed in part: a node whose connections fall silent needs 6 s to rejoin
 - [133](bug-133-a-hung-disk.md), fixed: a node whose disk hangs blames the others
 - [134](bug-134-a-lone-vote-to-nullify.md), fixed: single ballots were slow with three nodes down
-- [135](bug-135-slow-after-hung-disks.md), open: after a spell of hung disks the board stays slow
+- [135](bug-135-slow-after-hung-disks.md), fixed: after a spell of hung disks the board stays slow
 - [136](bug-136-a-jump-owed-twice.md), open: a restart owes a clock's jump a second time
 - [137](bug-137-a-look-up-behind-a-receipt.md), fixed: an issuer's command went by a look-up from before its last change
 - [138](bug-138-a-thousand-light-readers.md), fixed: a thousand light readers kept newcomers from the public page
@@ -294,4 +294,8 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [152](bug-152-the-fifth-server-waits.md), open: past four silent servers, a ballot waits up to 16 s for the fifth
 - [153](bug-153-two-pages-over-150-kb.md), open: the ballot page and the checker are over 150 KB
 - [154](bug-154-paper-in-a-correction.md), fixed: in a correction a revoked member got paper, and another got it from both issuers
+- [156](bug-156-a-late-finalization.md), fixed: single ballots were slow between distant nodes, with three down
+- [157](bug-157-a-neighbours-calls.md), fixed: a stranger near a peer used up its calls to the board's port
+- [158](bug-158-replayed-hellos.md), fixed: a replayed hello pushed out its signer's true call
+- [159](bug-159-one-side-of-a-resting-fork.md), fixed: one side of a resting fork got no evidence from the board
 - [160](bug-160-a-shuffle-redone-after-catching-up.md), fixed: a server that caught up slowly computed an accepted shuffle again

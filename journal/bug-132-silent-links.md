@@ -16,3 +16,7 @@ Bug 84's case with 2% loss still catches up, within 10 s of the restart.
 **The cost.** Twice as many pings. A pause of 3 to 5 s on a link that was quick until then now costs a new connection, and the messages that were on their way.
 
 **Still open.** A link that falls silent within 30 s of being slow needs 6 s as before. `known_issue_132` shows that.
+
+No timer can mend that. A line that has paused once and then says nothing for 4 s may be lossy, and must be kept (`a_line_that_has_been_slow_may_pause_for_almost_five_seconds`), or forgotten, and must be dropped.
+Until then the node has seen the same of both. Nor would a trial call tell them apart, since a new connection works at once on a lossy line too. It takes two connections to one peer, and so a change to the network library.
+Meanwhile the slow line has the benefit: dropping it can keep a node from ever catching up, and keeping a dead one costs a second.

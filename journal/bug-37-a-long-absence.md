@@ -16,4 +16,7 @@ show that they are that far on with no later final block. Such a gap is real, an
 
 **Still open.** The same tester measured that a node keeps about 64 bytes for each block. That is 150 MB if each of 2.4 million ballots has a block of its own, and P63 says that memory does not grow with the inputs.
 `expected_peak` now counts it, so `propose` and `preflight` tell the truth (`a_long_windows_blocks_and_a_second_issuers_changes_are_counted`). At full size, with a budget of 1 GiB and the default allowances,
-the estimate rose from 831 to 978 MiB. With two issuers it is 1,076 MiB, so `preflight` asks for more than 1 GiB. Keeping the index of blocks on the disk was not tried. `known_issue_37` shows the store's part of the growth.
+the estimate rose from 831 to 978 MiB. With two issuers it is 1,076 MiB, so `preflight` asks for more than 1 GiB.
+
+Two ways to bound it were weighed, and neither was built. An index on the disk is one more file that must survive failed syncs and a full disk, on the path of every receipt. A sparse index makes each look-up of an old block read many others.
+Both change the store on which the board's safety rests, to save memory that the estimate already counts. `known_issue_37` shows the store's part of the growth.

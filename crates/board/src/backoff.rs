@@ -4,8 +4,8 @@
 //! thin link. So it grows while views are slow. The engine's own intervals are fixed, and its clock
 //! runs slow to match.
 //!
-//! Views are slow in an outage too, where a longer timeout helps nobody. So when a quorum was out of reach
-//! and is quick again, the timeout starts afresh.
+//! Views are slow in an outage too, where a longer timeout helps nobody. So when a quorum was out of reach,
+//! or waited for its disks, and is quick again, the timeout starts afresh.
 
 use std::{
     collections::BTreeSet,

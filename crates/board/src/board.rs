@@ -26,6 +26,7 @@ use crate::{
     health::Health,
     links::{Channel, Transport},
     mesh,
+    probe::SyncDisks,
     replica::{Parts, Replica},
     store::{File, OsFile, Store, replace, store_again, sync_folder},
     tasks::Tasks,
@@ -219,6 +220,8 @@ struct Launch {
     blocks: OsFile,
     synced: OsFile,
     probe: OsFile,
+    /// Missing if the disk has no room for it.
+    data_probe: Option<OsFile>,
 }
 
 impl Launch {
@@ -233,7 +236,8 @@ impl Launch {
         // A missing mark becomes an empty one, which means the same.
         OsFile::open(&mark_path(&config.journal_dir))?;
         let probe = OsFile::open(&config.journal_dir.join("board/probe"))?;
-        Ok(Self { config, app, keys, addresses, blocks, synced, probe })
+        let data_probe = OsFile::open(&config.data_dir.join("board/probe")).ok();
+        Ok(Self { config, app, keys, addresses, blocks, synced, probe, data_probe })
     }
 
     fn run(
@@ -242,7 +246,7 @@ impl Launch {
         slot: &RwLock<Weak<Replica>>,
         stopped: oneshot::Receiver<()>,
     ) -> Error {
-        let Self { config, app, keys, addresses, blocks, synced, probe } = self;
+        let Self { config, app, keys, addresses, blocks, synced, probe, data_probe } = self;
         // The runtime locks this folder, so a second process waits here and touches nothing.
         let settings = real::Config::new()
             .with_storage_directory(config.journal_dir.join("board"))
@@ -263,7 +267,10 @@ impl Launch {
                 mesh::connect(context.child("network"), &config, &keys, addresses);
             let (transport, mark) = (wrap(transport, &keys), Mark(Box::new(mark)));
             let tasks = Tasks::new(context.child("node"));
-            let parts = Parts { app, keys, store, mark, transport, tasks: tasks.clone() };
+            let probe = Arc::new(probe);
+            let sync_disks = sync_probes(probe.clone(), data_probe, tasks.clone());
+            let parts =
+                Parts { app, keys, store, mark, sync_disks, transport, tasks: tasks.clone() };
             let replica = Replica::new(&config, parts);
             feed(&replica, &tasks);
             tasks.spawn(probe_disk(probe, tasks.clone()));
@@ -278,18 +285,32 @@ impl Launch {
 
 /// A board at rest writes nothing, so a journal's disk that failed weeks before the opening would be found
 /// only then. This stops the node at once, while its operator has time.
-async fn probe_disk(probe: OsFile, tasks: Tasks) -> Result<(), Error> {
-    let probe = Arc::new(probe);
+async fn probe_disk(probe: Arc<OsFile>, tasks: Tasks) -> Result<(), Error> {
     loop {
         tasks.sleep(PROBE_INTERVAL).await;
         let probe = probe.clone();
-        let write = move || {
-            // Nothing is opened here, since a shortage of file descriptors is no fault of the disk.
-            let written = fs::metadata(probe.path()).and_then(|_| probe.write(0, b"probe"));
-            written.and_then(|()| probe.sync()).map_err(Error::disk(probe.path()))
-        };
-        tasks.blocking(write).await?;
+        tasks.blocking(move || sync_probe(&probe)).await?;
     }
+}
+
+fn sync_probe(probe: &OsFile) -> Result<(), Error> {
+    // Nothing is opened here, since a shortage of file descriptors is no fault of the disk.
+    let written = fs::metadata(probe.path()).and_then(|_| probe.write(0, b"probe"));
+    written.and_then(|()| probe.sync()).map_err(Error::disk(probe.path()))
+}
+
+/// The probes are files of their own, since a sync of the blocks or the votes could swallow the report of a failure.
+fn sync_probes(journal: Arc<OsFile>, data: Option<OsFile>, tasks: Tasks) -> SyncDisks {
+    let data = data.map(Arc::new);
+    Box::new(move || {
+        let (journal, data, tasks) = (journal.clone(), data.clone(), tasks.clone());
+        let sync = move || {
+            // Only the time counts here. A node with a full disk must still serve its old rounds.
+            let _ = data.as_deref().map(sync_probe);
+            sync_probe(&journal)
+        };
+        Box::pin(async move { tasks.blocking(sync).await })
+    })
 }
 
 fn reason(panic: &(dyn Any + Send)) -> String {

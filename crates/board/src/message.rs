@@ -27,7 +27,7 @@ pub(crate) enum Control {
     Rival(FinalHeader),
     /// Goes ahead of a [`History`], which may take long on a poor line.
     HistoryFollows,
-    /// Asks for a [`Control::Pong`] with this number.
+    /// Asks for a [`Control::Pong`] with this number. A node whose disks are slow sends none.
     Ping(u64),
     Pong(u64),
 }

@@ -30,7 +30,7 @@ use crate::{
     links::{Channel, Links, Transport},
     message::Control,
     pacemaker::Pacemaker,
-    probe::Probe,
+    probe::{Probe, SyncDisks},
     rivals::Rivals,
     store::Store,
     tasks::Tasks,
@@ -50,6 +50,7 @@ pub(crate) struct Parts {
     pub keys: Arc<Keys>,
     pub store: Store,
     pub mark: Mark,
+    pub sync_disks: SyncDisks,
     pub transport: Box<dyn Transport>,
     pub tasks: Tasks,
 }
@@ -80,7 +81,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(config: &Config, parts: Parts) -> Arc<Self> {
-        let Parts { app, keys, store, mark, transport, tasks } = parts;
+        let Parts { app, keys, store, mark, sync_disks, transport, tasks } = parts;
         let nodes = config.committee.keys().len();
         let timeouts = config.timeouts.for_nodes(nodes);
         let links = Arc::new(Links::new(config.me, nodes, transport, tasks.clone()));
@@ -155,7 +156,7 @@ impl Replica {
             timeouts,
         );
         Arc::new(Self {
-            probe: Arc::new(Probe::new(links.clone(), backoff.clone(), tasks.clone())),
+            probe: Arc::new(Probe::new(links.clone(), backoff.clone(), sync_disks, tasks.clone())),
             rivals: Arc::new(Rivals::new(app.clone(), blocks.clone())),
             links,
             blocks,
@@ -181,6 +182,7 @@ impl Replica {
         self.tasks.spawn(self.follower.clone().follow());
         self.tasks.spawn(self.follower.clone().deliver());
         self.tasks.spawn(self.rivals.clone().compare());
+        self.tasks.spawn(self.probe.clone().time_disks());
         let mut context =
             Context::new(context, journal, self.backoff.clone(), self.pacemaker.clone());
         let take_part = async {
@@ -188,7 +190,7 @@ impl Replica {
             self.tasks.spawn(self.joiner.clone().wait_out_silence(guard.clone()));
             self.tasks.spawn(self.heartbeats.clone().send(guard.clone()));
             self.tasks.spawn(self.demand.clone().watch());
-            self.tasks.spawn(self.probe.clone().run());
+            self.tasks.spawn(self.probe.clone().ping());
             Err::<Infallible, _>(engine::run(context, self.automaton.clone(), guard).await)
         };
         tokio::select! {
@@ -239,7 +241,7 @@ impl Replica {
                     }
                     self.heartbeats.hear(from, heartbeat);
                 }
-                Ok(Control::Ping(number)) => self.links.send_control(from, &Control::Pong(number)),
+                Ok(Control::Ping(number)) => self.probe.note_ping(from, number),
                 Ok(Control::Pong(number)) => self.probe.note_pong(from, number),
                 Ok(Control::Rival(header)) => self.rivals.note_shown(from, header),
                 Err(error) => tracing::debug!(%from, %error, "ignoring a malformed message"),

@@ -351,12 +351,11 @@ fn a_spell_of_slow_disks_is_over_within_ten_seconds_with_three_nodes_down() {
 }
 
 #[test]
-#[should_panic(expected = "bug 103: the board stays slow")]
-fn known_issue_103_a_spell_of_slow_disks_is_over_within_ten_seconds_with_three_wasteful_leaders() {
+fn a_spell_of_slow_disks_is_over_within_ten_seconds_with_three_wasteful_leaders() {
     with_three_in_a_row(async |world, _| {
         let waste = |world: &mut World| liars(world).for_each(|it| it.wasteful.store(true, SeqCst));
         let longest = wait_after_slow_disks(world, waste).await;
-        assert!(longest < Duration::from_secs(10), "bug 103: the board stays slow");
+        assert!(longest < Duration::from_secs(10), "the board stays slow");
     });
 }
 
@@ -516,8 +515,7 @@ fn waits_after_hung_disks(turns: usize, three: [usize; 3]) -> Waits {
 }
 
 #[test]
-#[should_panic(expected = "bug 135: the board stays slow after hung disks")]
-fn known_issue_135_entries_are_final_within_two_seconds_after_a_spell_of_hung_disks() {
+fn entries_are_final_within_two_seconds_after_a_spell_of_hung_disks() {
     let longest_after = |turns| {
         let cases = [[2, 3, 4], [1, 5, 8], [0, 6, 10]].into_par_iter();
         cases.map(|three| waits_after_hung_disks(turns, three).longest).max().unwrap()
@@ -525,5 +523,57 @@ fn known_issue_135_entries_are_final_within_two_seconds_after_a_spell_of_hung_di
     assert!(longest_after(0) < Duration::from_secs(2), "three hung disks are slow with no spell");
     let longest = longest_after(20);
     let is_soon = longest < Duration::from_secs(2);
-    assert!(is_soon, "bug 135: the board stays slow after hung disks: {longest:?}");
+    assert!(is_soon, "the board stays slow after hung disks: {longest:?}");
+}
+
+/// For so many seconds, every journal's syncs end only once in each `period`, each at a moment of its own.
+async fn load_on_slow_disks(world: &mut World, seconds: u64, period: Duration) -> Waits {
+    let (steps, mut step) = (period.as_millis() / GAP.as_millis(), 0);
+    let disturb = |world: &mut World| {
+        step += 1;
+        for (node, machine) in (0..).zip(&world.machines) {
+            machine.journal.set_hanging((step + node * steps / 11) % steps != 0);
+        }
+    };
+    let waits = disturbed_load(world, seconds, 250, disturb).await;
+    world.machines.iter().for_each(|machine| machine.journal.set_hanging(false));
+    waits
+}
+
+/// Some of these disks pass for quick, and some seem to recover again and again.
+#[test]
+fn a_board_goes_on_while_all_disks_are_slow_and_is_quick_afterwards_despite_three_wasteful_leaders()
+{
+    [200, 400, 700, 1500, 3000].into_par_iter().for_each(|period_ms| {
+        with_three_in_a_row(async |world, _| {
+            let period = Duration::from_millis(period_ms);
+            load_on_slow_disks(world, 40, period).await;
+            let during = load_on_slow_disks(world, 40, period).await;
+            liars(world).for_each(|liar| liar.wasteful.store(true, SeqCst));
+            let after = load(world, 15, 25).await;
+            println!("syncs of up to {period:?}: {during:?}, and afterwards {after:?}");
+            assert!(during.longest < period * 10, "{period:?}: {during:?}");
+            assert!(after.longest < Duration::from_secs(10), "{period:?}: {after:?}");
+        });
+    });
+}
+
+/// At this distance, votes to finalize come before entries have gathered for some nodes, and after that for others.
+#[test]
+fn single_entries_are_final_within_two_seconds_with_three_distant_nodes_down() {
+    [[2, 3, 4], [1, 5, 8], [0, 6, 10]].into_par_iter().for_each(|dead| {
+        simulate(0, 11, async |world| {
+            (world.network.delay, world.network.jitter) = (Duration::from_millis(20), GAP);
+            world.start_all();
+            let_entries_gather(world);
+            load(world, 5, 25).await;
+            (world.network.delay, world.network.jitter) = (Duration::from_millis(230), GAP * 10);
+            dead.into_iter().for_each(|node| world.crash(node));
+            world.pass(Duration::from_secs(6)).await;
+            for _ in 0..30 {
+                world.finalize(1, Duration::from_secs(2)).await;
+                world.pass(Duration::from_millis(1500)).await;
+            }
+        });
+    });
 }

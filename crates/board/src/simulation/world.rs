@@ -26,6 +26,7 @@ use crate::{
     guard::Mark,
     lab,
     links::{Channel, Transport},
+    probe::SyncDisks,
     replica::{Parts, Replica},
     store::{Store, simulated::Folder},
     tasks::Tasks,
@@ -47,6 +48,8 @@ pub struct World {
     pub seal_after: u64,
     offered: Arc<AtomicU64>,
     sent: Arc<Mutex<Vec<Packet>>>,
+    /// [`Network::vote_sync`], which the nodes' probes of their disks wait for too.
+    sync_time: Arc<Mutex<Duration>>,
 }
 
 pub struct Machine {
@@ -93,6 +96,7 @@ pub fn simulate<T>(seed: u64, nodes: usize, scenario: impl AsyncFnOnce(&mut Worl
             seal_after: 0,
             offered: Arc::default(),
             sent: Arc::default(),
+            sync_time: Arc::default(),
         };
         let result = scenario(&mut world).await;
         (0..nodes).for_each(|node| world.crash(node));
@@ -131,19 +135,33 @@ impl World {
         if let Some(liar) = &machine.liar {
             transport = lab::tamper(transport, &keys, machine.config.me, liar.clone());
         }
+        let tasks = Tasks::new(context.child("node"));
         let parts = Parts {
             app: app.clone(),
             keys,
             store: machine.open_store(&machine.data),
             mark: Mark(Box::new(machine.journal.file("mark"))),
+            sync_disks: self.sync_disks(&machine.journal, &tasks),
             transport,
-            tasks: Tasks::new(context.child("node")),
+            tasks,
         };
         let node = Replica::new(&machine.config, parts);
         let (running, journal) = (node.clone(), machine.journal.clone());
         let task = context.spawn(|context| async move { running.run(context, journal).await });
         let owed_view = self.well_known_view();
         self.machines[index].process = Some(Process { node, app, task, judged: 0, owed_view });
+    }
+
+    fn sync_disks(&self, journal: &Folder, tasks: &Tasks) -> SyncDisks {
+        let (journal, tasks, sync_time) = (journal.clone(), tasks.clone(), self.sync_time.clone());
+        Box::new(move || {
+            let (journal, slowness) = (journal.clone(), tasks.sleep(*sync_time.lock()));
+            Box::pin(async move {
+                slowness.await;
+                journal.wait_while_hanging().await;
+                Ok(())
+            })
+        })
     }
 
     /// Cuts the power of a machine, if it is running.
@@ -222,6 +240,7 @@ impl World {
     }
 
     async fn tick(&mut self) {
+        *self.sync_time.lock() = self.network.vote_sync;
         self.context.sleep(TICK).await;
         self.post();
         for Packet { from, to, channel, bytes } in self.network.arrived(self.now()) {

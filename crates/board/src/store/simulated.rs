@@ -121,6 +121,10 @@ impl Folder {
         self.hangs.update(|hangs| *hangs = is_on);
     }
 
+    pub async fn wait_while_hanging(&self) {
+        self.hangs.until_true(|hangs| !*hangs).await;
+    }
+
     pub fn is_failing(&self) -> bool {
         self.fuse.load(SeqCst) < i64::MAX / 2
     }
