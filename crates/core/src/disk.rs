@@ -13,7 +13,7 @@ pub enum Note {
     Confirmations,
     /// Its evidence that the board has forked.
     Fork,
-    /// The extension of the cutoff that it holds, and whether it has voted to seal.
+    /// The extension of the cutoff that it holds, whether it has voted to seal, and what it owes for a jump of its clock.
     Extensions,
 }
 

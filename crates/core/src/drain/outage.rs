@@ -15,6 +15,7 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::ServerId;
 use parmix_protocol::{
     Round,
@@ -42,7 +43,7 @@ const SPARE_MS: u64 = 250;
 /// From this long before the cutoff until δ after it, a node has cause once it has not heard a quorum for
 /// [`BRIEFLY_SILENT_MS`].
 const LAST_SECOND_MS: u64 = 1000;
-/// Two heartbeats' time, so that one may be late by [`SPARE_MS`].
+/// Two heartbeats' time, so that one may be late by [`SPARE_MS`]. A pulse ends a silence too.
 const BRIEFLY_SILENT_MS: u64 = 500;
 /// In this time before the cutoff, a port that falls behind is cause however soon it recovers. Earlier than that, a
 /// page that is turned away has time to try again.
@@ -77,7 +78,17 @@ pub(crate) struct QuorumKept {
     pub(crate) until_ms: u64,
 }
 
-/// What a server remembers of its own trouble. It is not saved, since a restart is trouble too.
+/// What a node owes the members for a [jump](crate::clock_jump) of its clock. It is saved, since the jump outlives a
+/// restart, and would then be taken for a new one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Owed {
+    /// How far the clock has jumped ahead.
+    jump_ms: u64,
+    /// The cutoff that would give the members back the time which that has taken.
+    cutoff_ms: u64,
+}
+
+/// What a server remembers of its own trouble. Only `owed` is saved, since a restart is trouble too.
 #[derive(Default)]
 pub(crate) struct Outage {
     last: Option<Reading>,
@@ -99,10 +110,7 @@ pub(crate) struct Outage {
     others_troubled_at_ms: BTreeMap<ServerId, u64>,
     /// When each peer's last pulse came.
     pulses_ms: BTreeMap<NodeId, u64>,
-    /// How far its clock has [jumped](crate::clock_jump) ahead.
-    jump_ms: u64,
-    /// The cutoff that would give the members back the time which that has taken.
-    owed_cutoff_ms: u64,
+    pub(crate) owed: Owed,
 }
 
 impl Outage {
@@ -134,7 +142,17 @@ impl Outage {
     }
 
     /// Looks for brief trouble at the cutoff, which could fall between two readings. `silence_ms` is as in a reading.
-    pub(crate) fn note_tick(&mut self, now_ms: u64, silence_ms: u64, cutoff: Cutoff) {
+    pub(crate) fn note_tick(
+        &mut self,
+        round: &Round,
+        now_ms: u64,
+        silence_ms: u64,
+        cutoff: Cutoff,
+    ) {
+        self.forget_the_future(now_ms, cutoff.at_ms);
+        // Between heartbeats alone, one lost packet on a long link makes a silence twice as long as its delay.
+        let pulses_ms = self.last_pulses_ms(round.committee().quorum().saturating_sub(1));
+        let silence_ms = pulses_ms.map_or(silence_ms, |ms| silence_ms.min(now_ms.abs_diff(ms)));
         let from_ms = cutoff.at_ms.saturating_sub(LAST_SECOND_MS);
         let is_closing = (from_ms..=cutoff.propose_by_ms()).contains(&now_ms);
         if self.has_stalled(now_ms, cutoff.at_ms) || (is_closing && silence_ms > BRIEFLY_SILENT_MS)
@@ -146,21 +164,38 @@ impl Outage {
         self.ticked_ms = Some(now_ms);
     }
 
+    /// Drops what a fast clock, this node's or a peer's, dated near the cutoff. The mended clock would find cause in it.
+    fn forget_the_future(&mut self, now_ms: u64, cutoff_ms: u64) {
+        if now_ms + LAST_CALL_MS < cutoff_ms {
+            self.trouble_ms = self.trouble_ms.map(|ms| ms.min(now_ms));
+            self.troubled_at_ms = None;
+            self.others_troubled_at_ms.clear();
+            self.pulses_ms.clear();
+        }
+    }
+
     /// Looks for a cut that is too short for heartbeats to show, but long enough to make a timely ballot late.
     pub(crate) fn check_pulses(&mut self, round: &Round, now_ms: u64, cutoff: Cutoff) {
         if now_ms + SPARE_MS <= cutoff.at_ms || now_ms > cutoff.propose_by_ms() {
             return;
         }
-        // A site that is cut off still hears its own nodes, and T liars must not hide a cut. To ask for a whole quorum
-        // would take one lost packet for a cut, whenever no node is to spare.
-        let peers = round.committee().quorum().saturating_sub(2).max(round.threshold());
-        let mut heard_ms = Vec::from_iter(self.pulses_ms.values().copied());
-        heard_ms.sort_unstable();
-        let Some(&last_ms) = heard_ms.iter().nth_back(peers - 1) else { return };
+        // A site that is cut off still hears its own nodes, so it takes a quorum to show that there is no cut. But if no
+        // node is to spare, that would take one lost packet for a cut. And T liars must not hide one.
+        let quorum = round.committee().quorum();
+        let has_spare = self.pulses_ms.len() >= quorum;
+        let peers = quorum.saturating_sub(if has_spare { 1 } else { 2 }).max(round.threshold());
+        let Some(last_ms) = self.last_pulses_ms(peers) else { return };
         if last_ms < cutoff.at_ms && now_ms >= last_ms + round.spread_ms(SPARE_MS) {
             self.trouble_ms = Some(now_ms);
             self.troubled_at_ms = Some(cutoff.at_ms);
         }
+    }
+
+    /// The latest time since which so many peers have each sent a pulse.
+    fn last_pulses_ms(&self, peers: usize) -> Option<u64> {
+        let mut heard_ms = Vec::from_iter(self.pulses_ms.values().copied());
+        heard_ms.sort_unstable();
+        heard_ms.into_iter().nth_back(peers.checked_sub(1)?)
     }
 
     /// Takes a peer's pulse, which concerns the cutoff in force.
@@ -188,15 +223,16 @@ impl Outage {
 
     /// Notes how far the node's clock has jumped ahead, with `cutoff_ms` in force.
     pub(crate) fn note_jump(&mut self, jump_ms: u64, cutoff_ms: u64) {
-        if jump_ms.abs_diff(self.jump_ms) < MIN_JUMP_MS {
+        let owed = &mut self.owed;
+        if jump_ms.abs_diff(owed.jump_ms) < MIN_JUMP_MS {
             return;
         }
         // An extension that came before the jump was granted for something else.
-        self.owed_cutoff_ms = match jump_ms.checked_sub(self.jump_ms) {
-            Some(more_ms) => self.owed_cutoff_ms.max(cutoff_ms).saturating_add(more_ms),
-            None => self.owed_cutoff_ms.saturating_sub(self.jump_ms - jump_ms),
+        owed.cutoff_ms = match jump_ms.checked_sub(owed.jump_ms) {
+            Some(more_ms) => owed.cutoff_ms.max(cutoff_ms).saturating_add(more_ms),
+            None => owed.cutoff_ms.saturating_sub(owed.jump_ms - jump_ms),
         };
-        self.jump_ms = jump_ms;
+        owed.jump_ms = jump_ms;
     }
 
     /// Notes that the node's port had fallen behind its callers at `at_ms`.
@@ -262,7 +298,7 @@ impl Outage {
         // A vote may be asked for before the first reading or tick after a start or a pause.
         let is_unnoted = self.was_down(now_ms) || self.has_stalled(now_ms, cutoff_ms);
         // A jump has taken time from the members, and is cause until the extensions have given that back.
-        let is_unnoted = is_unnoted || cutoff_ms < self.owed_cutoff_ms;
+        let is_unnoted = is_unnoted || cutoff_ms < self.owed.cutoff_ms;
         let trouble_ms = if is_unnoted { now_ms } else { self.trouble_ms? };
         let from_ms = last_minute_ms(times, cutoff_ms);
         if trouble_ms < from_ms {

@@ -25,8 +25,12 @@ impl Ledger {
     pub(crate) fn note_jump(&self, ahead_ms: i64, now_ms: u64) -> bool {
         let before_ms = self.jump_ms();
         self.ahead_ms.store(ahead_ms.max(0).unsigned_abs(), SeqCst);
+        let is_closed = self.snapshot.read().progress.closed();
         let (jump_ms, intake) = (self.jump_ms(), &mut *self.intake.lock());
-        intake.outage.note_jump(jump_ms, intake.cutoff.at_ms);
+        // Nothing can be owed after the seal, so a jump then costs no write to the journal.
+        if !is_closed {
+            intake.outage.note_jump(jump_ms, intake.cutoff.at_ms);
+        }
         let has_passed = now_ms >= intake.cutoff.at_ms;
         intake.least_ahead_ms =
             if has_passed { ahead_ms.min(intake.least_ahead_ms) } else { ahead_ms };

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use borsh::BorshDeserialize;
 use parmix_protocol::{Consent, ExtensionState, Signed, chain::NodeId};
 
 use super::{Ledger, Tick, intake::Intake};
@@ -9,7 +10,7 @@ use crate::{
     disk::{Disk, Note},
     drain::{
         extensions::Extensions,
-        outage::{QuorumKept, Reading},
+        outage::{Owed, QuorumKept, Reading},
     },
 };
 
@@ -54,7 +55,7 @@ impl Ledger {
     /// Notes that this node is running, and for how long it has not heard a quorum.
     pub(crate) fn note_tick(&self, now_ms: u64, silence_ms: u64) {
         let Intake { outage, cutoff, .. } = &mut *self.intake.lock();
-        outage.note_tick(now_ms, silence_ms, *cutoff);
+        outage.note_tick(&self.round, now_ms, silence_ms, *cutoff);
         outage.check_pulses(&self.round, now_ms, *cutoff);
     }
 
@@ -111,21 +112,29 @@ impl Ledger {
     /// Takes what [`Ledger::save_extensions`] wrote before a restart.
     pub(crate) fn load_extensions(&self, disk: &dyn Disk) -> io::Result<()> {
         if let Some(bytes) = disk.note(Note::Extensions) {
-            let saved: Extensions = borsh::from_slice(&bytes)?;
+            let mut rest = &bytes[..];
+            let saved = Extensions::deserialize(&mut rest)?;
+            // A note may end here, and then nothing is owed.
+            let owed = if rest.is_empty() { Owed::default() } else { borsh::from_slice(rest)? };
             if let Some(extension) = saved.complete() {
                 extension.check(&self.round).map_err(io::Error::other)?;
             }
-            self.saved_extensions.lock().clone_from(&saved);
-            self.intake.lock().update_extensions(|extensions| *extensions = saved);
+            *self.saved_extensions.lock() = (saved.clone(), owed);
+            let mut intake = self.intake.lock();
+            intake.update_extensions(|extensions| *extensions = saved);
+            intake.outage.owed = owed;
         }
         Ok(())
     }
 
-    /// Writes to the journal the extension that this node holds, and whether it has voted to seal, if that
-    /// has changed.
+    /// Writes to the journal the extension that this node holds, whether it has voted to seal, and what it owes for
+    /// a jump, if that has changed.
     pub(crate) fn save_extensions(&self, disk: &dyn Disk) -> io::Result<()> {
         let mut saved = self.saved_extensions.lock();
-        let current = self.intake.lock().extensions.to_save();
+        let current = {
+            let intake = self.intake.lock();
+            (intake.extensions.to_save(), intake.outage.owed)
+        };
         if *saved != current {
             disk.write_note(Note::Extensions, &borsh::to_vec(&current)?)?;
             *saved = current;

@@ -39,7 +39,11 @@ pub use tick::Pace;
 pub(crate) use tick::Tick;
 pub use view::LedgerView;
 
-use crate::{disk::Disk, drain::extensions::Extensions, job::JobError};
+use crate::{
+    disk::Disk,
+    drain::{extensions::Extensions, outage::Owed},
+    job::JobError,
+};
 
 /// A copy of the final state as of one block, which can be kept without holding the ledger's locks.
 #[derive(Clone)]
@@ -68,8 +72,8 @@ pub(crate) struct Ledger {
     me: NodeId,
     state: RwLock<State>,
     statements: Mutex<StatementPool>,
-    /// The extensions as they were last written to the journal.
-    saved_extensions: Mutex<Extensions>,
+    /// The extensions, and what is owed for a jump, as they were last written to the journal.
+    saved_extensions: Mutex<(Extensions, Owed)>,
     /// Held during a write to the file of undecided submissions, so that writes land in the order of their making.
     pool_file: Mutex<()>,
     intake: Mutex<Intake>,

@@ -20,6 +20,8 @@ pub struct Health {
     pub is_behind: bool,
     /// How far its clock is ahead of most nodes' (behind, if negative), if that is too far.
     pub clock_error_ms: Option<i64>,
+    /// How far its clock is ahead of most nodes', if that is too far. Unlike the above, this outlasts the round.
+    pub clock_lead_ms: u64,
     /// How far its clock has jumped ahead, if it puts off the seal and the end of an embargo by that much.
     pub jump_ms: Option<u64>,
     /// The blobs of the record that it signed for and does not hold.
@@ -64,7 +66,8 @@ impl Core {
             let notices = self.notices.lock();
             (notices.missing_blobs.clone(), notices.all(now.clock_ms))
         };
-        let clock_error_ms = self.clocks.lock().error_ms().filter(|_| is_running);
+        let error_ms = self.clocks.lock().error_ms();
+        let clock_error_ms = error_ms.filter(|_| is_running);
         let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());
         let is_seal_held_back = self.ledger.is_seal_held_back(now.clock_ms);
         let knows_the_board = caught_up || now.steady_ms > ALONE_MS;
@@ -83,6 +86,7 @@ impl Core {
                 && clock_error_ms.is_none()
                 && peers.presence.is_behind(steady_ms),
             clock_error_ms,
+            clock_lead_ms: error_ms.unwrap_or(0).max(0).unsigned_abs(),
             jump_ms: Some(self.ledger.jump_ms()).filter(|&ms| ms > 0 && is_running),
             owed_blobs,
             missing_blobs,

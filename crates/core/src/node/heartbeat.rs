@@ -62,9 +62,7 @@ impl Core {
             quorum_since_ms,
             ahead,
         } = heartbeat;
-        if let Some(server) = self.ledger.round().as_server(from) {
-            self.older_clocks.lock().hear(server, older_clock_ms);
-        }
+        self.older_clocks.lock().hear(from, older_clock_ms);
         self.clocks.lock().hear(from, clock_ms, &ahead, now.clock_ms);
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.note_catching_up(from, catching_up);

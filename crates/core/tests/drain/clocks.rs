@@ -166,7 +166,7 @@ fn voting_goes_on_once_the_clocks_are_put_back() {
 }
 
 #[test]
-fn a_jump_is_vouched_for_only_as_far_as_an_honest_servers_older_clock_has_come() {
+fn a_jump_is_vouched_for_only_by_the_rest_of_a_quorum_and_as_far_as_their_older_clocks_have_come() {
     let net = after_a_jump(C - 10_000);
     let vouched_after = |node, older_clock_ms| {
         let heartbeat = Heartbeat {
@@ -185,7 +185,9 @@ fn a_jump_is_vouched_for_only_as_far_as_an_honest_servers_older_clock_has_come()
         assert_eq!(vouched_after(liar_or_witness, u64::MAX), None);
     }
     assert_eq!(vouched_after(1, net.now_ms - HOUR), None);
-    assert_eq!(vouched_after(2, net.now_ms - 20), Some(net.now_ms - 20));
+    // This server has rebooted, and so takes the forged time to be right.
+    assert_eq!(vouched_after(2, net.now_ms - 20), None);
+    assert_eq!(vouched_after(3, net.now_ms - 10), Some(net.now_ms - 20));
 }
 
 #[test]

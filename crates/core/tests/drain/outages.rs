@@ -2,7 +2,7 @@
 
 use parmix_conformance::{Plan, TIMES};
 use parmix_core::{
-    Event,
+    Event, Now, Vitals,
     drain::{
         outage::{HOLD_MS, SHORT_HOLD_MS},
         reports::{Drained, Report},
@@ -439,8 +439,7 @@ fn a_short_cut_of_a_site_with_five_servers_is_cause_though_they_hear_each_other(
 }
 
 #[test]
-#[should_panic(expected = "bug 136: a jump earns one extension")]
-fn known_issue_136_a_jump_is_not_owed_again_after_a_restart() {
+fn a_jump_is_not_owed_again_after_a_restart() {
     let mut net = healthy_until(C - 10_000);
     for node in ALL {
         let _ = net.node(node).handle(Event::Jump { ahead_ms: 5000 }, net.now_ms);
@@ -460,8 +459,7 @@ fn known_issue_136_a_jump_is_not_owed_again_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "bug 27: a cut of six servers extends the cutoff")]
-fn known_issue_27_a_short_cut_of_six_servers_and_a_witness_is_cause() {
+fn a_short_cut_of_six_servers_and_a_witness_is_cause() {
     let (mut net, is_at_site) = (healthy_until(C - 400), |node: u16| node < 6 || node == 9);
     for now_ms in (C - 400..=C - 100).step_by(10) {
         net.now_ms = now_ms;
@@ -481,4 +479,151 @@ fn known_issue_27_a_short_cut_of_six_servers_and_a_witness_is_cause() {
         C + MINUTE,
         "bug 27: a cut of six servers extends the cutoff"
     );
+}
+
+/// Every node ticks until `until_ms`, and hears those for which `is_linked` holds. No heartbeat is due meanwhile.
+fn pulse_until(net: &mut Net, until_ms: u64, nodes: &[u16], is_linked: impl Fn(u16, u16) -> bool) {
+    while net.now_ms < until_ms {
+        net.now_ms += 10;
+        for &node in nodes {
+            for sent in net.node(node).handle(Event::Tick { caught_up: true }, net.now_ms).send {
+                for &peer in nodes.iter().filter(|&&peer| peer != node && is_linked(node, peer)) {
+                    net.deliver(node, peer, sent.gossip.clone());
+                }
+            }
+        }
+    }
+}
+
+/// Whether the cutoff moves, if those of `alive` that are at `site` are cut off from the rest just before it.
+fn is_cut_seen(alive: &[u16], site: &[u16]) -> bool {
+    let mut net = healthy_until(C - 5000);
+    net.run_until(C - 400, alive);
+    pulse_until(&mut net, C - 100, alive, |from, to| site.contains(&from) == site.contains(&to));
+    alive.iter().for_each(|&node| net.tick(node, alive));
+    lead_until(&mut net, C + 3000, alive);
+    cutoff_on_board(&net) > C
+}
+
+#[test]
+fn a_short_cut_that_leaves_no_quorum_together_is_cause_with_two_servers_dead() {
+    assert!(is_cut_seen(&[0, 1, 2, 3, 4, 5, 6, 9, 10], &[0, 1, 2, 3, 4, 9, 10]));
+}
+
+#[test]
+fn three_liars_that_fall_silent_just_before_the_cutoff_and_claim_trouble_do_not_move_it() {
+    assert!(!is_cut_seen(&ALL, &HONEST));
+}
+
+/// The other eight see just what they see in the test above, so no rule can pass both.
+#[test]
+#[should_panic(expected = "bug 27: a cut of a whole quorum extends the cutoff")]
+fn known_issue_27_a_short_cut_of_a_whole_quorum_from_the_members_is_cause() {
+    assert!(is_cut_seen(&ALL, &HONEST), "bug 27: a cut of a whole quorum extends the cutoff");
+}
+
+#[test]
+fn a_jump_that_no_extension_has_made_up_for_is_still_owed_after_a_restart() {
+    let mut net = healthy_until(C - 10_000);
+    for is_restarted in [false, true] {
+        for node in ALL {
+            if is_restarted {
+                net.restart(node);
+            }
+            let jump = Event::Jump { ahead_ms: MINUTE as i64 + 5000 };
+            let _ = net.node(node).handle(jump, net.now_ms);
+            net.run_until(net.now_ms + 100, &ALL);
+        }
+        let until_ms = net.now_ms + 1000;
+        lead_until(&mut net, until_ms, &ALL);
+        assert_eq!(cutoff_on_board(&net), C + MINUTE);
+    }
+    net.run_until(C + 1000, &ALL);
+    lead_until(&mut net, C + 2000, &ALL);
+    assert_eq!(cutoff_on_board(&net), TOP);
+}
+
+/// Three servers are dead. Just as a heartbeat is due, one link to each node stands still, as after a lost packet.
+#[test]
+fn in_the_last_second_a_link_must_stand_still_for_all_of_500_ms_to_be_cause() {
+    for (stall_ms, is_cause) in [(300, false), (600, true)] {
+        let mut net = healthy_until(C - 5000);
+        net.run_until(C - 1500, &HONEST);
+        let (stall, mut delayed) = (C - 1010..C - 1010 + stall_ms, Vec::new());
+        for steady_ms in (0..1500).step_by(10) {
+            net.now_ms = C - 1500 + steady_ms;
+            let now = Now { clock_ms: net.now_ms, steady_ms, uptime_ms: 0 };
+            for (&node, &deaf) in HONEST.iter().zip(HONEST.iter().cycle().skip(1)) {
+                let mut events = vec![Event::Tick { caught_up: true }];
+                if steady_ms % 250 == 0 {
+                    events.push(Event::Heartbeat(Vitals { caught_up: true, ..Vitals::default() }));
+                }
+                for event in events {
+                    let sender = net.node(node);
+                    let effects = sender.core.handle(event, now).save(sender.disk.as_ref());
+                    for sent in effects.unwrap().send {
+                        for peer in HONEST.into_iter().filter(|&peer| peer != node && peer != deaf)
+                        {
+                            net.deliver(node, peer, sent.gossip.clone());
+                        }
+                        delayed.push((node, deaf, sent.gossip));
+                    }
+                }
+            }
+            if !stall.contains(&net.now_ms) {
+                delayed.drain(..).for_each(|(from, to, gossip)| net.deliver(from, to, gossip));
+            }
+        }
+        assert_eq!(!net.node(0).consents().is_empty(), is_cause, "a stall of {stall_ms} ms");
+    }
+}
+
+/// A server's clock reads `wrong_ms` for a moment, and is then put right.
+fn be_fast_for_a_moment(net: &Net, server: u16, wrong_ms: u64) {
+    for clock_ms in [wrong_ms, net.now_ms] {
+        let ahead_ms = (clock_ms - net.now_ms) as i64;
+        let _ = net.node(server).handle(Event::Jump { ahead_ms }, clock_ms);
+        for sent in net.node(server).handle(Event::Tick { caught_up: true }, clock_ms).send {
+            for peer in ALL.into_iter().filter(|&peer| peer != server) {
+                net.deliver(server, peer, sent.gossip.clone());
+            }
+        }
+    }
+}
+
+/// A round whose cutoff has moved by a minute, at a time when that is still over a minute away.
+fn long_before_an_extended_cutoff() -> Net {
+    let mut net = healthy_until(C - 10_000);
+    shed(&net, 0..5);
+    lead_until(&mut net, C - 9000, &ALL);
+    assert_eq!(cutoff_on_board(&net), C + MINUTE);
+    net
+}
+
+#[test]
+fn a_clock_that_was_a_day_fast_and_is_mended_before_the_last_minute_leaves_no_cause() {
+    let mut net = long_before_an_extended_cutoff();
+    for server in 0..5 {
+        be_fast_for_a_moment(&net, server, C + 1440 * MINUTE);
+        net.run_until(net.now_ms + 500, &ALL);
+    }
+    assert!(net.node(0).consents().iter().all(|consent| consent.body.cutoff_ms < TOP));
+
+    // Nor do those five count towards the T + 1 servers that had trouble in the last moments.
+    net.run_until(C + MINUTE - 1, &ALL);
+    let _ = net.node(5).handle(Event::Busy { at_ms: net.now_ms }, net.now_ms);
+    lead_until(&mut net, C + MINUTE + DELTA, &ALL);
+    assert!(net.is_sealed() && cutoff_on_board(&net) == C + MINUTE);
+}
+
+#[test]
+#[should_panic(expected = "bug 155: mended clocks move no cutoff")]
+fn known_issue_155_clocks_that_showed_the_last_minute_for_a_moment_leave_no_consent() {
+    let mut net = long_before_an_extended_cutoff();
+    for server in 0..5 {
+        be_fast_for_a_moment(&net, server, C + MINUTE / 2);
+        net.run_until(net.now_ms + 500, &ALL);
+    }
+    lead_until(&mut net, C - 5000, &ALL);
+    assert_eq!(cutoff_on_board(&net), C + MINUTE, "bug 155: mended clocks move no cutoff");
 }
