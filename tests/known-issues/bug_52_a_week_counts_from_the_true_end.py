@@ -1,4 +1,4 @@
-"""The clocks are 300 days fast when the round ends, and the nodes next run with the right time six days later."""
+"""All nodes start with clocks that are 300 days fast, and end the round. They next run with the right time six days later."""
 
 from rig import DAY, promise, until, within
 from rig.cluster import Cluster
@@ -6,6 +6,11 @@ from rig.cluster import Cluster
 with Cluster() as cluster:
     round, links = cluster.open_round("vote")
     cluster.cast("vote", [links["1"]])
+    for name in cluster.names:
+        cluster.stop(name)
+    cluster.skip(300 * DAY)
+    for name in cluster.names:
+        cluster.start(name)
     cluster.close("vote", 300 * DAY)
     until("n0 to note the end", lambda: list((cluster.dir / "n0").rglob("ended.json")))
     for seconds in 6 * DAY, 10 * DAY:

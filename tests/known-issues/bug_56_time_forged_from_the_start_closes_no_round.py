@@ -1,4 +1,4 @@
-"""Every node is down, with or without a reboot, when its machine takes a time two hours ahead from forged NTP. The cutoff is an hour off."""
+"""Every machine reboots, and takes a time two hours ahead from forged NTP. The cutoff is an hour off."""
 
 from rig import promise, within
 from rig.cluster import Cluster
@@ -8,6 +8,8 @@ with Cluster() as cluster:
     cluster.cast("vote", list(links.values())[:3])
     for name in cluster.names:
         cluster.stop(name)
+        # The monotonic clock starts afresh with the machine, so the node has no use for this file.
+        (cluster.dir / name / "clock-anchor.json").unlink(missing_ok=True)
     cluster.skip(2 * 3600)
     for name in cluster.names:
         cluster.start(name)

@@ -58,7 +58,7 @@ impl Reading {
     /// Keeps no more of a jump ahead than the last process saw, at `seen_booted_ms`.
     ///
     /// A step made while the node was down is taken to be right, as after a reboot. Otherwise nodes that were stopped
-    /// to have their clocks mended would wait out the whole correction.
+    /// to have their clocks mended would wait out the whole correction before they ended an embargo.
     fn resume(&mut self, seen_booted_ms: i64, now: Self) {
         let seen_jump_ms = (seen_booted_ms - self.booted_ms).max(0);
         self.booted_ms = self.booted_ms.max(now.booted_ms - seen_jump_ms);
@@ -90,6 +90,8 @@ impl Saved {
             self.anchors.get(round).is_some_and(|saved| {
                 saved.steady_since_ms == anchor.steady_since_ms
                     && saved.reading.booted_ms.abs_diff(anchor.reading.booted_ms) < UNSAVED_MS
+                    && saved.lasting.booted_ms.abs_diff(anchor.lasting.booted_ms) < UNSAVED_MS
+                    && saved.lasting_offset_ms.abs_diff(anchor.lasting_offset_ms) < UNSAVED_MS
             })
         };
         self.seen_booted_ms.abs_diff(latest.seen_booted_ms) < UNSAVED_MS
@@ -101,6 +103,10 @@ impl Saved {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Anchor {
     reading: Reading,
+    /// The same, but a step that was made while the node was down counts too.
+    lasting: Reading,
+    /// How much of a rehearsal's offset is no jump, on those terms.
+    lasting_offset_ms: i64,
     /// The [`Reading::booted_ms`] since the last step, with a rehearsal's offset.
     steady_booted_ms: i64,
     /// When that step was first seen, by the time of day.
@@ -126,14 +132,26 @@ impl Anchors {
         let steady_booted_ms = now.booted_ms + offset_ms;
         let fresh = Anchor {
             reading: now,
+            lasting: now,
+            lasting_offset_ms: offset_ms,
             steady_booted_ms,
             steady_since_ms: steady_booted_ms + now.raw_ms,
         };
         let anchor = anchors.entry(round.to_owned()).or_insert(fresh);
         if anchor.steady_booted_ms.abs_diff(steady_booted_ms) > STEADY_MS {
-            *anchor = Anchor { reading: anchor.reading, ..fresh };
+            anchor.steady_booted_ms = fresh.steady_booted_ms;
+            anchor.steady_since_ms = fresh.steady_since_ms;
         }
         anchor.reading.follow(now)
+    }
+
+    /// As [`Anchors::jump_ms`], with the steps that were made while the node was down and its machine was not. Also
+    /// returns how far a rehearsal's offset has jumped in that time.
+    pub(crate) fn lasting_jumps_ms(&self, round: &str, offset_ms: i64) -> (i64, i64) {
+        self.jump_ms(round, offset_ms);
+        let (mut anchors, now) = (self.0.lock(), Reading::now());
+        let Some(anchor) = anchors.get_mut(round) else { return (0, 0) };
+        (anchor.lasting.follow(now), offset_ms - anchor.lasting_offset_ms)
     }
 
     /// Since when a round's clock is known not to have been stepped, by that clock.
@@ -148,6 +166,18 @@ impl Anchors {
         let Some(Anchor { reading: anchor, .. }) = anchors.get_mut(round) else { return };
         let booted_ms = vouched_ms.saturating_sub(now.raw_ms).min(now.booted_ms);
         anchor.booted_ms = anchor.booted_ms.max(booted_ms);
+    }
+
+    /// The same for the [lasting jumps](Anchors::lasting_jumps_ms).
+    pub(crate) fn accept_lasting_up_to(&self, round: &str, vouched_ms: i64, offset_ms: i64) {
+        let (mut anchors, now) = (self.0.lock(), Reading::now());
+        let Some(Anchor { lasting, lasting_offset_ms, .. }) = anchors.get_mut(round) else {
+            return;
+        };
+        let booted_ms = vouched_ms.saturating_sub(now.raw_ms);
+        lasting.booted_ms =
+            lasting.booted_ms.max(now.booted_ms.min(booted_ms - *lasting_offset_ms));
+        *lasting_offset_ms = offset_ms.min(booted_ms - now.booted_ms).max(*lasting_offset_ms);
     }
 
     /// Takes the anchors from `file` at once, so that a restart hides no jump that was seen. Returns a task that keeps
@@ -282,6 +312,20 @@ mod tests {
         assert!(anchors.jump_ms("old", 0) > 3_500_000);
         anchors.accept_up_to("old", i64::MAX);
         assert!(anchors.jump_ms("old", 0).unsigned_abs() < MIN_JUMP_MS);
+    }
+
+    #[test]
+    fn a_step_while_the_node_was_down_is_a_lasting_jump_until_others_vouch_for_it() {
+        let anchors = Anchors::default();
+        anchors.jump_ms("round", 0);
+        anchors.0.lock().get_mut("round").unwrap().lasting.booted_ms -= 3_600_000;
+        anchors.accept_lasting_up_to("round", 0, 5000);
+        let (step_ms, offset_ms) = anchors.lasting_jumps_ms("round", 5000);
+        assert!(step_ms > 3_500_000 && offset_ms == 5000);
+
+        anchors.accept_lasting_up_to("round", i64::MAX, 5000);
+        let (step_ms, offset_ms) = anchors.lasting_jumps_ms("round", 5000);
+        assert!(step_ms.unsigned_abs() < MIN_JUMP_MS && offset_ms == 0);
     }
 
     #[test]

@@ -110,15 +110,32 @@ impl RoundClock {
         // Held to the end, so that an older reading cannot overtake a newer one.
         let accepted_offset_ms = self.accepted_offset_ms.lock();
         let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
-        let mut jump_ms = self.host.anchors.jump_ms(&self.round, offset_ms);
-        // A rehearsal sets the offset to let time pass. It stands for a fault only while the round can extend itself.
         let progress = core.ledger().snapshot().progress;
-        let times = progress.round().manifest().times;
+        let (times, anchors) = (progress.round().manifest().times, &self.host.anchors);
+        // A step made while the node was down may be a correction. Only ballots that would be lost are worth the wait.
+        let (mut jump_ms, offsets_jump_ms) = if times.auto_extend_ms > 0 && !progress.closed() {
+            anchors.lasting_jumps_ms(&self.round, offset_ms)
+        } else {
+            (anchors.jump_ms(&self.round, offset_ms), offset_ms - *accepted_offset_ms)
+        };
+        // A rehearsal sets the offset to let time pass. It stands for a fault only while the round can extend itself.
         if progress.cutoff_ms() < times.cutoff_ms + times.auto_extend_ms {
-            jump_ms += offset_ms - *accepted_offset_ms;
+            jump_ms += offsets_jump_ms;
         }
         let now = Now { clock_ms: self.now_ms(), ..Now::default() };
         core.handle(Event::Jump { ahead_ms: jump_ms }, now)
+    }
+
+    /// How far the machine's time of day has jumped ahead while the node ran, and nobody has accepted.
+    pub(crate) fn jump_ms(&self) -> u64 {
+        let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
+        self.host.anchors.jump_ms(&self.round, offset_ms).max(0).unsigned_abs()
+    }
+
+    /// The same of a rehearsal's offset.
+    pub(crate) fn offsets_jump_ms(&self) -> u64 {
+        let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
+        (offset_ms - *self.accepted_offset_ms.lock()).max(0).unsigned_abs()
     }
 
     /// Takes a jump ahead to be a true correction, as far as it leads up to `vouched_ms`.
@@ -127,6 +144,7 @@ impl RoundClock {
             (self.accepted_offset_ms.lock(), vouched_ms.min(self.now_ms()) as i64);
         self.host.anchors.accept_up_to(&self.round, vouched_ms - *accepted_ms);
         let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
+        self.host.anchors.accept_lasting_up_to(&self.round, vouched_ms, offset_ms);
         *accepted_ms = offset_ms.min(vouched_ms - unix_ms() as i64).max(*accepted_ms);
     }
 

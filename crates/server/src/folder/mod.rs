@@ -46,7 +46,7 @@ use parmix_protocol::{
 };
 pub use proposals::KEPT_AFTER_CUTOFF_MS;
 pub(crate) use proposals::is_over;
-pub use round::{Joined, Opened, RoundFolder};
+pub use round::{Ended, Joined, Opened, RoundFolder};
 use serde::{Deserialize, Serialize};
 pub use settings::{LETS_ENCRYPT, Listen, Peer, Settings, Tls};
 

@@ -56,6 +56,18 @@ pub struct RoundFolder {
     dir: PathBuf,
 }
 
+/// When a node first saw a round end.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Ended {
+    /// The block that ended it.
+    pub height: u64,
+    /// The node's clock.
+    pub at_ms: u64,
+    /// How far that may have been ahead: of most nodes' clocks, or else by a jump that nobody had accepted.
+    #[serde(default)]
+    pub doubt_ms: u64,
+}
+
 /// A node's place in a round.
 pub struct Joined {
     /// The round.
@@ -276,21 +288,21 @@ impl RoundFolder {
         Ok(consents)
     }
 
-    /// When this node first saw the round end in block `height`. If it has not before, that is `now_ms`.
-    pub fn note_ending(&self, height: u64, now_ms: u64) -> Result<u64, FolderError> {
-        if let Some((_, at_ms)) = self.ending()?.filter(|&(noted, _)| noted == height) {
-            return Ok(at_ms);
+    /// Keeps `seen`, unless this node has seen the round end in that block before. Returns what is kept.
+    pub(crate) fn note_ending(&self, seen: Ended) -> Result<Ended, FolderError> {
+        if let Some(noted) = self.ending()?.filter(|noted| noted.height == seen.height) {
+            return Ok(noted);
         }
-        write_json(&self.dir.join(ENDED), &(height, now_ms)).map(|()| now_ms)
+        write_json(&self.dir.join(ENDED), &seen).map(|()| seen)
     }
 
     /// Dates the ending anew, for a node whose clock was fast when it saw it.
-    pub(crate) fn redate_ending(&self, height: u64, now_ms: u64) -> Result<(), FolderError> {
-        write_json(&self.dir.join(ENDED), &(height, now_ms))
+    pub(crate) fn redate_ending(&self, ended: Ended) -> Result<(), FolderError> {
+        write_json(&self.dir.join(ENDED), &ended)
     }
 
-    /// The height and the time of the last ending that was noted.
-    pub fn ending(&self) -> Result<Option<(u64, u64)>, FolderError> {
+    /// The last ending that was noted.
+    pub fn ending(&self) -> Result<Option<Ended>, FolderError> {
         let bytes = read_if_there(&self.dir.join(ENDED))?;
         Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }

@@ -18,7 +18,7 @@ use crate::{
     clock::{Clock, RoundClock},
     disk::Files,
     exchange::Exchange,
-    folder::{Joined, KEPT_AFTER_CUTOFF_MS, RoundFolder},
+    folder::{Ended, Joined, KEPT_AFTER_CUTOFF_MS, RoundFolder},
     http::{self, Served, Site},
     memory::Budget,
     node::{Driver, Events, Inboxes, Meters, Mirror, Mixing, Node, Results, WatchedLedger},
@@ -248,28 +248,46 @@ async fn retire_in_time(
     exchange: Arc<Exchange>,
 ) -> Result<(), Error> {
     let times = node.round().manifest().times;
-    let (mut noted_height, mut ended_ms) = (None, u64::MAX);
+    let (mut noted, mut ended_ms) = (None::<Ended>, u64::MAX);
     let due_ms =
         |ended_ms: u64| times.latest_cutoff_ms.max(ended_ms).saturating_add(KEPT_AFTER_CUTOFF_MS);
     // A node that has just started needs a moment to hear of a remix, or of a blob that others lack.
     let mut calm_s = 0;
-    while calm_s < CALM_BEFORE_RETIRING_S || node.clock.now_ms() < due_ms(ended_ms) {
+    let (clock, mut reached_ms) = (&node.driver.clock, 0);
+    while calm_s < CALM_BEFORE_RETIRING_S || reached_ms < due_ms(ended_ms) {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let is_calm = node.results.published.get().is_some() && node.health().may_retire;
+        // The time is read first, so that a jump cannot fall between the two readings unseen.
+        let (now_ms, jump_ms, health) = (clock.now_ms(), clock.jump_ms(), node.health());
+        // Nothing brings a secret back, so time that the clock may have gained falsely has not passed.
+        reached_ms = now_ms.saturating_sub(jump_ms.max(health.clock_lead_ms));
+        let is_calm = node.results.published.get().is_some() && health.may_retire;
         calm_s = if is_calm { calm_s + 1 } else { 0 };
         let Some(height) = node.ledger.snapshot().progress.end_height() else { continue };
         // The node's own clock dates a publication, since a block's time is only its leader's word. If that
         // cannot be saved, a restart merely begins the week again.
-        let (folder, now_ms) = (folder.clone(), node.clock.now_ms());
-        if noted_height != Some(height) {
-            ended_ms =
-                spawn_blocking(move || folder.note_ending(height, now_ms)).await?.unwrap_or(now_ms);
-            noted_height = Some(height);
-        } else if now_ms.max(times.reveal_ms) < ended_ms && exchange.peers_agree_with(now_ms) {
+        let folder = folder.clone();
+        let ended = match noted.filter(|noted| noted.height == height) {
+            None => {
+                // Part of a jump may be true, so the other nodes' clocks come first if they differ.
+                let doubt_ms = match health.clock_lead_ms {
+                    0 => jump_ms + clock.offsets_jump_ms(),
+                    lead_ms => lead_ms,
+                };
+                let seen = Ended { height, at_ms: now_ms, doubt_ms };
+                spawn_blocking(move || folder.note_ending(seen)).await?.unwrap_or(seen)
+            }
             // The clock was fast then, or is slow now. A slow one must not shorten the week, so the peers decide.
-            ended_ms = now_ms.max(times.reveal_ms);
-            _ = spawn_blocking(move || folder.redate_ending(height, ended_ms)).await?;
-        }
+            Some(Ended { at_ms, doubt_ms, .. })
+                if now_ms.max(times.reveal_ms) < at_ms && exchange.peers_agree_with(now_ms) =>
+            {
+                let at_ms = now_ms.min(at_ms.saturating_sub(doubt_ms)).max(times.reveal_ms);
+                let redated = Ended { height, at_ms, doubt_ms: 0 };
+                _ = spawn_blocking(move || folder.redate_ending(redated)).await?;
+                redated
+            }
+            Some(ended) => ended,
+        };
+        (noted, ended_ms) = (Some(ended), ended.at_ms);
     }
     // The record is served whether or not the secret can be destroyed.
     loop {

@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parmix_protocol::Stage;
+use reqwest::StatusCode;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
@@ -69,9 +70,14 @@ impl Caller {
     async fn is_behind(&mut self) -> bool {
         let (began, patience) =
             (Instant::now(), self.usual.map_or(FIRST_PATIENCE, |usual| usual + LATE));
-        let Ok(Ok(_)) = timeout(patience, self.http.get(self.url.clone()).send()).await else {
-            return self.usual.is_some();
+        let answer = timeout(patience, self.http.get(self.url.clone()).send()).await;
+        // A proxy that is full turns its callers away at once.
+        let is_served = |status: StatusCode| {
+            !status.is_server_error() && status != StatusCode::TOO_MANY_REQUESTS
         };
+        if !matches!(answer, Ok(Ok(answer)) if is_served(answer.status())) {
+            return self.usual.is_some();
+        }
         self.usual = Some(self.usual.unwrap_or(patience).min(began.elapsed()));
         false
     }
@@ -97,4 +103,18 @@ async fn a_proxy_is_behind_only_if_it_once_answered_and_now_does_not() {
     // Callers now wait in the kernel's backlog, where the node's own port sees nothing of them.
     proxy.abort();
     assert!(proxy.await.is_err() && caller.is_behind().await);
+}
+
+#[tokio::test]
+async fn a_proxy_that_turns_a_call_away_at_once_is_behind() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let answer = async |axum::extract::Path(code)| StatusCode::from_u16(code).unwrap();
+    let proxy = axum::Router::new().route("/{code}/v1/members/0", axum::routing::get(answer));
+    tokio::spawn(async { axum::serve(listener, proxy).await });
+    for (code, is_behind) in [(200, false), (404, false), (429, true), (502, true), (503, true)] {
+        let mut caller = Caller::new(&format!("http://{address}/{code}")).unwrap();
+        caller.usual = Some(Duration::from_secs(60));
+        assert_eq!(caller.is_behind().await, is_behind, "{code}");
+    }
 }
