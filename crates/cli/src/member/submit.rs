@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parmix_client::{Client, Credential, Failures, Options, Outcome, Slot, printable};
 use parmix_crypto::{MemberId, PublicKey, ServerId};
 use parmix_protocol::{
@@ -17,6 +18,7 @@ use parmix_protocol::{
 };
 use parmix_server::unix_ms;
 use serde_json::json;
+use tokio::time::timeout;
 use zeroize::Zeroizing;
 
 use super::{receipt, waiting::Waiting};
@@ -31,6 +33,9 @@ use crate::{
 /// A code has 39 characters as it is printed, and what follows the # of a link has 72.
 const LONGEST_CODE: usize = 63;
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// How long a server has to tell the time.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LAST_MINUTE_MS: u64 = 60_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -130,8 +135,8 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         if !await_opening(&client, patience).await {
             let opens = utc(round.manifest().times.open_ms);
             let words = format!(
-                "Your {ballot} is NOT {cast}, and nothing was signed: the round opens {opens}, and neither this \
-                 machine's clock nor the servers say that it is time. Run this again then."
+                "Your {ballot} is NOT {cast}, and nothing was signed: the round opens {opens}, and the servers \
+                 do not say that it is time. Run this again then."
             );
             args.output.print(json!({"outcome": "not-open"}), words)?;
             return Ok(Exit::Unavailable.into());
@@ -154,20 +159,44 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
 /// the opening.
 async fn await_opening(client: &Client, patience: Duration) -> bool {
     let (open_ms, give_up) = (client.round().manifest().times.open_ms, Instant::now() + patience);
-    while unix_ms() < open_ms {
-        // This machine's clock may be slow.
-        let clocks = client.statuses().await.into_iter().map(|status| Some(status.ok()?.now_ms));
-        let now_ms = client.attested(clocks).unwrap_or(0).max(unix_ms());
+    let cutoff_ms = client.round().manifest().times.cutoff_ms;
+    loop {
+        // Just before the cutoff, a wait for slow servers could cost the ballot.
+        let own_ms = unix_ms();
+        if own_ms >= open_ms && (own_ms..own_ms + LAST_MINUTE_MS).contains(&cutoff_ms) {
+            return true;
+        }
+        // This machine's clock may be slow or fast, so it counts only if too few servers answer.
+        let now_ms = servers_time_ms(client, open_ms).await.unwrap_or_else(unix_ms);
         let left = Duration::from_millis(open_ms.saturating_sub(now_ms));
         if left.is_zero() {
-            break;
+            return true;
         }
         if left > give_up.saturating_duration_since(Instant::now()) {
             return false;
         }
         tokio::time::sleep(left.min(ASK_EVERY)).await;
     }
-    true
+}
+
+/// `open_ms` as soon as T + 1 servers say that it has come. Otherwise, if as many say that it has not, a time that
+/// no T of them can have put back.
+async fn servers_time_ms(client: &Client, open_ms: u64) -> Option<u64> {
+    let ask = |server: ServerId| timeout(CLOCK_PATIENCE, client.status(server.into()));
+    let mut answers = FuturesUnordered::from_iter(client.round().servers().map(ask));
+    let (needed, mut open, mut early_ms) = (client.round().threshold(), 0, Vec::new());
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(Ok(status)) if status.now_ms >= open_ms => open += 1,
+            Ok(Ok(status)) => early_ms.push(status.now_ms),
+            Ok(Err(_)) | Err(_) => {}
+        }
+        if open >= needed {
+            return Some(open_ms);
+        }
+    }
+    early_ms.sort_unstable();
+    early_ms.get(needed - 1).copied()
 }
 
 /// A moment's outage should not end the command, here any more than while it sends.

@@ -38,6 +38,21 @@ fn answers_that_were_given_before_the_opening_are_never_cast() {
 }
 
 #[test]
+fn a_member_whose_clock_is_fast_signs_nothing_before_the_opening() {
+    let mut federation = Federation::set_up();
+    federation.skip_minutes(-30);
+    let organiser = federation.propose("soon", "in 0s", "in 1h");
+    federation.approve(&organiser, 0..5);
+    let member = &federation.members(&organiser, 0..5)[0];
+    assert!(member.expect(4, &(vote("Yes") + " --patience 1")).contains("nothing was signed"));
+    member.expect(0, "test -z $(find . -name 'receipt*')");
+
+    federation.skip_minutes(0);
+    organiser.wait_for("parmix status | grep intake");
+    assert!(member.expect(0, &vote("No")).contains("Do you accept the agreement?  No"));
+}
+
+#[test]
 fn a_waiting_ballot_is_sent_again_only_for_its_own_answers_or_when_asked_for() {
     let mut federation = Federation::set_up();
     let organiser = federation.propose("outage", "in 0s", "in 1h");

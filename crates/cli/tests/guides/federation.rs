@@ -120,7 +120,7 @@ impl Federation {
     }
 
     /// Sets the nodes' clocks so far ahead of the real time.
-    pub fn skip_minutes(&self, minutes: u64) {
+    pub fn skip_minutes(&self, minutes: i64) {
         fs::write(self.temp.path().join("clock"), (minutes * 60_000).to_string()).unwrap();
     }
 
