@@ -280,7 +280,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [133](bug-133-a-hung-disk.md), fixed: a node whose disk hangs blames the others
 - [134](bug-134-a-lone-vote-to-nullify.md), fixed: single ballots were slow with three nodes down
 - [135](bug-135-slow-after-hung-disks.md), fixed: after a spell of hung disks the board stays slow
-- [136](bug-136-a-jump-owed-twice.md), open: a restart owes a clock's jump a second time
+- [136](bug-136-a-jump-owed-twice.md), fixed: a restart owed a clock's jump a second time
 - [137](bug-137-a-look-up-behind-a-receipt.md), fixed: an issuer's command went by a look-up from before its last change
 - [138](bug-138-a-thousand-light-readers.md), fixed: a thousand light readers kept newcomers from the public page
 - [139](bug-139-a-query-fills-the-cache.md), fixed: nginx kept the roll once for each query
@@ -288,12 +288,18 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [141](bug-141-penalties-that-stay.md), fixed: a follower never forgot a node's failures
 - [142](bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
 - [143](bug-143-a-port-in-the-proxys-header.md), fixed: behind a proxy that adds ports, all members counted as one address
+- [144](bug-144-retired-by-a-jump.md), fixed: a clock that ran ahead destroyed a round's secret early
+- [145](bug-145-vouching-for-forged-time.md), fixed: three liars and one rebooted server vouched for forged time
+- [146](bug-146-an-error-for-an-answer.md), fixed: a node took its proxy's quick errors for health
+- [147](bug-147-submit-on-a-fast-clock.md), fixed: `parmix submit` signed before the opening on a fast clock
+- [148](bug-148-a-lost-packet.md), fixed: one lost packet on each of a few links extended a calm vote
 - [149](bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
 - [150](bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address
 - [151](bug-151-room-for-an-ended-round.md), fixed: `preflight` kept room for a full turnout in a round that had ended
 - [152](bug-152-the-fifth-server-waits.md), open: past four silent servers, a ballot waits up to 16 s for the fifth
 - [153](bug-153-two-pages-over-150-kb.md), open: the ballot page and the checker are over 150 KB
 - [154](bug-154-paper-in-a-correction.md), fixed: in a correction a revoked member got paper, and another got it from both issuers
+- [155](bug-155-a-mended-clock-leaves-cause.md), fixed in part: a fast clock that was mended long before the cutoff still moved it
 - [156](bug-156-a-late-finalization.md), fixed: single ballots were slow between distant nodes, with three down
 - [157](bug-157-a-neighbours-calls.md), fixed: a stranger near a peer used up its calls to the board's port
 - [158](bug-158-replayed-hellos.md), fixed: a replayed hello pushed out its signer's true call

@@ -33,7 +33,7 @@ The result is later by the extension. Heartbeats and reports each have a new fie
 | the gap | the fix | the test |
 |---|---|---|
 | A member asks only T + 1 servers at the end, and a burst at just those four moved nothing | Once T + 1 servers say that they had trouble in the last 2 s, all consent | `a_ballot_that_four_busy_servers_read_late_is_counted`, `no_seal_overtakes_the_news_that_four_servers_were_busy` |
-| A cut of under half a second could fall between heartbeats | Around the cutoff nodes send a pulse each 50 ms, and 250 ms without those of all but one of a quorum are cause. At first it took a whole quorum's, and with three dead servers and 1% loss a tester saw 2 of 9 calm votes extended. Then T + 1 peers' were enough, and another tester lost ten timely ballots at a site of five servers. Such a lossy network can still extend a calm vote, and a cut that leaves seven nodes together is not seen | `a_short_cut_of_a_site_with_five_servers_is_cause_though_they_hear_each_other`, `a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballot_late`, `a_stutter_on_single_links_is_no_cause_even_with_no_node_to_spare` |
+| A cut of under half a second could fall between heartbeats | Around the cutoff nodes send a pulse each 50 ms, and 250 ms without those of all but one of a quorum are cause. At first it took a whole quorum's, and with three dead servers and 1% loss a tester saw 2 of 9 calm votes extended. Then T + 1 peers' were enough, and another tester lost ten timely ballots at a site of five servers. Now a whole quorum's are asked for whenever a node is to spare (below). [Bug 148](bug-148-a-lost-packet.md) has the lossy network | `a_short_cut_of_a_site_with_five_servers_is_cause_though_they_hear_each_other`, `a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballot_late`, `a_stutter_on_single_links_is_no_cause_even_with_no_node_to_spare` |
 | A node did not see its proxy's own overload | In the last 5 s it calls its own public URL, and times that | `mended/bug_27_an_overloaded_proxy_extends_the_cutoff.py`, whose proxy is not nginx |
 | Status did not show a proxy's slow line | It has a field of its own. Counting it as dropped connections was tried and undone, since none was dropped | `a_slow_line_is_shown_as_a_wait_and_not_as_members_turned_away` |
 
@@ -42,9 +42,18 @@ With them, three calm rounds were sealed within 0.07 s of the cutoff, and two wi
 They cost a new message, and three liars now need only one honest server with trouble to extend a vote. The checker allows for that. A node that can never reach its own public address still does not see its proxy,
 and no node sees a line before the proxy that its own calls do not cross.
 
+**A cut that leaves seven nodes together** was not seen, since each of the seven still heard all but one of a quorum. That allowance is for a lost packet when no node is to spare. So now it holds only
+if fewer than q peers have sent a pulse at all. Otherwise a node needs a whole quorum's, and it still takes two peers that fall silent together to give it cause.
+`a_short_cut_of_six_servers_and_a_witness_is_cause` and `a_short_cut_that_leaves_no_quorum_together_is_cause_with_two_servers_dead` failed before.
+`three_liars_that_fall_silent_just_before_the_cutoff_and_claim_trouble_do_not_move_it` guards the other side. The cost is that three liars who fall silent need only one stutter of 250 ms on one link to extend a vote, where they needed two.
+
+A cut that leaves a whole quorum together has no fix. Those eight nodes see three others fall silent and then claim trouble, which three liars can do at will, and liars alone must not move the cutoff.
+`known_issue_27_a_short_cut_of_a_whole_quorum_from_the_members_is_cause` plays the same messages as the liars' test, and expects the opposite. With three servers dead, a cut of one more node goes unseen too if it is under 500 ms: it looks like a lost packet.
+
 **What is open.** Two timed cases in `tests/known-issues` show it.
 
-- Overload that outlasts the whole allowance still loses timely ballots. No rule can count them.
+- Overload that outlasts the whole allowance still loses timely ballots, and no fix is possible. A ballot must reach some server by the last cutoff, or nothing tells it from a late one, which must be refused.
+  Ports that take c ballots a second take at most c times the window and the allowance, and a crowd can be larger. An allowance with no end would let any flood keep a vote open for ever.
 - Far past capacity, a refusal can take over a minute, since it takes four handshakes. The tester lifted the limit on connections after the seal, and 500 members had no answer in place of 826.
   We then tried that together with a page that asks no server again once it has refused. With 23,000 members, two runs without left 0 and 6,346 with no answer in a minute, and two runs with it 0 and 7,751.
   With 33,000 it was 16,663 without and 23,261 with. The host was crowded, and the lab called all but one of those runs void. They show no gain, so neither change was kept.

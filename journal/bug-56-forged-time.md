@@ -1,6 +1,6 @@
 # Bug 56: forged time seals the board early, and no node warns
 
-2027-01-06. In force. Fixed for a clock that jumps while its node runs. The rest is open.
+2027-01-06. In force. Fixed for a clock that jumps while its machine runs. The rest is open.
 
 **How it showed.** A tester of the port stepped every clock 30 s ahead, as whoever holds the network can with plain NTP. The board sealed 30 s early, and 497 timely ballots were lost. The same could end an embargo.
 
@@ -12,7 +12,7 @@
 - It logs a jump either way. Status shows one ahead, and it and `preflight` warn if the time is not authenticated.
 - A jump ahead is cause for an extension once the clock is in the last minute, until the members have their time back.
 - The seal and the end of an embargo wait for the older clock: for the jump, at most. No ballot is accepted by that clock. But none is refused either, so voting goes on if operators put the clocks back.
-- A true correction looks the same. A node accepts it if T + 1 other servers' older clocks agree, or if its operator deletes `clock-anchor.json`.
+- A true correction looks the same. A node accepts it if the older clocks of [the rest of a quorum](bug-145-vouching-for-forged-time.md) agree, or if its operator deletes `clock-anchor.json`.
 
 Tests set `--clock-offset-file` to let time pass. So that offset counts as a jump only while the round can still extend itself. A step of the machine's own clock always counts.
 
@@ -28,9 +28,14 @@ Another tester found a third. A step made while the node was down counted too. W
 Now a restart keeps only the jump that a process saw (`an_embargo_ends_by_itself_after_the_clocks_are_put_forward_while_the_nodes_are_down`, which failed before, and `a_restart_keeps_the_jump_that_was_seen_and_adds_none`).
 Such a step still ends the steady time that [bug 102](bug-102-a-slow-clock-and-liars.md) goes by.
 
-**The cost.** If most clocks are rightly put forward under running nodes, the round's cutoff is extended, and the seal and the result are late by as much, unless operators act. Heartbeats and status have new fields, and the folder a new file.
-Time that is forged while a node is down goes unseen, as after a reboot: to the node it looks just like a correction. So does a jump if the process dies before it is saved, which takes about half a second, and room on the disk.
+That left the seal open to time that is forged while the nodes are down, though the monotonic clock shows it. So each anchor has a second reading, which a restart leaves alone. A node goes by that one until the seal, if the round
+has `auto_extend`: a wrong guess then costs a wait, and the other wrong guess costs ballots. `mended/bug_56_time_forged_while_the_nodes_are_down_closes_no_round.py` was the expected failure, and passes.
 
-**What is open.** A machine that has a forged time from its start, from before the round, or from while its node was down, takes it to be right: `bug_56_time_forged_from_the_start_closes_no_round.py`. Nor can a node tell 200 ppm, which is 17 s a day, from drift.
+**The cost.** If most clocks are rightly put forward under running nodes, or under stopped ones before the seal, the round's cutoff is extended, and the seal and the result are late by as much, unless operators act. Heartbeats and status have new fields, and the folder a new file.
+After the seal, or with `auto_extend` off, time that is forged while a node is down goes unseen: it looks just like a correction, and an embargo must end with no person involved. So does a jump if the process dies before it is saved, which takes about half a second, and room on the disk.
+
+**What is open.** A machine that has a forged time from its start, or from before the round, takes it to be right: `bug_56_time_forged_from_the_start_closes_no_round.py`. No fix is possible in a node.
+Machines that reboot and are told that two hours have passed hold the same disks, and get the same messages, as machines that were off for two hours, and those must seal. The hardware clock is no witness, since the kernel copies the forged time to it.
+It takes seven such nodes, liars included. Nor can a node tell 200 ppm, which is 17 s a day, from drift.
 A jump beyond the whole of `auto_extend` keeps members out until the clocks are put back, since accepting by the older clock would count late ballots after a true correction. Only NTS cures these.
 The warning goes by the daemons' files, and does not show that one is running.

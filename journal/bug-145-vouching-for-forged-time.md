@@ -1,0 +1,13 @@
+# Bug 145: three liars and one rebooted server vouched for forged time
+
+2027-01-06. In force. Fixed.
+
+**How it showed.** A reader of the fix of [bug 56](bug-56-forged-time.md) suspected it, and a test confirmed it. All clocks are forged, and one server reboots. With three liars it made every other node accept the jump, and so seal early.
+
+**The cause.** A node took the word of T + 1 servers, since one of them is honest. But an honest server that has rebooted takes the forged time to be right.
+
+**The fix.** It takes the word of the rest of a quorum, witnesses included: seven nodes on the default board. A quorum could seal without it.
+
+**The test.** `a_jump_is_vouched_for_only_by_the_rest_of_a_quorum_and_as_far_as_their_older_clocks_have_come` fails without the fix. It replaces a test that asserted the bug, and keeps that one's other assertions.
+
+**The cost.** A true correction is accepted by itself only while seven other nodes run with right clocks. So if five clocks are put forward at once, the seal waits for the jump, or for their operators. Before, that took six of the servers.
