@@ -305,3 +305,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [158](bug-158-replayed-hellos.md), fixed: a replayed hello pushed out its signer's true call
 - [159](bug-159-one-side-of-a-resting-fork.md), fixed: one side of a resting fork got no evidence from the board
 - [160](bug-160-a-shuffle-redone-after-catching-up.md), fixed: a server that caught up slowly computed an accepted shuffle again
+- [161](bug-161-browsers-beside-silent-servers.md), open: beside silent servers, browsers wait over a second for receipts
