@@ -306,3 +306,5 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [159](bug-159-one-side-of-a-resting-fork.md), fixed: one side of a resting fork got no evidence from the board
 - [160](bug-160-a-shuffle-redone-after-catching-up.md), fixed: a server that caught up slowly computed an accepted shuffle again
 - [161](bug-161-browsers-beside-silent-servers.md), open: beside silent servers, browsers wait over a second for receipts
+- [162](bug-162-a-replaced-round-on-an-absent-node.md), fixed in part: a replaced round stayed on a node that was away
+- [163](bug-163-forget-after-the-nodes-are-gone.md), fixed: `forget` kept the issuer's secret after `finish`, once the nodes were gone

@@ -77,6 +77,8 @@ pub(crate) struct Exchange {
     peers_clocks: parking_lot::Mutex<BTreeMap<NodeId, u64>>,
     /// The node's uptime when they last agreed with its own.
     agreed_at_ms: AtomicU64,
+    /// For rounds that this node still has, the peers that have signed that they superseded them.
+    superseded_by: parking_lot::Mutex<BTreeMap<RoundId, BTreeSet<NodeId>>>,
 }
 
 /// What a node tells a peer that asks.
@@ -87,6 +89,9 @@ struct News {
     /// Its time of day.
     #[serde(default)]
     now_ms: u64,
+    /// The rounds that a correction has removed there before they opened. The news itself is not authenticated.
+    #[serde(default)]
+    superseded: BTreeMap<RoundId, Signature>,
 }
 
 /// Why a proposal was not stored.
@@ -105,8 +110,18 @@ impl Exchange {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
         let (serving, peers_clocks) = (Quota::new(usize::MAX, 3), Default::default());
-        let agreed_at_ms = AtomicU64::new(0);
-        Self { folder, membership, clock, receiving, box_keys, serving, peers_clocks, agreed_at_ms }
+        let (agreed_at_ms, superseded_by) = (AtomicU64::new(0), Default::default());
+        Self {
+            folder,
+            membership,
+            clock,
+            receiving,
+            box_keys,
+            serving,
+            peers_clocks,
+            agreed_at_ms,
+            superseded_by,
+        }
     }
 
     /// Starts the tasks that tidy the folder and ask each peer.
@@ -208,7 +223,48 @@ impl Exchange {
     }
 
     pub(crate) fn tidy(&self) -> Result<(), FolderError> {
-        self.folder.tidy_on(self.today(self.clock.now_ms())).and(self.offer_keys())
+        let followed = self.follow_peers();
+        self.folder.tidy_on(self.today(self.clock.now_ms())).and(self.offer_keys()).and(followed)
+    }
+
+    /// Removes the rounds that the others replaced while this node was away.
+    fn follow_peers(&self) -> Result<(), FolderError> {
+        let superseded_by = self.superseded_by.lock().clone();
+        for (id, peers) in superseded_by {
+            if self.folder.round(id).is_retired() {
+                self.superseded_by.lock().remove(&id);
+            } else if self.folder.follow_peers(id, peers.len())? {
+                tracing::warn!(
+                    "round {id:.12} is removed, since the other nodes replaced it before it opened; destroy any paper with its key"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes which of this node's rounds a peer has superseded.
+    fn note_superseded(&self, peer: NodeId, signed: &BTreeMap<RoundId, Signature>) {
+        let Some(node) = self.membership.federation.nodes.get(peer.index()) else { return };
+        // A listing that fails is made again with the next news.
+        for round in self.folder.rounds().unwrap_or_default() {
+            if let Some(signature) = signed.get(&round.id())
+                && !round.is_retired()
+                && node.key.verify(&superseded_digest(round.id()).0, signature).is_ok()
+            {
+                self.superseded_by.lock().entry(round.id()).or_default().insert(peer);
+            }
+        }
+    }
+
+    /// What this node tells a peer that asks.
+    pub(crate) fn news(&self) -> Result<impl Serialize + use<>, FolderError> {
+        let now_ms = self.clock.now_ms();
+        let proposals = self.folder.recent_proposals(now_ms)?;
+        let mut superseded = BTreeMap::new();
+        for &id in proposals.iter().filter(|&&id| self.folder.round(id).is_superseded()) {
+            superseded.insert(id, self.membership.key.sign(&superseded_digest(id).0));
+        }
+        Ok(News { box_keys: self.folder.unused_keys()?, proposals, now_ms, superseded })
     }
 
     fn today(&self, now_ms: u64) -> Today {
@@ -290,13 +346,14 @@ impl Exchange {
     ) -> io::Result<BTreeSet<RoundId>> {
         let mut json = Vec::new();
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut json)).await??;
-        let News { box_keys, proposals, now_ms } = serde_json::from_slice(&json)?;
+        let News { box_keys, proposals, now_ms, superseded } = serde_json::from_slice(&json)?;
         self.peers_clocks.lock().insert(peer, now_ms);
         self.blocking(move |it| {
             if let Some(node) = it.membership.federation.nodes.get(peer.index()) {
                 // They are only a copy, and are tried again with the next news.
                 let _ = it.folder.keep_peers_keys(node.key, box_keys);
             }
+            it.note_superseded(peer, &superseded);
             let lacks = |id: &RoundId| {
                 let round = it.folder.round(*id);
                 round.state() == RoundState::Fetching || round.proposal().is_none()
@@ -329,16 +386,19 @@ impl Exchange {
     }
 }
 
+fn superseded_digest(round: RoundId) -> Digest {
+    Digest::tagged("parmix v3 superseded", &[&round.0.0])
+}
+
 async fn news(
     State(exchange): State<Arc<Exchange>>,
     headers: HeaderMap,
-) -> Result<Json<News>, StatusCode> {
+) -> Result<Json<impl Serialize>, StatusCode> {
     let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
     let permit = exchange.serving.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let news = exchange.blocking(move |it| {
-        let (_held, now_ms) = (permit, it.clock.now_ms());
-        let proposals = it.folder.recent_proposals(now_ms).ok()?;
-        Some(Json(News { box_keys: it.folder.unused_keys().ok()?, proposals, now_ms }))
+        let _held = permit;
+        it.news().ok().map(Json)
     });
     news.await.ok().flatten().ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use parmix_api::Voting;
 use parmix_client::{Client, Options, Slot};
 use parmix_crypto::MemberId;
-use parmix_protocol::Round;
+use parmix_protocol::{Round, result::RoundResult};
 use parmix_server::unix_ms;
 use serde_json::json;
 
@@ -100,6 +100,11 @@ async fn is_over(round: Round) -> Result<bool> {
         return Ok(false);
     }
     if unix_ms() >= round.manifest().times.latest_cutoff_ms {
+        return Ok(true);
+    }
+    // `finish` writes this only from a verified record, and the nodes may be gone by now.
+    let result = fs::read(Path::new(files::RESULT).join("result.json")).unwrap_or_default();
+    if serde_json::from_slice::<RoundResult>(&result).is_ok_and(|it| it.round == round.id()) {
         return Ok(true);
     }
     let options = Options { patience: PATIENCE, ..Options::default() };

@@ -218,7 +218,10 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> R
         notes += &format!("  It replaces round {:.12}", old.id());
         notes += match old.manifest().map(|it| unix_ms() < it.manifest().times.open_ms) {
             Ok(true) => ", which approving this one removes.\n",
-            Ok(false) => ", which has opened, and goes on unless the servers abort it.\n",
+            Ok(false) => {
+                ", whose opening time has passed. If it has opened, it goes on unless the servers abort it.\n  \
+                 If the other nodes removed it before that, this node will too, once you approve this one.\n"
+            }
             Err(_) => ".\n",
         };
     }

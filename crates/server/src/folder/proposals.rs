@@ -13,6 +13,7 @@ use parmix_api::RoundState;
 use parmix_crypto::RoundId;
 use parmix_protocol::{
     Roll, Round,
+    chain::quorum_for,
     federation::{BadProposal, KEY_LIFE_MS, RoundProposal, Terms, round_name},
 };
 use parmix_store::{Alarm, DiskRoll};
@@ -125,12 +126,32 @@ impl Folder {
         let mut removed = Vec::new();
         for old in self.replaced_by(&terms)? {
             if old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms) {
-                old.remove_locked()?;
+                old.supersede_locked()?;
                 removed.extend(old.is_approved().then(|| old.id()));
             }
         }
         round.mark(APPROVED)?;
         Ok(removed)
+    }
+
+    /// Removes a round that `peers` other nodes say they have superseded, if they are enough and the operator has
+    /// approved its correction. A node that was away cannot tell by itself that the round never opened.
+    pub(crate) fn follow_peers(&self, id: RoundId, peers: usize) -> Result<bool, FolderError> {
+        let federation = self.membership()?.federation;
+        let nodes = federation.nodes.len();
+        // Even if T of them lie, so many honest nodes have left the round that its board can have no quorum.
+        if peers <= nodes - quorum_for(nodes) + usize::from(federation.tolerate) {
+            return Ok(false);
+        }
+        let _lock = self.lock_rounds()?;
+        let (round, known) = (self.round(id), self.proposals()?);
+        let is_ours =
+            round.read_proposal()?.is_some_and(|it| it.terms.federation == federation.id());
+        let is_due = is_ours && !round.is_retired() && has_approved_correction(id, &known);
+        if is_due {
+            round.supersede_locked()?;
+        }
+        Ok(is_due)
     }
 
     /// Whether the organiser has sent a correction of this round.
@@ -260,7 +281,13 @@ impl Folder {
             && (gives_way(round, known, today.latest_ms)?
                 || is_surely_over(round, terms, today.sure_ms)?)
         {
-            round.remove_locked()?;
+            if has_approved_correction(round.id(), known)
+                && is_withdrawn(round, known, today.latest_ms)?
+            {
+                round.supersede_locked()?;
+            } else {
+                round.remove_locked()?;
+            }
         } else if !round.is_retired() && must_make_room(round, known, today.latest_ms)? {
             round.shelve()?;
         }

@@ -28,6 +28,7 @@ pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";
 const RETIRED: &str = "retired";
 pub(super) const REMOVED: &str = "removed";
+const SUPERSEDED: &str = "superseded";
 pub(super) const ROLL_CHANGES: &str = "roll-changes";
 const SHELVED: &str = "shelved";
 const ENDED: &str = "ended.json";
@@ -45,6 +46,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `proposal.json`, `manifest.json`, `roll.bin` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
 /// | `shelved` | marks a corrected proposal whose roll has made room, and is fetched only if it is approved | marked again |
+/// | `superseded` | marks that a correction removed the round before it opened | an absent node asks the others |
 /// | `roll-changes` | what a removed round's board held of revocations, paper marks and additions | a correction's issuers ask the other nodes |
 /// | `moderation.json` | which comments its page shows | it shows none |
 /// | `consent-TIME.json` | its operator's consent to that later cutoff | run `parmix extend` again |
@@ -333,12 +335,24 @@ impl RoundFolder {
         unless_missing(remove_durably(&roll)).at(&roll).map(drop)
     }
 
+    /// Removes a round that has not opened, in favour of its correction.
+    pub(super) fn supersede_locked(&self) -> Result<(), FolderError> {
+        // Peers act on the second mark, so it must never be there without the first.
+        self.mark(REMOVED)?;
+        self.mark(SUPERSEDED).and(self.clear())
+    }
+
+    /// Whether a correction has removed it before it opened. Any other removal may have come after the round's end.
+    pub(crate) fn is_superseded(&self) -> bool {
+        self.has(SUPERSEDED)
+    }
+
     /// Undoes the removal of a round that was never approved in this folder. Any other retirement stays.
     pub(super) fn reinstate(&self) -> Result<(), FolderError> {
         if self.was_approved()? && (self.try_has(REMOVED)? || self.try_has(RETIRED)?) {
             return Err(FolderError::RetiredBackup);
         }
-        for path in [RETIRED, REMOVED].map(|step| self.dir.join(step)) {
+        for path in [SUPERSEDED, RETIRED, REMOVED].map(|step| self.dir.join(step)) {
             unless_missing(remove_durably(&path)).at(&path)?;
         }
         Ok(())
@@ -368,7 +382,7 @@ impl RoundFolder {
         if let Err(error) = self.keep_changes() {
             tracing::warn!(%error, "cannot keep a removed round's changes to the roll");
         }
-        let kept = [PROPOSAL, APPROVED, REMOVED, ROLL_CHANGES];
+        let kept = [PROPOSAL, APPROVED, REMOVED, SUPERSEDED, ROLL_CHANGES];
         for path in list(&self.dir)? {
             if path.is_dir() {
                 fs::remove_dir_all(&path).at(&path)?;

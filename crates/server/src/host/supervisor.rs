@@ -89,6 +89,7 @@ impl Supervisor {
             round.remind_at = Some(now + REMIND_EVERY);
             tracing::warn!(
                 "round {id:.12} is approved, but no other node has supplied its manifest and roll yet; \
+                 if it was corrected, approve the correction; \
                  if every node was restored, none has them, and the organiser must run `parmix propose` again"
             );
         }

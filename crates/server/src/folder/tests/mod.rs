@@ -4,6 +4,7 @@
 
 mod organiser;
 mod secrets;
+mod superseded;
 
 use parmix_conformance::{Parties, Plan};
 use parmix_crypto::{Digest, RoundId};

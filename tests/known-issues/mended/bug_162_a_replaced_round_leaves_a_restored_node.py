@@ -1,0 +1,27 @@
+"""A machine is lost, and the vote is corrected. The node is restored from the old round's backup, and approves the correction."""
+
+import shutil
+
+from rig import promise, until, within
+from rig.cluster import Cluster
+
+with Cluster() as cluster:
+    cluster.new("vote", open="in 1h", cutoff="in 2h")
+    first = cluster.propose("vote")
+    cluster.approve(first)
+    cluster.stop("n4")
+    shutil.rmtree(cluster.dir / "n4")
+
+    plan = cluster.dir / "vote/round.toml"
+    plan.write_text(plan.read_text().replace("Annual vote", "Corrected vote"))
+    correction = cluster.propose("vote")
+    cluster.approve(correction, cluster.names[:4])
+    for name in cluster.names[:4]:
+        until(f"{name} to delete the old manifest", lambda: not (cluster.dir / name / "rounds" / first / "manifest.json").exists())
+
+    said = cluster.restore("n4", first)
+    assert said.code == 0, said
+    cluster.start("n4")
+    cluster.approve(correction, ["n4"])
+    promise(within(120, (cluster.dir / "n4/rounds" / first / "removed").exists), "a replaced round stays on a restored node")
+    promise(within(120, lambda: cluster.get("n4", "/readyz")), "the restored node does not become ready")
