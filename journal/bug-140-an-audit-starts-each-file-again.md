@@ -2,8 +2,8 @@
 
 2027-01-06. In force. Fixed.
 
-**How it showed.** On a connection that paused for a few seconds now and then, a file that needed longer than the time between two pauses never arrived. The same held if a crowded node broke
-connections off. A tester of the clients suspected it, and tests confirmed both.
+**How it showed.** When the reader's connection paused for a few seconds, the page threw away what it had of each file. If connections kept breaking off, as a crowded node's do, a long file
+never arrived. A tester of the clients suspected it, and tests confirmed both.
 
 **The cause.** Of two silent downloads the page kept the newer, however far the older had come. And it never asked for the rest of a file.
 

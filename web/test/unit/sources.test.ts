@@ -90,10 +90,10 @@ test("on a slow connection a download ends, and little is fetched twice", async 
 });
 
 test("a download outlasts pauses of the reader's own connection", async (t) => {
-  // It takes 20 s, and the connection works for 10 s at a time.
+  // It takes 20 s, and the connection works for 10 s at a time. So it can end in the third spell at best.
   const pausing: Pace = () => (performance.now() % 16_000 < 10_000 ? 500 : 0);
   const { download } = network(t, Array(NODES).fill(pausing));
-  assert.notEqual(await download(25), undefined);
+  assert.equal(await download(17), 0);
 });
 
 for (const takesRanges of [true, false]) {
