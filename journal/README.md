@@ -308,3 +308,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [161](bug-161-browsers-beside-silent-servers.md), open: beside silent servers, browsers wait over a second for receipts
 - [162](bug-162-a-replaced-round-on-an-absent-node.md), fixed in part: a replaced round stayed on a node that was away
 - [163](bug-163-forget-after-the-nodes-are-gone.md), fixed: `forget` kept the issuer's secret after `finish`, once the nodes were gone
+- [168](bug-168-a-liar-who-wins-each-race.md), fixed: one liar stalled the audit page by winning each race

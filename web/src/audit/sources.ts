@@ -38,6 +38,8 @@ class Transfer {
   ticksLeft = Infinity;
   /** It need not race again before this tick, unless it stalls. */
   restsUntil = 0;
+  /** The tick by which it must have ended, going by the pace at which it won its races. */
+  dueBy = Infinity;
 
   constructor(
     readonly node: number,
@@ -50,6 +52,11 @@ class Transfer {
   }
 
   stop = () => this.#stop.abort();
+
+  /** A liar can be quick in races alone. So the pace of a transfer that is overdue counts for nothing. */
+  get promisedTicks(): number {
+    return this.ticks > this.dueBy ? Infinity : this.ticksLeft;
+  }
 
   tick(): void {
     const gained = this.length - this.#lengthAtTick;
@@ -171,18 +178,21 @@ export class Sources {
     for (const transfer of open) transfer.tick();
     // Of two that are silent, the newer stays.
     const newestFirst = [...open].reverse();
-    const least = Math.min(...newestFirst.map(({ ticksLeft }) => ticksLeft));
-    const best = newestFirst.find(({ ticksLeft }) => ticksLeft === least);
+    const least = Math.min(...newestFirst.map(({ promisedTicks }) => promisedTicks));
+    const best = newestFirst.find(({ promisedTicks }) => promisedTicks === least);
     if (!best) return true;
-    // The reader's own connection may have paused. So the furthest stays while it is silent, in case it goes on.
+    // The reader's own connection may have paused or slowed. So the furthest stays while it is silent or overdue.
     const furthest = newestFirst.reduce((a, b) => (b.length > a.length ? b : a));
-    const spare = furthest.ticksLeft === Infinity && furthest.length > best.length && furthest;
+    const spare = furthest.promisedTicks === Infinity && furthest.length > best.length && furthest;
     const losers = newestFirst.filter((other) => other !== best && other !== spare);
     // On a slow connection every node is slow, and racing only takes from it. So each win earns a longer rest.
-    if (losers.length > 0) best.restsUntil = 2 * best.ticks;
+    if (losers.length > 0) {
+      best.restsUntil = 2 * best.ticks;
+      best.dueBy = Math.min(best.dueBy, best.ticks + 2 * least);
+    }
     for (const loser of losers) this.#close(loser, open);
     const isSlow = best.ticks + best.ticksLeft > this.timing.slowTicks;
-    return best.ticksLeft === Infinity || (isSlow && best.ticks >= best.restsUntil);
+    return least === Infinity || (isSlow && best.ticks >= best.restsUntil);
   }
 
   /** Asks the node of `untried` that has been quickest, and takes it off that list. */

@@ -79,6 +79,24 @@ test("a node that stalls near the end does not shield one that drips", async (t)
   assert.equal(await download(2 * TIMING.slowTicks), 2);
 });
 
+for (const [how, burst] of [
+  ["outruns", () => 750],
+  ["halves what is left in", (sent: number) => Math.ceil((LENGTH - sent) / 30)],
+] as const) {
+  test(`a node that trickles, and ${how} each race, cannot hold a file up`, async (t) => {
+    let [races, raceEndMs] = [1, 0];
+    const cunning: Pace = (sent) => {
+      const nowMs = performance.now();
+      if (asked.length > races) [races, raceEndMs] = [asked.length, nowMs + TIMING.tickMs];
+      const more = nowMs < raceEndMs ? burst(sent) : Number(nowMs % 1000 === 0);
+      return Math.min(more, LENGTH - 1 - sent);
+    };
+    // An honest node needs ten ticks.
+    const { download, asked } = network(t, [cunning, ...Array(NODES - 1).fill(() => 500)]);
+    assert.ok((await download(40))! > 0);
+  });
+}
+
 test("on a slow connection a download ends, and little is fetched twice", async (t) => {
   const { download, traffic, news } = network(
     t,
