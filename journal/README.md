@@ -308,4 +308,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [161](bug-161-browsers-beside-silent-servers.md), open: beside silent servers, browsers wait over a second for receipts
 - [162](bug-162-a-replaced-round-on-an-absent-node.md), fixed in part: a replaced round stayed on a node that was away
 - [163](bug-163-forget-after-the-nodes-are-gone.md), fixed: `forget` kept the issuer's secret after `finish`, once the nodes were gone
+- [164](bug-164-a-deleted-manifest.md), fixed: after a deleted manifest, the second issuer's marks vanished
+- [165](bug-165-a-void-letter.md), fixed: `invite` wrote a void letter for a member who had moved
+- [166](bug-166-a-list-finished-apart.md), fixed: a list of reissues that was finished apart stayed unfinished
 - [168](bug-168-a-liar-who-wins-each-race.md), fixed: one liar stalled the audit page by winning each race

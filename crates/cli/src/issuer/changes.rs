@@ -385,6 +385,10 @@ pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
         refusals.push(lacking.map(|change| Setback::Owed(change.to_string())));
     }
     let (mut plans, list) = (Vec::new(), desk.list_digest("reissue"));
+    let slots = found.iter().map(|found| found.as_ref().ok().map(|&(slot, _)| slot));
+    if let Some(slots) = slots.collect::<Option<Vec<_>>>() {
+        desk.map.finish_list_if_done_apart(list, &slots);
+    }
     for (found, refusal) in found.into_iter().zip(refusals) {
         // The new code would work until the change is made again.
         let found = refusal.map_or(found, Err);

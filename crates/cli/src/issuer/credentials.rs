@@ -1,13 +1,13 @@
 //! Every member's first credential. The manifest names the roll, and a credential names the manifest, so these
 //! come a step after the roll.
 
-use std::path::Path;
+use std::{collections::HashSet, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use parmix_client::Issuer;
+use parmix_client::{Issuer, printable};
 use parmix_crypto::MemberId;
 use parmix_pages::Hosts;
-use parmix_protocol::{Roll, Round};
+use parmix_protocol::{Action, Roll, Round};
 use rayon::prelude::*;
 
 use super::{
@@ -32,7 +32,7 @@ impl Credentials {
         Ok(Self { list, slots, issuer: checked_issuer(round, map)? })
     }
 
-    /// Writes the folder of letters, in place of any earlier one.
+    /// Writes the folder of letters, in place of any earlier one. Returns the ids that get none, since the code is void.
     pub fn write_letters(
         &self,
         plan: &Plan,
@@ -40,22 +40,36 @@ impl Credentials {
         map: &mut Map,
         cutoff_ms: u64,
         hosts: &Hosts,
-    ) -> Result<()> {
+    ) -> Result<Vec<String>> {
         letters::warn_of_long_addresses(plan, &self.list)?;
         roll::note_letters_for(round.id())?;
         map.note_letters()?;
-        let credential =
-            |row: usize| Some(self.issuer.credential(round.id(), *self.slots.get(row)?));
-        letters::write(
-            Path::new(letters::FOLDER),
-            plan,
-            round,
-            cutoff_ms,
-            hosts,
-            &self.list,
-            credential,
-        )
+        let (mut void_rows, mut void_ids) = (HashSet::new(), Vec::new());
+        for (row, (member, &slot)) in self.list.members().iter().zip(&self.slots).enumerate() {
+            if is_void(round, map, member, slot) {
+                void_rows.insert(row);
+                void_ids.push(printable(&String::from_utf8_lossy(&member.id)));
+            }
+        }
+        let credential = |row: usize| {
+            let slot = *self.slots.get(row).filter(|_| !void_rows.contains(&row))?;
+            Some(self.issuer.credential(round.id(), slot))
+        };
+        let dir = Path::new(letters::FOLDER);
+        letters::write(dir, plan, round, cutoff_ms, hosts, &self.list, credential)?;
+        Ok(void_ids)
     }
+}
+
+/// Whether this issuer's confirmed changes have ended a member's first code.
+fn is_void(round: &Round, map: &Map, member: &Member, slot: MemberId) -> bool {
+    map.confirmed_in(slot).iter().any(|change| match change.body.action {
+        Action::Issue(_) | Action::Paper => true,
+        // The other issuer may not agree. It has if the member could be added again.
+        Action::Revoke => {
+            round.issuer_count() == 1 || !map.late(&map.order.pseudonym(&member.id)).is_empty()
+        }
+    })
 }
 
 /// Makes this issuer's part of the roll again, and compares every key. That catches letters from the wrong

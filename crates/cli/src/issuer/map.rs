@@ -259,7 +259,11 @@ pub struct Map {
     set_aside: HashMap<MemberId, Pseudonym>,
     undelivered: HashMap<MemberId, Vec<Reissue>>,
     shown: HashMap<MemberId, (u8, Digest)>,
-    done_in: HashMap<MemberId, Digest>,
+    /// With the number of reissues that had been delivered by then.
+    done_in: HashMap<MemberId, (Digest, usize)>,
+    /// Where each slot's last delivered reissue comes among all of them, counted from 1.
+    reissued_as: HashMap<MemberId, usize>,
+    reissues_delivered: usize,
     history: History,
     confirmed: Vec<SignedChange>,
     confirmed_by_slot: HashMap<MemberId, Vec<SignedChange>>,
@@ -314,6 +318,8 @@ impl Map {
             undelivered: HashMap::new(),
             shown: HashMap::new(),
             done_in: HashMap::new(),
+            reissued_as: HashMap::new(),
+            reissues_delivered: 0,
             history,
             confirmed: Vec::new(),
             confirmed_by_slot: HashMap::new(),
@@ -372,7 +378,20 @@ impl Map {
 
     /// Whether an unfinished command for `list` has given this slot its new credential.
     pub fn is_done_in(&self, slot: MemberId, list: Digest) -> bool {
-        self.done_in.get(&slot) == Some(&list)
+        self.done_in.get(&slot).is_some_and(|&(of, _)| of == list)
+    }
+
+    /// Notes a `list` as finished if each member for whom it failed has since had a reissue from another command.
+    /// `slots` are those of all its members.
+    pub fn finish_list_if_done_apart(&mut self, list: Digest, slots: &[MemberId]) {
+        let (done, failed): (Vec<MemberId>, Vec<MemberId>) =
+            slots.iter().partition(|&&slot| self.is_done_in(slot, list));
+        let last_run =
+            done.iter().filter_map(|slot| self.done_in.get(slot)).map(|&(_, at)| at).max();
+        let has_code = |slot| self.reissued_as.get(slot).copied() > last_run;
+        if !failed.is_empty() && failed.iter().all(has_code) {
+            done.into_iter().for_each(|slot| self.note(slot, SlotNote::ListFinished));
+        }
     }
 
     /// What this round has of the changes of earlier ones.
@@ -447,10 +466,17 @@ impl Map {
             }
             SlotNote::Reissuing(reissue) => self.undelivered.entry(slot).or_default().push(reissue),
             SlotNote::Showing { version, list } => _ = self.shown.insert(slot, (version, list)),
-            SlotNote::DoneIn(list) => _ = self.done_in.insert(slot, list),
+            SlotNote::DoneIn(list) => {
+                _ = self.done_in.insert(slot, (list, self.reissues_delivered))
+            }
             SlotNote::ListFinished => _ = self.done_in.remove(&slot),
             SlotNote::Delivered(version) => {
-                self.undelivered.entry(slot).or_default().retain(|it| it.version >= version);
+                let undelivered = self.undelivered.entry(slot).or_default();
+                if undelivered.iter().any(|it| it.version < version) {
+                    self.reissues_delivered += 1;
+                    self.reissued_as.insert(slot, self.reissues_delivered);
+                }
+                undelivered.retain(|it| it.version >= version);
             }
         }
     }

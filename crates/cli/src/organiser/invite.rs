@@ -27,7 +27,7 @@ use crate::{
         credentials::Credentials, earlier, history::Event, letters, map::Map, old_boards, restore,
         roll,
     },
-    output::{Output, confirm, count, utc},
+    output::{Output, confirm, count, some_of, utc},
     plan::{self, Plan},
     source::block_on,
     terms::Terms,
@@ -153,8 +153,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if is_first_time {
             Office::open(&plan.federation)?.note_letters(round.id())?;
         }
-        credentials.write_letters(&plan, &round, &mut map, cutoff_ms, &hosts)?;
-        words += &about_letters(&plan, &round, is_organiser);
+        let left_out = credentials.write_letters(&plan, &round, &mut map, cutoff_ms, &hosts)?;
+        words += &about_letters(&plan, &round, is_organiser, &left_out);
     }
     output.done(json!({"round": round.id(), "pages": listing}), words)
 }
@@ -266,15 +266,22 @@ fn waiting(round: &Round) -> String {
     )
 }
 
-fn about_letters(plan: &Plan, round: &Round, is_organiser: bool) -> String {
+fn about_letters(plan: &Plan, round: &Round, is_organiser: bool, left_out: &[String]) -> String {
     let (dir, merge_file) = (letters::FOLDER, letters::MERGE_FILE);
     let (members, vote) = (round.manifest().members, Terms::of(round.manifest()).vote);
     let mut words = format!(
         "Wrote the codes of {} to {dir}/{merge_file}, for a mail merge. Whoever has them can {vote}.\n",
-        count(members, "member")
+        count(members as usize - left_out.len(), "member")
     );
     if plan.printed_letters {
         words += &format!("The same are in {dir}/*.html, as letters to print from a browser.\n");
+    }
+    if !left_out.is_empty() {
+        words += &format!(
+            "These get no letter, since you have revoked, moved, reissued or marked them: {}. Send a member who was \
+             moved or reissued the code that `parmix issuer` gave.\n",
+            some_of(left_out)
+        );
     }
     if round.issuer_count() == 2 {
         if is_organiser {

@@ -160,15 +160,24 @@ fn replaced_for_second(
     named: Option<RoundId>,
 ) -> Result<Replaced> {
     let second_key = |issuers: &[IssuerInfo]| Some(issuers.get(1)?.key);
-    let on_roll = roll::summary().ok().and_then(|summary| second_key(&summary.issuers));
+    let issuers = roll::summary().map(|summary| summary.issuers).unwrap_or_default();
     let as_before = roll::replaces_in_handover();
+    let own = match (own, issuers.first()) {
+        (Some(own), _) => Some((own.id(), second_key(&own.manifest().issuing.issuers))),
+        // Deleting manifest.json does not keep its round from being replaced.
+        (None, Some(first)) => match office.last_with(first.key)? {
+            Some(own) => Some((own, office.proposed(own)?.second_issuer)),
+            None => None,
+        },
+        (None, None) => None,
+    };
     let newest = match own {
         None => named.or(as_before).map(|old| office.latest_of(old)).transpose()?,
-        Some(own) => {
-            let (latest, second) =
-                (office.latest_of(own.id())?, second_key(&own.manifest().issuing.issuers));
-            let has_moved = second.zip(on_roll).is_some_and(|(before, now)| before != now);
-            if has_moved || latest != own.id() { Some(latest) } else { as_before }
+        Some((own, second)) => {
+            let latest = office.latest_of(own)?;
+            let has_moved =
+                second.zip(second_key(&issuers)).is_some_and(|(before, now)| before != now);
+            if has_moved || latest != own { Some(latest) } else { as_before }
         }
     };
     let Some(newest) = newest else { return Ok(Replaced::new()) };

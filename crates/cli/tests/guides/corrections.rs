@@ -93,6 +93,12 @@ fn a_corrected_round_gets_no_letters_until_each_change_is_made_again_listed_or_d
     organiser.write("members.csv", &list_of(&members));
     assert!(propose(&mut organiser, 0, "").contains("lacks 5 changes"));
     start(&mut federation, &organiser);
+    // A copy that knows of no change gives every member's first code.
+    organiser.expect(
+        0,
+        "cp -r . ../copy && cd ../copy && parmix issuer drop 2 3 5 6 eve && parmix invite",
+    );
+    let first_letters = links(&organiser, "../copy/letters");
     for (lacking, command) in [
         ("2 was marked for paper", "paper 2"),
         ("3 was added or moved to Isles", "revoke 3"),
@@ -111,7 +117,8 @@ fn a_corrected_round_gets_no_letters_until_each_change_is_made_again_listed_or_d
     open(&federation);
     let letters = links(&organiser, "letters");
     for (id, may_vote) in [("2", false), ("3", false), ("5", false), ("6", true), ("fay", true)] {
-        assert_eq!(votes(&organiser, &[&letters[id]]), may_vote, "member {id}");
+        assert_eq!(letters.get(id), may_vote.then(|| &first_letters[id]), "member {id}");
+        assert_eq!(votes(&organiser, &[&first_letters[id]]), may_vote, "member {id}");
     }
     let moved = &links(&organiser, "moved")["3"];
     assert!(votes(&organiser, &[moved]) && votes(&organiser, &[&links(&organiser, "late")["eve"]]));
@@ -1237,4 +1244,35 @@ fn a_second_issuer_who_is_new_to_the_vote_leaves_paper_to_the_first() {
     first.send("manifest.json", &second, "manifest.json");
     assert!(second.expect(1, "parmix issuer paper 3").contains("Leave paper ballots to the first"));
     assert_eq!(issuer(&first, 0, "paper 4")["state"], "hand-out");
+}
+
+#[test]
+fn a_deleted_manifest_hides_no_mark_from_a_second_issuer_in_a_fresh_folder() {
+    let (mut federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
+    issuer(&second, 0, "paper 7");
+    first.write("members.csv", &(first.read("members.csv") + "a,A,Isles\n"));
+    first.expect(0, "rm manifest.json");
+    let new_second = federation.desk("second-again");
+    propose(&mut first, 0, "");
+    make_roll_with(&first, &new_second, "");
+    assert!(propose(&mut first, 0, "").contains("to the second issuer"));
+    make_roll_with(&first, &new_second, "--changes-from ../second");
+    propose(&mut first, 0, "");
+    start(&mut federation, &first);
+    first.send("manifest.json", &new_second, "manifest.json");
+    assert!(new_second.expect(1, "parmix invite").contains("7 was marked for paper"));
+}
+
+#[test]
+fn invite_writes_no_letter_whose_code_it_has_made_void() {
+    let (_federation, organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "parmix issuer revoke 1 2 && parmix issuer add 2 --constituency Isles");
+    organiser.expect(0, "parmix issuer reissue 3 && parmix issuer paper 4");
+    let said = organiser.follow("invite");
+    assert!(
+        said.contains("codes of 6 members") && said.contains("marked them: 1, 2, 3, 4."),
+        "{said}"
+    );
+    let ids = Vec::from_iter(links(&organiser, "letters").into_keys());
+    assert_eq!(ids, ["10", "5", "6", "7", "8", "9"]);
 }

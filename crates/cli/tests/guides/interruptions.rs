@@ -208,6 +208,17 @@ fn a_list_that_failed_for_some_is_run_again_only_for_those() {
 }
 
 #[test]
+fn a_list_whose_failures_were_reissued_apart_is_finished() {
+    let (federation, organiser) = invited_vote(toml::toml! { reissues = 10 });
+    organiser.expect(3, "parmix issuer reissue 1 2 eve --out first");
+    organiser.expect(0, "parmix issuer add eve --constituency North && parmix issuer reissue eve");
+    organiser.expect(0, "parmix issuer reissue 1 2 eve --out second");
+    assert_eq!(Vec::from_iter(links(&organiser, "second").into_keys()), ["1", "2", "eve"]);
+    open(&federation);
+    assert!(!votes(&organiser, &[&links(&organiser, "first")["1"]]));
+}
+
+#[test]
 fn a_code_that_may_have_been_seen_is_voided_by_the_next_reissue() {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 10 });
     organiser.expect(1, "parmix issuer reissue 1 --out sent > /dev/full");

@@ -45,7 +45,7 @@ struct Game {
     /// The issuer who handed each person their paper ballot.
     paper_desks: BTreeMap<String, usize>,
     /// For each person, the links of all issuers after each change in the current round. An empty link stands for
-    /// the one in that issuer's letter.
+    /// the one in that issuer's letter, until there is one.
     codes: BTreeMap<String, Vec<Vec<String>>>,
 }
 
@@ -362,20 +362,29 @@ impl Game {
     }
 
     fn invite(&mut self) {
-        self.desks.iter().for_each(|desk| _ = desk.follow("invite"));
+        for (at, desk) in self.desks.iter().enumerate() {
+            desk.follow("invite");
+            for (id, link) in links(desk, "letters") {
+                let codes = self.codes.get_mut(&id).unwrap();
+                for code in codes.iter_mut().filter(|code| code[at].is_empty()) {
+                    code[at] = link.clone();
+                }
+                assert_eq!(codes[0][at], link, "the letter of {id} has changed");
+            }
+        }
         self.has_letters = true;
     }
 
     fn try_every_code(&self) {
         open(&self.federation);
-        let letters = Vec::from_iter(self.desks.iter().map(|desk| links(desk, "letters")));
         for (id, codes) in &self.codes {
             let mut counted = Vec::new();
             for (at, code) in codes.iter().enumerate() {
-                let halves = code.iter().zip(&letters);
-                let links =
-                    halves.map(|(link, letters)| if link.is_empty() { &letters[id] } else { link });
-                if votes(&self.desks[0], &Vec::from_iter(links.map(String::as_str))) {
+                // A code that was void before the first letters is in nobody's hands.
+                let is_given = code.iter().all(|link| !link.is_empty());
+                if is_given
+                    && votes(&self.desks[0], &Vec::from_iter(code.iter().map(String::as_str)))
+                {
                     counted.push(at);
                 }
             }
