@@ -14,5 +14,6 @@ While all disks are slow no quorum answers, so the timeout grows as before. Only
 
 **Tests.** `entries_are_final_within_two_seconds_after_a_spell_of_hung_disks`, in the simulation. Entries waited up to 14.5 s, and now 1.7 s.
 `a_board_goes_on_while_all_disks_are_slow_and_is_quick_afterwards_despite_three_wasteful_leaders` has syncs of 0.2 to 3 s on every node.
+The tester's case, played once more with real processes, gave 0.8 s at most for ballots begun 15 s after the spell.
 
 **The cost.** Two small syncs a second on each node, while any peer's timeout is stretched or a liar sends pings. Disks whose syncs take about 250 ms can seem to recover again and again, and each time the timeout has to grow anew.

@@ -18,6 +18,7 @@ That changes only when a node votes to nullify, and happens at most once in a vi
 
 Those two come just after the distance has grown from 20 ms, and after a rest of 6 s. Such a rest makes the timeout go by earlier small blocks again ([bug 46](bug-46-half-failures.md)), which is the likely cause.
 
-**Test.** `single_entries_are_final_within_two_seconds_with_three_distant_nodes_down`.
+**Test.** `single_entries_are_final_within_two_seconds_with_three_distant_nodes_down`. The tester's case, played once more with real processes, gave 3 s for the first ballot after the three died,
+and 0.8 to 1.7 s for the other 29. That first one remains [bug 94](bug-94-distant-nodes.md).
 
 **The cost.** If an entry comes just before the late finalization, the view's timer starts again, and a bad leader has up to one short timeout more.

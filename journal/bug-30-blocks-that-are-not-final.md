@@ -16,6 +16,8 @@
 **Tests.** `liars_who_let_no_block_become_final_while_a_node_is_away_cost_little_room`, `a_board_whose_blocks_do_not_become_final_slows_down_says_so_and_recovers`,
 and `a_node_catches_up_across_a_run_of_fifteen_thousand_blocks_with_one_certificate`.
 
+The reviewer's case was played again with real processes, with 170 blocks in place of 3,000, which would now take hours. They took five minutes. A node stored 1 MiB and held 77 MiB, and the absent one caught up.
+
 **The cost.** The nodes' messages for history changed. Such an outage ends up to 4 s later, and the returning node needs a round trip for each block that is not final.
 The published format stays, so a receipt or a page of blocks from such a run still lists the later headers. That is at most 130 kB for each hour of the outage, where it was over 1.3 MB.
 

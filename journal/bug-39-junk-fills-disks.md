@@ -12,6 +12,8 @@ by the order of the tasks. Liars could then have hidden a provable lie behind ju
 
 The other accused shuffles get the spot checks that any beaten one gets, of which a server now has one open for each author. The first version left them out of both, so an accomplice's accusation could have spared a false shuffle its check.
 `an_offer_that_the_round_waits_for_is_checked_before_older_ones_that_are_beaten` caught that, and is unchanged.
+`an_accomplices_accusations_spare_no_beaten_shuffle_its_spot_check` and `of_one_authors_beaten_shuffles_one_at_a_time_is_fetched_for_a_spot_check` pin both rules.
+A liar who withholds the shuffle that is chosen spares its other beaten ones their spot checks. It could as well withhold those too, and no beaten shuffle is ever used.
 
 Junk that is offered while its task is due is still fetched. So `preflight` asks for the shuffles once more. It also adds up what all approved rounds still need, and deducts what they hold.
 
