@@ -57,4 +57,7 @@ A cut that leaves a whole quorum together has no fix. Those eight nodes see thre
 - Far past capacity, a refusal can take over a minute, since it takes four handshakes. The tester lifted the limit on connections after the seal, and 500 members had no answer in place of 826.
   We then tried that together with a page that asks no server again once it has refused. With 23,000 members, two runs without left 0 and 6,346 with no answer in a minute, and two runs with it 0 and 7,751.
   With 33,000 it was 16,663 without and 23,261 with. The host was crowded, and the lab called all but one of those runs void. They show no gain, so neither change was kept.
-  A refusal that one server could prove would divide the wait by four at best: with any fixed cost, a large enough crowd takes over a minute.
+  Last we measured the most that a refusal in one answer could gain, on an idle host of 32 cores, with 22,000 members in 10 s and the ports on one core. The lab's browsers were made to believe the first refusal, which is not safe.
+  In three runs as released, 2,666 to 6,240 members had no answer a minute after the cutoff. In three with that change all had one, the last after 37 to 40 s, and a member made 26 connections in place of 53.
+  So it would halve the wait, and a crowd twice as large would again wait over a minute: with any fixed cost, a large enough crowd does. To be safe, one server would have to gather T + 1 refusals from its peers.
+  That changes the gossip, the answer and every client, and was not built. The wait loses no ballot, and with `auto_extend` it comes only once the allowance is used up.
