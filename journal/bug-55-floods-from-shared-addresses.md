@@ -14,7 +14,7 @@ The tester also read that forged bundles from an address in `bundles_from` count
 
 Neither showed a gain against the flood itself. In one run each on a crowded host, it cost 13 of 4,052 ballots without them and 24 with them.
 
-**The rate.** At 5,000 hellos a second to each server, from twenty shared addresses, three runs lost none of 1,603 ballots. At 13,000 to each server, every run lost some. Nothing between was measured.
+**The rate.** At 5,000 hellos a second to each server, from twenty shared addresses, a run lost none of 1,020 timely ballots, and with 980 other addresses three lost none of 1,603. At 13,000 to each server, every run lost some. Nothing between was measured.
 [By reckoning](floods-among-members.md), losses begin at 8,000 to each server if it has a core to spare, and at 2,000 if not.
 
 The log says "flooded" or "overloaded", status shows it, and the README says what to do.
