@@ -311,4 +311,5 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [164](bug-164-a-deleted-manifest.md), fixed: after a deleted manifest, the second issuer's marks vanished
 - [165](bug-165-a-void-letter.md), fixed: `invite` wrote a void letter for a member who had moved
 - [166](bug-166-a-list-finished-apart.md), fixed: a list of reissues that was finished apart stayed unfinished
+- [167](bug-167-empty-pages.md), fixed: a liar's empty pages kept a download from the board
 - [168](bug-168-a-liar-who-wins-each-race.md), fixed: one liar stalled the audit page by winning each race

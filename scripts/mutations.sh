@@ -6,6 +6,7 @@
 #
 # A patch begins with "# caught by: cargo test ..." or "... scripts/test-page.sh FILE". That command must pass without it. With it,
 # the code must still compile and the command must fail. Logs stay in target/mutations.
+# MUTATIONS_COPIES=8 shares the patches among eight copies at once. Each takes about 5 GB.
 # Its context must match exactly: with fuzz, a hunk can slide into another function when the code changes.
 set -euo pipefail
 
@@ -22,14 +23,27 @@ fi
 (($#)) || set -- "$root"/tests/mutations/*.patch
 mapfile -t patches < <(realpath "$@")
 
+command_of() { sed -n 's/^# caught by: //p' "$1" | head -n 1; }
+
+# Patches with one command stay together, so that each copy builds few tests.
+copies=${MUTATIONS_COPIES:-1}
+if ((copies > 1)); then
+    mapfile -t patches < <(for patch in "${patches[@]}"; do echo "$(command_of "$patch")|$patch"; done | sort | cut -d '|' -f 2)
+    each=$(((${#patches[@]} + copies - 1) / copies)) pids=() failed=0
+    for ((at = 0; at < ${#patches[@]}; at += each)); do
+        MUTATIONS_COPIES=1 MUTATIONS_DIR=$scratch/$((at / each)) "$0" "${patches[@]:at:each}" &
+        pids+=($!)
+    done
+    for pid in "${pids[@]}"; do wait "$pid" || failed=1; done
+    exit $failed
+fi
+
 rm -rf "$scratch/tree"
 mkdir -p "$scratch/tree"
 (cd "$root" && git ls-files -z --cached --others --exclude-standard | tar -c --null -T -) |
     tar -x --touch -C "$scratch/tree"
 cd "$scratch/tree"
 export CARGO_TARGET_DIR=$scratch/target RUST_BACKTRACE=0
-
-command_of() { sed -n 's/^# caught by: //p' "$1" | head -n 1; }
 
 for patch in "${patches[@]}"; do command_of "$patch"; done | sort -u | while read -r command; do
     $command >"$scratch/unbroken.log" 2>&1 </dev/null ||

@@ -39,6 +39,22 @@ pub(super) struct Parts<'a> {
     stored: Mutex<HashMap<Blob, Arc<OnceCell<()>>>>,
 }
 
+/// How far the board has been downloaded.
+#[derive(Clone, Copy)]
+struct Progress {
+    tip: Tip,
+    last_block: Instant,
+    last_entry: Instant,
+}
+
+/// What one node gave for a page of blocks.
+struct Served {
+    /// Whether it was long enough for the board to have more.
+    is_long: bool,
+    /// The entries in the blocks that were new. A liar can pad a page, but not those.
+    new_bytes: u64,
+}
+
 impl<'a> Parts<'a> {
     pub fn new(
         round: &'a Round,
@@ -53,13 +69,19 @@ impl<'a> Parts<'a> {
     }
 
     /// A request for a file that every node serves, and a blob cache does not.
-    fn of_any_node(&self, what: &'static str, path: String, len: u64, limit: usize) -> Wanted<'_> {
+    fn of_any_node<'b>(
+        &'b self,
+        what: &'static str,
+        path: &'b (dyn Fn() -> String + Sync),
+        len: u64,
+        limit: usize,
+    ) -> Wanted<'b> {
         Wanted { what, path, len, limit, first: self.first, holders: &self.nodes }
     }
 
     pub async fn roll(&self) -> Result<Roll, Error> {
         let len = Roll::file_len(self.round);
-        let wanted = self.of_any_node("the roll", "/v1/roll".into(), len, len as usize);
+        let wanted = self.of_any_node("the roll", &|| "/v1/roll".into(), len, len as usize);
         let accept = |bytes: Bytes| Roll::new(self.round, bytes).map_err(NodeError::lie);
         let measure = async {
             // Any T+1 sources include an honest one.
@@ -99,23 +121,22 @@ impl<'a> Parts<'a> {
 
     async fn pages(
         &self,
-        mut tip: Tip,
+        tip: Tip,
         extent: Extent,
         downloaded: mpsc::Sender<Result<Page, Error>>,
     ) -> std::convert::Infallible {
         const WHAT: &str = "the rest of the board";
-        let (mut last_block, mut last_entry) = (Instant::now(), Instant::now());
+        let now = Instant::now();
+        let progress = Mutex::new(Progress { tip, last_block: now, last_entry: now });
         let mut empty_answers = 0;
         loop {
-            let outcome = self.page(WHAT, tip, extent).await;
-            let is_behind = matches!(&outcome, Ok(Some((_, len))) if *len >= PAGE_BYTES / 2);
+            let before = progress.lock().tip.height;
+            let outcome = self.page(WHAT, extent, &progress, &downloaded).await;
+            let Progress { tip, last_block, last_entry } = *progress.lock();
+            let is_behind = matches!(outcome, Ok(Served { is_long: true, .. }));
             match outcome {
-                Ok(Some((page, _))) => {
-                    (tip, last_block, empty_answers) = (page.tip(), Instant::now(), 0);
-                    last_entry = if page.has_entries() { last_block } else { last_entry };
-                    let _ = downloaded.send(Ok(page)).await;
-                }
-                Ok(None) => {
+                Ok(_) if tip.height > before => empty_answers = 0,
+                Ok(_) => {
                     empty_answers += 1;
                     let all_asked = empty_answers > self.nodes.len();
                     if all_asked && last_block.elapsed() >= self.patience {
@@ -130,29 +151,53 @@ impl<'a> Parts<'a> {
         }
     }
 
-    /// The blocks after `tip` and their size, or `None` if the node that answered has none yet. Nodes take
-    /// turns, so one that holds blocks back costs one pause.
+    /// Asks for the blocks after the tip, and passes on those that come. Nodes take turns, so one that holds blocks
+    /// back costs one pause.
     async fn page(
         &self,
         what: &'static str,
-        tip: Tip,
         extent: Extent,
-    ) -> Result<Option<(Page, u64)>, Error> {
-        let wanted =
-            self.of_any_node(what, blocks_path(tip.height + 1, extent), PAGE_BYTES, MAX_PAGE_BYTES);
-        let accept = |bytes: Bytes| {
-            let (blocks, mut finalities): (Vec<Block>, Vec<Finality>) =
+        progress: &Mutex<Progress>,
+        downloaded: &mpsc::Sender<Result<Page, Error>>,
+    ) -> Result<Served, Error> {
+        let began_at = progress.lock().tip.height;
+        let path = || blocks_path(progress.lock().tip.height + 1, extent);
+        let wanted = self.of_any_node(what, &path, PAGE_BYTES, MAX_PAGE_BYTES);
+        let accept = |bytes: Bytes| async move {
+            let (mut blocks, mut finalities): (Vec<Block>, Vec<Finality>) =
                 parse_blocks(&bytes, extent)?.into_iter().unzip();
+            let is_long = bytes.len() as u64 >= PAGE_BYTES / 2;
             let Some(finality) = finalities.pop() else {
                 // The preferred node would be asked again for ever, so an empty page counts as a failure.
                 let declined =
                     NodeError::Declined { status: 200, message: "no more blocks".into() };
-                return if self.first.is_some() { Err(declined.into()) } else { Ok(None) };
+                let nothing = Served { is_long: false, new_bytes: 0 };
+                return if self.first.is_some() { Err(declined.into()) } else { Ok(nothing) };
             };
-            let page = Page::certify(self.round.committee(), tip, blocks, finality);
-            Ok(Some((page.map_err(NodeError::lie)?, bytes.len() as u64)))
+            // Nothing waits after this, so pages are passed on in the order in which they move the tip.
+            let room = downloaded.reserve().await;
+            let mut progress = progress.lock();
+            let passed_on = began_at + 1..=progress.tip.height;
+            let is_known = |block: &&Block| passed_on.contains(&block.header().height);
+            let known = blocks.iter().take_while(is_known).count();
+            blocks.drain(..known);
+            if blocks.is_empty() {
+                return Ok(Served { is_long: false, new_bytes: 0 });
+            }
+            let page = Page::certify(self.round.committee(), progress.tip, blocks, finality);
+            let page = page.map_err(NodeError::lie)?;
+            (progress.tip, progress.last_block) = (page.tip(), Instant::now());
+            if page.has_entries() {
+                progress.last_entry = progress.last_block;
+            }
+            let entries = page.blocks().iter().flat_map(Block::entries);
+            let new_bytes = entries.map(|entry| entry.len() as u64).sum();
+            if let Ok(room) = room {
+                room.send(Ok(page));
+            }
+            Ok(Served { is_long, new_bytes })
         };
-        self.sources.get(wanted, |bytes| ready(accept(bytes))).await
+        self.sources.get_in_parts(wanted, accept, |served| served.new_bytes >= PAGE_BYTES / 4).await
     }
 
     /// Returns once `blobs` holds a sound copy. `stored` is called the first time that it does.
@@ -187,7 +232,7 @@ impl<'a> Parts<'a> {
         let holders: Vec<_> = holders.iter().map(|server| server.index()).collect();
         let wanted = Wanted {
             what: "a blob",
-            path: format!("/v1/blobs/{}", blob.digest),
+            path: &|| format!("/v1/blobs/{}", blob.digest),
             len: blob.len,
             limit: usize::try_from(blob.len).unwrap_or(usize::MAX),
             first: self.cache.or(self.first),

@@ -31,6 +31,11 @@ const MOST_DOUBLINGS: u32 = 8;
 /// One failure is forgotten for each such time without another. A follower runs for days, in which every node fails
 /// now and then.
 const FORGET_AFTER: Duration = Duration::from_secs(300);
+/// A download that a partial answer has overtaken may go on for this long, and then while it keeps up this rate.
+const OVERTAKEN_GRACE: Duration = Duration::from_secs(10);
+const OVERTAKEN_BYTES_PER_S: f64 = 16_384.0;
+/// Meanwhile the others are asked for more, with this pause after each partial answer.
+const PAUSE_AFTER_PART: Duration = Duration::from_millis(200);
 
 /// Why one attempt gave nothing.
 pub(super) enum Setback {
@@ -42,7 +47,8 @@ pub(super) enum Setback {
 pub(super) struct Wanted<'a> {
     /// For error messages.
     pub what: &'static str,
-    pub path: String,
+    /// It is read anew for each request.
+    pub path: &'a (dyn Fn() -> String + Sync),
     /// About how long it is, and the most that it can be.
     pub len: u64,
     pub limit: usize,
@@ -122,14 +128,36 @@ impl<'a> Sources<'a> {
         wanted: Wanted<'_>,
         accept: impl Fn(Bytes) -> F,
     ) -> Result<T, Error> {
+        self.get_in_parts(wanted, accept, |_| true).await
+    }
+
+    /// Like [`Self::get`], where a source may give only a part, or nothing.
+    ///
+    /// A liar can do that at once, so such an answer ends no download that was asked for before it and is still coming.
+    /// While those go on, so does the asking, or a liar who drips could hold up what others have. Returns the last answer.
+    pub async fn get_in_parts<T, F: Future<Output = Result<T, Setback>>>(
+        &self,
+        wanted: Wanted<'_>,
+        accept: impl Fn(Bytes) -> F,
+        is_whole: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
         let (began, mut failures) = (Instant::now(), Failures::default());
         let (wanted, accept) = (&wanted, &accept);
         let mut answers = FuturesUnordered::new();
         let mut attempts: Vec<(usize, Arc<Attempt<'_>>)> = Vec::new();
         let mut untried: Vec<_> = (0..self.sources.len()).collect();
+        let (mut part, mut ask_at) = (None, began);
+        // How many of the first `attempts` a partial answer has overtaken.
+        let mut overtaken = 0;
         loop {
+            let is_coming = attempts.iter().take(overtaken).any(|(_, it)| it.is_still_coming());
+            if !is_coming && let Some(part) = part.take() {
+                self.penalize_as_slow(attempts.iter().take(overtaken));
+                return Ok(part);
+            }
             let all_lag = attempts.iter().all(|(_, attempt)| self.lags(attempt, wanted.len));
-            if all_lag && let Some((index, source)) = self.take_best(&mut untried, wanted) {
+            let may_ask = all_lag && Instant::now() >= ask_at;
+            if may_ask && let Some((index, source)) = self.take_best(&mut untried, wanted) {
                 let attempt = Arc::new(Attempt::new(source));
                 attempts.push((index, attempt.clone()));
                 answers.push(async move {
@@ -147,18 +175,25 @@ impl<'a> Sources<'a> {
                         // are awaited.
                         let is_idle = |index: &usize| attempts.iter().all(|(it, _)| it != index);
                         let again = (0..self.sources.len()).filter(is_idle);
-                        untried.extend(again.filter(|_| began.elapsed() < self.patience));
+                        let goes_on = part.is_some() || began.elapsed() < self.patience;
+                        untried.extend(again.filter(|_| goes_on));
                     }
                     continue;
                 }
             };
             let at = attempts.iter().position(|(it, _)| *it == index).expect("it was under way");
             let (_, attempt) = attempts.remove(at);
+            overtaken -= usize::from(at < overtaken);
             match answer {
-                Ok(good) => {
-                    let overtaken = attempts.iter().take(at);
-                    overtaken.for_each(|(_, slow)| self.penalize(slow.source, &NodeError::Slow));
+                Ok(good) if is_whole(&good) => {
+                    self.penalize_as_slow(attempts.iter().take(at));
                     return Ok(good);
+                }
+                Ok(some) => {
+                    if part.is_none() {
+                        overtaken = at;
+                    }
+                    (part, ask_at) = (Some(some), Instant::now() + PAUSE_AFTER_PART);
                 }
                 Err(Setback::Node(error)) => {
                     self.penalize(attempt.source, &error);
@@ -202,6 +237,10 @@ impl<'a> Sources<'a> {
         })?;
         untried.retain(|&index| index != best.0);
         Some(best)
+    }
+
+    fn penalize_as_slow<'b>(&self, attempts: impl Iterator<Item = &'b (usize, Arc<Attempt<'b>>)>) {
+        attempts.for_each(|(_, slow)| self.penalize(slow.source, &NodeError::Slow));
     }
 
     fn penalize(&self, source: &DownloadSource<'_>, error: &NodeError) {
@@ -264,6 +303,12 @@ impl<'a> Attempt<'a> {
         Self { source, began: Instant::now(), received: 0.into(), is_complete: false.into() }
     }
 
+    fn is_still_coming(&self) -> bool {
+        let earned_s = self.received.load(Relaxed) as f64 / OVERTAKEN_BYTES_PER_S;
+        self.is_complete.load(Relaxed)
+            || self.began.elapsed().as_secs_f64() < OVERTAKEN_GRACE.as_secs_f64() + earned_s
+    }
+
     async fn run<T, F: Future<Output = Result<T, Setback>>>(
         &self,
         wanted: &Wanted<'_>,
@@ -275,7 +320,7 @@ impl<'a> Attempt<'a> {
             self.source.received.fetch_add(bytes, Relaxed);
             under_way() as u32
         };
-        let bytes = self.source.endpoint.download(&wanted.path, wanted.limit, &count).await?;
+        let bytes = self.source.endpoint.download(&(wanted.path)(), wanted.limit, &count).await?;
         self.is_complete.store(true, Relaxed);
         accept(bytes).await
     }
