@@ -8,12 +8,14 @@
 //! or waited for its disks, and is quick again, the timeout starts afresh.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
 use parmix_protocol::chain::NodeId;
+
+use crate::message::DiskPace;
 
 const GROWTH: f64 = 1.5;
 const DECAY: f64 = 0.8;
@@ -33,6 +35,12 @@ struct Inner {
     engine_time: SystemTime,
     /// The view that is being timed, and the engine's time when its block became due.
     timed: Option<(u64, SystemTime)>,
+    probes: BTreeMap<DiskPace, Probes>,
+}
+
+/// What probes have shown of the nodes whose disks keep a certain pace.
+#[derive(Default)]
+struct Probes {
     /// The nodes that answered the last probe in time, if they were a quorum.
     quick: Option<BTreeSet<NodeId>>,
     /// In an outage, how many probes in a row have been good.
@@ -48,9 +56,7 @@ impl Backoff {
             real_time: now,
             engine_time: now,
             timed: None,
-            quick: None,
-            outage: None,
-            given_up: 0.0,
+            probes: BTreeMap::new(),
         };
         Self { base, inner: Mutex::new(inner) }
     }
@@ -95,38 +101,58 @@ impl Backoff {
         };
         inner.stretch = (inner.stretch * factor).clamp(1.0, MAX_STRETCH);
         if with_block && factor <= 1.0 {
-            inner.given_up = 0.0;
+            inner.probes.values_mut().for_each(|probes| probes.given_up = 0.0);
         }
         if inner.stretch <= 1.0 {
-            (inner.quick, inner.outage) = (None, None);
+            inner.forget_outages();
         }
     }
 
-    /// Notes which nodes have answered a probe within the usual timeout, or `None` if too few have.
-    pub fn note_probe(&self, quick: Option<BTreeSet<NodeId>>, now: SystemTime) {
+    /// Notes which nodes have answered a probe within the usual timeout, with disks that keep `pace`,
+    /// or `None` if too few have.
+    pub fn note_probe(&self, pace: DiskPace, quick: Option<BTreeSet<NodeId>>, now: SystemTime) {
         let mut inner = self.inner.lock();
-        inner.outage = if quick.is_some() { inner.outage.map(|good| good + 1) } else { Some(0) };
-        inner.quick = quick;
-        if inner.outage.take_if(|good| *good >= GOOD_PROBES).is_none() {
+        let stretch = inner.stretch;
+        if stretch <= 1.0 {
+            return;
+        }
+        let probes = inner.probes.entry(pace).or_default();
+        probes.outage = if quick.is_some() { probes.outage.map(|good| good + 1) } else { Some(0) };
+        probes.quick = quick;
+        if probes.outage.take_if(|good| *good >= GOOD_PROBES).is_none() {
             return;
         }
         // Large blocks on thin links look like outages too. The timeout must still outgrow those in the end.
-        if inner.stretch >= 2.0 * inner.given_up {
+        if stretch >= 2.0 * probes.given_up {
+            // Links that come back end the outage at several paces at once, which must not earn a fresh start each.
+            probes.given_up = stretch;
+            for other in
+                inner.probes.values_mut().filter(|it| it.outage.is_some_and(|good| good > 0))
+            {
+                other.given_up = other.given_up.max(stretch);
+            }
             inner.tick(now);
-            (inner.given_up, inner.stretch, inner.timed) = (inner.stretch, 1.0, None);
-            inner.quick = None;
+            (inner.stretch, inner.timed) = (1.0, None);
+            inner.forget_outages();
         }
     }
 
     /// The time that a view may take whose leader has given no sign of life. It is not stretched for a node
     /// that is silent while a quorum is quick.
     pub fn for_absent(&self, leader: NodeId) -> Duration {
-        let is_left_out = self.inner.lock().quick.as_ref().is_some_and(|it| !it.contains(&leader));
+        let leaves_out = |it: &Probes| it.quick.as_ref().is_some_and(|it| !it.contains(&leader));
+        let is_left_out = self.inner.lock().probes.values().any(leaves_out);
         if is_left_out { self.base } else { self.current() }
     }
 }
 
 impl Inner {
+    fn forget_outages(&mut self) {
+        for probes in self.probes.values_mut() {
+            (probes.quick, probes.outage) = (None, None);
+        }
+    }
+
     fn tick(&mut self, now: SystemTime) -> SystemTime {
         // Threads may arrive out of order with their readings; only a real step back is adopted.
         match now.duration_since(self.real_time) {
@@ -174,7 +200,9 @@ mod tests {
             now += backoff.current();
             backoff.view_ended(view, true, now);
             for is_good in [false, true, true].into_iter().filter(|_| view % 2 == 0) {
-                backoff.note_probe(is_good.then(BTreeSet::new), now);
+                for pace in DiskPace::ALL {
+                    backoff.note_probe(pace, is_good.then(BTreeSet::new), now);
+                }
             }
         }
         assert!(view > 6, "no outage was noticed");

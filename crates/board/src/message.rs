@@ -27,9 +27,27 @@ pub(crate) enum Control {
     Rival(FinalHeader),
     /// Goes ahead of a [`History`], which may take long on a poor line.
     HistoryFollows,
-    /// Asks for a [`Control::Pong`] with this number. A node whose disks are slow sends none.
+    /// Asks for a [`Control::Pong`] with this number.
     Ping(u64),
-    Pong(u64),
+    Pong(u64, DiskPace),
+}
+
+/// How long a node's disks take to sync, from the best to the worst.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) enum DiskPace {
+    /// Quick enough for a view to fit in the usual timeout.
+    #[default]
+    Quick,
+    /// Slower, but one probe still fits in the usual timeout.
+    Lagging,
+    /// Slower still, or hung.
+    Slow,
+}
+
+impl DiskPace {
+    pub const ALL: [Self; 3] = [Self::Quick, Self::Lagging, Self::Slow];
 }
 
 /// Where a node stands whose engine runs.

@@ -2,10 +2,14 @@
 //!
 //! Views cannot show that soon enough: after an outage, a single one with a dead leader could take a minute.
 //!
-//! Every vote waits for its sender's disks. So a node answers pings only while its disks are quick, and a quorum of
-//! answers means that a view could be quick too. Only timeouts depend on this.
+//! Every vote waits for its sender's disks. So an answer to a ping says how quick those are, and a quorum is counted
+//! for each [`DiskPace`]. One disk that always lags then cannot hide the end of an outage. Only timeouts depend on this.
 
-use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -15,7 +19,7 @@ use crate::{
     backoff::Backoff,
     error::Error,
     links::{Channel, Links},
-    message::{Control, encode},
+    message::{Control, DiskPace, encode},
     tasks::Tasks,
 };
 
@@ -31,7 +35,7 @@ pub(crate) struct Probe {
     sync_disks: SyncDisks,
     tasks: Tasks,
     /// The number of the latest ping, and who has answered it.
-    latest: Mutex<(u64, BTreeSet<NodeId>)>,
+    latest: Mutex<(u64, BTreeMap<NodeId, DiskPace>)>,
     disks: Mutex<Disks>,
 }
 
@@ -40,8 +44,8 @@ pub(crate) struct Probe {
 struct Disks {
     /// Whether a peer has pinged since the last sync began.
     is_asked: bool,
-    /// Whether the last sync that ended was slow.
-    were_slow: bool,
+    /// The pace of the last sync that ended.
+    pace: DiskPace,
     syncing_since: Option<SystemTime>,
 }
 
@@ -61,18 +65,20 @@ impl Probe {
         let Self { links, backoff, tasks, latest, .. } = &*self;
         let quorum = quorum_for(links.others().count() + 1);
         for number in 1.. {
-            *latest.lock() = (number, BTreeSet::new());
+            *latest.lock() = (number, BTreeMap::new());
             let is_stretched = backoff.current() > backoff.base();
             if is_stretched {
                 links.send(links.others(), Channel::Control, encode(&Control::Ping(number)));
-                if self.answers_ping() {
-                    self.note_pong(links.me(), number);
-                }
+                self.note_pong(links.me(), number, self.ask_disks());
             }
             tasks.sleep(backoff.base()).await;
             if is_stretched {
-                let quick = std::mem::take(&mut latest.lock().1);
-                backoff.note_probe((quick.len() >= quorum).then_some(quick), tasks.now());
+                let answers = std::mem::take(&mut latest.lock().1);
+                for pace in DiskPace::ALL {
+                    let keeping_pace = answers.iter().filter(|(_, theirs)| **theirs <= pace);
+                    let quick = BTreeSet::from_iter(keeping_pace.map(|(node, _)| *node));
+                    backoff.note_probe(pace, (quick.len() >= quorum).then_some(quick), tasks.now());
+                }
             }
         }
         Ok(())
@@ -85,38 +91,44 @@ impl Probe {
             let began = self.tasks.now();
             {
                 let mut disks = self.disks.lock();
-                if !disks.is_asked && !disks.were_slow {
+                if !disks.is_asked && disks.pace == DiskPace::Quick {
                     continue;
                 }
                 (disks.is_asked, disks.syncing_since) = (false, Some(began));
             }
             (self.sync_disks)().await?;
             let mut disks = self.disks.lock();
-            (disks.were_slow, disks.syncing_since) = (self.is_overdue(began), None);
+            (disks.pace, disks.syncing_since) = (self.pace_since(began), None);
         }
     }
 
     pub fn note_ping(&self, from: NodeId, number: u64) {
-        if self.answers_ping() {
-            self.links.send_control(from, &Control::Pong(number));
-        }
+        self.links.send_control(from, &Control::Pong(number, self.ask_disks()));
     }
 
-    pub fn note_pong(&self, from: NodeId, number: u64) {
+    pub fn note_pong(&self, from: NodeId, number: u64, pace: DiskPace) {
         let (latest, answered) = &mut *self.latest.lock();
         if number == *latest {
-            answered.insert(from);
+            answered.insert(from, pace);
         }
     }
 
-    /// Whether the disks are quick, as far as is known. Also asks for them to be timed again.
-    fn answers_ping(&self) -> bool {
+    /// The pace of the disks, as far as is known. Also asks for them to be timed again.
+    fn ask_disks(&self) -> DiskPace {
         let mut disks = self.disks.lock();
         disks.is_asked = true;
-        !disks.were_slow && !disks.syncing_since.is_some_and(|began| self.is_overdue(began))
+        let so_far = disks.syncing_since.map(|began| self.pace_since(began));
+        disks.pace.max(so_far.unwrap_or_default())
     }
 
-    fn is_overdue(&self, sync_began: SystemTime) -> bool {
-        self.tasks.since(sync_began) > self.backoff.base() / SYNCS_IN_A_VIEW
+    fn pace_since(&self, sync_began: SystemTime) -> DiskPace {
+        let (took, timeout) = (self.tasks.since(sync_began), self.backoff.base());
+        if took <= timeout / SYNCS_IN_A_VIEW {
+            DiskPace::Quick
+        } else if took <= timeout {
+            DiskPace::Lagging
+        } else {
+            DiskPace::Slow
+        }
     }
 }

@@ -242,7 +242,7 @@ impl Replica {
                     self.heartbeats.hear(from, heartbeat);
                 }
                 Ok(Control::Ping(number)) => self.probe.note_ping(from, number),
-                Ok(Control::Pong(number)) => self.probe.note_pong(from, number),
+                Ok(Control::Pong(number, pace)) => self.probe.note_pong(from, number, pace),
                 Ok(Control::Rival(header)) => self.rivals.note_shown(from, header),
                 Err(error) => tracing::debug!(%from, %error, "ignoring a malformed message"),
             },

@@ -577,3 +577,52 @@ fn single_entries_are_final_within_two_seconds_with_three_distant_nodes_down() {
         });
     });
 }
+
+/// For 100 s four nodes at a time `fail`, and then three do for good. All along, the votes of a node that the board
+/// then needs wait `lag_ms` for its disk. Returns the longest wait after the spell.
+fn wait_beside_a_lagging_disk(
+    lag_ms: u64,
+    three: [usize; 3],
+    fail: fn(&mut World, &[usize]),
+) -> Duration {
+    simulate(0, 11, async |world| {
+        world.network.delay = Duration::from_millis(20);
+        world.network.lagging_disk = Some((7, Duration::from_millis(lag_ms)));
+        world.start_all();
+        load(world, 3, 25).await;
+        for turn in 0..50 {
+            fail(world, &[0, 1, 2, 3].map(|step| (turn + step) % 11));
+            world.offer(1);
+            world.pass(Duration::from_secs(2)).await;
+        }
+        fail(world, &three);
+        let waits = load(world, 30, 250).await;
+        println!("a lag of {lag_ms} ms, and {three:?} failed: {waits:?}");
+        waits.longest
+    })
+}
+
+#[test]
+fn a_spell_of_cuts_is_over_within_ten_seconds_with_three_nodes_down_and_one_lagging_disk() {
+    let cut_only = |world: &mut World, nodes: &[usize]| {
+        world.network.heal();
+        for &node in nodes {
+            world.network.cut.extend((0..11).flat_map(|peer| [(node, peer), (peer, node)]));
+        }
+    };
+    let cases = [(280, [2, 3, 4]), (280, [1, 5, 8]), (600, [2, 3, 4])].into_par_iter();
+    let waits = cases.map(|(lag_ms, three)| wait_beside_a_lagging_disk(lag_ms, three, cut_only));
+    assert!(waits.max().unwrap() < Duration::from_secs(10));
+}
+
+#[test]
+fn a_spell_of_hung_disks_is_over_within_ten_seconds_with_three_hung_and_one_lagging() {
+    let hang_only = |world: &mut World, nodes: &[usize]| {
+        for (node, machine) in world.machines.iter().enumerate() {
+            machine.journal.set_hanging(nodes.contains(&node));
+        }
+    };
+    let cases = [(280, [2, 3, 4]), (280, [1, 5, 8]), (600, [2, 3, 4])].into_par_iter();
+    let waits = cases.map(|(lag_ms, three)| wait_beside_a_lagging_disk(lag_ms, three, hang_only));
+    assert!(waits.max().unwrap() < Duration::from_secs(10));
+}

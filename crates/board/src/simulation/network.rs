@@ -51,6 +51,8 @@ pub struct Network {
     pub lag: Duration,
     /// Each vote waits this long for its sender's disk, and holds up no other message.
     pub vote_sync: Duration,
+    /// The votes of this node wait so much longer. It must be set before the node starts.
+    pub lagging_disk: Option<(usize, Duration)>,
     /// This node's votes arrive, and its blocks do not.
     pub withholds_blocks: Option<usize>,
     /// These nodes' votes are lost, and all else that they send arrives.
@@ -78,6 +80,7 @@ impl Network {
             loss: 0.0,
             lag: Duration::ZERO,
             vote_sync: Duration::ZERO,
+            lagging_disk: None,
             withholds_blocks: None,
             loses_votes_of: Vec::new(),
             loses_finalize_votes: false,
@@ -95,6 +98,10 @@ impl Network {
         (self.loss, self.lag) = (0.0, Duration::ZERO);
     }
 
+    pub fn disk_lag(&self, node: usize) -> Duration {
+        self.lagging_disk.filter(|(lagging, _)| *lagging == node).unwrap_or_default().1
+    }
+
     pub fn carry(&mut self, packet: Packet, now: Duration, rng: &mut impl Rng) {
         let link = (packet.from, packet.to);
         let is_withheld =
@@ -108,12 +115,13 @@ impl Network {
         }
         let stalls = [packet.from, packet.to].map(|node| self.stalled.get(&node).copied());
         let start = stalls.into_iter().flatten().fold(now, Duration::max);
+        let sync = self.vote_sync + self.disk_lag(packet.from);
         let (sent, arrives) = self.busy.entry(link).or_default();
         let sending = Duration::from_secs_f64(packet.bytes.len() as f64 / self.link_bytes_a_second);
         *sent = start.max(*sent) + sending;
         *arrives =
             (*sent + self.delay + (self.jitter + self.lag).mul_f64(rng.random())).max(*arrives);
-        let synced = if packet.channel == Channel::Votes { self.vote_sync } else { Duration::ZERO };
+        let synced = if packet.channel == Channel::Votes { sync } else { Duration::ZERO };
         self.in_flight.entry(*arrives + synced).or_default().push(packet);
     }
 

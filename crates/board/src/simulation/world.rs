@@ -141,7 +141,7 @@ impl World {
             keys,
             store: machine.open_store(&machine.data),
             mark: Mark(Box::new(machine.journal.file("mark"))),
-            sync_disks: self.sync_disks(&machine.journal, &tasks),
+            sync_disks: self.sync_disks(&machine.journal, self.network.disk_lag(index), &tasks),
             transport,
             tasks,
         };
@@ -152,10 +152,10 @@ impl World {
         self.machines[index].process = Some(Process { node, app, task, judged: 0, owed_view });
     }
 
-    fn sync_disks(&self, journal: &Folder, tasks: &Tasks) -> SyncDisks {
+    fn sync_disks(&self, journal: &Folder, lag: Duration, tasks: &Tasks) -> SyncDisks {
         let (journal, tasks, sync_time) = (journal.clone(), tasks.clone(), self.sync_time.clone());
         Box::new(move || {
-            let (journal, slowness) = (journal.clone(), tasks.sleep(*sync_time.lock()));
+            let (journal, slowness) = (journal.clone(), tasks.sleep(*sync_time.lock() + lag));
             Box::pin(async move {
                 slowness.await;
                 journal.wait_while_hanging().await;
