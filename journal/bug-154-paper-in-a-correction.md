@@ -16,6 +16,7 @@ it said so for a member who had had paper from the other.
 - Before the letters, silence from the nodes no longer passes for an old board without marks. The member is UNCERTAIN.
 
 **Its limits.** Where ids have moved to another column, `paper` only warns of its own issuer's changes. A first issuer that has lost its old folder cannot name anyone, and has waived that with `--without-changes`.
+[Bug 170](bug-170-paper-twice-after-a-drop.md) closed two more ways to a second paper.
 
 **Tests.** `no_paper_is_handed_out_while_a_revocation_or_a_move_is_owed`, `neither_issuer_hands_out_a_paper_that_the_other_gave_in_the_replaced_round` and
 `a_second_issuer_who_is_new_to_the_vote_leaves_paper_to_the_first` fail without the fix.

@@ -203,7 +203,9 @@ impl Client {
             if alike >= threshold && Instant::now() >= settled {
                 return Ok(Some(Earlier::Running(rival)));
             }
-            let message = format!("it still runs round {rival:.12}");
+            let message = format!(
+                "it still runs round {rival:.12}. If that never started, its body must run `parmix retire --round {rival:.12} --unfinished --remove`"
+            );
             Err(NodeError::Declined { status: StatusCode::OK.as_u16(), message })
         };
         let earlier = self.ask_each(self.0.nodes.iter(), ask, judge).await;

@@ -45,6 +45,9 @@ const AT_ONCE: usize = 64;
 const NUMBER_COLUMN: &str = "late_number";
 /// The salt of a key whose credential is never shown.
 const NOBODY: &[u8] = b"nobody";
+const MAY_HAVE_PAPER: &str = "is marked for good, and the code is void. Members were revoked or given paper in a \
+    replaced round, and this folder cannot tell who. Give a paper ballot only if you and any other issuer are sure \
+    that this member is none of them, or in exchange for the old one";
 const NOT_NOTED: &str = "the lines above are true, but could not be noted as done";
 
 #[derive(clap::Args)]
@@ -258,7 +261,7 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
     // The servers may show a marked member as unmarked. If this mark had the bytes of the last, it would get that
     // one's receipt, and the member a second paper.
     let noise = files::random_seed()?;
-    let owed = desk.map.balance(desk.client.round(), &desk.plan).owed;
+    let Balance { mut owed, dropped_marks, .. } = desk.map.balance(desk.client.round(), &desk.plan);
     let mut of_other_columns = HashSet::new();
     for change in owed.iter().filter(|change| change.other_column.is_some()) {
         if change.change == Change::Paper {
@@ -272,6 +275,8 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
             );
         }
     }
+    // Giving up a mark does not take the paper back.
+    owed.extend(dropped_marks);
     let (owed, of_other_issuer) = (ByMember::of(owed), OthersMarks::in_notes(desk.map.history()));
 
     let found = each(desk.people(), async |who| {
@@ -303,9 +308,18 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
             marked
                 .extend(spellings(id).filter(|old| of_other_issuer.has(old) && may_be_theirs(old)));
         }
-        let had_paper = about_earlier_paper(id, &marked);
+        let mut had_paper = about_earlier_paper(id, &marked);
         // The other issuer, or a run that was cut short, may have made an earlier round's mark again.
         let is_made_again = had_paper.is_some() && matches!(found, Err(Setback::OnPaper));
+        if desk.has_strange_changes && had_paper.is_none() {
+            ensure!(
+                desk.map.id == IssuerId(0),
+                "members were revoked or given paper in a round that this one replaces, and this folder cannot \
+                 tell who; nothing was changed. Leave paper ballots to the first issuer"
+            );
+            // The first issuer must be able to make the marks of a lost folder again.
+            had_paper = slot.map(|_| MAY_HAVE_PAPER.to_owned());
+        }
         changes.push((slot.is_some() || is_made_again).then_some((slot, Change::Paper)));
         plans.push((found, had_paper));
     }
@@ -350,9 +364,10 @@ pub fn drop_earlier(args: &desk::Args) -> Result<ExitCode> {
     let mut desk = Desk::open_offline(args)?;
     let Balance { owed, made_again, last_words, .. } =
         desk.map.balance(desk.client.round(), &desk.plan);
-    let mut by_id = HashMap::<_, Vec<_>>::new();
+    let (mut by_id, mut marks) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
     for change in owed {
-        by_id.entry(change.id.clone()).or_default().push(change);
+        let kind = if change.change == Change::Paper { &mut marks } else { &mut by_id };
+        kind.entry(change.id.clone()).or_default().push(change);
     }
     // With two issuers, such a change waits for the other's half until it is dropped.
     let halved = made_again.into_iter().filter(|_| desk.client.round().issuer_count() == 2);
@@ -361,10 +376,23 @@ pub fn drop_earlier(args: &desk::Args) -> Result<ExitCode> {
     }
     let (mut reports, mut dropped) = (Vec::new(), Vec::new());
     for member in desk.list.members() {
-        reports.push(by_id.remove(&member.id).ok_or(Setback::NothingOwed).map(|changes| {
+        // A mark is never given up along with another change: its member would have a code beside the paper.
+        let (changes, advice) = match (by_id.remove(&member.id), marks.remove(&member.id)) {
+            (Some(changes), Some(_)) => (
+                Some(changes),
+                ". Their mark for paper is STILL OWED: if they are on this roll, run `parmix issuer paper`",
+            ),
+            (None, Some(marks)) => (
+                Some(marks),
+                ". Unless they are marked under another id, take their paper back before they get a code",
+            ),
+            (changes, None) => (changes, ""),
+        };
+        reports.push(changes.ok_or(Setback::NothingOwed).map(|changes| {
             let given_up = Vec::from_iter(changes.iter().map(ToString::to_string)).join("; ");
             dropped.extend(changes);
-            let words = format!("stays as they now are in this round. Given up: {given_up}");
+            let words =
+                format!("stays as they now are in this round. Given up: {given_up}{advice}");
             (json!({"state": "dropped"}), words)
         }));
     }

@@ -182,6 +182,8 @@ pub struct Desk {
     /// Why it is not known whether another round of this vote is running. Nobody is found then, so nothing is changed.
     doubt: Option<String>,
     is_correction: bool,
+    /// Whether a replaced round has revocations or marks whose members cannot be named here.
+    pub has_strange_changes: bool,
 }
 
 /// Where a person stands on the board.
@@ -246,31 +248,24 @@ impl Desk {
         Self::open_offline(args)
     }
 
-    /// As [`Self::open_to_hand_out`]. A paper ballot cannot be made void, so this goes on only if it knows who has had
-    /// one, from either issuer.
+    /// As [`Self::open_to_hand_out`]. A paper ballot cannot be made void, so this goes on only if the nodes show which
+    /// were given, by either issuer.
     pub async fn open_for_paper(args: &Args) -> Result<Self> {
         let desk = Self::open_to_change(args).await?;
         let round = desk.client.round();
-        let (is_matched, is_second) =
-            (desk.map.history().is_matched(round.id()), desk.map.id.0 > 0);
+        let is_matched = desk.map.history().is_matched(round.id());
         if !desk.is_correction || (is_matched && round.issuer_count() == 1) {
             return Ok(desk);
         }
-        let mut doubt = None;
+        let (mut doubt, mut has_strange_changes) = (None, false);
         match desk.read_old_boards(args).await? {
             Ok(unnoted) => {
-                // The first issuer is never new to a vote, and must be able to go on without a lost folder.
-                ensure!(
-                    !(is_second && unnoted.has_strange_changes),
-                    "members were revoked or given paper in a round that this one replaces, and this folder cannot \
-                     tell who; nothing was changed. Leave paper ballots to the first issuer"
-                );
+                has_strange_changes = unnoted.has_strange_changes;
                 unnoted.take_over()?.iter().for_each(|it| eprintln!("Warning: {it}"));
             }
-            Err(error) if is_matched => eprintln!("Warning: {error:#}"),
             Err(error) => doubt = Some(format!(" ({error:#})")),
         }
-        Ok(Self { doubt, ..Self::open_offline(args)? })
+        Ok(Self { doubt, has_strange_changes, ..Self::open_offline(args)? })
     }
 
     /// Closes the desk, and asks the nodes for the replaced rounds' changes. The inner error is theirs.
@@ -309,6 +304,7 @@ impl Desk {
             unnoted,
             doubt: None,
             is_correction: false,
+            has_strange_changes: false,
         })
     }
 
@@ -348,17 +344,11 @@ impl Desk {
     /// Gives up changes of earlier rounds. That takes no word from the board.
     pub fn give_up(&mut self, changes: &[Owed]) -> Result<()> {
         let (round, run) = (self.client.round().id(), self.run);
-        for Owed { id, other_column, .. } in changes {
+        for Owed { id, other_column, change } in changes {
+            let change = if *change == Change::Paper { Change::DropPaper } else { Change::Drop };
             let column = other_column.as_ref().unwrap_or(&self.plan.id_column).clone();
             self.map.take_over([
-                Event::Asked {
-                    round,
-                    run,
-                    column,
-                    id: id.clone(),
-                    slot: None,
-                    change: Change::Drop,
-                },
+                Event::Asked { round, run, column, id: id.clone(), slot: None, change },
                 Event::Answered { run, id: id.clone(), is_made: true },
             ]);
         }

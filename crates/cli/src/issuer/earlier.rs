@@ -74,9 +74,17 @@ pub fn read(chain: &[Source], own: VerifyingKey, args: &Args) -> Result<Vec<Even
     let was_copied = own_history()?.sources().iter().any(|&(round, ..)| round == newest.round);
     let is_known = newest.key == own || was_copied || found.first().is_some_and(|&(at, _)| at == 0);
     ensure!(is_known || args.without_changes, advice(newest.round));
+    let found_in = Vec::from_iter(found.iter().filter_map(|(_, events)| match events.first()? {
+        Event::Copied { folder, .. } => Some(PathBuf::from(OsStr::from_bytes(folder))),
+        _ => None,
+    }));
     let events = Vec::from_iter(found.into_iter().flat_map(|(_, events)| events));
     if !args.without_changes {
         refuse_unknown_changes(chain, &events)?;
+    }
+    // Only the old rolls tell whom the other issuer gave paper, and their folders may be gone by the time that matters.
+    for folder in found_in {
+        map::copy_rolls(&folder)?;
     }
     Ok(events)
 }
@@ -132,7 +140,7 @@ async fn is_shown(client: &Client, issuer: usize, slot: MemberId, change: &Chang
         Change::Add { .. } => half.version > 0,
         Change::Revoke { .. } => half.revoked,
         Change::Paper => half.paper,
-        Change::Drop => false,
+        Change::Drop | Change::DropPaper => false,
     })
 }
 
@@ -273,7 +281,7 @@ pub async fn refuse_owed(map: &Map, round: &Arc<Round>, plan: &Plan) -> Result<(
         let is_filled = slot.0 < round.manifest().members || halves.iter().all(|it| it.version > 0);
         let is_whole = match change.change {
             Change::Revoke { .. } => !is_filled || halves.iter().all(|half| half.revoked),
-            Change::Add { .. } | Change::Paper | Change::Drop => is_filled,
+            Change::Add { .. } | Change::Paper | Change::Drop | Change::DropPaper => is_filled,
         };
         halved.extend((!is_whole).then_some(change));
     }

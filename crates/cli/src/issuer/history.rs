@@ -57,8 +57,16 @@ pub enum Change {
         to: String,
     },
     Paper,
-    /// The member's changes in earlier rounds are not to be made again.
+    /// The member's revocations and additions in earlier rounds are not to be made again.
     Drop,
+    /// Nor is their mark, in this one round.
+    DropPaper,
+}
+
+impl Change {
+    fn is_drop(&self) -> bool {
+        matches!(self, Self::Drop | Self::DropPaper)
+    }
 }
 
 /// Events, oldest first.
@@ -84,8 +92,10 @@ struct Standing<'a> {
     repeats_last_word: bool,
     /// The additions whose slots have not been revoked, and their constituencies.
     added: Vec<(RoundId, MemberId, &'a str)>,
-    paper: Option<RoundId>,
+    has_paper: bool,
     is_marked_now: bool,
+    /// Whether the current round has given up that mark.
+    is_paper_dropped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -112,6 +122,8 @@ pub struct Balance {
     pub left: Vec<Vec<u8>>,
     /// The changes of other rounds that undid an earlier one. They are undone in turn only once they are dropped.
     pub last_words: Vec<Owed>,
+    /// The marks that were given up. Their members may still have the paper.
+    pub dropped_marks: Vec<Owed>,
 }
 
 impl History {
@@ -181,8 +193,11 @@ impl History {
             if standing.revoked_meanwhile.is_some_and(|made_in| made_in != round) {
                 balance.owed.push(entry(Change::Revoke { from: String::new() }));
             }
-            if standing.paper.is_some() && !standing.is_marked_now {
-                balance.owed.push(entry(Change::Paper));
+            if standing.has_paper && !standing.is_marked_now {
+                match standing.is_paper_dropped {
+                    true => balance.dropped_marks.push(entry(Change::Paper)),
+                    false => balance.owed.push(entry(Change::Paper)),
+                }
             }
         }
         balance
@@ -325,7 +340,7 @@ impl History {
         let is_wanted = |event: &Event| match event {
             Event::Asked { round: of, run, change, .. } if *of == round => {
                 runs.insert(*run);
-                *change != Change::Drop
+                !change.is_drop()
             }
             Event::Answered { run, .. } => runs.contains(run),
             _ => false,
@@ -372,9 +387,26 @@ impl History {
     fn standings(&self, current: RoundId) -> BTreeMap<(&[u8], &str), Standing<'_>> {
         let answers = self.answers();
         let mut standings = BTreeMap::<_, Standing<'_>>::new();
-        let mut revoked = HashSet::new();
+        let (mut revoked, mut changed) = (HashSet::new(), HashSet::new());
+        for event in &self.events {
+            if let Event::Asked { round, run, id, change, .. } = event
+                && !change.is_drop()
+                && answers.get(&(run, id)) != Some(&false)
+            {
+                changed.insert((round, id));
+            }
+        }
         for event in &self.events {
             let Event::Asked { round, run, column, id, slot, change } = event else { continue };
+            // A drop asks no board, and its round may never have taken over. A change there shows that it did.
+            let outlasts_round = match change {
+                Change::Drop => changed.contains(&(round, id)),
+                Change::DropPaper => false,
+                Change::Revoke { .. } | Change::Add { .. } | Change::Paper => true,
+            };
+            if *round != current && !outlasts_round {
+                continue;
+            }
             let answer = answers.get(&(run, id)).copied();
             // An uncertain change may need making again, and never shows that another has been.
             if !answer.unwrap_or(*round != current) {
@@ -399,7 +431,7 @@ impl History {
                     let later = standing.added.iter().rfind(|(of, ..)| of == round);
                     Some(later.map_or(Place::Revoked, |&(.., to)| Place::Added(to)))
                 }
-                (Change::Paper | Change::Drop, _) => None,
+                (Change::Paper | Change::Drop | Change::DropPaper, _) => None,
             };
             standing.apply(*round, change);
             if let (Change::Revoke { .. }, Some(later @ Place::Added(_))) = (change, place) {
@@ -424,14 +456,14 @@ impl<'a> Standing<'a> {
             }
             (Change::Revoke { .. }, _) => self.put(round, Place::Revoked, earlier.is_some()),
             (Change::Add { to }, _) => self.put(round, Place::Added(to), earlier.is_some()),
-            (Change::Paper, _) => self.paper = Some(round),
+            (Change::Paper, _) => (self.has_paper, self.is_paper_dropped) = (true, false),
+            (Change::DropPaper, _) => self.is_paper_dropped = true,
             // What was made in this very round is on its board, and stays.
             (Change::Drop, _) => {
                 if earlier.is_some() {
                     let made_here = self.revoked_meanwhile.filter(|&made_in| made_in == round);
                     self.place = made_here.map(|round| (round, Place::Revoked));
                 }
-                self.paper = self.paper.filter(|&made_in| made_in == round);
                 self.revoked_meanwhile = None;
                 (self.is_made_again, self.repeats_last_word) = (false, false);
             }
@@ -508,7 +540,7 @@ impl fmt::Display for Owed {
             Change::Add { to } if to.is_empty() => write!(f, "added"),
             Change::Add { to } => write!(f, "added or moved to {}", printable(to)),
             Change::Paper => write!(f, "marked for paper"),
-            Change::Drop => write!(f, "dropped"),
+            Change::Drop | Change::DropPaper => write!(f, "dropped"),
         }?;
         match &self.other_column {
             Some(column) => write!(

@@ -195,6 +195,16 @@ pub fn note_roll(roll: Digest, order: Order, people: People) -> Result<()> {
     notebook.append(&[Note::Roll { roll, order, people }])
 }
 
+/// Notes who is on each roll that another folder knows.
+pub fn copy_rolls(folder: &Path) -> Result<()> {
+    let digest = |note: &Note| if let Note::Roll { roll, .. } = note { Some(*roll) } else { None };
+    let mut theirs: Secrets = notebook::read(&folder.join(FILE))?;
+    let (mut notebook, own): (_, Secrets) = Notebook::open(Path::new(FILE))?;
+    let mut known = HashSet::<_>::from_iter(own.notes.iter().filter_map(digest));
+    theirs.notes.retain(|note| digest(note).is_some_and(|roll| known.insert(roll)));
+    notebook.append(&theirs.notes)
+}
+
 /// Notes events from another folder.
 pub fn note_events(events: Vec<Event>) -> Result<()> {
     let (mut notebook, _): (_, Secrets) = Notebook::open(Path::new(FILE))?;
@@ -236,7 +246,7 @@ pub fn ids_on_roll(
     Ok(ids)
 }
 
-/// Who is on a roll, if the issuer in `folder` has made it.
+/// Who is on a roll, if the issuer in `folder` has made or copied it.
 pub fn roll_in(folder: &Path, digest: Digest) -> Option<(Order, Vec<Pseudonym>)> {
     let secrets: Secrets = notebook::read(&folder.join(FILE)).ok()?;
     secrets.notes.into_iter().find_map(|note| match note {

@@ -29,7 +29,7 @@ pub struct Unnoted {
     events: Vec<Event>,
     /// The others, in words.
     nameless: Vec<String>,
-    /// Whether another issuer revoked or marked members of a roll that is not known here.
+    /// Whether another issuer revoked or marked members who cannot be named here.
     pub has_strange_changes: bool,
 }
 
@@ -180,8 +180,12 @@ impl Unnoted {
             let slot = change.body.member;
             let listed = people.get(slot.0 as usize).copied();
             let who = listed.or_else(|| late.get(&slot).map(|id| order.pseudonym(id)));
-            if let (Some(who), Action::Paper) = (who, change.body.action) {
-                self.events.push(Event::MarkedByOther { digest, order: order.0, who });
+            match (who, change.body.action) {
+                (Some(who), Action::Paper) => {
+                    self.events.push(Event::MarkedByOther { digest, order: order.0, who });
+                }
+                (None, Action::Paper) => self.has_strange_changes = true,
+                _ => {}
             }
         }
     }

@@ -301,18 +301,64 @@ fn known_issue_61_a_revocation_outlasts_the_loss_of_every_journal_without_its_is
 #[test]
 fn dropping_one_change_keeps_those_of_the_current_round() {
     let (mut federation, mut organiser) = started_vote(toml::Table::new());
-    organiser.expect(0, "parmix issuer revoke 3 4");
+    organiser.expect(0, "parmix issuer revoke 2 3 4 5");
     await_all_servers(&federation);
-    organiser.expect(0, "parmix issuer add 3 4 --constituency Isles");
-    correct(&organiser);
+    organiser.expect(0, "parmix issuer add 2 3 4 5 --constituency Isles && parmix issuer paper 2");
+    let list = organiser.read("members.csv");
+    organiser.write("members.csv", &list.replace("Member 5,North", "Member 5,Isles"));
     propose(&mut organiser, 0, "");
     start(&mut federation, &organiser);
+    // The list has made the move of 5, so that mark can come before the drop.
+    organiser.expect(3, "parmix issuer paper 2 3");
     organiser
-        .expect(0, "parmix issuer revoke 4 && parmix issuer drop 3 4 && parmix issuer paper 3");
+        .expect(0, "parmix issuer paper 5 && parmix issuer revoke 4 && parmix issuer drop 2 3 4 5");
+    assert_eq!(issuer(&organiser, 0, "paper 2")["state"], "on-paper");
+    assert_eq!(issuer(&organiser, 0, "paper 3")["state"], "hand-out");
+    organiser.write("members.csv", &list);
     correct(&organiser);
     let said = propose(&mut organiser, 0, "");
-    assert!(said.contains("3 was marked for paper") && said.contains("4 was revoked"));
-    assert!(!said.contains("moved"));
+    assert!([2, 3, 5].iter().all(|id| said.contains(&format!("{id} was marked for paper"))));
+    assert!(said.contains("4 was revoked") && !said.contains("moved"));
+}
+
+#[test]
+fn a_mark_is_given_up_only_by_itself_and_even_then_gives_no_second_paper() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "parmix issuer add eve --constituency Isles && parmix issuer paper eve");
+    let list = organiser.read("members.csv") + "eve,Eve,Isles\n";
+    organiser.write("members.csv", &list.replace("Isles", "Islands"));
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    assert!(organiser.expect(3, "parmix issuer paper eve").contains("parmix issuer drop"));
+    assert!(organiser.expect(0, "parmix issuer drop eve").contains("STILL OWED"));
+    assert!(organiser.expect(1, "parmix invite").contains("eve was marked for paper"));
+    assert!(organiser.expect(0, "parmix issuer drop eve").contains("take their paper back"));
+    organiser.follow("invite");
+    assert_eq!(issuer(&organiser, 0, "paper eve")["state"], "on-paper");
+}
+
+#[test]
+fn a_drop_in_an_aborted_correction_cancels_no_change_of_the_round_that_is_kept() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    old.expect(0, "parmix issuer paper 4 && parmix issuer revoke 7");
+    let replaces = format!("--replaces {}", old.get("ROUND"));
+    let mut aborted = begin_again(&federation, &old, "aborted");
+    propose(&mut aborted, 0, &replaces);
+    start(&mut federation, &aborted);
+    aborted.expect(0, "parmix issuer drop 4 7");
+    aborted.follow("invite");
+    abort(&federation, &aborted);
+
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &replaces);
+    start(&mut federation, &new);
+    abort(&federation, &old);
+    let said = new.expect(1, "parmix invite");
+    assert!(said.contains("4 was marked for paper") && said.contains("7 was revoked"), "{said}");
+    new.wait_for("parmix issuer revoke 7");
+    assert_eq!(issuer(&new, 0, "paper 4")["state"], "on-paper");
+    new.follow("invite");
 }
 
 #[test]
@@ -1012,6 +1058,73 @@ fn the_changes_of_an_aborted_correction_are_owed_in_the_round_that_is_kept() {
     old.follow("finish");
 }
 
+/// Makes `changes` in a correction of an open round, and then has the bodies abort it. The old round is hidden
+/// meanwhile, as liars and late approvals could hide it, and so can still take changes afterwards.
+fn change_an_aborted_correction(federation: &mut Federation, old: &Desk, changes: &str) {
+    let mut new = begin_again(federation, old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    start(federation, &new);
+    let restart = |federation: &mut Federation, from: &str, to: &str| {
+        federation.nodes.fill_with(|| None);
+        for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
+            body.expect(0, &format!("cd node/rounds/{} && mv {from} {to}", old.get("ROUND")));
+            *node = Some(body.start("serve"));
+        }
+        federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
+    };
+    restart(federation, "approved", "hidden");
+    new.expect(0, changes);
+    restart(federation, "hidden", "approved");
+    abort(federation, &new);
+    await_all_servers(federation);
+    old.wait_for("parmix issuer look-up 1");
+}
+
+#[test]
+fn the_changes_of_an_aborted_correction_are_made_again_in_a_kept_round_that_is_open() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    let changes = "parmix issuer revoke 3 && parmix issuer paper 4";
+    change_an_aborted_correction(&mut federation, &old, changes);
+    let said = old.expect(0, "parmix issuer look-up 1");
+    assert!(said.contains("3 was revoked") && said.contains("4 was marked for paper"), "{said}");
+    assert_eq!(issuer(&old, 0, "paper 4")["state"], "on-paper");
+    assert!(votes(&old, &[&links(&old, "letters")["1"]]));
+    federation.skip_minutes(90);
+    let said = old.expect(3, "parmix finish");
+    assert!(said.contains("3 was revoked") && !said.contains("4 was marked"), "{said}");
+    issuer(&old, 0, "drop 3");
+    old.follow("finish");
+}
+
+#[test]
+fn an_aborted_correction_s_revocation_of_a_moved_member_is_made_again_in_an_open_round() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    old.expect(0, "parmix issuer revoke 3 5 && parmix issuer add 3 5 --constituency Isles");
+    let changes = "parmix issuer revoke 3 5 && parmix issuer drop 3";
+    change_an_aborted_correction(&mut federation, &old, changes);
+    assert!(old.expect(0, "parmix issuer look-up 1").contains("3 was revoked"));
+    old.expect(0, "parmix issuer revoke 3 && parmix issuer drop 5");
+    assert!(!old.expect(0, "parmix issuer look-up 1").contains("was revoked"));
+}
+
+#[test]
+fn a_replaced_round_that_never_started_stops_no_change() {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::toml! { open = "in 0s" });
+    propose(&mut organiser, 0, "");
+    federation.approve(&organiser, 0..3);
+    for body in &federation.bodies[..3] {
+        body.wait_for(r#"curl -f "$AT/v1/status""#);
+    }
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    federation.nodes[3] = None;
+    assert_eq!(issuer(&organiser, 0, "revoke 3 --patience 500")["state"], "revoked");
+}
+
 #[test]
 fn silence_does_not_show_that_no_correction_has_started() {
     let (federation, old, _new) = open_vote_and_its_correction();
@@ -1052,6 +1165,8 @@ fn lost_leading_zeros_give_no_second_vote_and_no_second_paper() {
     assert!(said.contains("has a member 11"), "{said}");
     assert_eq!(issuer(&organiser, 0, "paper 12")["state"], "on-paper");
     organiser.expect(0, "parmix issuer drop 0011 0012");
+    assert!(organiser.expect(1, "parmix invite").contains("0012 was marked for paper"));
+    issuer(&organiser, 0, "drop 0012");
     organiser.follow("invite");
 }
 
@@ -1228,6 +1343,47 @@ fn neither_issuer_hands_out_a_paper_that_the_other_gave_in_the_replaced_round() 
         assert_eq!(issuer(desk, 0, &format!("paper {id}"))["state"], "on-paper", "{id}");
     }
     assert_eq!(issuer(&new_second, 0, "paper 9")["state"], "hand-out");
+}
+
+/// The second issuer gives 7 a paper, and the first 8. Both then lose their folders of that round, before or after
+/// they have begun its correction.
+fn correct_and_lose_both_folders(is_before: bool) -> (Federation, Desk, Desk) {
+    let (mut federation, first, second) = started_vote_with_two_issuers(toml::Table::new());
+    issuer(&second, 0, "paper 7");
+    issuer(&first, 0, "paper 8");
+    let lose = || [&first, &second].map(|desk| desk.expect(0, "rm -f issuer.secret"));
+    let (mut new_first, new_second) =
+        (begin_again(&federation, &first, "again"), federation.desk("second-again"));
+    let waiver = "--without-changes";
+    let options = if is_before { [waiver; 2] } else { ["", "--changes-from ../second"] };
+    if is_before {
+        lose();
+    }
+    propose(&mut new_first, 0, &format!("--replaces {} {}", first.get("ROUND"), options[0]));
+    make_roll_with(&new_first, &new_second, options[1]);
+    propose(&mut new_first, 0, options[0]);
+    lose();
+    start(&mut federation, &new_first);
+    new_first.send("manifest.json", &new_second, "manifest.json");
+    (federation, new_first, new_second)
+}
+
+#[test]
+fn the_other_issuer_s_marks_are_known_though_the_old_folders_are_gone() {
+    let (_federation, first, second) = correct_and_lose_both_folders(false);
+    for (desk, id) in [(&first, 7), (&second, 8), (&second, 7)] {
+        assert_eq!(issuer(desk, 0, &format!("paper {id}"))["state"], "on-paper", "{id}");
+    }
+    assert_eq!(issuer(&first, 0, "paper 9")["state"], "hand-out");
+    assert_eq!(issuer(&second, 0, "paper 10")["state"], "hand-out");
+}
+
+#[test]
+fn neither_issuer_says_hand_out_if_it_cannot_tell_who_has_had_paper() {
+    let (_federation, first, second) = correct_and_lose_both_folders(true);
+    assert!(second.expect(1, "parmix issuer paper 7").contains("Leave paper ballots to the first"));
+    let said = first.expect(0, "parmix issuer paper 7");
+    assert!(said.contains("cannot tell who") && !said.contains("HAND OUT"), "{said}");
 }
 
 #[test]

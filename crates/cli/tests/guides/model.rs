@@ -23,6 +23,8 @@ use crate::{
 const STEPS: usize = 40;
 /// The first four are on the first list.
 const PEOPLE: [&str; 6] = ["1", "2", "6", "7", "eve", "fay"];
+/// An issuer's folder as it was when its round started.
+const COPY: &str = r#""$PWD-at-start""#;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Right {
@@ -47,6 +49,8 @@ struct Game {
     /// For each person, the links of all issuers after each change in the current round. An empty link stands for
     /// the one in that issuer's letter, until there is one.
     codes: BTreeMap<String, Vec<Vec<String>>>,
+    /// Each person's additions (true) and revocations (false), with their rounds.
+    changes: BTreeMap<String, Vec<(String, bool)>>,
 }
 
 #[test]
@@ -98,6 +102,7 @@ impl Game {
             rights,
             paper_desks: BTreeMap::new(),
             codes,
+            changes: BTreeMap::new(),
         };
         game.start_round("", "");
         game
@@ -183,13 +188,32 @@ impl Game {
     fn change(&self, desk: usize, id: &str, command: &str) -> Value {
         let attempt = format!("parmix issuer {command} --json 2> /dev/null || test $? = 3");
         let said: Value = self.desks[desk].expect(0, &attempt).parse().unwrap();
-        if said["state"] != "refused" {
+        let is_due = self.takes_a_drop(id, command.starts_with("add"));
+        assert_eq!(said["state"] == "refused", is_due, "{command}: {said}");
+        if !is_due {
             await_all_servers(&self.federation);
             return said;
         }
-        assert!(!self.is_catching_up && said["why"].to_string().contains("would undo"), "{said}");
+        assert!(said["why"].to_string().contains("would undo"), "{said}");
         self.run(desk, 0, &format!("drop {id}"));
         self.run(desk, 0, command)
+    }
+
+    /// Whether this would undo the person's last change of an earlier round, which itself undid another.
+    fn takes_a_drop(&self, id: &str, is_addition: bool) -> bool {
+        let (changes, round) = (self.changes.get(id), self.desks[0].get("ROUND"));
+        let (now, earlier): (Vec<_>, Vec<_>) =
+            changes.into_iter().flatten().partition(|(made_in, _)| made_in == round);
+        let has_turned = [true, false].iter().all(|kind| earlier.iter().any(|it| it.1 == *kind));
+        // A revocation that was made again is still the last word.
+        let is_last = now.iter().all(|it| is_addition && !it.1);
+        let undoes = earlier.last().is_some_and(|it| it.1 != is_addition);
+        !self.is_catching_up && has_turned && is_last && undoes
+    }
+
+    fn note_change(&mut self, id: &str, is_addition: bool) {
+        let round = self.desks[0].get("ROUND").to_owned();
+        self.changes.entry(id.into()).or_default().push((round, is_addition));
     }
 
     fn any_desk(&mut self) -> usize {
@@ -212,6 +236,7 @@ impl Game {
         }
         if code == 0 {
             self.rights.remove(id);
+            self.note_change(id, false);
         }
     }
 
@@ -238,6 +263,7 @@ impl Game {
         let links = said.iter().map(|said| said["link"].as_str().unwrap().to_owned());
         self.codes.entry(id.into()).or_default().push(links.collect());
         self.rights.insert(id.into(), Right::Online(region));
+        self.note_change(id, true);
     }
 
     fn reissue(&mut self, id: &str) {
@@ -333,6 +359,9 @@ impl Game {
         for second in &self.desks[1..] {
             self.desks[0].send("manifest.json", second, "manifest.json");
         }
+        for desk in &self.desks {
+            desk.expect(0, &format!("rm -rf {COPY} && cp -r . {COPY}"));
+        }
         let letter = vec![String::new(); self.desks.len()];
         self.codes = self.list.keys().map(|id| (id.clone(), vec![letter.clone()])).collect();
     }
@@ -364,12 +393,20 @@ impl Game {
     fn invite(&mut self) {
         for (at, desk) in self.desks.iter().enumerate() {
             desk.follow("invite");
-            for (id, link) in links(desk, "letters") {
-                let codes = self.codes.get_mut(&id).unwrap();
-                for code in codes.iter_mut().filter(|code| code[at].is_empty()) {
-                    code[at] = link.clone();
+            if !self.has_letters {
+                // A copy from before any change gives every first code, also those that are void by now.
+                let drop = format!("parmix issuer drop {} || test $? = 3", PEOPLE.join(" "));
+                desk.expect(0, &format!("cd {COPY}; {drop}; {drop}; parmix invite"));
+                desk.expect(0, &format!("rm -rf first-codes && mv {COPY}/letters first-codes"));
+                for (id, link) in links(desk, "first-codes") {
+                    let codes = self.codes.get_mut(&id).unwrap();
+                    for code in codes.iter_mut().filter(|code| code[at].is_empty()) {
+                        code[at] = link.clone();
+                    }
                 }
-                assert_eq!(codes[0][at], link, "the letter of {id} has changed");
+            }
+            for (id, link) in links(desk, "letters") {
+                assert_eq!(self.codes[&id][0][at], link, "the letter of {id} has changed");
             }
         }
         self.has_letters = true;
@@ -380,11 +417,8 @@ impl Game {
         for (id, codes) in &self.codes {
             let mut counted = Vec::new();
             for (at, code) in codes.iter().enumerate() {
-                // A code that was void before the first letters is in nobody's hands.
-                let is_given = code.iter().all(|link| !link.is_empty());
-                if is_given
-                    && votes(&self.desks[0], &Vec::from_iter(code.iter().map(String::as_str)))
-                {
+                assert!(code.iter().all(|link| !link.is_empty()), "a code of {id} is not known");
+                if votes(&self.desks[0], &Vec::from_iter(code.iter().map(String::as_str))) {
                     counted.push(at);
                 }
             }

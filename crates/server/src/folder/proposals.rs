@@ -109,6 +109,17 @@ impl Folder {
     /// Has the node take part in a proposed round. The rounds that it replaces are removed unless they have opened,
     /// and the ids of those that it had approved are returned.
     pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
+        self.approve_over(id, now_ms, &[])
+    }
+
+    /// As [`Self::approve`], where the other nodes say that the rounds in `keyless` never got a key. Those have not
+    /// opened either, whatever the time, unless this node's own blocks show otherwise.
+    pub fn approve_over(
+        &self,
+        id: RoundId,
+        now_ms: u64,
+        keyless: &[RoundId],
+    ) -> Result<Vec<RoundId>, FolderError> {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
         let terms = self.check_proposed(&round, &round.manifest()?)?;
@@ -125,7 +136,9 @@ impl Folder {
         // The removals come first, since nobody runs `approve` again once the mark is there.
         let mut removed = Vec::new();
         for old in self.replaced_by(&terms)? {
-            if old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms) {
+            if old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms)
+                || (keyless.contains(&old.id()) && old.has_stored_key().is_ok_and(|it| !it))
+            {
                 old.supersede_locked()?;
                 removed.extend(old.is_approved().then(|| old.id()));
             }

@@ -5,7 +5,7 @@
 
 use std::{collections::HashSet, io};
 
-use parmix_protocol::{RoundChanges, SignedChange};
+use parmix_protocol::{Entry, RoundChanges, SignedChange, Statement};
 
 use super::{
     error::{At, FolderError},
@@ -42,6 +42,20 @@ impl RoundFolder {
             replaced.rounds.push(changes);
         }
         Ok(Some(replaced))
+    }
+
+    /// Whether any block here announces the round's key. A round that has one has it on the disks of a quorum.
+    pub(super) fn has_stored_key(&self) -> Result<bool, FolderError> {
+        let (round, data, mut has_key) = (self.manifest()?, self.data_dir(), false);
+        let scanned = parmix_board::scan_blocks(&data, |block| {
+            has_key = has_key
+                || block.entries().iter().any(|entry| match Entry::parse(&round, entry.clone()) {
+                    Ok(Entry::Statement(signed)) => matches!(signed.body, Statement::Key(_)),
+                    _ => false,
+                });
+        });
+        scanned.map_err(io::Error::other).at(&data)?;
+        Ok(has_key)
     }
 
     /// Call this once the round has stopped, and before its board is deleted.
