@@ -316,3 +316,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [169](bug-169-a-drop-in-an-aborted-correction.md), fixed: a `drop` in an aborted correction cancelled the kept round's changes
 - [170](bug-170-paper-twice-after-a-drop.md), fixed: a second paper after a `drop`, or after the old folders were gone
 - [171](bug-171-a-round-that-never-started.md), fixed: a replaced round that never started stopped its correction's changes
+- [172](bug-172-two-shuffles-together.md), fixed: a slow server won back its delay by delivering two shuffles together

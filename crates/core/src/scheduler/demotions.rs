@@ -76,6 +76,8 @@ impl Demotions {
             u64::from(mix.phase_steps()).div_ceil(2)
         };
         let took_ms = call.total_ms.min(queued * call.waited_ms);
+        // Time that is excused is not time saved. A server that delivers two slow duties together wins nothing back.
+        let took_ms = took_ms.max(call.total_ms.min(free_ms));
         let total_ms = self.total_ms.entry(server).or_default();
         *total_ms = (*total_ms + took_ms).saturating_sub(free_ms);
     }

@@ -156,6 +156,15 @@ fn three_neighbours_that_are_always_just_in_time_cost_less_than_twice_the_health
     assert!(took.iter().all(|&ms| ms < 2 * took[0]), "{took:?} ms");
 }
 
+/// With this seed, one of the three delivers two shuffles together just before it would be demoted.
+#[test]
+fn a_slow_server_wins_back_no_delay_by_delivering_two_shuffles_together() {
+    let slow = |times: u64| paced(|node| if (3..=5).contains(&node) { times * 1000 } else { 1000 });
+    let reports = publish_all(&[1, 3].map(|times| Scenario { seed: 1, ..slow(times) }));
+    let (healthy, took) = (reports[0].took_ms, reports[1].took_ms);
+    assert!(took < 2 * healthy, "{healthy} ms, {took} ms");
+}
+
 #[test]
 fn three_neighbours_that_also_waste_their_turns_to_lead_cost_one_wait_more() {
     let lying = |lies: &[Name]| {
