@@ -317,3 +317,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [170](bug-170-paper-twice-after-a-drop.md), fixed: a second paper after a `drop`, or after the old folders were gone
 - [171](bug-171-a-round-that-never-started.md), fixed: a replaced round that never started stopped its correction's changes
 - [172](bug-172-two-shuffles-together.md), fixed: a slow server won back its delay by delivering two shuffles together
+- [173](bug-173-ballots-of-the-last-instant.md), open: beside three liars, a ballot of the last instant waits over 2 s

@@ -95,6 +95,28 @@ fn when_all_is_well_the_seal_takes_a_second_at_most() {
     }
 }
 
+/// The longest that a ballot of the last 65 ms takes to become final, for each of some seeds.
+fn last_instant_waits_ms(seeds: u64, liars: &[usize]) -> Vec<u64> {
+    let scenario = |seed| {
+        let mut scenario = busy_close(seed, &mut Dice::new(seed, 2));
+        (scenario.weather.latency_ms, scenario.weather.unsettled_percent) = (40, 0);
+        (scenario.closing_members, scenario.last_instant_ms) = (96, Some(65));
+        liars.iter().fold(scenario, |it, &liar| it.with_lie(liar, Name::LastMoment))
+    };
+    let reports = publish_all(&Vec::from_iter((0..seeds).map(scenario)));
+    reports.iter().map(|report| report.last_instant_wait_ms).collect()
+}
+
+#[test]
+#[should_panic(expected = "bug 173: a ballot of the last instant takes over two seconds")]
+fn known_issue_173_ballots_of_the_last_instant_are_final_within_two_seconds_beside_three_liars() {
+    let calm = last_instant_waits_ms(2, &[]);
+    assert!(calm.iter().all(|ms| (1..1000).contains(ms)), "slow with no liar: {calm:?} ms");
+    let waits = last_instant_waits_ms(24, &[1, 3, 4]);
+    let is_soon = waits.iter().all(|&ms| ms < 2000);
+    assert!(is_soon, "bug 173: a ballot of the last instant takes over two seconds: {waits:?} ms");
+}
+
 /// Three nodes are silent, the board stands still on their views, and then every node loses power.
 #[test]
 fn what_was_accepted_counts_after_a_power_cut_everywhere_just_after_the_tolerance() {

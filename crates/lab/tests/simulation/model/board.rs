@@ -182,6 +182,7 @@ impl World {
     fn finalize(&mut self) {
         for block in std::mem::take(&mut self.board.unsettled) {
             self.board.chain.push(block.clone());
+            self.time_last_ballots(&block);
             if !self.watch.is_sealed() {
                 self.report.seal_ms = self.now_ms.saturating_sub(CUTOFF_MS);
             }

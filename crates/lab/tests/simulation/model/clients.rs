@@ -9,7 +9,11 @@ use parmix_core::{
 };
 use parmix_crypto::{MemberId, PublicKey, hazmat};
 use parmix_lab::lies::Answer;
-use parmix_protocol::{Reason, Submission, ballot::Ballot, chain::NodeId};
+use parmix_protocol::{
+    Reason, Submission,
+    ballot::Ballot,
+    chain::{Block, NodeId},
+};
 
 use super::{
     World,
@@ -77,6 +81,12 @@ impl World {
     fn plan_closing_clients(&mut self) {
         let first = self.scenario.members + SPARE_MEMBERS;
         for member in first..first + self.scenario.closing_members {
+            if let Some(ahead_ms) = self.scenario.last_instant_ms {
+                let times = (CUTOFF_MS - ahead_ms, CUTOFF_MS - 1);
+                let (at_ms, number) = self.add_client(member, Kind::Ballot, times);
+                self.after(at_ms, move |world| world.ask_t_plus_1(number));
+                continue;
+            }
             let (times, start): (_, fn(&mut Self, usize)) = match member % 4 {
                 0 => ((CUTOFF_MS - 1500, CUTOFF_MS - IN_TIME_MS), Self::ask_t_plus_1),
                 1 => ((CUTOFF_MS - IN_TIME_MS, CUTOFF_MS - IN_TIME_MS), Self::ask_t_plus_1),
@@ -151,6 +161,19 @@ impl World {
         {
             self.watch.owes_input(submission.bytes());
             self.count("input owed");
+        }
+    }
+
+    /// Notes how long the ballots of the last instant have waited for `block`, which has become final.
+    pub(super) fn time_last_ballots(&mut self, block: &Block) {
+        let Some(ahead_ms) = self.scenario.last_instant_ms else { return };
+        for client in &self.clients {
+            let is_last = (CUTOFF_MS - ahead_ms..CUTOFF_MS).contains(&client.at_ms);
+            let bytes = client.submission.as_ref().map(Submission::bytes);
+            if is_last && bytes.is_some_and(|bytes| block.entries().contains(bytes)) {
+                let longest_ms = &mut self.report.last_instant_wait_ms;
+                *longest_ms = (self.now_ms - client.at_ms).max(*longest_ms);
+            }
         }
     }
 
