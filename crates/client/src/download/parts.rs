@@ -162,7 +162,7 @@ impl<'a> Parts<'a> {
     ) -> Result<Served, Error> {
         let began_at = progress.lock().tip.height;
         let path = || blocks_path(progress.lock().tip.height + 1, extent);
-        let wanted = self.of_any_node(what, &path, PAGE_BYTES, MAX_PAGE_BYTES);
+        let wanted = || self.of_any_node(what, &path, PAGE_BYTES, MAX_PAGE_BYTES);
         let accept = |bytes: Bytes| async move {
             let (mut blocks, mut finalities): (Vec<Block>, Vec<Finality>) =
                 parse_blocks(&bytes, extent)?.into_iter().unzip();
@@ -197,7 +197,12 @@ impl<'a> Parts<'a> {
             }
             Ok(Served { is_long, new_bytes })
         };
-        self.sources.get_in_parts(wanted, accept, |served| served.new_bytes >= PAGE_BYTES / 4).await
+        let is_whole = |served: &Served| served.new_bytes >= PAGE_BYTES / 4;
+        let has_room = || downloaded.capacity() > 0;
+        tokio::select! {
+            served = self.sources.get_in_parts(wanted(), accept, is_whole) => served,
+            never = self.sources.ask_others_meanwhile(wanted(), accept, has_room) => match never {},
+        }
     }
 
     /// Returns once `blobs` holds a sound copy. `stored` is called the first time that it does.

@@ -1,6 +1,7 @@
 //! Choosing whom to download from, and leaving a node that is slow or lies.
 
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -36,6 +37,7 @@ const OVERTAKEN_GRACE: Duration = Duration::from_secs(10);
 const OVERTAKEN_BYTES_PER_S: f64 = 16_384.0;
 /// Meanwhile the others are asked for more, with this pause after each partial answer.
 const PAUSE_AFTER_PART: Duration = Duration::from_millis(200);
+const PAUSE_AFTER_WASTED_TRY: Duration = Duration::from_secs(15);
 
 /// Why one attempt gave nothing.
 pub(super) enum Setback {
@@ -133,7 +135,7 @@ impl<'a> Sources<'a> {
 
     /// Like [`Self::get`], where a source may give only a part, or nothing.
     ///
-    /// A liar can do that at once, so such an answer ends no download that was asked for before it and is still coming.
+    /// A liar can do that at once, so such an answer ends no download that is still coming.
     /// While those go on, so does the asking, or a liar who drips could hold up what others have. Returns the last answer.
     pub async fn get_in_parts<T, F: Future<Output = Result<T, Setback>>>(
         &self,
@@ -191,7 +193,7 @@ impl<'a> Sources<'a> {
                 }
                 Ok(some) => {
                     if part.is_none() {
-                        overtaken = at;
+                        overtaken = attempts.len();
                     }
                     (part, ask_at) = (Some(some), Instant::now() + PAUSE_AFTER_PART);
                 }
@@ -200,6 +202,30 @@ impl<'a> Sources<'a> {
                     failures.note(&attempt.source.endpoint.url, error);
                 }
                 Err(Setback::Disk(error)) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Now and then briefly asks an idle source, while `is_awaited`, and lets `accept` have the answer.
+    ///
+    /// A download of unknown length never lags if nothing faster has been seen, and a liar can drip it for minutes.
+    pub async fn ask_others_meanwhile<T, F: Future<Output = Result<T, Setback>>>(
+        &self,
+        wanted: Wanted<'_>,
+        accept: impl Fn(Bytes) -> F,
+        is_awaited: impl Fn() -> bool,
+    ) -> Infallible {
+        let (mut pause, mut turn) = (2 * GRACE, self.requests.load(Relaxed));
+        loop {
+            sleep(pause).await;
+            turn += 1;
+            let Some(source) = self.sources.get(turn % self.sources.len()) else { continue };
+            let is_idle = source.under_way.load(Relaxed) == 0;
+            if is_idle && source.penalty.lock().until <= Instant::now() && is_awaited() {
+                let attempt = Attempt::new(source);
+                let answer = timeout(3 * GRACE, attempt.run(&wanted, &accept, || self.under_way()));
+                // On a thin link each try that does not finish is wasted.
+                pause = if answer.await.is_ok() { 2 * GRACE } else { PAUSE_AFTER_WASTED_TRY };
             }
         }
     }
