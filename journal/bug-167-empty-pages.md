@@ -15,6 +15,6 @@ A tester of the fix found two ways round it. At first only earlier downloads wer
 at 60 kB/s held `fetch` for 373 s, also before the fix, since nothing faster had been seen. Now another node is asked briefly whenever a page takes over 1.4 s.
 
 **Tests.** `empty_pages_do_not_end_an_honest_download`, `pages_of_one_block_do_not_end_an_honest_download`, `a_late_empty_page_does_not_end…` and `a_node_that_drips_a_page_steadily…` each fail without their fix.
-In the case that first showed it, with three liars, all three commands ended after 50 s.
+In the case that first showed it, with three liars, all three commands ended after 50 s. The late pages now take 31 s, and the drip 2 s.
 
 **The cost.** A silent node is penalised after 10 s, and not after one. Blocks can be downloaded twice. On a thin link, a try that is thrown away shares it for 2 s in every 17.

@@ -59,7 +59,7 @@ use crate::{
 pub struct NodeOptions {
     // Spares each node a copy of the record, 6.7 GB at full size, and 2.7 ms of CPU a ballot for
     // checking it. Off, since real nodes mirror. Use it for a large round on one host. See
-    // journal/version-1-benchmarks.md.
+    // journal/version-1-benchmarks.md and journal/a-smaller-record.md.
     /// Have nodes keep only the blobs that their own work needs, to spare the disk
     #[arg(long)]
     pub no_mirror: bool,

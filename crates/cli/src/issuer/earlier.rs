@@ -36,6 +36,9 @@ pub struct Args {
     /// In a correction: where your folder of the replaced round is now, and each copy of it that has made changes
     #[arg(long, value_name = "FOLDER")]
     pub changes_from: Vec<PathBuf>,
+    // Lets a correction go ahead without the earlier folder. Off, since a lost revocation or mark
+    // then goes unnoticed. Use it only if that folder is gone for good. There is no gain to
+    // measure. See journal/bug-64-correction-undoes-changes.md.
     /// Go on though such a folder is lost, or was another issuer's. Make its changes to the roll again yourself
     #[arg(long)]
     pub without_changes: bool,

@@ -64,7 +64,7 @@ pub struct Retire {
     unfinished: bool,
     // Frees the round's memory and disk: a record of 2.4 million ballots is 6.7 GB. Off, since
     // auditors can then no longer fetch it here. Use it once the record is archived, or to decline
-    // a proposal. See journal/many-rounds.md.
+    // a proposal. See journal/many-rounds.md and journal/a-smaller-record.md.
     /// Also stop serving the round, and delete its files. This is how to decline a proposal, too
     #[arg(long)]
     remove: bool,
