@@ -288,7 +288,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [141](bug-141-penalties-that-stay.md), fixed: a follower never forgot a node's failures
 - [142](bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
 - [143](bug-143-a-port-in-the-proxys-header.md), fixed: behind a proxy that adds ports, all members counted as one address
-- [144](bug-144-retired-by-a-jump.md), fixed: a clock that ran ahead destroyed a round's secret early
+- [144](bug-144-retired-by-a-jump.md), fixed in part: a clock that ran ahead destroyed a round's secret early
 - [145](bug-145-vouching-for-forged-time.md), fixed: three liars and one rebooted server vouched for forged time
 - [146](bug-146-an-error-for-an-answer.md), fixed: a node took its proxy's quick errors for health
 - [147](bug-147-submit-on-a-fast-clock.md), fixed: `parmix submit` signed before the opening on a fast clock

@@ -1,6 +1,6 @@
 # Bug 144: a clock that ran ahead destroyed a round's secret early
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force. Fixed in part.
 
 **How it showed.** A tester of the clocks saw a node retire its round on a jump that nobody had accepted. The checker of the promises did it with one clock that was 30 days ahead for 3 s. Forged time could so end the week in which a lost part of the record can be mended.
 
@@ -8,7 +8,16 @@
 
 **The fix.** A node takes off its jump, or its lead on most nodes' clocks if that is greater, before it asks whether the week is over.
 
-**Tests.** `a_jump_of_the_clocks_destroys_no_secret_until_the_operators_accept_it` and `a_node_that_starts_with_a_clock_ahead_of_the_others_keeps_its_secret` fail without the fix.
+A tester of that fix started a node 30 days ahead while it heard no majority. It took silence for agreement, and destroyed its secret after 62 s. And a clock that was a year slow, and was mended
+with too few nodes up to vouch for it, would have kept the secret for a year. So now the week is over in only two ways. Either T + 1 peers' clocks and the node's older clock have reached its end,
+or the running node has counted it off by a clock that cannot be stepped. In both, its time of day less its lead must agree.
 
-**The cost.** If most clocks are rightly put forward under running nodes, the secret is kept longer by as much, unless operators act. Only the log says so, since status shows no jump after the end.
+**Tests.** `a_jump_of_the_clocks_destroys_no_secret_until_the_operators_accept_it` and `a_node_that_starts_with_a_clock_ahead_of_the_others_keeps_its_secret` fail without the fix.
+So does `mended/bug_144_a_wrong_date_destroys_no_secret_of_a_lone_node.py`. The tests of `host/calendar.rs` have each rule.
+
+**The cost.** Retiring waits for the peers' news, which comes every 10 s. In its first minute a node asks a peer every second until it answers.
+
+**What stays open.** A node that hears fewer than T + 1 peers, or whose jump nobody accepts, counts the week again from each start. So it keeps the secret too long, and for ever if it restarts every few days.
+It cannot tell a true date from the wrong one above, and a secret that is kept can still be destroyed by hand. Status does not show the wait.
+`known_issue_144_a_node_that_starts_alone_after_the_week_retires_at_once` is expected to fail.
 Time that most machines have from their start is still believed ([bug 56](bug-56-forged-time.md)).

@@ -50,6 +50,10 @@ if fewer than q peers have sent a pulse at all. Otherwise a node needs a whole q
 A cut that leaves a whole quorum together has no fix. Those eight nodes see three others fall silent and then claim trouble, which three liars can do at will, and liars alone must not move the cutoff.
 `known_issue_27_a_short_cut_of_a_whole_quorum_from_the_members_is_cause` plays the same messages as the liars' test, and expects the opposite. With three servers dead, a cut of one more node goes unseen too if it is under 500 ms: it looks like a lost packet.
 
+**Brief shedding before the last 5 s** is still no cause, though at first any shedding in the last minute was. A ballot that is told "busy" always is, but dropped connections need five seconds in ten.
+A node cannot tell whose connection it dropped, so the old rule lets a flood of a moment, anywhere in that minute, extend a vote. `brief-flood-extends.patch` is that rule, and the tests against false alarms refuse it.
+An open page tries again in time, but a member who closes it first has no receipt and no extension. `known_issue_27_ports_that_shed_for_a_moment_in_the_last_minute_extend_the_cutoff` keeps the old limit, and is expected to fail.
+
 **What is open.** Two timed cases in `tests/known-issues` show it.
 
 - Overload that outlasts the whole allowance still loses timely ballots, and no fix is possible. A ballot must reach some server by the last cutoff, or nothing tells it from a late one, which must be refused.

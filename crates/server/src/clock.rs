@@ -138,6 +138,11 @@ impl RoundClock {
         (offset_ms - *self.accepted_offset_ms.lock()).max(0).unsigned_abs()
     }
 
+    /// A count of time that no step of the machine's clock moves. A rehearsal's offset does, since it lets time pass.
+    pub(crate) fn running_ms(&self) -> i64 {
+        self.host.offset_ms.load(Ordering::Relaxed).saturating_add_unsigned(self.host.uptime_ms())
+    }
+
     /// Takes a jump ahead to be a true correction, as far as it leads up to `vouched_ms`.
     pub(crate) fn accept_up_to(&self, vouched_ms: u64) {
         let (mut accepted_ms, vouched_ms) =

@@ -50,6 +50,8 @@ use crate::{
 
 /// How often a node asks each peer, on a board of up to eleven. On a larger one it asks less often.
 const ASK_EVERY: Duration = Duration::from_secs(10);
+/// For so long after its start a node asks more often if a peer has not answered yet, since it may be starting too.
+const STARTING_MS: u64 = 60_000;
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 /// A sender has this long for each MiB.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -283,10 +285,22 @@ impl Exchange {
 
     /// Whether T+1 peers agree with this reading of the clock, so that an honest one does.
     pub(crate) fn peers_agree_with(&self, now_ms: u64) -> bool {
-        let federation = &self.membership.federation;
-        let needed = (usize::from(federation.tolerate) + 1).min(federation.nodes.len() - 1);
         let clocks = self.peers_clocks.lock();
-        clocks.values().filter(|ms| ms.abs_diff(now_ms) <= SAME_DATE_MS).count() >= needed
+        let agreeing = clocks.values().filter(|ms| ms.abs_diff(now_ms) <= SAME_DATE_MS);
+        agreeing.count() >= self.enough_peers()
+    }
+
+    /// A time that T+1 peers' clocks have reached, so that an honest one has. It is 0 if fewer have been heard.
+    pub(crate) fn peers_reached_ms(&self) -> u64 {
+        let Some(others) = self.enough_peers().checked_sub(1) else { return u64::MAX };
+        let mut clocks_ms = Vec::from_iter(self.peers_clocks.lock().values().copied());
+        clocks_ms.sort_unstable();
+        clocks_ms.into_iter().nth_back(others).unwrap_or(0)
+    }
+
+    fn enough_peers(&self) -> usize {
+        let federation = &self.membership.federation;
+        (usize::from(federation.tolerate) + 1).min(federation.nodes.len() - 1)
     }
 
     fn offer_keys(&self) -> Result<(), FolderError> {
@@ -334,7 +348,9 @@ impl Exchange {
                     }
                 }
             }
-            sleep(pause).await;
+            let is_awaited = self.clock.uptime_ms() < STARTING_MS
+                && !self.peers_clocks.lock().contains_key(&peer);
+            sleep(if is_awaited { pause / 10 } else { pause }).await;
         }
     }
 

@@ -292,6 +292,19 @@ fn ports_that_fall_behind_for_a_moment_extend_the_cutoff_only_in_its_last_second
     }
 }
 
+/// The opposite of the first case above: any shedding in the last minute would be cause.
+#[test]
+#[should_panic(expected = "brief shedding moved nothing")]
+fn known_issue_27_ports_that_shed_for_a_moment_in_the_last_minute_extend_the_cutoff() {
+    let at_ms = C - 6000;
+    let mut net = healthy_until(at_ms);
+    for server in 0..5 {
+        let _ = net.node(server).handle(Event::Busy { at_ms }, net.now_ms);
+    }
+    lead_until(&mut net, C + 3000, &ALL);
+    assert!(cutoff_on_board(&net) > C, "brief shedding moved nothing");
+}
+
 #[test]
 fn signers_that_wake_from_a_pause_have_time_to_find_their_operators_consents() {
     let mut net = Net::new(1);

@@ -4,6 +4,7 @@
 //! [`Resources`], and serves the routes that it gets back.
 
 mod board_app;
+mod calendar;
 mod round;
 mod runner;
 mod supervisor;

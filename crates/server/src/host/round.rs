@@ -12,13 +12,14 @@ use tokio::{
     task::{JoinSet, spawn_blocking},
 };
 
+use super::calendar::Calendar;
 use super::{board_app::BoardApp, wiring::Wiring};
 use crate::{
     Error,
     clock::{Clock, RoundClock},
     disk::Files,
     exchange::Exchange,
-    folder::{Ended, Joined, KEPT_AFTER_CUTOFF_MS, RoundFolder},
+    folder::{Ended, Joined, RoundFolder},
     http::{self, Served, Site},
     memory::Budget,
     node::{Driver, Events, Inboxes, Meters, Mirror, Mixing, Node, Results, WatchedLedger},
@@ -248,26 +249,24 @@ async fn retire_in_time(
     exchange: Arc<Exchange>,
 ) -> Result<(), Error> {
     let times = node.round().manifest().times;
-    let (mut noted, mut ended_ms) = (None::<Ended>, u64::MAX);
-    let due_ms =
-        |ended_ms: u64| times.latest_cutoff_ms.max(ended_ms).saturating_add(KEPT_AFTER_CUTOFF_MS);
+    let (clock, mut noted, mut seen_at_ms) = (&node.driver.clock, None::<Ended>, 0);
     // A node that has just started needs a moment to hear of a remix, or of a blob that others lack.
     let mut calm_s = 0;
-    let (clock, mut reached_ms) = (&node.driver.clock, 0);
-    while calm_s < CALM_BEFORE_RETIRING_S || reached_ms < due_ms(ended_ms) {
+    while calm_s < CALM_BEFORE_RETIRING_S {
         tokio::time::sleep(Duration::from_secs(1)).await;
         // The time is read first, so that a jump cannot fall between the two readings unseen.
         let (now_ms, jump_ms, health) = (clock.now_ms(), clock.jump_ms(), node.health());
-        // Nothing brings a secret back, so time that the clock may have gained falsely has not passed.
-        reached_ms = now_ms.saturating_sub(jump_ms.max(health.clock_lead_ms));
         let is_calm = node.results.published.get().is_some() && health.may_retire;
-        calm_s = if is_calm { calm_s + 1 } else { 0 };
-        let Some(height) = node.ledger.snapshot().progress.end_height() else { continue };
+        let Some(height) = node.ledger.snapshot().progress.end_height() else {
+            calm_s = 0;
+            continue;
+        };
         // The node's own clock dates a publication, since a block's time is only its leader's word. If that
         // cannot be saved, a restart merely begins the week again.
         let folder = folder.clone();
         let ended = match noted.filter(|noted| noted.height == height) {
             None => {
+                seen_at_ms = clock.running_ms();
                 // Part of a jump may be true, so the other nodes' clocks come first if they differ.
                 let doubt_ms = match health.clock_lead_ms {
                     0 => jump_ms + clock.offsets_jump_ms(),
@@ -287,7 +286,15 @@ async fn retire_in_time(
             }
             Some(ended) => ended,
         };
-        (noted, ended_ms) = (Some(ended), ended.at_ms);
+        noted = Some(ended);
+        let calendar = Calendar {
+            now_ms: now_ms.saturating_sub(health.clock_lead_ms),
+            older_ms: now_ms.saturating_sub(jump_ms),
+            peers_ms: exchange.peers_reached_ms(),
+            waited_ms: clock.running_ms().saturating_sub(seen_at_ms).max(0).unsigned_abs(),
+        };
+        let is_due = calendar.is_week_over(times.latest_cutoff_ms, ended);
+        calm_s = if is_calm && is_due { calm_s + 1 } else { 0 };
     }
     // The record is served whether or not the secret can be destroyed.
     loop {

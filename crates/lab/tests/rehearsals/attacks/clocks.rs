@@ -132,10 +132,10 @@ fn end_and_wait_for_almost_a_week(nodes: &mut Nodes) {
     nodes.set_clocks(from_ms + KEPT_AFTER_CUTOFF_MS - HOUR_MS / 4 - unix_ms());
 }
 
-/// Lets server 0 run for longer than it needs to retire a round that is due.
+/// Lets server 0 run for longer than it needs to hear its peers' clocks, and to retire a round that is due.
 fn assert_secret_is_kept(nodes: &mut Nodes) {
     let first = nodes.until_status(0, |status| status.stage == Stage::Published);
-    nodes.until_status(0, |status| status.now_ms > first.now_ms + 6000);
+    nodes.until_status(0, |status| status.now_ms > first.now_ms + 16_000);
     assert!(nodes.round_folder(0).has_secret(), "retired too soon");
 }
 
