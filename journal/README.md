@@ -289,9 +289,9 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [142](bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
 - [143](bug-143-a-port-in-the-proxys-header.md), fixed: behind a proxy that adds ports, all members counted as one address
 - [144](bug-144-retired-by-a-jump.md), fixed in part: a clock that ran ahead destroyed a round's secret early
-- [145](bug-145-vouching-for-forged-time.md), fixed: three liars and one rebooted server vouched for forged time
+- [145](bug-145-vouching-for-forged-time.md), fixed in part: three liars and one rebooted server vouched for forged time
 - [146](bug-146-an-error-for-an-answer.md), fixed: a node took its proxy's quick errors for health
-- [147](bug-147-submit-on-a-fast-clock.md), fixed: `parmix submit` signed before the opening on a fast clock
+- [147](bug-147-submit-on-a-fast-clock.md), fixed in part: `parmix submit` signed before the opening on a fast clock
 - [148](bug-148-a-lost-packet.md), fixed: one lost packet on each of a few links extended a calm vote
 - [149](bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
 - [150](bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address

@@ -43,9 +43,15 @@ They cost a new message, and three liars now need only one honest server with tr
 and no node sees a line before the proxy that its own calls do not cross.
 
 **A cut that leaves seven nodes together** was not seen, since each of the seven still heard all but one of a quorum. That allowance is for a lost packet when no node is to spare. So now it holds only
-if fewer than q peers have sent a pulse at all. Otherwise a node needs a whole quorum's, and it still takes two peers that fall silent together to give it cause.
+if fewer than q peers have sent a pulse lately. Otherwise a node needs a whole quorum's, and it still takes two peers that fall silent together to give it cause.
 `a_short_cut_of_six_servers_and_a_witness_is_cause` and `a_short_cut_that_leaves_no_quorum_together_is_cause_with_two_servers_dead` failed before.
 `three_liars_that_fall_silent_just_before_the_cutoff_and_claim_trouble_do_not_move_it` guards the other side. The cost is that three liars who fall silent need only one stutter of 250 ms on one link to extend a vote, where they needed two.
+A tester then stopped three servers 1.2 s before the cutoff on a lossy network, and 4 of 15 votes were extended. So only peers that have sent a pulse in the last second count as spare. A cut that began earlier
+is a silence of over 500 ms, which is cause anyway. The test is `nodes_that_sent_pulses_and_stopped_before_the_last_second_are_not_to_spare`. Three that stop within that second can still do it.
+
+**A blackout of 100 to 200 ms, half a second before the cutoff,** moves nothing. A tester lost 10 to 18 of the ballots begun in it, with members that open new connections. It seems that their first packet was lost, and was sent again after a second.
+So short a silence is what one lost packet makes on a long link ([bug 148](bug-148-a-lost-packet.md)), so we did not make it cause. A client that opens more connections in the last second might mend it, and was not tried.
+`known_issue_27_a_blackout_of_a_fifth_of_a_second_in_the_last_second_is_cause` is expected to fail.
 
 A cut that leaves a whole quorum together has no fix. Those eight nodes see three others fall silent and then claim trouble, which three liars can do at will, and liars alone must not move the cutoff.
 `known_issue_27_a_short_cut_of_a_whole_quorum_from_the_members_is_cause` plays the same messages as the liars' test, and expects the opposite. With three servers dead, a cut of one more node goes unseen too if it is under 500 ms: it looks like a lost packet.

@@ -182,7 +182,9 @@ impl Outage {
         // A site that is cut off still hears its own nodes, so it takes a quorum to show that there is no cut. But if no
         // node is to spare, that would take one lost packet for a cut. And T liars must not hide one.
         let quorum = round.committee().quorum();
-        let has_spare = self.pulses_ms.len() >= quorum;
+        // A peer that fell silent before the last second is none to spare. So long a cut is seen without this check.
+        let lately_ms = cutoff.at_ms.saturating_sub(LAST_SECOND_MS);
+        let has_spare = self.last_pulses_ms(quorum).is_some_and(|ms| ms >= lately_ms);
         let peers = quorum.saturating_sub(if has_spare { 1 } else { 2 }).max(round.threshold());
         let Some(last_ms) = self.last_pulses_ms(peers) else { return };
         if last_ms < cutoff.at_ms && now_ms >= last_ms + round.spread_ms(SPARE_MS) {

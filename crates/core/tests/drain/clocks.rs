@@ -190,6 +190,27 @@ fn a_jump_is_vouched_for_only_by_the_rest_of_a_quorum_and_as_far_as_their_older_
     assert_eq!(vouched_after(3, net.now_ms - 10), Some(net.now_ms - 20));
 }
 
+/// Three nodes are dead, and one more had its slow clock mended. Six liars and rebooted nodes could say the same.
+#[test]
+#[should_panic(expected = "a true correction holds the seal")]
+fn known_issue_145_a_true_correction_is_accepted_when_six_peers_vouch_for_it() {
+    let net = after_a_jump(C - 10_000);
+    for node in 1..8 {
+        let heartbeat = Heartbeat {
+            can_work: true,
+            catching_up: false,
+            gave_up: None,
+            clock_ms: net.now_ms,
+            older_clock_ms: if node == 1 { net.now_ms - HOUR } else { net.now_ms },
+            quorum_since_ms: 0,
+            ahead: Vec::new(),
+        };
+        net.deliver(node, 0, Gossip::Heartbeat(heartbeat));
+    }
+    let effects = net.node(0).handle(Event::Heartbeat(Vitals::default()), net.now_ms);
+    assert!(effects.vouched_ms.is_some(), "a true correction holds the seal");
+}
+
 #[test]
 fn after_a_jump_the_end_of_an_embargo_waits_for_the_older_clock() {
     const REVEAL: u64 = C + 50_000;

@@ -386,6 +386,22 @@ fn a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballo
     }
 }
 
+/// A member whose first packet is lost in the cut sends it again only after a second, which is too late.
+#[test]
+#[should_panic(expected = "a brief blackout moved nothing")]
+fn known_issue_27_a_blackout_of_a_fifth_of_a_second_in_the_last_second_is_cause() {
+    let mut net = healthy_until(C - 750);
+    for now_ms in (C - 750..=C - 550).step_by(10) {
+        for node in ALL {
+            let _ = net.node(node).handle(Event::Tick { caught_up: true }, now_ms);
+        }
+    }
+    net.now_ms = C - 550;
+    ALL.into_iter().for_each(|node| net.tick(node, &ALL));
+    lead_until(&mut net, C + 3000, &ALL);
+    assert!(cutoff_on_board(&net) > C, "a brief blackout moved nothing");
+}
+
 #[test]
 fn a_jump_of_the_clocks_is_cause_until_the_members_have_their_time_back() {
     for (ahead_ms, cutoff_ms) in [(900, C), (5000, C + MINUTE), (MINUTE + 5000, TOP)] {
@@ -419,7 +435,16 @@ fn an_earlier_extension_does_not_make_up_for_a_jump() {
 /// Three servers are dead, and each node hears nothing from one more peer while a lost packet is sent again.
 #[test]
 fn a_stutter_on_single_links_is_no_cause_even_with_no_node_to_spare() {
-    let mut net = healthy_until(C - 5000);
+    assert_a_stutter_is_no_cause(C - 5000);
+}
+
+#[test]
+fn nodes_that_sent_pulses_and_stopped_before_the_last_second_are_not_to_spare() {
+    assert_a_stutter_is_no_cause(C - 1200);
+}
+
+fn assert_a_stutter_is_no_cause(three_stop_ms: u64) {
+    let mut net = healthy_until(three_stop_ms);
     net.run_until(C - 300, &HONEST);
     while net.now_ms < C + 50 {
         net.now_ms += 50;
