@@ -12,8 +12,8 @@ A tester of that fix started a node 30 days ahead while it heard no majority. It
 with too few nodes up to vouch for it, would have kept the secret for a year. So now the week is over in only two ways. Either T + 1 peers' clocks and the node's older clock have reached its end,
 or the running node has counted it off by a clock that cannot be stepped. In both, its time of day less its lead must agree.
 
-**Tests.** `a_jump_of_the_clocks_destroys_no_secret_until_the_operators_accept_it` and `a_node_that_starts_with_a_clock_ahead_of_the_others_keeps_its_secret` fail without the fix.
-So does `mended/bug_144_a_wrong_date_destroys_no_secret_of_a_lone_node.py`. The tests of `host/calendar.rs` have each rule.
+**Tests.** `a_jump_of_the_clocks_destroys_no_secret_until_the_operators_accept_it` and `a_node_that_starts_with_a_clock_ahead_of_the_others_keeps_its_secret` fail with "retired too soon" if the node goes by its time of day alone.
+`mended/bug_144_a_wrong_date_destroys_no_secret_of_a_lone_node.py` fails on a build from before the fix. The tests of `host/calendar.rs` have each rule.
 
 **The cost.** Retiring waits for the peers' news, which comes every 10 s. In its first minute a node asks a peer every second until it answers.
 

@@ -8,6 +8,6 @@
 
 **The fix.** A 429, or any status from 500 on, counts as a call that failed.
 
-**The test.** `a_proxy_that_turns_a_call_away_at_once_is_behind` fails without the fix.
+**The test.** `a_proxy_that_turns_a_call_away_at_once_is_behind` fails at the 429 when the fix is taken out.
 
 **The cost.** A proxy that limits one address to under ten requests a second gives its server cause in a calm vote. The shipped `nginx.conf` has no such limit.

@@ -8,7 +8,7 @@
 
 **The fix.** At each tick more than 5 s before the cutoff, a node dates its trouble no later than the present, and forgets all pulses and last trouble.
 
-**The test.** `a_clock_that_was_a_day_fast_and_is_mended_before_the_last_minute_leaves_no_cause` fails without the fix.
+**The test.** `a_clock_that_was_a_day_fast_and_is_mended_before_the_last_minute_leaves_no_cause` fails when the fix is taken out, since a server consents.
 
 **The cost.** None.
 

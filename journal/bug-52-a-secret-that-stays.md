@@ -13,7 +13,7 @@ embargo's end. Otherwise a moment with a slow clock would shorten the week. The 
 
 At first the week then began anew, so a clock that stayed wrong for days kept the secret for as many more. The second check of the promises found that. Now a node notes with the ending how far its clock
 may be ahead: by what most nodes' heartbeats show, or else by a jump that nobody has accepted. Once the clock is proved to have been fast, it takes that off. Neither figure can be too large through a late message.
-`mended/bug_52_a_week_counts_from_the_end_by_the_older_clock.py` was the expected failure, and passes. `a_node_whose_clock_was_ahead_of_the_others_at_the_end_counts_the_week_from_their_time` has one fast node.
+`mended/bug_52_a_week_counts_from_the_end_by_the_older_clock.py` was the expected failure, and passes. `a_node_whose_clock_was_ahead_of_the_others_at_the_end_counts_the_week_from_their_time` has one fast node, and fails if the doubt is not taken off.
 
 **The cost.** `ended.json` has a third field.
 
