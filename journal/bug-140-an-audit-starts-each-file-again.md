@@ -12,4 +12,7 @@ One node still answers for all of a file's bytes.
 
 **Tests.** "a download outlasts pauses of the reader's own connection" and "a blob that breaks off goes on where it was" in `web/test/unit/sources.test.ts` fail without the fix.
 
+**Firefox** reports no error when a connection is closed in the middle of an answer, so there the page took the part for the whole and never asked for the rest. A tester of the fix found it.
+An answer that is shorter than its `Content-Range` or `Content-Length` now counts as broken off. The two tests of "a blob that ends with no error" failed before that.
+
 **The cost.** A liar that stalls near a file's end keeps one connection and one partial copy in memory, until an honest node's copy passes it.

@@ -1,5 +1,6 @@
 // Which node to download from, and when to try another. The verifier judges the bytes, so a node can cost only time.
 
+import { ensure } from "../crypto/bytes.ts";
 import { MAX_UNFINISHED, OK, type Unfinished, fetchUncompressed } from "../net/request.ts";
 import type { Download, Got, Progress } from "./messages.ts";
 
@@ -94,9 +95,19 @@ class Transfer {
       this.length += chunk.length;
       if (this.length > this.limit) return this.stop();
     }
-    this.isWhole = true;
     if (mayBePacked) this.unfinished.count--;
+    // Firefox reports no error when the connection is closed in the middle of an answer.
+    ensure(this.length - from >= announcedLength(response.headers), "the answer broke off");
+    this.isWhole = true;
   }
+}
+
+/** How many bytes an answer says that it has, or 0. That of a compressed one is no guide. */
+function announcedLength(headers: Headers): number {
+  if ((headers.get("content-encoding") ?? "identity") !== "identity") return 0;
+  const range = /^bytes (\d+)-(\d+)\//.exec(headers.get("content-range") ?? "");
+  if (range) return Number(range[2]) - Number(range[1]) + 1;
+  return Number(headers.get("content-length")) || 0;
 }
 
 export class Sources {

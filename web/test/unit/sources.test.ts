@@ -144,6 +144,30 @@ for (const takesRanges of [true, false]) {
   });
 }
 
+for (const [says, isFirstRanged] of [
+  ["its range", true],
+  ["its length", false],
+] as const) {
+  test(`a blob that ends with no error, short of ${says}, goes on where it was`, async (t) => {
+    const blob = Uint8Array.from({ length: LENGTH }, (_, at) => at % 251);
+    t.mock.method(globalThis, "fetch", async (_: string, { headers }: RequestInit) => {
+      const from = Number(/\d+/.exec((headers as { range: string }).range));
+      const range = { "content-range": `bytes ${from}-${LENGTH - 1}/${LENGTH}` };
+      return new Response(
+        blob.slice(from, from + 20_000),
+        from > 0 || isFirstRanged
+          ? { status: 206, headers: range }
+          : { headers: { "content-length": `${LENGTH}` } },
+      );
+    });
+    const wanted = { path: "/v1/roll", limit: LENGTH, nodes: [0], holders: [], is_needed: false };
+    const sources = new Sources(["url"], () => {});
+    assert.deepEqual(concat(...(await sources.download(wanted))!.chunks), blob);
+    assert.equal(sources.unfinished[0]!.count, 0);
+    assert.equal(await sources.download({ ...wanted, path: "/v1/blocks" }), undefined);
+  });
+}
+
 test("a file that is longer than it can be is never taken", async (t) => {
   assert.equal(await network(t, Array(NODES).fill(quick)).download(5, LENGTH - 1), undefined);
 });
