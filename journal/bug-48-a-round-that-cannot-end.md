@@ -18,6 +18,9 @@ so T + 1 of those now prevent it. And `status` took a strict round's short wait 
 **A short wait is no standstill.** The pages looked once, and so still said it in that moment. Two looks would not have been enough either, since a seal can be held back for a minute.
 So the node says that a wait is `recent` for its first 90 s, and nobody counts such a wait. The pages look twice all the same, since an answer may be lost.
 
+A tester of that fix mended an outage that spanned the cutoff. The held seal that followed was in the same stage, so it inherited the outage's age, and the round was called given up a minute before its result.
+A node now sums the time for each thing that it waits for. Starting again at each change would let a node that comes and goes keep a long wait recent. The tests in `server/src/node/status.rs` have both.
+
 **The comments.** Published answers counted as a result, so a round that stopped in its comments was never given up. Once T + 1 servers have the answers, only an ending counts now,
 and the commands and the pages say that the comments are given up and the answers stand. `verify --follow --answers` and `status --until answers-published` go on to their goal.
 

@@ -1,6 +1,10 @@
 //! A node's status: how far the round has come, and what holds it up.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parmix_api::{
     BatchStatus, CLOCK_JUMP, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting,
@@ -30,24 +34,48 @@ struct Missing {
     unable: Vec<ServerId>,
 }
 
-/// The stage in which the round is waiting for some nodes, and since when.
+/// What a round can wait for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Quorum,
+    Deals,
+    HeldSeal,
+    Servers,
+    Confirmations,
+}
+
+/// How long the round has waited, in one stage and with no gap.
 #[derive(Default)]
-pub(crate) struct Wait(Option<(Stage, u64)>);
+pub(crate) struct Wait {
+    latest: Option<(Stage, Need)>,
+    noted_at_ms: u64,
+    /// Each need has its own sum, so a short wait does not inherit the age of the outage before it,
+    /// and a node that comes and goes cannot keep a long one recent.
+    waited_ms: BTreeMap<Need, u64>,
+}
 
 impl Wait {
     /// A healthy round waits longest for a seal that is held back, and that lasts a minute at most.
     const RECENT_MS: u64 = 90_000;
 
-    fn note(&mut self, waits_in: Option<Stage>, now_ms: u64) {
-        if waits_in != self.0.map(|(stage, _)| stage) {
-            self.0 = waits_in.map(|stage| (stage, now_ms));
+    fn note(&mut self, waits: Option<(Stage, Need)>, now_ms: u64) {
+        match (self.latest, waits) {
+            (Some((before, need)), Some((stage, _))) if before == stage => {
+                self.waited_ms.insert(need, self.age_ms((stage, need), now_ms));
+            }
+            _ => self.waited_ms.clear(),
         }
+        (self.latest, self.noted_at_ms) = (waits, now_ms);
     }
 
-    fn is_recent(&self, waits_in: Stage, now_ms: u64) -> bool {
-        self.0.is_none_or(|(stage, since_ms)| {
-            stage != waits_in || now_ms < since_ms + Self::RECENT_MS
-        })
+    fn age_ms(&self, (stage, need): (Stage, Need), now_ms: u64) -> u64 {
+        let Some((_, latest)) = self.latest.filter(|&(it, _)| it == stage) else { return 0 };
+        let running_ms = if latest == need { now_ms.saturating_sub(self.noted_at_ms) } else { 0 };
+        self.waited_ms.get(&need).unwrap_or(&0) + running_ms
+    }
+
+    fn is_recent(&self, waits: (Stage, Need), now_ms: u64) -> bool {
+        self.age_ms(waits, now_ms) < Self::RECENT_MS
     }
 }
 
@@ -60,10 +88,12 @@ impl Node {
         let missing = self.missing(&health);
         let batches = progress.mix().map(|mix| batch_statuses(progress, mix));
         let lost_secret = self.lost_secret();
-        let mut waiting = waiting(progress, &missing, health.is_seal_held_back);
-        if let Some(waiting) = &mut waiting {
-            waiting.recent = self.wait.lock().is_recent(progress.stage(), self.clock.steady_ms());
-        }
+        let waiting =
+            waiting(progress, &missing, health.is_seal_held_back).map(|(need, waiting)| {
+                let recent =
+                    self.wait.lock().is_recent((progress.stage(), need), self.clock.steady_ms());
+                Waiting { recent, ..waiting }
+            });
         Status {
             round: self.round().id(),
             node: self.me,
@@ -148,7 +178,9 @@ impl Node {
     fn time_wait(&self) {
         let (progress, health) = (self.ledger.snapshot().progress, self.health());
         let waiting = waiting(&progress, &self.missing(&health), health.is_seal_held_back);
-        self.wait.lock().note(waiting.map(|_| progress.stage()), self.clock.steady_ms());
+        self.wait
+            .lock()
+            .note(waiting.map(|(need, _)| (progress.stage(), need)), self.clock.steady_ms());
     }
 
     /// A retired round has no secret by design.
@@ -240,13 +272,17 @@ fn waiting_for_quorum(round: &Round, missing: &Missing) -> Option<Waiting> {
     })
 }
 
-fn waiting(progress: &Progress, missing: &Missing, is_seal_held_back: bool) -> Option<Waiting> {
+fn waiting(
+    progress: &Progress,
+    missing: &Missing,
+    is_seal_held_back: bool,
+) -> Option<(Need, Waiting)> {
     let (round, keygen) = (progress.round(), progress.keygen());
     if progress.ending().is_some() {
         return None;
     }
     if let Some(waiting) = waiting_for_quorum(round, missing) {
-        return Some(waiting);
+        return Some((Need::Quorum, waiting));
     }
     let servers = |keep: &dyn Fn(&ServerId) -> bool| -> Vec<NodeId> {
         round.servers().filter(keep).map(NodeId::from).collect()
@@ -254,27 +290,30 @@ fn waiting(progress: &Progress, missing: &Missing, is_seal_held_back: bool) -> O
     let out = |server: &ServerId| {
         missing.unable.contains(server) || progress.blamed().contains_key(server)
     };
-    let (waited_for, why) = match progress.stage() {
+    let (need, waited_for, why) = match progress.stage() {
         Stage::KeyGeneration if keygen.keys().is_none() => {
-            (servers(&|it| !keygen.dealt().contains(it)), "the key needs their deals".to_owned())
+            let why = "the key needs their deals".to_owned();
+            (Need::Deals, servers(&|it| !keygen.dealt().contains(it)), why)
         }
         Stage::Intake if is_seal_held_back => {
             let why = "some servers have consented to a later cutoff, and hold up the seal in case \
                        others join them, for a minute at most";
             let is_absent = |&server: &ServerId| missing.absent.contains(&server.into());
-            (Some(servers(&is_absent)).filter(|absent| !absent.is_empty())?, why.to_owned())
+            let absent = Some(servers(&is_absent)).filter(|absent| !absent.is_empty())?;
+            (Need::HeldSeal, absent, why.to_owned())
         }
         _ if progress.seal().is_some() && servers(&|it| !out(it)).len() < round.threshold() => {
-            (servers(&out), format!("mixing needs {} servers that can work", round.threshold()))
+            let why = format!("mixing needs {} servers that can work", round.threshold());
+            (Need::Servers, servers(&out), why)
         }
         _ => {
             let group = progress.mix()?.to_confirm().into_iter().next()?;
             let needed = round.confirmations_needed();
             let why = format!("strict secrecy needs {needed} servers to confirm the mix");
-            (servers(&|it| !group.confirmed_by.contains(it)), why)
+            (Need::Confirmations, servers(&|it| !group.confirmed_by.contains(it)), why)
         }
     };
-    Some(waiting_for(round, waited_for, &why))
+    Some((need, waiting_for(round, waited_for, &why)))
 }
 
 fn waiting_for(round: &Round, nodes: Vec<NodeId>, why: &str) -> Waiting {
@@ -290,14 +329,36 @@ fn names(round: &Round, nodes: &[NodeId]) -> String {
 #[test]
 fn a_wait_is_recent_until_it_has_outlasted_those_of_a_healthy_round() {
     let mut wait = Wait::default();
-    assert!(wait.is_recent(Stage::Intake, 500_000));
+    assert!(wait.is_recent((Stage::Intake, Need::Quorum), 500_000));
     for now_ms in [500_000, 560_000] {
-        wait.note(Some(Stage::Intake), now_ms);
+        wait.note(Some((Stage::Intake, Need::Quorum)), now_ms);
     }
-    assert!(wait.is_recent(Stage::Intake, 561_000));
-    assert!(!wait.is_recent(Stage::Intake, 590_000));
-    assert!(wait.is_recent(Stage::Decrypting, 590_000));
+    assert!(wait.is_recent((Stage::Intake, Need::Quorum), 561_000));
+    assert!(!wait.is_recent((Stage::Intake, Need::Quorum), 590_000));
+    assert!(wait.is_recent((Stage::Decrypting, Need::Quorum), 590_000));
     wait.note(None, 591_000);
-    wait.note(Some(Stage::Intake), 592_000);
-    assert!(wait.is_recent(Stage::Intake, 593_000));
+    wait.note(Some((Stage::Intake, Need::Quorum)), 592_000);
+    assert!(wait.is_recent((Stage::Intake, Need::Quorum), 593_000));
+}
+
+#[test]
+fn a_wait_does_not_inherit_the_age_of_an_outage() {
+    for waits in [(Stage::Intake, Need::HeldSeal), (Stage::Decrypting, Need::Confirmations)] {
+        let mut wait = Wait::default();
+        wait.note(Some((waits.0, Need::Quorum)), 0);
+        assert!(wait.is_recent(waits, 100_000));
+        wait.note(Some(waits), 100_000);
+        assert!(wait.is_recent(waits, 189_000));
+        assert!(!wait.is_recent(waits, 190_000));
+    }
+}
+
+#[test]
+fn a_node_that_comes_and_goes_keeps_no_wait_recent() {
+    let turns = [Need::Quorum, Need::Confirmations].map(|need| (Stage::Decrypting, need));
+    let mut wait = Wait::default();
+    for turn in 0..=18 {
+        wait.note(Some(turns[turn % 2]), turn as u64 * 10_000);
+    }
+    assert!(turns.iter().all(|&waits| !wait.is_recent(waits, 180_000)));
 }
