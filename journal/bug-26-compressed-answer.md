@@ -32,6 +32,7 @@ in `web/test/unit/sources.test.ts` failed before that.
 and every tab shares it. The next user of the device inherits it, as they inherit the unpacking. Nothing is stored unless an answer that may be compressed is unfinished.
 If T + 1 servers are at the limit, one is honest and has a proxy that drops the mark of a plain answer, so a new load forgets all counts.
 "a reload of a page takes no more endless answers from a liar" in `web/test/unit/request.test.ts` failed before that, and `liars.test.ts` reloads a real Firefox.
+A request that is cancelled before the page has seen its answer does not count. We measured that Firefox did not go on unpacking such answers, even if they had been sent while the page was busy.
 
 **The cost of that.** Up to T honest servers behind such proxies can stay passed over on a device for the round. Each site has its own storage, so the ballot page and the scrutineer's
 pages each take five answers from a liar, and a browser that stores nothing still starts again at each load.
