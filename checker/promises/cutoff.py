@@ -21,7 +21,7 @@ LADDER_MINUTES = (1, 2, 4, 8, 15, 30, 45, 60)
 PLAIN_OUTAGE_MS, PLAIN_CLOSING_OUTAGE_MS = 3000, 1000
 # So near the cutoff, a port that keeps a caller waiting for 250 ms has cause. That caller's receipt takes longer still.
 LAST_CALL_MS, LAST_CALL_WAIT_MS = 5000, 500
-LAST_MOMENTS_MS = 2000
+LAST_MOMENTS_MS, LAST_TROUBLE_MS = 2000, 250
 # A server that stands still for 250 ms, until 250 ms before the cutoff or later, has had last trouble. A signal takes a moment.
 PLAIN_STALL_MS, PLAIN_STALL_ENDS_MS = 300, 200
 
@@ -91,12 +91,24 @@ def servers_behind_at_the_last_call(run, cutoff_ms):
     return servers_that_kept_a_browser_waiting(run, cutoff_ms - LAST_CALL_MS, cutoff_ms)
 
 
+def may_be_last_trouble(run, spell):
+    """Whether this fault can keep its node from running, from answering callers or from hearing a quorum for long enough."""
+    if spell.end - spell.start < LAST_TROUBLE_MS:
+        return False
+    if peers := spell.fault.get("peers"):
+        others = {it.node for it in run.outages.faulty if it.start < spell.end and spell.start < it.end} - {spell.node}
+        return len(others.union(peers)) > run.outages.most_absent
+    return spell.fault["do"] in ("kill", "pause", "cut", "slow")
+
+
 def servers_that_share_the_trouble(run, cutoff_ms):
-    """Every server, if T + 1 of them lie, kept a browser waiting or had a fault in the last moments."""
+    """Every server, if T + 1 of them lie, kept a browser waiting, or were absent or slow in the last moments."""
     start, servers = cutoff_ms - LAST_MOMENTS_MS, set(range(run.round["servers"]))
-    struck = {spell.node for spell in run.outages.spells if spell.start < cutoff_ms and start < spell.end}
-    # A server that stays away tells nobody of its trouble.
-    gone = {spell.node for spell in run.outages.absences() if spell.start < cutoff_ms and spell.end > cutoff_ms + HOLD_MS}
+    recent = (spell for spell in run.outages.spells if spell.start < cutoff_ms and start < spell.end)
+    struck = {spell.node for spell in recent if may_be_last_trouble(run, spell)}
+    # A server that stays away until the seal tells nobody of its trouble.
+    sealed_ms = cutoff_ms + SEAL_WITH_FAULTS_MS + (HOLD_MS if extend_commands(run) else 0)
+    gone = {spell.node for spell in run.outages.absences() if spell.start < cutoff_ms and spell.end > sealed_ms}
     troubled = run.lies.keys() | struck | servers_that_kept_a_browser_waiting(run, start, cutoff_ms)
     return servers if len(servers & troubled - gone) > run.tolerate else set()
 
@@ -193,17 +205,16 @@ def the_seal_follows_the_cutoff_soon(run):
     has_rung = run.cutoff_ms < max(ladder(run), default=0)
     signers = by_hand | (servers_with_cause(run, run.cutoff_ms) if has_rung else set())
     if 2 * len(signers | run.outages.faulty_nodes(start, end)) > run.round["servers"]:
+        # On a board that kept its quorum they wait only 5 s, and only for a faulty server, whose limit has room for that.
         kept_quorum = run.outages.tolerable(max(0, run.cutoff_ms - MINUTE_MS), end)
-        limit_ms = SEAL_WITH_FAULTS_MS if kept_quorum and not by_hand else limit_ms + HOLD_MS
+        limit_ms += HOLD_MS if by_hand or not kept_quorum else 0
     if sealed_ms > run.cutoff_ms + limit_ms and run.outages.tolerable(start, end):
         yield f"the seal came {sealed_ms - run.cutoff_ms:.0f} ms after the cutoff, and {limit_ms} are allowed"
 
 
 def owed_receipts(run):
     served = (line for line in ended(run, "receipt") if line["sent_ms"] < run.cutoff_ms)
-    owed = (line for line in served if run.outages.tolerable(line["sent_ms"], line["done_ms"]))
-    # A flood may delay receipts. Promise 9 says only that it costs no ballot.
-    return [line for line in owed if not (run.has_browsers and run.is_flooded(line["sent_ms"], line["done_ms"]))]
+    return [line for line in served if run.outages.tolerable(line["sent_ms"], line["done_ms"])]
 
 
 def slowest_in_a_hundred(owed, limit_ms):

@@ -117,7 +117,10 @@ pub struct Options {
     /// Hold the public ports of all nodes to this one core, and keep everything else off it
     #[arg(long, value_name = "CORE")]
     pub port_core: Option<usize>,
-    /// Other work shares this host: judge promise 7 without the time in which it leaves a thread without a core for 50 ms or more
+    // Keeps a busy host from being reported as a broken promise; there is no gain in speed. Off,
+    // since nodes that overload the host also wait for cores. Use it for tests that share their
+    // cores, and never to measure. See journal/hearing-the-judge.md.
+    /// Other work shares this host: a ballot that is lost while a thread has no core for 50 ms or more makes the run void, and breaks no promise
     #[arg(long)]
     pub crowded: bool,
     /// Members beyond the workload's, whose credentials are for people.

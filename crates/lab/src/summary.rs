@@ -305,7 +305,7 @@ impl fmt::Display for Summary {
                 f,
                 "No answer was wrong. {unknown} requests got none, with so many nodes failing."
             )
-        } else if left_out_in_time + held_up > 0 {
+        } else if *left_out_in_time > 0 {
             f.write_str("No answer was wrong, but not every ballot sent in time was counted.")
         } else {
             f.write_str("Every promise held.")
@@ -316,13 +316,10 @@ impl fmt::Display for Summary {
 impl Summary {
     /// Why this host could not play the clients as the workload asks, if it could not.
     pub fn void(&self) -> Option<&str> {
-        let Requests { receipt, held_up, .. } = self.requests;
-        // On a crowded host the last ballots may be late. Unless most were counted, the run shows too little.
-        let most_held_up = if self.crowded.is_some() { receipt } else { 0 };
+        // One thread's wait covers every ballot, so it cannot show that the nodes were not to blame.
+        let is_held_up = self.requests.held_up > 0;
         let browsers = self.generator.as_ref().and_then(|generator| generator.void.as_deref());
-        browsers
-            .or((held_up > most_held_up)
-                .then_some("this host held up ballots that were due in time"))
+        browsers.or(is_held_up.then_some("this host held up ballots that were due in time"))
     }
 }
 

@@ -37,6 +37,16 @@ fn children(parent: u32, subcommand: &str) -> Vec<Pid> {
 
 /// Rehearses `shape`, with the processes of `subcommand` stopped from the opening until 3 s after the cutoff.
 fn with_stopped(subcommand: &str, shape: &Shape, dir: &Path) -> (Output, Summary) {
+    with_stopped_from(0, |lab| children(lab, subcommand), shape, dir)
+}
+
+/// The same from `from_ms` after the opening, for the processes that `choose` finds from the lab's own.
+fn with_stopped_from(
+    from_ms: u64,
+    choose: impl Fn(u32) -> Vec<Pid>,
+    shape: &Shape,
+    dir: &Path,
+) -> (Output, Summary) {
     shape.write(&dir.join("workload")).unwrap();
     let _permit = cluster_permit();
     let lab = rehearsal(dir).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
@@ -48,8 +58,8 @@ fn with_stopped(subcommand: &str, shape: &Shape, dir: &Path) -> (Output, Summary
         let at_ms = manifest["times"][moment].as_u64().unwrap() + after_ms;
         thread::sleep(Duration::from_millis(at_ms.saturating_sub(unix_ms())));
     };
-    sleep_until("open_ms", 0);
-    let running = || Some(children(lab.id(), subcommand)).filter(|all| !all.is_empty());
+    sleep_until("open_ms", from_ms);
+    let running = || Some(choose(lab.id())).filter(|all| !all.is_empty());
     let stopped = eventually("the processes were running", running);
     stopped.iter().for_each(|&process| kill_process(process, Signal::STOP).unwrap());
     sleep_until("cutoff_ms", 3000);
@@ -82,6 +92,16 @@ fn a_run_whose_browsers_stand_still_is_void_and_fails_its_test() {
     let dir = folder();
     let shape = Shape { browsers: true, think_s: 0.0, ..calm() };
     let (output, summary) = with_stopped("browsers", &shape, dir.path());
+    assert_eq!(output.status.code(), Some(VOID), "{summary}");
+    assert!(summary.requests.held_up > 0 && fails_a_test(dir.path(), &output));
+}
+
+#[test]
+fn a_run_that_loses_a_few_ballots_while_some_thread_waits_is_void_and_fails_its_test() {
+    let dir = folder();
+    // To the lab, its own stop is a wait for a core. Five eighths of the ballots are due before it.
+    let itself = |lab: u32| Vec::from_iter(Pid::from_raw(lab.try_into().unwrap()));
+    let (output, summary) = with_stopped_from(5000, itself, &calm(), dir.path());
     assert_eq!(output.status.code(), Some(VOID), "{summary}");
     assert!(summary.requests.held_up > 0 && fails_a_test(dir.path(), &output));
 }
