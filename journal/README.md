@@ -314,7 +314,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [167](bug-167-empty-pages.md), fixed: a liar's empty pages kept a download from the board
 - [168](bug-168-a-liar-who-wins-each-race.md), fixed: one liar stalled the audit page by winning each race
 - [169](bug-169-a-drop-in-an-aborted-correction.md), fixed: a `drop` in an aborted correction cancelled the kept round's changes
-- [170](bug-170-paper-twice-after-a-drop.md), fixed: a second paper after a `drop`, or after the old folders were gone
-- [171](bug-171-a-round-that-never-started.md), fixed: a replaced round that never started stopped its correction's changes
+- [170](bug-170-paper-twice-after-a-drop.md), fixed in part: a second paper after a `drop`, or after the old folders were gone
+- [171](bug-171-a-round-that-never-started.md), open: a replaced round that never started stops its correction's changes
 - [172](bug-172-two-shuffles-together.md), fixed: a slow server won back its delay by delivering two shuffles together
 - [173](bug-173-ballots-of-the-last-instant.md), open: beside three liars, a ballot of the last instant waits over 2 s

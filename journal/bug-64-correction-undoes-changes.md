@@ -53,7 +53,7 @@ A round that has closed stops no change, since it could take none and may be pas
 
 **7 and 007.** `paper 7` withheld the paper if 007 had had one and was not in the correction. Each change now notes any other spelling of its id that has a slot in the same round. Two such ids are two members,
 unless one of them ended revoked, which is how an id is mended. Where nothing tells, the line names the other id, and says what to do in either case. [Bug 154](bug-154-paper-in-a-correction.md) has two more faults of `paper`.
-Bugs [169](bug-169-a-drop-in-an-aborted-correction.md) and [171](bug-171-a-round-that-never-started.md) narrow how long a `drop` holds, and remove a rival that never started.
+[Bug 169](bug-169-a-drop-in-an-aborted-correction.md) narrows how long a `drop` holds. A rival that never started is [bug 171](bug-171-a-round-that-never-started.md), which is open.
 
 **Its limits.** `--without-changes` waives the check. An id that changes otherwise than by leading zeros is only named, for the organiser to check. A change to an open round
 that is on its way while the correction starts and gets its letters is found only later: by the correction's next command if its folder is known, and by `finish`, which then exits with 3.

@@ -48,6 +48,9 @@ const NOBODY: &[u8] = b"nobody";
 const MAY_HAVE_PAPER: &str = "is marked for good, and the code is void. Members were revoked or given paper in a \
     replaced round, and this folder cannot tell who. Give a paper ballot only if you and any other issuer are sure \
     that this member is none of them, or in exchange for the old one";
+const SAME_ID_HAD_PAPER: &str = "is marked for good, and the code is void. In a replaced round, whose ids were in \
+    another column, this id was marked for paper. If that is the same person, give them a paper ballot only in \
+    exchange for that one. If not, give them one";
 const NOT_NOTED: &str = "the lines above are true, but could not be noted as done";
 
 #[derive(clap::Args)]
@@ -276,6 +279,8 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
         }
     }
     // Giving up a mark does not take the paper back.
+    let of_unsure_ids = dropped_marks.iter().filter(|mark| mark.other_column.is_some());
+    let of_unsure_ids = HashSet::<_>::from_iter(of_unsure_ids.map(|mark| mark.id.clone()));
     owed.extend(dropped_marks);
     let (owed, of_other_issuer) = (ByMember::of(owed), OthersMarks::in_notes(desk.map.history()));
 
@@ -309,6 +314,12 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
                 .extend(spellings(id).filter(|old| of_other_issuer.has(old) && may_be_theirs(old)));
         }
         let mut had_paper = about_earlier_paper(id, &marked);
+        if had_paper.is_none()
+            && slot.is_some()
+            && spellings(id).any(|old| of_unsure_ids.contains(&old))
+        {
+            had_paper = Some(SAME_ID_HAD_PAPER.to_owned());
+        }
         // The other issuer, or a run that was cut short, may have made an earlier round's mark again.
         let is_made_again = had_paper.is_some() && matches!(found, Err(Setback::OnPaper));
         if desk.has_strange_changes && had_paper.is_none() {

@@ -77,19 +77,25 @@ pub fn read(chain: &[Source], own: VerifyingKey, args: &Args) -> Result<Vec<Even
     let was_copied = own_history()?.sources().iter().any(|&(round, ..)| round == newest.round);
     let is_known = newest.key == own || was_copied || found.first().is_some_and(|&(at, _)| at == 0);
     ensure!(is_known || args.without_changes, advice(newest.round));
-    let found_in = Vec::from_iter(found.iter().filter_map(|(_, events)| match events.first()? {
-        Event::Copied { folder, .. } => Some(PathBuf::from(OsStr::from_bytes(folder))),
-        _ => None,
-    }));
     let events = Vec::from_iter(found.into_iter().flat_map(|(_, events)| events));
     if !args.without_changes {
         refuse_unknown_changes(chain, &events)?;
     }
-    // Only the old rolls tell whom the other issuer gave paper, and their folders may be gone by the time that matters.
-    for folder in found_in {
-        map::copy_rolls(&folder)?;
-    }
     Ok(events)
+}
+
+/// Notes the `events` that [`read`] gave, and copies the rolls of their folders. Only the old rolls put a name to a
+/// change on an old board, and those folders may be gone by then. They also tell who abstained, so a draft gets none.
+pub fn keep(events: Vec<Event>) -> Result<()> {
+    for event in &events {
+        if let Event::Copied { folder, key, .. } = event
+            && let folder = Path::new(OsStr::from_bytes(folder))
+            && map::history_in(folder).is_ok_and(|(found, _)| found.0 == *key)
+        {
+            map::copy_rolls(folder)?;
+        }
+    }
+    map::note_events(events)
 }
 
 /// A copy of a folder notes its changes only there, and a backup lacks the latest. While an old board is still

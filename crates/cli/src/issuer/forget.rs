@@ -84,7 +84,10 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
             "Overwrote and removed {names}.\nDestroy their backups too, and have the printer destroy its copies."
         );
     }
-    if !is_over {
+    if is_over {
+        words += "\nIf you began a correction of this round in another folder, that holds a copy of this round's map. \
+                  Once it is over or given up, run `parmix forget --everything` there.";
+    } else {
         words += &format!(
             "\nKeep {}, which replaces lost letters and looks members up.\n\
              Next: after the cutoff, `parmix finish`, and later `parmix forget` again.",

@@ -29,7 +29,7 @@ pub struct Unnoted {
     events: Vec<Event>,
     /// The others, in words.
     nameless: Vec<String>,
-    /// Whether another issuer revoked or marked members who cannot be named here.
+    /// Whether either issuer has changed the roll for members who cannot be named here.
     pub has_strange_changes: bool,
 }
 
@@ -118,7 +118,10 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
         if let Some(roll) = roll
             && let Ok(list) = List::of_issuer(plan, IssuerId((!is_first).into()))
         {
-            ids = map::ids_on_roll(&folder, roll, &list).unwrap_or_default();
+            // The old folder may have been forgotten, and then only this one has its roll.
+            let named =
+                |folder| map::ids_on_roll(folder, roll, &list).ok().filter(|it| !it.is_empty());
+            ids = [&folder, Path::new(".")].into_iter().find_map(named).unwrap_or_default();
         }
         ids.extend(history.ids_by_slot(old).into_iter().map(|(slot, id)| (slot, id.to_vec())));
         let column = history.column_in(old).unwrap_or(&plan.id_column);
@@ -135,6 +138,7 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
                 }
                 _ => {
                     let action = in_words(action);
+                    unnoted.has_strange_changes = true;
                     unnoted
                         .nameless
                         .push(format!("{number} {slot} of round {old:.12} was {action}"));

@@ -173,7 +173,7 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     let chain = Vec::from_iter(first.replaces.iter().filter_map(source));
     let mut events = earlier::read(&chain, key, &args.earlier)?;
     events.push(Event::Partner(first.key));
-    map::note_events(events)?;
+    earlier::keep(events)?;
     summary.issuers = vec![
         IssuerInfo { name: plan.issuer.clone(), key: VerifyingKey(first.key) },
         IssuerInfo { name, key },

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use parmix_api::{NOT_RUNNING, standing};
-use parmix_client::{Client, NodeError, Options};
+use parmix_api::standing;
+use parmix_client::{Client, Options};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Stage, chain::Extent, federation::Terms};
 use parmix_server::{
@@ -174,11 +174,7 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         Err(FolderError::NoSecret) => (Value::Null, NO_BACKUP.to_owned()),
         written => backup::describe(&written?),
     };
-    let mut keyless = Vec::new();
-    for old in folder.replaced_by(&terms)? {
-        keyless.extend(source::block_on(async { Ok(never_started(&old).await) })?);
-    }
-    let removed = folder.approve_over(id, unix_ms(), &keyless)?;
+    let removed = folder.approve(id, unix_ms())?;
     let mut words = format!("\nApproved round {id:.12}. ");
     words += match folder.lock() {
         Ok(_) => "The node is NOT running: start it.",
@@ -199,20 +195,6 @@ fn has_a_key(folder: &RoundFolder) -> Result<bool> {
     source::block_on(async {
         Ok(Client::new(round, vec![], Options::default())?.key().await.is_ok())
     })
-}
-
-/// The id of a round whose opening time has passed, if it has no key. So many nodes must say so that an honest one is
-/// in every quorum. Left to run, it would stop its correction's changes to the roll, and no abort could end it.
-async fn never_started(folder: &RoundFolder) -> Option<RoundId> {
-    let round = folder.manifest().ok().filter(|it| unix_ms() >= it.manifest().times.open_ms)?;
-    let needed = round.nodes().count() - round.committee().quorum() + round.threshold();
-    let client = Client::new(Arc::new(round), vec![], Options::default()).ok()?;
-    let without_key = client.statuses().await.into_iter().filter(|status| match status {
-        Ok(status) => status.stage == Stage::KeyGeneration,
-        Err(NodeError::Declined { message, .. }) => message.starts_with(NOT_RUNNING),
-        Err(_) => false,
-    });
-    (without_key.count() >= needed && client.key().await.is_err()).then(|| folder.id())
 }
 
 /// What the manifest does not show.
@@ -238,7 +220,7 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> R
             Ok(true) => ", which approving this one removes.\n",
             Ok(false) => {
                 ", whose opening time has passed. If it has opened, it goes on unless the servers abort it.\n  \
-                 If it never started, or the other nodes removed it before that, this node removes it once you approve this one.\n"
+                 If the other nodes removed it before that, this node will too, once you approve this one.\n"
             }
             Err(_) => ".\n",
         };

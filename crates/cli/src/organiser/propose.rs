@@ -30,7 +30,6 @@ use crate::{
     issuer::{
         earlier::{self, Source},
         history::Event,
-        map,
         roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
     },
     output::{Output, confirm, node_name, node_names, utc},
@@ -94,7 +93,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             if !args.earlier.changes_from.is_empty() {
                 let old =
                     office.proposed(round.id())?.replaces.context("this round replaces none")?;
-                map::note_events(earlier_changes(&office, old, &args.earlier)?)?;
+                earlier::keep(earlier_changes(&office, old, &args.earlier)?)?;
             }
             let (title, id) = (printable(&round.manifest().title), round.id());
             let words = format!("{title}\nRound {id}\n\nIt is unchanged since you proposed it.");
@@ -296,7 +295,7 @@ fn ask_about_new_round(
     }
     // The bodies' approval removes the old board, and the old folder may go at any time.
     changes.extend(proposed.second_issuer.map(|key| Event::Partner(key.0)));
-    map::note_events(changes)?;
+    earlier::keep(changes)?;
     // The office comes first, so that a manifest in this folder can always be sent.
     office.note_proposed(round.id(), &proposed)?;
     office.leave_copies(round.id())?;

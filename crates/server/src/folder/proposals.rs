@@ -109,17 +109,6 @@ impl Folder {
     /// Has the node take part in a proposed round. The rounds that it replaces are removed unless they have opened,
     /// and the ids of those that it had approved are returned.
     pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
-        self.approve_over(id, now_ms, &[])
-    }
-
-    /// As [`Self::approve`], where the other nodes say that the rounds in `keyless` never got a key. Those have not
-    /// opened either, whatever the time, unless this node's own blocks show otherwise.
-    pub fn approve_over(
-        &self,
-        id: RoundId,
-        now_ms: u64,
-        keyless: &[RoundId],
-    ) -> Result<Vec<RoundId>, FolderError> {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
         let terms = self.check_proposed(&round, &round.manifest()?)?;
@@ -136,9 +125,7 @@ impl Folder {
         // The removals come first, since nobody runs `approve` again once the mark is there.
         let mut removed = Vec::new();
         for old in self.replaced_by(&terms)? {
-            if old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms)
-                || (keyless.contains(&old.id()) && old.has_stored_key().is_ok_and(|it| !it))
-            {
+            if old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms) {
                 old.supersede_locked()?;
                 removed.extend(old.is_approved().then(|| old.id()));
             }
@@ -149,11 +136,15 @@ impl Folder {
 
     /// Removes a round that `peers` other nodes say they have superseded, if they are enough and the operator has
     /// approved its correction. A node that was away cannot tell by itself that the round never opened.
-    pub(crate) fn follow_peers(&self, id: RoundId, peers: usize) -> Result<bool, FolderError> {
+    ///
+    /// A node whose blocks hold the round's key keeps the round: it may have the last copy of ballots with receipts.
+    pub fn follow_peers(&self, id: RoundId, peers: usize) -> Result<bool, FolderError> {
         let federation = self.membership()?.federation;
         let nodes = federation.nodes.len();
         // Even if T of them lie, so many honest nodes have left the round that its board can have no quorum.
-        if peers <= nodes - quorum_for(nodes) + usize::from(federation.tolerate) {
+        if peers <= nodes - quorum_for(nodes) + usize::from(federation.tolerate)
+            || self.round(id).has_stored_key()?
+        {
             return Ok(false);
         }
         let _lock = self.lock_rounds()?;

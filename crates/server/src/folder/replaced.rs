@@ -44,9 +44,10 @@ impl RoundFolder {
         Ok(Some(replaced))
     }
 
-    /// Whether any block here announces the round's key. A round that has one has it on the disks of a quorum.
+    /// Whether any block here announces the round's key. No block can be read without the manifest.
     pub(super) fn has_stored_key(&self) -> Result<bool, FolderError> {
-        let (round, data, mut has_key) = (self.manifest()?, self.data_dir(), false);
+        let Some(round) = self.manifest_if_sound()? else { return Ok(false) };
+        let (data, mut has_key) = (self.data_dir(), false);
         let scanned = parmix_board::scan_blocks(&data, |block| {
             has_key = has_key
                 || block.entries().iter().any(|entry| match Entry::parse(&round, entry.clone()) {
