@@ -6,7 +6,10 @@ use std::{
     collections::HashMap,
     io::{self, BufRead, BufReader, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -36,6 +39,8 @@ struct Vote {
     federation: Federation,
     organiser: Desk,
     answers: [Answers; 2],
+    /// How many requests the fronts have taken and not yet answered.
+    open: Arc<AtomicUsize>,
     _ports: Ports,
 }
 
@@ -48,7 +53,7 @@ impl Vote {
         start(&mut federation, &organiser);
         organiser.follow("invite");
 
-        let answers = <[Answers; 2]>::default();
+        let (answers, open) = (<[Answers; 2]>::default(), Arc::<AtomicUsize>::default());
         let servers = federation.nodes.iter_mut().zip(&federation.bodies).take(4);
         for (number, (node, body)) in servers.enumerate() {
             *node = None;
@@ -60,17 +65,21 @@ impl Vote {
                 Some(answers) => Front::Stuck(path, answers.clone()),
                 None => Front::Slow(path),
             };
-            let listener = TcpListener::bind(public).unwrap();
+            let (listener, open) = (TcpListener::bind(public).unwrap(), open.clone());
             thread::spawn(move || {
                 for stream in listener.incoming().flatten() {
-                    let front = front.clone();
-                    thread::spawn(move || front.answer(&stream, inner));
+                    let (front, open) = (front.clone(), open.clone());
+                    open.fetch_add(1, SeqCst);
+                    thread::spawn(move || {
+                        let _ = front.answer(&stream, inner);
+                        open.fetch_sub(1, SeqCst);
+                    });
                 }
             });
             *node = Some(body.start("serve"));
         }
         federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
-        Self { federation, organiser, answers, _ports: ports }
+        Self { federation, organiser, answers, open, _ports: ports }
     }
 
     /// Has the stuck servers show a slot as it is now, from here on.
@@ -151,8 +160,9 @@ fn a_liar_s_receipt_from_a_lost_board_does_not_pass_for_a_change_that_is_put_bac
     let mut vote = Vote::new("/v1/changes", 1);
     vote.run(0, "revoke 3");
     let deadline = Instant::now() + Duration::from_secs(600);
-    while vote.answers[0].lock().unwrap().is_empty() {
-        assert!(Instant::now() < deadline, "the liar never got the receipt");
+    // A copy that a slow front still holds would put the change on the new board.
+    while vote.answers[0].lock().unwrap().is_empty() || vote.open.load(SeqCst) > 0 {
+        assert!(Instant::now() < deadline, "the liar never got the receipt, or a front is stuck");
         thread::sleep(Duration::from_millis(100));
     }
     lose_every_journal(&mut vote.federation);
