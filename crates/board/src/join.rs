@@ -195,8 +195,8 @@ impl Joiner {
             state => (state.last_votes.get(&peer).cloned(), state.mode),
         };
         // `remembers` is read before the certificates. The view only rises, so it still holds for those that
-        // are sent.
-        let remembers = self.may_vote_after(self.certificates.view() + 1);
+        // are sent. A node with one view of silence left does not say so yet: the peer would count on its vote to skip that view.
+        let remembers = self.may_vote_after(self.certificates.view());
         let has_forgotten = !remembers && (mode == Mode::Rejoining || self.guard.get().is_some());
         let certificates = self.certificates.encoded();
         let status = Status { nonce, certificates, remembers, has_forgotten, your_vote };

@@ -86,6 +86,35 @@ fn a_failed_sync_on_each_node_in_turn_and_then_a_power_cut_of_all_lose_no_block(
     }
 }
 
+/// The first node has one view of silence left when the others ask it.
+#[test]
+fn three_journals_lost_while_a_fourth_node_rejoins_do_not_stop_the_board() {
+    for seed in 0..4 {
+        simulate(seed, 11, async |world| {
+            world.network.delay = Duration::from_millis(20);
+            world.start_all();
+            world.finalize(2, A_WHILE).await;
+            world.replace(0, None, Some(Folder::empty()));
+            world.start_all();
+            let deadline = world.now() + A_WHILE;
+            loop {
+                let joiner = world.running().next().unwrap().node.joiner.clone();
+                let views = world.running().map(|process| process.node.joiner.certificates.view());
+                let view = views.max().unwrap();
+                if joiner.guard.get().is_some_and(|guard| guard.bound() <= view + 1) {
+                    break;
+                }
+                assert!(world.now() < deadline, "the first did not learn its bound");
+                world.offer(1);
+                world.pass(Duration::from_millis(1)).await;
+            }
+            (1..4).for_each(|node| world.replace(node, None, Some(Folder::empty())));
+            world.start_all();
+            world.finalize(3, A_WHILE).await;
+        });
+    }
+}
+
 #[test]
 fn a_certificate_that_only_silent_nodes_hold_still_reaches_the_others() {
     simulate(0, 9, async |world| {
