@@ -132,6 +132,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [checking-the-promises](checking-the-promises.md): a checker written from the promises alone
 - [checking-version-3](checking-version-3.md): browsers, floods, the quiet board, extensions and a real remix, under faults and with new seeds
 - [checking-constituencies](checking-constituencies.md): pools, outcomes, embargoes and paper under faults, and remixes that wait in turn
+- [loosened-limits](loosened-limits.md): what became of each limit that had been loosened, and of each failure with no known cause
 - [hearing-the-judge](hearing-the-judge.md): overload excuses no lost ballot, and how tests judge that on crowded cores
 - [the-lab](the-lab.md): keeping the test rig out of `parmix`, and one judge for rehearsals and simulations
 - [tidying](tidying.md): a reading of all the Rust as a newcomer, and the licence check
@@ -318,3 +319,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [171](bug-171-a-round-that-never-started.md), open: a replaced round that never started stops its correction's changes
 - [172](bug-172-two-shuffles-together.md), fixed: a slow server won back its delay by delivering two shuffles together
 - [173](bug-173-ballots-of-the-last-instant.md), open: beside three liars, a ballot of the last instant waits over 2 s
+- [174](bug-174-four-journals-in-turn.md), fixed: three journals lost while a fourth node rejoined stopped the board for good
