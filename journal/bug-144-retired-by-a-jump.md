@@ -20,4 +20,9 @@ or the running node has counted it off by a clock that cannot be stepped. In bot
 **What stays open.** A node that hears fewer than T + 1 peers, or whose jump nobody accepts, counts the week again from each start. So it keeps the secret too long, and for ever if it restarts every few days.
 It cannot tell a true date from the wrong one above, and a secret that is kept can still be destroyed by hand. Status does not show the wait.
 `known_issue_144_a_node_that_starts_alone_after_the_week_retires_at_once` is expected to fail.
+
+The peers' clocks come in their news, which is not signed. A tester of that fix started a node 30 days ahead, cut it off, and answered `/news` at the addresses of T + 1 peers with no key. After 62 s the node destroyed its secret and the backup.
+With T forged answers, or the right date, it kept them. The news could be signed over a nonce of the asker's, or the clocks be taken from the heartbeats. Neither has been tried.
+`known_issue_144_a_stranger_who_answers_for_the_peers_confirms_no_date` is expected to fail.
+
 Time that most machines have from their start is still believed ([bug 56](bug-56-forged-time.md)).

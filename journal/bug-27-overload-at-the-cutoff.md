@@ -48,9 +48,15 @@ if fewer than q peers have sent a pulse lately. Otherwise a node needs a whole q
 `three_liars_that_fall_silent_just_before_the_cutoff_and_claim_trouble_do_not_move_it` guards the other side. The cost is that three liars who fall silent need only one stutter of 250 ms on one link to extend a vote, where they needed two.
 A tester then stopped three servers 1.2 s before the cutoff on a lossy network, and 4 of 15 votes were extended. So only peers that have sent a pulse in the last second count as spare. A cut that began earlier
 is a silence of over 500 ms, which is cause anyway. The test is `nodes_that_sent_pulses_and_stopped_before_the_last_second_are_not_to_spare`. Three that stop within that second can still do it.
+A tester stopped them 0.8 s before the cutoff, with 1% loss, and 3 of 6 calm votes were extended, against 0 of 5 before this rule. We keep the rule, since the bug that it mends lost ballots and this one loses none.
+`known_issue_27_nodes_that_stop_within_the_last_second_leave_a_stutter_no_cause` is expected to fail.
 
 **A blackout of 100 to 200 ms, half a second before the cutoff,** moves nothing. A tester lost 10 to 18 of the ballots begun in it, with members that open new connections. It seems that their first packet was lost, and was sent again after a second.
-So short a silence is what one lost packet makes on a long link ([bug 148](bug-148-a-lost-packet.md)), so we did not make it cause. A client that opens more connections in the last second might mend it, and was not tried.
+So short a silence is what one lost packet makes on a long link ([bug 148](bug-148-a-lost-packet.md)), so we did not make it cause.
+Another tester found that the pages and the lab's clients lost none, but `parmix submit` lost 5 of 10 and 4 of 12: all its T + 1 requests need new connections, and it asked no other server for 2 s.
+So from 2 s before the manifest's cutoff, it now asks one more server after each 200 ms with no answer (`Options::closing_retry`).
+`near_the_cutoff_a_lone_ballot_gets_past_lost_requests_without_waiting_for_a_retry` fails without that. The cost is up to nine requests in place of four for a slow receipt, then and throughout an extension.
+The tester's script then lost 0 of 12 twice, against 4 of 12 before. The library leaves it off, since a program with many ballots would double its requests in an overload. Such a program can still lose a ballot if it has no open connection, and so can any client if the blackout leaves no time to connect again.
 `known_issue_27_a_blackout_of_a_fifth_of_a_second_in_the_last_second_is_cause` is expected to fail.
 
 A cut that leaves a whole quorum together has no fix. Those eight nodes see three others fall silent and then claim trouble, which three liars can do at will, and liars alone must not move the cutoff.

@@ -14,6 +14,10 @@ pub struct Options {
     /// From this long before the cutoff, T+1 servers are asked at once. It leaves room for a clock
     /// that is slow, and shrinks to a third once the dates of receipts have confirmed the clock.
     pub closing: Duration,
+    /// From then on, a server that has not been asked yet is asked each time this passes with no
+    /// answer. It gets a ballot past a lost first packet, which TCP sends again only after a second.
+    /// Leave it off for many submissions, whose requests it would double in an overload.
+    pub closing_retry: Option<Duration>,
     /// The time of day, which matters only for `closing`.
     pub clock: fn() -> SystemTime,
     /// After this long, a submission's outcome is unknown.
@@ -40,6 +44,7 @@ impl Default for Options {
             hedge: Duration::from_millis(300),
             retry: Duration::from_secs(2),
             closing: Duration::from_secs(2),
+            closing_retry: None,
             clock: SystemTime::now,
             patience: Duration::from_secs(60),
             timeout: Duration::from_secs(15),

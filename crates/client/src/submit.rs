@@ -168,7 +168,7 @@ impl<'a> Delivery<'a> {
             let wake_at = match (self.is_hedged, refusals) {
                 // The hedge delay may shrink during the wait, so look again soon.
                 (false, _) => hedge_at.min(now + shared.options.hedge),
-                (true, 0) => now.max(self.backoff.quiet_until()) + shared.options.retry,
+                (true, 0) => self.widen_at(now),
                 (true, _) => now + shared.hedge.current(),
             };
             match timeout_at(wake_at, self.open.next()).await {
@@ -187,8 +187,22 @@ impl<'a> Delivery<'a> {
         }
     }
 
+    /// When one more request is opened, if no answer comes.
+    fn widen_at(&self, now: Instant) -> Instant {
+        let (options, from) = (&self.client.0.options, now.max(self.backoff.quiet_until()));
+        let usual = from + options.retry;
+        match options.closing_retry {
+            Some(wait) if self.has_untried() => usual.min(from.max(self.closing) + wait),
+            _ => usual,
+        }
+    }
+
+    fn has_untried(&self) -> bool {
+        self.idle.front().is_some_and(|target| target.tries == 0)
+    }
+
     fn ask_all_untried(&mut self) {
-        while self.idle.front().is_some_and(|target| target.tries == 0) {
+        while self.has_untried() {
             self.ask_next();
         }
     }

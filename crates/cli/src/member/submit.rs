@@ -30,6 +30,9 @@ use crate::{
     terms::Terms,
 };
 
+/// Near the cutoff, one more server is asked this often. A lone ballot can afford the requests.
+const CLOSING_RETRY: Duration = Duration::from_millis(200);
+
 /// A code has 39 characters as it is printed, and what follows the # of a link has 72.
 const LONGEST_CODE: usize = 63;
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -79,7 +82,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let credential = read_credential(std::mem::take(&mut args.link), &args.source)?;
     let other = args.and.take().map(|text| read_credential(text, &args.source)).transpose()?;
     let patience = Duration::from_secs(args.patience.into());
-    let options = Options { patience, ..<_>::default() };
+    let options = Options { patience, closing_retry: Some(CLOSING_RETRY), ..<_>::default() };
     let client = args.source.connect(Some(credential.round()), options).await?;
     let round = client.round();
     let Terms { ballot, cast, .. } = Terms::of(round.manifest());

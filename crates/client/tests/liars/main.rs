@@ -266,6 +266,27 @@ async fn near_the_cutoff_an_honest_server_is_asked_without_waiting_for_a_hedge()
     }
 }
 
+#[tokio::test]
+async fn near_the_cutoff_a_lone_ballot_gets_past_lost_requests_without_waiting_for_a_retry() {
+    let nodes = Nodes::start(|it| if it.node < 5 { None } else { honest(it) }).await;
+    let lone = Options { hedge: BRIEF, closing_retry: Some(BRIEF), ..untimed() };
+    // Also one that has hedged before the last two seconds, and one in an extension.
+    for clock in [before_cutoff::<750>, before_cutoff::<2100>, before_cutoff::<0>] {
+        assert_receipt(&nodes.client_with(Options { clock, ..lone.clone() }), input(0)).await;
+    }
+}
+
+#[tokio::test]
+async fn only_a_lone_ballot_near_the_cutoff_is_sent_on_before_the_retry() {
+    let nodes = Nodes::start(|_| None).await;
+    let usual = Options { hedge: BRIEF, patience: 25 * BRIEF, ..untimed() };
+    let early = Options { closing_retry: Some(BRIEF), ..usual.clone() };
+    for options in [early, Options { clock: before_cutoff::<750>, ..usual }] {
+        assert!(matches!(submit(&nodes.client_with(options), input(0)).await, Outcome::Unknown(_)));
+    }
+    assert_eq!(nodes.asked()[3..], [0; 5]);
+}
+
 /// Submits every input of the round at once, and returns how many there are.
 async fn assert_all_receipts(client: &Client) -> usize {
     let all = (0..PLAY.inputs.len()).map(|number| assert_receipt(client, input(number)));

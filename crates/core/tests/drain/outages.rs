@@ -443,6 +443,13 @@ fn nodes_that_sent_pulses_and_stopped_before_the_last_second_are_not_to_spare() 
     assert_a_stutter_is_no_cause(C - 1200);
 }
 
+/// They still count as spare, so one lost packet on a link is taken for a cut.
+#[test]
+#[should_panic(expected = "a stutter was taken for cause")]
+fn known_issue_27_nodes_that_stop_within_the_last_second_leave_a_stutter_no_cause() {
+    assert_a_stutter_is_no_cause(C - 800);
+}
+
 fn assert_a_stutter_is_no_cause(three_stop_ms: u64) {
     let mut net = healthy_until(three_stop_ms);
     net.run_until(C - 300, &HONEST);
@@ -453,7 +460,7 @@ fn assert_a_stutter_is_no_cause(three_stop_ms: u64) {
             net.tick(node, &peers);
         }
     }
-    assert_eq!(net.node(0).consents(), []);
+    assert_eq!(net.node(0).consents(), [], "a stutter was taken for cause");
 }
 
 #[test]

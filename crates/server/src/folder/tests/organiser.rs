@@ -305,6 +305,21 @@ async fn a_date_that_too_few_peers_share_destroys_no_secret() {
     assert!(!round.has_secret() && keys.iter().all(|key| !folder.unused_key_file(key).exists()));
 }
 
+/// A node whose own date is as wrong then takes the week after a round for over, and destroys its secret.
+#[tokio::test]
+#[should_panic(expected = "news that no peer signed confirmed a date")]
+async fn known_issue_144_a_stranger_who_answers_for_the_peers_confirms_no_date() {
+    let bodies = Bodies::new();
+    let folder = &bodies.folders[0];
+    let exchange = Exchange::new(folder.clone(), folder.membership().unwrap(), Clock::new().into());
+    let (exchange, forged_ms) = (Arc::new(exchange), bodies.now_ms + 30 * DAY_MS);
+    let news = serde_json::json!({"box_keys": [], "proposals": [], "now_ms": forged_ms});
+    for peer in [1, 2] {
+        let _ = exchange.read_news(NodeId(peer), news.to_string().as_bytes()).await;
+    }
+    assert!(exchange.peers_reached_ms() < forged_ms, "news that no peer signed confirmed a date");
+}
+
 #[tokio::test]
 async fn a_date_in_the_past_does_not_let_a_correction_remove_a_round_that_has_opened() {
     let mut bodies = Bodies::new();
