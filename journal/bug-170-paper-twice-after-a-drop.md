@@ -28,7 +28,8 @@ Running `drop` a second time for one id does give up the mark, and says to take 
 **Tests.** `a_mark_is_given_up_only_by_itself_and_even_then_gives_no_second_paper`, `dropping_one_change_keeps_those_of_the_current_round`, `the_other_issuer_s_marks_are_known_though_the_old_folders_are_gone` and
 `neither_issuer_says_hand_out_if_it_cannot_tell_who_has_had_paper` fail without the fix.
 `changes_made_after_the_proposal_are_known_though_the_old_folder_is_forgotten`, `a_dropped_mark_gives_no_second_paper_though_the_id_column_is_renamed` and
-`a_declined_correction_keeps_no_copy_of_the_old_map` have the second tester's cases.
+`a_declined_correction_keeps_no_copy_of_the_old_map` have the second tester's cases. A third found that one nameless addition then withheld everybody's paper. Only revocations and marks do now
+(`a_late_member_whom_a_correction_cannot_name…`).
 
 **Cost.** `issuer.secret` grows by 16 bytes a member for each roll of a replaced round, and can name that round's slots until `forget` is run in the new folder too. Giving up a move and a mark takes two `drop`s.
 A member whose mark was dropped because it never arrived is still told of an exchange. A correction with two issuers gives no paper while fewer than seven of eleven nodes show the old boards' changes.

@@ -9,7 +9,7 @@ Four honest nodes do it too.
 that view, and only seven nodes could vote.
 
 **The fix.** A node says that it remembers only once it may vote in the current view (`board/src/join.rs`). Until then it says that it has lost its journal, so the others rely on the seven, as when four are lost at once.
-No rule on voting changed, and a node only claims less than before.
+No rule on voting changed. `models/Rejoin.tla` checks safety under the earlier, wider rule, and checks no progress.
 
 **Tests.** `three_journals_lost_while_a_fourth_node_rejoins_do_not_stop_the_board` fails without the fix. The random faults pass unchanged, with 512 seeds.
 

@@ -14,6 +14,8 @@ pub struct Options {
     /// From this long before the cutoff, T+1 servers are asked at once. It leaves room for a clock
     /// that is slow, and shrinks to a third once the dates of receipts have confirmed the clock.
     pub closing: Duration,
+    // With it `parmix submit` lost none of 12 ballots in a blackout of 200 ms, against 4. Turn it on
+    // for a lone ballot. See journal/bug-27-overload-at-the-cutoff.md.
     /// From then on, a server that has not been asked yet is asked each time this passes with no
     /// answer. It gets a ballot past a lost first packet, which TCP sends again only after a second.
     /// Leave it off for many submissions, whose requests it would double in an overload.

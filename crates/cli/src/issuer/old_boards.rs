@@ -137,8 +137,9 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
                     (id.clone(), Change::Revoke { from: String::new() })
                 }
                 _ => {
+                    // An addition takes nobody's vote, and gives nobody a paper.
+                    unnoted.has_strange_changes |= !matches!(action, Action::Issue(_));
                     let action = in_words(action);
-                    unnoted.has_strange_changes = true;
                     unnoted
                         .nameless
                         .push(format!("{number} {slot} of round {old:.12} was {action}"));

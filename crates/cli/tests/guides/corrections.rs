@@ -1186,6 +1186,21 @@ fn changes_made_after_the_proposal_are_known_though_the_old_folder_is_forgotten(
 }
 
 #[test]
+fn a_late_member_whom_a_correction_cannot_name_keeps_nobody_from_a_paper_ballot() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    issuer(&old, 0, "add eve --constituency North");
+    start(&mut federation, &new);
+    abort(&federation, &old);
+    old.expect(0, "echo yes | parmix forget --everything");
+
+    new.wait_for("parmix issuer paper 7");
+    assert_eq!(issuer(&new, 0, "paper 9")["state"], "hand-out");
+}
+
+#[test]
 fn a_dropped_mark_gives_no_second_paper_though_the_id_column_is_renamed() {
     let (mut federation, mut organiser) = started_vote(toml::Table::new());
     issuer(&organiser, 0, "paper 7");

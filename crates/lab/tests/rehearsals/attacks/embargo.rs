@@ -42,7 +42,8 @@ fn nodes_decrypt_nothing_under_embargo_and_keep_their_secrets_for_a_week_after_t
     nodes.kill(1);
     nodes.start(1);
     let restarted = nodes.until_status(1, |status| status.stage == Stage::Published);
-    let later = nodes.until_status(1, |status| status.now_ms > restarted.now_ms + 5000);
+    // Retiring waits for the peers' news, which come every ten seconds.
+    let later = nodes.until_status(1, |status| status.now_ms > restarted.now_ms + 16_000);
     assert_eq!(later.blamed, []);
     assert!((0..SERVERS).all(|node| nodes.round_folder(node).has_secret()), "retired too soon");
     nodes.set_clocks(REVEAL_MS + KEPT_AFTER_CUTOFF_MS + HOUR_MS);
