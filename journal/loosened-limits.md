@@ -56,7 +56,7 @@ With the three liars 15,184 timely ballots were lost, and with none 16,670. A me
 With the liars and `auto_extend` the cutoff moved by 4 minutes, and none was lost. The lab called all three runs void, since its browsers shared those cores and ran out of files. So they show the cause and the cure, and no rate.
 The first run had one more core and lost 2,536. Whether the liars were what tipped it over is not known.
 
-**5. The slow receipts.** Reproduced with seed 121 on four shared cores: the slowest took 2,691 ms (2,627 in the old record), and p99 1,075 ms. Only five of 22,498 took over 1.5 s. All five were cast in the last 260 ms before the cutoff, and were answered 1.4 and 2.6 s after it. Two of them miss the 2 s of P8. This is bug 173, which is open (`known_issue_173`: 9 of 24 seeds, up to 2.7 s). In the simulation, such a ballot reaches only a liar in time, who hands it to one honest node at the last moment. It waits for that node's turn to lead, or for its next turn if surer ballots go first. The turns came 1.5 and 2.5 s after the cutoff, which fits the real run, but that run's views were not recorded. Both waits are rules of the drain, so nothing was changed. Other tries with real processes were stopped, void or overloaded.
+**5. The slow receipts.** Reproduced with seed 121 on four shared cores: the slowest took 2,691 ms (2,627 in the old record), and p99 1,075 ms. Only five of 22,498 took over 1.5 s. All five were cast in the last 260 ms before the cutoff, and were answered 1.4 and 2.6 s after it. Two of them miss the 2 s of P8. This is bug 173, which is open (`known_issue_173`: 9 of 24 seeds, up to 2.7 s). In the simulation, such a ballot reaches only a liar in time, who hands it to one honest node at the last moment. It waits for that node's turn to lead, or for its next turn if surer ballots go first. The turns came 1.5 and 2.5 s after the cutoff, which fits the real run, but that run's views were not recorded. Both waits are rules of the drain, so nothing was changed. Five small rounds on overloaded cores also lost timely ballots, and four of those were void. With the same seeds on six quieter cores, none lost any.
 
 **5. The seal after 150 s.** Not reproduced in one try (`1edefa44`, 5 Mbit/s, 20,000 ballots, four shared cores): the seal came after 1.8 s. That run had no backlog at the cutoff, which the old one had, and the old rate was 1 in 30, so it shows little. The echo that was suspected is bounded since bug 59.
 
