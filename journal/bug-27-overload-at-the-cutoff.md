@@ -59,6 +59,9 @@ So from 2 s before the manifest's cutoff, it now asks one more server after each
 The tester's script then lost 0 of 12 twice, against 4 of 12 before. The library leaves it off, since a program with many ballots would double its requests in an overload. Such a program can still lose a ballot if it has no open connection, and so can any client if the blackout leaves no time to connect again.
 `known_issue_27_a_blackout_of_a_fifth_of_a_second_in_the_last_second_is_cause` is expected to fail.
 
+A tester of that repair still lost ballots with `submit`, in such a blackout. After an extension it first waits a second for the servers' clocks. Its request for the key asks one more node only every 300 ms.
+And silent servers can use up the further tries. Skipping that wait, and asking T + 1 more each time for both the key and the ballot, are not tried yet.
+
 A cut that leaves a whole quorum together has no fix. Those eight nodes see three others fall silent and then claim trouble, which three liars can do at will, and liars alone must not move the cutoff.
 `known_issue_27_a_short_cut_of_a_whole_quorum_from_the_members_is_cause` plays the same messages as the liars' test, and expects the opposite. With three servers dead, a cut of one more node goes unseen too if it is under 500 ms: it looks like a lost packet.
 
