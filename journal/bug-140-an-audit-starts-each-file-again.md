@@ -16,3 +16,5 @@ One node still answers for all of a file's bytes.
 An answer that is shorter than its `Content-Range` or `Content-Length` now counts as broken off. The two tests of "a blob that ends with no error" failed before that.
 
 **The cost.** A liar that stalls near a file's end keeps one connection and one partial copy in memory, until an honest node's copy passes it.
+
+The check of the length at first covered the result too. A false result with a false length was then never judged, and a browser test failed. The result is now judged as it came.
