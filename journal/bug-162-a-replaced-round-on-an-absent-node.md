@@ -18,6 +18,6 @@ A node whose own blocks announce the round's key never follows its peers, since 
 
 **Cost.** Rule 2 of spec 3.16 is wider, the news between nodes has one more field, and a removed round's folder has one more empty file. The removal can come 15 s after the approval.
 
-**Still open.** If four to six of eleven nodes approve the correction in time, the old round cannot run, and yet stays on the others until they remove it by hand. `known_issue_162` shows it.
-The same holds for a late node that had seen the round's key, however many approve in time. It reads that round's blocks again each time it tidies.
+**Still open.** If four to six of eleven nodes approve the correction in time, the old round cannot run, and yet stays on the others until they remove it by hand. `known_issue_162_a_round` shows it.
+The same holds for a late node that had seen the round's key, however many approve in time. `known_issue_162_a_late_node` in the guides' tests shows that. It reads that round's blocks again each time it tidies.
 No lower number is safe. Three liars and three honest nodes can sign the same, while the liars and the other five hold a round that has opened and taken ballots.

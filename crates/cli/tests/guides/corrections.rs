@@ -1162,6 +1162,28 @@ fn a_node_whose_blocks_hold_the_key_removes_no_round_on_its_peers_word() {
     assert!(follow());
 }
 
+/// Every other node approves the correction before the opening, so the old round can never take a ballot.
+#[test]
+#[should_panic(expected = "a round that can never run stays")]
+fn known_issue_162_a_late_node_that_had_seen_the_key_removes_a_replaced_round() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 1h" cutoff = "in 2h" });
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    let (id, correction) = (old.get("ROUND").parse().unwrap(), new.get("ROUND").parse().unwrap());
+    for body in &federation.bodies {
+        body.wait_for(&format!("test -e node/rounds/{correction}/manifest.json"));
+    }
+    federation.nodes.fill_with(|| None);
+    let folder_of = |body: &Desk| parmix_server::folder::Folder::new(body.dir.join("node"));
+    let (late, peers) = (folder_of(&federation.bodies[0]), &federation.bodies[1..]);
+    let open_ms = late.round(id).manifest().unwrap().manifest().times.open_ms;
+    for peer in peers {
+        assert_eq!(folder_of(peer).approve(correction, open_ms - 1).unwrap(), [id]);
+    }
+    assert_eq!(late.approve(correction, open_ms).unwrap(), []);
+    assert!(late.follow_peers(id, peers.len()).unwrap(), "a round that can never run stays");
+}
+
 #[test]
 fn changes_made_after_the_proposal_are_known_though_the_old_folder_is_forgotten() {
     let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
