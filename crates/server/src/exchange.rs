@@ -3,6 +3,9 @@
 //!
 //! A proposal travels as its length, its JSON, the manifest and the roll. The signed JSON is checked before any
 //! more is read, and gives the lengths of the rest. Nodes ask on the port for blobs, with a pass.
+//!
+//! That port is plain HTTP, and a node destroys secrets by the time that its peers tell it. So news travels behind its
+//! author's signature, which covers a nonce that the asker has just drawn.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +18,7 @@ use std::{
 };
 
 use axum::{
-    Json, Router,
+    Router,
     body::Body,
     extract::{Path, State},
     http::{HeaderMap, StatusCode},
@@ -43,7 +46,7 @@ use crate::{
     Error,
     clock::Clock,
     disk::free_bytes,
-    folder::{Folder, FolderError, Membership, RoundState, Settings, Today, is_over},
+    folder::{Folder, FolderError, Membership, RoundState, Settings, Today, is_over, random_seed},
     net::Quota,
     transfer::{self, PASS_HEADER},
 };
@@ -56,6 +59,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(5);
 /// A sender has this long for each MiB.
 const PATIENCE: Duration = Duration::from_secs(20);
 const MOST_NEWS_BYTES: u64 = 1 << 20;
+const NONCE_HEADER: &str = "parmix-nonce";
 /// The most proposals that are fetched from a peer before it is asked for its news again.
 const MOST_AT_A_TIME: usize = 512;
 /// The disk space that a proposal must leave for the rounds that are running.
@@ -91,7 +95,7 @@ struct News {
     /// Its time of day.
     #[serde(default)]
     now_ms: u64,
-    /// The rounds that a correction has removed there before they opened. The news itself is not authenticated.
+    /// The rounds that a correction has removed there before they opened.
     #[serde(default)]
     superseded: BTreeMap<RoundId, Signature>,
 }
@@ -258,15 +262,18 @@ impl Exchange {
         }
     }
 
-    /// What this node tells a peer that asks.
-    pub(crate) fn news(&self) -> Result<impl Serialize + use<>, FolderError> {
+    /// What this node tells a peer that asks: its signature, and then the JSON.
+    pub(crate) fn news(&self, asker: NodeId, nonce: Digest) -> Result<Vec<u8>, FolderError> {
         let now_ms = self.clock.now_ms();
         let proposals = self.folder.recent_proposals(now_ms)?;
         let mut superseded = BTreeMap::new();
         for &id in proposals.iter().filter(|&&id| self.folder.round(id).is_superseded()) {
             superseded.insert(id, self.membership.key.sign(&superseded_digest(id).0));
         }
-        Ok(News { box_keys: self.folder.unused_keys()?, proposals, now_ms, superseded })
+        let news = News { box_keys: self.folder.unused_keys()?, proposals, now_ms, superseded };
+        let json = serde_json::json!(news).to_string().into_bytes();
+        let signed = self.news_digest(self.membership.me, asker, nonce, &json);
+        Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
     }
 
     fn today(&self, now_ms: u64) -> Today {
@@ -283,19 +290,30 @@ impl Exchange {
         uptime_ms >= self.agreed_at_ms.load(Relaxed) + ALONE_AFTER_MS
     }
 
-    /// Whether T+1 peers agree with this reading of the clock, so that an honest one does.
+    /// Whether T+1 other servers agree with this reading of the clock, so that an honest one does.
     pub(crate) fn peers_agree_with(&self, now_ms: u64) -> bool {
-        let clocks = self.peers_clocks.lock();
-        let agreeing = clocks.values().filter(|ms| ms.abs_diff(now_ms) <= SAME_DATE_MS);
+        let clocks_ms = self.servers_clocks_ms();
+        let agreeing = clocks_ms.iter().filter(|ms| ms.abs_diff(now_ms) <= SAME_DATE_MS);
         agreeing.count() >= self.enough_peers()
     }
 
-    /// A time that T+1 peers' clocks have reached, so that an honest one has. It is 0 if fewer have been heard.
+    /// A time that T+1 other servers' clocks have reached, so that an honest one has. It is 0 if fewer have been heard.
     pub(crate) fn peers_reached_ms(&self) -> u64 {
         let Some(others) = self.enough_peers().checked_sub(1) else { return u64::MAX };
-        let mut clocks_ms = Vec::from_iter(self.peers_clocks.lock().values().copied());
+        let mut clocks_ms = self.servers_clocks_ms();
         clocks_ms.sort_unstable();
         clocks_ms.into_iter().nth_back(others).unwrap_or(0)
+    }
+
+    /// The clocks that can confirm a date. The witnesses may lie beside T servers, so theirs count only for a server
+    /// that has nobody else to ask.
+    fn servers_clocks_ms(&self) -> Vec<u64> {
+        let Membership { federation, me, .. } = &self.membership;
+        let is_server = |node: &NodeId| node.index() < federation.server_count();
+        let is_only_server = federation.server_count() == 1 && is_server(me);
+        let clocks = self.peers_clocks.lock();
+        let counted = clocks.iter().filter(|(peer, _)| is_server(peer) || is_only_server);
+        counted.map(|(_, &ms)| ms).collect()
     }
 
     fn enough_peers(&self) -> usize {
@@ -321,9 +339,10 @@ impl Exchange {
     ) -> Result<(), Error> {
         let Membership { federation, me, key } = &self.membership;
         let pass = format!("{me} {}", key.sign(&self.pass_digest(*me, peer).0));
-        let get = async |path: String| {
-            let request = http.get(format!("{url}{path}")).header(PASS_HEADER, &pass).send();
-            let answer = timeout(PATIENCE, request).await?.and_then(|it| it.error_for_status());
+        let get = |path: &str| http.get(format!("{url}{path}")).header(PASS_HEADER, &pass);
+        let send = async |request: reqwest::RequestBuilder| {
+            let answer =
+                timeout(PATIENCE, request.send()).await?.and_then(|it| it.error_for_status());
             let chunks =
                 stream::try_unfold(answer.map_err(io::Error::other)?, async |mut answer| {
                     io::Result::Ok(
@@ -334,9 +353,12 @@ impl Exchange {
         };
         let pause = ASK_EVERY * federation.nodes.len().div_ceil(11) as u32;
         loop {
-            if let Ok(news) = get("/news".into()).await {
-                for id in self.read_news(peer, news).await.unwrap_or_default() {
-                    let Ok(mut source) = get(format!("/proposals/{id}")).await else { break };
+            let nonce = Digest(*random_seed());
+            if let Ok(news) = send(get("/news").header(NONCE_HEADER, nonce.to_string())).await {
+                for id in self.read_news(peer, nonce, news).await.unwrap_or_default() {
+                    let Ok(mut source) = send(get(&format!("/proposals/{id}"))).await else {
+                        break;
+                    };
                     match self.receive(id, &mut source).await {
                         // A peer that makes up proposals gets no further. One that is refused for another reason
                         // must not hide those after it.
@@ -354,15 +376,19 @@ impl Exchange {
         }
     }
 
-    /// Keeps the peer's keys, and returns the proposals that it lists and this node lacks.
+    /// Keeps the peer's time and keys, and returns the proposals that it lists and this node lacks. `nonce` is the one
+    /// that this node sent with its question.
     pub(crate) async fn read_news(
         self: &Arc<Self>,
         peer: NodeId,
+        nonce: Digest,
         source: impl AsyncRead + Unpin,
     ) -> io::Result<BTreeSet<RoundId>> {
-        let mut json = Vec::new();
-        timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut json)).await??;
-        let News { box_keys, proposals, now_ms, superseded } = serde_json::from_slice(&json)?;
+        let mut answer = Vec::new();
+        timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
+        let json = self.signed_part(peer, nonce, &answer);
+        let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
+        let News { box_keys, proposals, now_ms, superseded } = serde_json::from_slice(json)?;
         self.peers_clocks.lock().insert(peer, now_ms);
         self.blocking(move |it| {
             if let Some(node) = it.membership.federation.nodes.get(peer.index()) {
@@ -377,6 +403,20 @@ impl Exchange {
             proposals.into_iter().filter(lacks).take(MOST_AT_A_TIME).collect()
         })
         .await
+    }
+
+    /// The JSON in an answer, if `peer` has signed it for this node and this nonce.
+    fn signed_part<'a>(&self, peer: NodeId, nonce: Digest, answer: &'a [u8]) -> Option<&'a [u8]> {
+        let (signature, json) = answer.split_first_chunk()?;
+        let node = self.membership.federation.nodes.get(peer.index())?;
+        let signed = self.news_digest(peer, self.membership.me, nonce, json);
+        node.key.verify(&signed.0, &Signature(*signature)).ok().map(|()| json)
+    }
+
+    fn news_digest(&self, author: NodeId, asker: NodeId, nonce: Digest, json: &[u8]) -> Digest {
+        let (federation, ends) =
+            (self.membership.federation.id(), [author, asker].map(|it| it.0.to_le_bytes()));
+        Digest::tagged("parmix v3 news", &[&federation.0, ends.as_flattened(), &nonce.0, json])
     }
 
     fn pass_digest(&self, from: NodeId, to: NodeId) -> Digest {
@@ -409,12 +449,14 @@ fn superseded_digest(round: RoundId) -> Digest {
 async fn news(
     State(exchange): State<Arc<Exchange>>,
     headers: HeaderMap,
-) -> Result<Json<impl Serialize>, StatusCode> {
+) -> Result<Vec<u8>, StatusCode> {
     let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
+    let nonce = headers.get(NONCE_HEADER).and_then(|nonce| FromHex::from_hex(nonce).ok());
+    let nonce = Digest(nonce.ok_or(StatusCode::BAD_REQUEST)?);
     let permit = exchange.serving.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let news = exchange.blocking(move |it| {
         let _held = permit;
-        it.news().ok().map(Json)
+        it.news(from, nonce).ok()
     });
     news.await.ok().flatten().ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }

@@ -65,7 +65,7 @@ pub(super) fn list(dir: &Path) -> Result<Vec<PathBuf>, FolderError> {
     entries.map(|entry| Ok(entry.at(dir)?.path())).collect()
 }
 
-pub(super) fn random_seed() -> Seed {
+pub(crate) fn random_seed() -> Seed {
     let mut seed = Seed::default();
     getrandom::fill(seed.as_mut()).expect("the operating system gives randomness");
     seed

@@ -35,6 +35,7 @@ pub use backup::WrittenBackup;
 pub use encrypted::{Backup, BackupKey, Label};
 pub use error::FolderError;
 pub use files::Lock;
+pub(crate) use files::random_seed;
 pub use moderation::Moderation;
 pub(crate) use moderation::ModerationStamp;
 pub(crate) use one_time_keys::Today;
@@ -52,7 +53,7 @@ pub use settings::{LETS_ENCRYPT, Listen, Peer, Settings, Tls};
 
 use self::{
     error::At,
-    files::{Seed, random_seed, read_if_there, read_seed, write, write_json},
+    files::{Seed, read_if_there, read_seed, write, write_json},
 };
 use crate::durable::{create_dir_durably, sync_parent, write_secret};
 

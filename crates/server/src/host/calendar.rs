@@ -12,7 +12,7 @@ pub(super) struct Calendar {
     pub(super) now_ms: u64,
     /// Its time of day, less a jump that nobody has accepted.
     pub(super) older_ms: u64,
-    /// A time that T+1 peers' clocks have reached.
+    /// A time that T+1 other servers' clocks have reached.
     pub(super) peers_ms: u64,
     /// For how long this process has known of the ending, by a clock that cannot be stepped.
     pub(super) waited_ms: u64,

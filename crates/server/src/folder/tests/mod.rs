@@ -2,9 +2,12 @@
 
 #![allow(clippy::indexing_slicing, reason = "this is a test")]
 
+mod news;
 mod organiser;
 mod secrets;
 mod superseded;
+
+use std::sync::{Arc, atomic::Ordering};
 
 use parmix_conformance::{Parties, Plan};
 use parmix_crypto::{Digest, RoundId};
@@ -16,10 +19,12 @@ use parmix_protocol::{
 use tempfile::TempDir;
 
 use super::*;
-use crate::unix_ms;
+use crate::{clock::Clock, exchange::Exchange, unix_ms};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 const WITNESS: usize = 4;
+const SIGNATURE_BYTES: usize = 64;
+const NONCE: Digest = Digest([7; 32]);
 
 struct Bodies {
     temp: TempDir,
@@ -115,6 +120,26 @@ impl Bodies {
         let round = self.deliver(sent, &self.folders[node]).unwrap();
         self.folders[node].approve(sent.id(), self.now_ms).unwrap();
         round
+    }
+
+    /// A node that has just started, with a clock that says `now_ms`.
+    fn exchange_at(&self, node: usize, now_ms: u64) -> Arc<Exchange> {
+        let (folder, clock) = (&self.folders[node], Clock::new());
+        clock.offset_ms.store(now_ms as i64 - unix_ms() as i64, Ordering::Relaxed);
+        Arc::new(Exchange::new(folder.clone(), folder.membership().unwrap(), clock.into()))
+    }
+
+    /// Any JSON as the answer of `peer` to node 0, signed as the specification says.
+    fn signed_by(&self, peer: u16, json: &[u8]) -> Vec<u8> {
+        let parts = [&self.federation.id().0[..], &peer.to_le_bytes(), &[0, 0], &NONCE.0, json];
+        let key = self.folders[usize::from(peer)].membership().unwrap().key;
+        [&key.sign(&Digest::tagged("parmix v3 news", &parts).0).0[..], json].concat()
+    }
+
+    /// `asker` gets the news of `peer`, whose clock says `now_ms`.
+    async fn tell_time(&self, asker: &Arc<Exchange>, peer: u16, now_ms: u64) {
+        let news = self.exchange_at(peer.into(), now_ms).news(asker.membership.me, NONCE).unwrap();
+        asker.read_news(NodeId(peer), NONCE, &news[..]).await.unwrap();
     }
 }
 

@@ -288,10 +288,7 @@ async fn a_date_that_too_few_peers_share_destroys_no_secret() {
     let (clock, ahead_ms) = (Arc::new(Clock::new()), KEY_LIFE_MS + DAY_MS);
     clock.offset_ms.store(ahead_ms as i64, Ordering::Relaxed);
     let exchange = Arc::new(Exchange::new(folder.clone(), folder.membership().unwrap(), clock));
-    let hear = async |peer, now_ms: u64| {
-        let news = serde_json::json!({"box_keys": [], "proposals": [], "now_ms": now_ms});
-        exchange.read_news(NodeId(peer), news.to_string().as_bytes()).await.unwrap();
-    };
+    let hear = async |peer, now_ms| bodies.tell_time(&exchange, peer, now_ms).await;
     hear(1, bodies.now_ms + ahead_ms).await;
     hear(2, bodies.now_ms).await;
     exchange.tidy().unwrap();
@@ -303,21 +300,6 @@ async fn a_date_that_too_few_peers_share_destroys_no_secret() {
     hear(2, unix_ms() + ahead_ms).await;
     exchange.tidy().unwrap();
     assert!(!round.has_secret() && keys.iter().all(|key| !folder.unused_key_file(key).exists()));
-}
-
-/// A node whose own date is as wrong then takes the week after a round for over, and destroys its secret.
-#[tokio::test]
-#[should_panic(expected = "news that no peer signed confirmed a date")]
-async fn known_issue_144_a_stranger_who_answers_for_the_peers_confirms_no_date() {
-    let bodies = Bodies::new();
-    let folder = &bodies.folders[0];
-    let exchange = Exchange::new(folder.clone(), folder.membership().unwrap(), Clock::new().into());
-    let (exchange, forged_ms) = (Arc::new(exchange), bodies.now_ms + 30 * DAY_MS);
-    let news = serde_json::json!({"box_keys": [], "proposals": [], "now_ms": forged_ms});
-    for peer in [1, 2] {
-        let _ = exchange.read_news(NodeId(peer), news.to_string().as_bytes()).await;
-    }
-    assert!(exchange.peers_reached_ms() < forged_ms, "news that no peer signed confirmed a date");
 }
 
 #[tokio::test]
@@ -332,9 +314,8 @@ async fn a_date_in_the_past_does_not_let_a_correction_remove_a_round_that_has_op
     let exchange = Exchange::new(folder.clone(), folder.membership().unwrap(), Clock::new().into());
     let exchange = Arc::new(exchange);
     exchange.tidy().unwrap();
-    let news = serde_json::json!({"box_keys": [], "proposals": [], "now_ms": bodies.now_ms});
     for peer in [1, 2] {
-        exchange.read_news(NodeId(peer), news.to_string().as_bytes()).await.unwrap();
+        bodies.tell_time(&exchange, peer, bodies.now_ms).await;
     }
     exchange.tidy().unwrap();
     exchange.receive(correction.id(), &mut &correction.proposal.framed()[..]).await.unwrap();

@@ -36,11 +36,11 @@ impl Away {
         Self { bodies, first, correction, round, exchange }
     }
 
-    /// Node 0 asks `peer` for its news, and gets those of `author`.
+    /// Node 0 asks `peer` for its news, and it passes off those of `author` as its own.
     async fn hear(&self, peer: u16, author: usize) {
-        let news = exchange_of(&self.bodies.folders[author]).news().unwrap();
-        let json = serde_json::to_vec(&news).unwrap();
-        self.exchange.read_news(NodeId(peer), &json[..]).await.unwrap();
+        let news = exchange_of(&self.bodies.folders[author]).news(NodeId(0), NONCE).unwrap();
+        let news = self.bodies.signed_by(peer, &news[SIGNATURE_BYTES..]);
+        self.exchange.read_news(NodeId(peer), NONCE, &news[..]).await.unwrap();
         self.exchange.tidy().unwrap();
     }
 
