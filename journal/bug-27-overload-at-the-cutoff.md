@@ -60,7 +60,24 @@ The tester's script then lost 0 of 12 twice, against 4 of 12 before. The library
 `known_issue_27_a_blackout_of_a_fifth_of_a_second_in_the_last_second_is_cause` is expected to fail.
 
 A tester of that repair still lost ballots with `submit`, in such a blackout. After an extension it first waits a second for the servers' clocks. Its request for the key asks one more node only every 300 ms.
-And silent servers can use up the further tries. Skipping that wait, and asking T + 1 more each time for both the key and the ballot, are not tried yet.
+And silent servers can use up the further tries. The request for the manifest, with one `--url`, had no second try at all.
+
+All four have one cause: no node was asked again while a request to it was open. So with `closing_retry`, a request with no answer is now repeated after 200 and 400 ms, on another connection (`client/src/repeat.rs`).
+One of the T + 1 servers that are asked first is honest, so silent ones no longer matter. A copy counts only if it succeeds, and only one body is read. We did not skip or shorten the wait for the clocks,
+since a clock that is past the cutoff may only be fast ([bug 147](bug-147-submit-on-a-fast-clock.md)). When every request for the key fails at once, `submit` now first pauses for 200 ms, where it paused for a second.
+
+`timed/mended/bug_27_submit_gets_past_a_short_blackout.py` has three silent servers of nine, and twelve members who begin in a blackout from 600 to 400 ms before the cutoff.
+
+| the request that is lost | ballots lost in two runs, before | after | the test in `liars/lost_requests.rs` that fails without the fix |
+|---|---|---|---|
+| the time, in an extension | 24 of 24 | 0 of 24 | `in_an_extension_a_lost_request_for_the_time_is_repeated` |
+| the key | 24 of 24 | 0 of 24 | `near_the_cutoff_a_lost_request_for_the_key_is_repeated` |
+| the ballot | 8 of 24 | 0 of 24 | `near_the_cutoff_silent_servers_do_not_use_up_the_tries_of_a_lost_ballot` |
+| the manifest | 24 of 24 | 0 of 24 | `a_lost_request_for_the_manifest_is_repeated` |
+
+The cost is up to three requests in place of each slow one, from 2 s before the manifest's cutoff and throughout an extension: 27 posts at most before any server has answered, where there were nine. On a narrow link their
+handshakes delay the first. A slow request for the manifest is repeated at any time, since the cutoff is not known yet. A blackout that ends less than 200 ms and a handshake before the cutoff can still cost the ballot,
+and so can one that meets a clock which is over a second slow. If the only `--url` refuses the connection, the command still ends at once and says so.
 
 A cut that leaves a whole quorum together has no fix. Those eight nodes see three others fall silent and then claim trouble, which three liars can do at will, and liars alone must not move the cutoff.
 `known_issue_27_a_short_cut_of_a_whole_quorum_from_the_members_is_cause` plays the same messages as the liars' test, and expects the opposite. With three servers dead, a cut of one more node goes unseen too if it is under 500 ms: it looks like a lost packet.

@@ -44,7 +44,7 @@ impl Client {
         urls.truncate(manifest.node_count());
         urls.extend(manifest.nodes().skip(urls.len()).map(|node| node.url.clone()));
         let receipt_limit = ReceiptLimit::new(round.server_count(), round.threshold());
-        let nodes = Endpoint::sharing(&urls, &options, receipt_limit)?;
+        let nodes = Endpoint::sharing(&urls, &options, receipt_limit, manifest.times.cutoff_ms)?;
         let (key, clock, certified) = Default::default();
         let under_way = Semaphore::new(options.submissions);
         let outbox =

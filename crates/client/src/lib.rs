@@ -41,6 +41,7 @@ mod options;
 mod outbox;
 mod overview;
 mod receipt_limit;
+mod repeat;
 mod slots;
 mod statements;
 mod submit;

@@ -17,8 +17,9 @@ pub struct Options {
     // With it `parmix submit` lost none of 12 ballots in a blackout of 200 ms, against 4. Turn it on
     // for a lone ballot. See journal/bug-27-overload-at-the-cutoff.md.
     /// From then on, a server that has not been asked yet is asked each time this passes with no
-    /// answer. It gets a ballot past a lost first packet, which TCP sends again only after a second.
-    /// Leave it off for many submissions, whose requests it would double in an overload.
+    /// answer, and any request that has no answer is repeated on another connection, twice at most.
+    /// It gets a ballot past a lost first packet, which TCP sends again only after a second.
+    /// Leave it off for many submissions, whose requests it would multiply in an overload.
     pub closing_retry: Option<Duration>,
     /// The time of day, which matters only for `closing`.
     pub clock: fn() -> SystemTime,

@@ -30,7 +30,8 @@ use crate::{
     terms::Terms,
 };
 
-/// Near the cutoff, one more server is asked this often. A lone ballot can afford the requests.
+/// Near the cutoff, a request with no answer is repeated, and one more server is asked, this often.
+/// A lone ballot can afford the requests.
 const CLOSING_RETRY: Duration = Duration::from_millis(200);
 
 /// A code has 39 characters as it is printed, and what follows the # of a link has 72.
@@ -208,11 +209,14 @@ async fn await_key(
     patience: Duration,
 ) -> Result<&PublicKey, parmix_client::Error> {
     let give_up = Instant::now() + patience;
+    // The first pause is short, since the cutoff may be less than a second away.
+    let mut pause = CLOSING_RETRY;
     loop {
         match client.key().await {
-            Err(_) if Instant::now() + ASK_EVERY < give_up => tokio::time::sleep(ASK_EVERY).await,
+            Err(_) if Instant::now() + pause < give_up => tokio::time::sleep(pause).await,
             outcome => return outcome,
         }
+        pause = ASK_EVERY.min(2 * pause);
     }
 }
 

@@ -3,6 +3,7 @@
 #![allow(clippy::indexing_slicing, clippy::panic, clippy::unwrap_used, reason = "this is a test")]
 
 mod following;
+mod lost_requests;
 mod nodes;
 mod remixes;
 mod status;
