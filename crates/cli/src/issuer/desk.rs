@@ -181,6 +181,8 @@ pub struct Desk {
     unnoted: OnceCell<Result<Vec<(MemberId, Slot)>, String>>,
     /// Why it is not known whether another round of this vote is running. Nobody is found then, so nothing is changed.
     doubt: Option<String>,
+    /// Whether this command could look for changes that the board has lost.
+    check: restore::Check,
     is_correction: bool,
     /// Whether a replaced round has revocations or marks whose members cannot be named here.
     pub has_strange_changes: bool,
@@ -202,7 +204,8 @@ impl Desk {
         {
             eprintln!("WARNING: {owed}");
         }
-        restore::lost_changes(desk.client.round(), &mut desk.map, args.for_checks()).await?;
+        desk.check =
+            restore::lost_changes(desk.client.round(), &mut desk.map, args.for_checks()).await?;
         Ok(desk)
     }
 
@@ -241,11 +244,12 @@ impl Desk {
         if desk.doubt.is_some() || desk.map.history().is_matched(desk.client.round().id()) {
             return Ok(desk);
         }
+        let check = desk.check;
         match desk.read_old_boards(args).await? {
             Ok(unnoted) => unnoted.take_over()?.iter().for_each(|it| eprintln!("Warning: {it}")),
             Err(error) => eprintln!("Warning: {error:#}"),
         }
-        Self::open_offline(args)
+        Ok(Self { check, ..Self::open_offline(args)? })
     }
 
     /// As [`Self::open_to_hand_out`]. A paper ballot cannot be made void, so this goes on only if the nodes show which
@@ -257,7 +261,7 @@ impl Desk {
         if !desk.is_correction || (is_matched && round.issuer_count() == 1) {
             return Ok(desk);
         }
-        let (mut doubt, mut has_strange_changes) = (None, false);
+        let (check, mut doubt, mut has_strange_changes) = (desk.check, None, false);
         match desk.read_old_boards(args).await? {
             Ok(unnoted) => {
                 has_strange_changes = unnoted.has_strange_changes;
@@ -265,7 +269,7 @@ impl Desk {
             }
             Err(error) => doubt = Some(format!(" ({error:#})")),
         }
-        Ok(Self { doubt, has_strange_changes, ..Self::open_offline(args)? })
+        Ok(Self { doubt, check, has_strange_changes, ..Self::open_offline(args)? })
     }
 
     /// Closes the desk, and asks the nodes for the replaced rounds' changes. The inner error is theirs.
@@ -303,6 +307,7 @@ impl Desk {
             confirmed,
             unnoted,
             doubt: None,
+            check: restore::Check::Done,
             is_correction: false,
             has_strange_changes: false,
         })
@@ -401,7 +406,8 @@ impl Desk {
 
     /// What the board says of a slot. It is never older than a change that was confirmed to this folder.
     pub async fn look_up(&self, slot: MemberId) -> Result<Slot, Setback> {
-        let found = restore::look_up(&self.client, slot, self.map.confirmed_in(slot)).await;
+        let found =
+            restore::look_up(&self.client, slot, self.map.confirmed_in(slot), self.check).await;
         found.map_err(|error| Setback::Unknown(format!(" ({error})")))
     }
 
@@ -455,7 +461,12 @@ impl Desk {
                 (manifest.members..manifest.members + manifest.issuing.late_members).map(MemberId);
             let states =
                 stream::iter(late.filter(|slot| !added.contains(slot))).map(async |slot| {
-                    let state = restore::look_up(&self.client, slot, self.map.confirmed_in(slot));
+                    let state = restore::look_up(
+                        &self.client,
+                        slot,
+                        self.map.confirmed_in(slot),
+                        self.check,
+                    );
                     state.await.map(|state| (slot, state))
                 });
             let filled = states.buffered(LOOK_UPS_AT_ONCE).try_filter(|(_, state)| {

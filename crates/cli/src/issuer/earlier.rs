@@ -285,7 +285,8 @@ pub async fn refuse_owed(map: &Map, round: &Arc<Round>, plan: &Plan) -> Result<(
         let who = map.order.pseudonym(&change.id);
         let slot = map.late(&who).last().copied().or_else(|| map.people.slot(round, &who));
         let Some(slot) = slot else { continue };
-        let found = restore::look_up(&client, slot, map.confirmed_in(slot)).await?;
+        let found =
+            restore::look_up(&client, slot, map.confirmed_in(slot), restore::Check::Done).await?;
         let Slot::Unused { halves, .. } = found else { continue };
         let is_filled = slot.0 < round.manifest().members || halves.iter().all(|it| it.version > 0);
         let is_whole = match change.change {

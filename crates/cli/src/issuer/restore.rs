@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
 use parmix_api::{HalfState, Voting};
 use parmix_client::{Client, Options, Outcome, Slot};
@@ -22,6 +22,8 @@ use crate::{
 const SLOTS_AT_ONCE: usize = 64;
 /// Servers may be a moment behind a receipt.
 const LAG: Duration = Duration::from_secs(3);
+pub const UNANSWERED: &str = "Warning: too few servers answered to show that they still have your changes to the \
+                              roll. If nodes were restored, run this again.";
 
 /// A confirmed change that could not be put back.
 struct Lost<'a> {
@@ -30,18 +32,30 @@ struct Lost<'a> {
     is_for_good: bool,
 }
 
+/// Whether a command could look for lost changes before it began its own work.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Check {
+    Done,
+    /// The servers gave no certain answer, so the board may have begun again.
+    Unanswered,
+}
+
 /// Sends the confirmed changes again if the board lacks them, and warns of any that it no longer takes.
-pub async fn lost_changes(round: &Arc<Round>, map: &mut Map, patience: Duration) -> Result<()> {
+pub async fn lost_changes(round: &Arc<Round>, map: &mut Map, patience: Duration) -> Result<Check> {
     let (Some(first), Some(last)) = (map.confirmed().first(), map.confirmed().last()) else {
-        return Ok(());
+        return Ok(Check::Done);
     };
     let client = Client::new(round.clone(), vec![], Options { patience, ..Options::default() })?;
     // A board that began again lacks the first change. Another copy of the folder may have put that one back.
-    if !map.is_restoring()
-        && tokio::join!(stays_missing(&client, first), stays_missing(&client, last))
-            == (false, false)
-    {
-        return Ok(());
+    if !map.is_restoring() {
+        match tokio::join!(stays_missing(&client, first), stays_missing(&client, last)) {
+            (Some(true), _) | (_, Some(true)) => {}
+            (Some(false), Some(false)) => return Ok(Check::Done),
+            (None, _) | (_, None) => {
+                eprintln!("{UNANSWERED}");
+                return Ok(Check::Unanswered);
+            }
+        }
     }
     eprintln!(
         "WARNING: the servers do not show changes to the roll that they had confirmed. Sending those again. \
@@ -65,17 +79,28 @@ pub async fn lost_changes(round: &Arc<Round>, map: &mut Map, patience: Duration)
             "Some may yet be put back, and the next command tries again. With two issuers, the other must run one too."
         );
     }
-    noted.and_then(|()| map.note_restoring(!is_settled))
+    noted.and_then(|()| map.note_restoring(!is_settled))?;
+    Ok(Check::Done)
 }
 
 /// A look-up that is no older than the slot's `confirmed` changes, but for any that the board has lost for good.
-pub async fn look_up(client: &Client, slot: MemberId, confirmed: &[SignedChange]) -> Result<Slot> {
+pub async fn look_up(
+    client: &Client,
+    slot: MemberId,
+    confirmed: &[SignedChange],
+    check: Check,
+) -> Result<Slot> {
     let found = client.look_up(slot).await?;
     let Slot::Unused { halves, .. } = &found else { return Ok(found) };
     let (mut awaited, mut is_behind) = (Vec::new(), false);
     for change in confirmed {
         // Sending it again tells servers that are behind from a board that will never show it.
         if !is_shown(&change.body, halves) {
+            // Putting back only this slot's changes could hide from the next check that the others are lost too.
+            ensure!(
+                check == Check::Done,
+                "the servers do not show a change that they had confirmed"
+            );
             match client.change(change).await {
                 Outcome::Receipt(_) => is_behind = true,
                 Outcome::Refused(_) => continue,
@@ -128,9 +153,15 @@ async fn send_again<'a>(client: &Client, changes: Vec<&'a SignedChange>) -> Vec<
     lost
 }
 
-async fn stays_missing(client: &Client, change: &SignedChange) -> bool {
-    is_missing(client, change).await == Some(true)
-        && !matches!(timeout(LAG, await_shown(client, change)).await, Ok(Some(Slot::Unused { .. })))
+/// `None` if the servers give no certain answer.
+async fn stays_missing(client: &Client, change: &SignedChange) -> Option<bool> {
+    Some(
+        is_missing(client, change).await?
+            && !matches!(
+                timeout(LAG, await_shown(client, change)).await,
+                Ok(Some(Slot::Unused { .. }))
+            ),
+    )
 }
 
 /// Waits until T+1 servers show the change, or one shows that its slot is used.

@@ -131,10 +131,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if stage.is_some() {
         block_on(restore::lost_changes(&round, &mut map, KEY_PATIENCE))?;
     } else if !unapproved && !map.confirmed().is_empty() {
-        eprintln!(
-            "Warning: too few servers answered to show that they still have your changes to the roll. If nodes \
-             were restored, run this again."
-        );
+        eprintln!("{}", restore::UNANSWERED);
     }
 
     let (mut words, mut listing) = (String::new(), None);

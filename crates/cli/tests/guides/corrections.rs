@@ -217,6 +217,32 @@ fn a_revocation_outlasts_the_loss_of_every_journal_before_the_opening() {
 }
 
 #[test]
+fn a_command_that_could_not_look_for_lost_changes_does_not_hide_them_from_the_next() {
+    let (mut federation, organiser) = started_vote(toml::Table::new());
+    organiser.follow("invite");
+    // The first change and the last are to one slot.
+    for command in ["reissue 1", "revoke 2", "revoke 1"] {
+        issuer(&organiser, 0, command);
+    }
+    lose_every_journal(&mut federation);
+
+    // The nodes come back after the command has given up its check, and before it gives up its own look-up.
+    federation.nodes.fill_with(|| None);
+    organiser.expect(0, "(parmix issuer look-up 1 || true; echo ended) > said 2>&1 &");
+    organiser.wait_for("grep -E 'too few servers answered|^ended' said");
+    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
+        *node = Some(body.start("serve"));
+    }
+    organiser.wait_for("grep ^ended said");
+    assert!(organiser.read("said").contains("too few servers answered"));
+
+    federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
+    issuer(&organiser, 0, "look-up 3 --patience 500");
+    open(&federation);
+    assert!(!votes(&organiser, &[&links(&organiser, "letters")["2"]]), "a revoked code has voted");
+}
+
+#[test]
 fn invite_puts_every_kind_of_change_back_on_a_board_that_began_again() {
     let (mut federation, organiser) = started_vote(toml::Table::new());
     organiser.follow("invite");
