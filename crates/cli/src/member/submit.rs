@@ -37,7 +37,7 @@ const CLOSING_RETRY: Duration = Duration::from_millis(200);
 /// A code has 39 characters as it is printed, and what follows the # of a link has 72.
 const LONGEST_CODE: usize = 63;
 const ASK_EVERY: Duration = Duration::from_secs(1);
-/// How long a server has to tell the time.
+/// How long every server has to tell the time. Slower ones are waited for only if too few have told it.
 const CLOCK_PATIENCE: Duration = Duration::from_secs(2);
 const LAST_MINUTE_MS: u64 = 60_000;
 
@@ -171,7 +171,8 @@ async fn await_opening(client: &Client, patience: Duration) -> bool {
             return true;
         }
         // This machine's clock may be slow or fast, so it counts only if too few servers answer.
-        let now_ms = servers_time_ms(client, open_ms).await.unwrap_or_else(unix_ms);
+        let spare = Duration::from_millis(cutoff_ms.saturating_sub(own_ms + LAST_MINUTE_MS));
+        let now_ms = servers_time_ms(client, open_ms, spare).await.unwrap_or_else(unix_ms);
         let left = Duration::from_millis(open_ms.saturating_sub(now_ms));
         if left.is_zero() {
             return true;
@@ -185,15 +186,21 @@ async fn await_opening(client: &Client, patience: Duration) -> bool {
 
 /// `open_ms` as soon as T + 1 servers say that it has come. Otherwise, if as many say that it has not, a time that
 /// no T of them can have put back.
-async fn servers_time_ms(client: &Client, open_ms: u64) -> Option<u64> {
-    let ask = |server: ServerId| timeout(CLOCK_PATIENCE, client.status(server.into()));
+///
+/// With time to `spare`, it waits as long as the request for the key would. So a link that is too slow for the time
+/// is also too slow for the key, without which nothing is signed.
+async fn servers_time_ms(client: &Client, open_ms: u64, spare: Duration) -> Option<u64> {
+    let began = Instant::now();
+    let ask = |server: ServerId| client.status(server.into());
     let mut answers = FuturesUnordered::from_iter(client.round().servers().map(ask));
     let (needed, mut open, mut early_ms) = (client.round().threshold(), 0, Vec::new());
-    while let Some(answer) = answers.next().await {
-        match answer {
-            Ok(Ok(status)) if status.now_ms >= open_ms => open += 1,
-            Ok(Ok(status)) => early_ms.push(status.now_ms),
-            Ok(Err(_)) | Err(_) => {}
+    loop {
+        let wait = if early_ms.len() < needed { spare.max(CLOCK_PATIENCE) } else { CLOCK_PATIENCE };
+        match timeout(wait.saturating_sub(began.elapsed()), answers.next()).await {
+            Ok(Some(Ok(status))) if status.now_ms >= open_ms => open += 1,
+            Ok(Some(Ok(status))) => early_ms.push(status.now_ms),
+            Ok(Some(Err(_))) => {}
+            Ok(None) | Err(_) => break,
         }
         if open >= needed {
             return Some(open_ms);
