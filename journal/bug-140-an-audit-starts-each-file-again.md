@@ -17,4 +17,4 @@ An answer that is shorter than its `Content-Range` or `Content-Length` now count
 
 **The cost.** A liar that stalls near a file's end keeps one connection and one partial copy in memory, until an honest node's copy passes it.
 
-The check of the length at first covered the result too. A false result with a false length was then never judged, and a browser test failed. The result is now judged as it came.
+For a while the result was exempt from that check, which was [bug 176](bug-176-a-result-that-breaks-off.md).

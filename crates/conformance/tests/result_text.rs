@@ -87,3 +87,19 @@ fn a_text_with_far_more_in_it_is_refused_unparsed() {
         assert!(check(&result, &lie).unwrap_err().contains("far more"), "{item}");
     }
 }
+
+#[test]
+fn a_right_result_that_breaks_off_anywhere_is_not_called_false() {
+    let result = Play::new(Plan::REGIONS).finish().result();
+    let text = result.to_bytes();
+    let right = RightResult::new(&result);
+    let mut served = right.empty_outline();
+    for (at, byte) in text.iter().enumerate() {
+        assert!(right.check_served(&served).is_ok(), "it broke off after {at} bytes");
+        served.read(&[*byte]);
+    }
+
+    let (result, _) = large();
+    let text = text_of(&result);
+    assert_eq!(check(&result, &text[..text.find("[[29,29,29],27000]").unwrap()]), Ok(()));
+}

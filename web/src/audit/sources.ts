@@ -97,9 +97,7 @@ class Transfer {
     }
     if (mayBePacked) this.unfinished.count--;
     // Firefox reports no error when the connection is closed in the middle of an answer.
-    // A result is judged as it came, so that a false length cannot hide a false result.
-    const due = url.includes("/v1/result") ? 0 : announcedLength(response.headers);
-    ensure(this.length - from >= due, "the answer broke off");
+    ensure(this.length - from >= announcedLength(response.headers), "the answer broke off");
     this.isWhole = true;
   }
 }

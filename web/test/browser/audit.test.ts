@@ -146,7 +146,8 @@ test("nodes that agree on a false result cannot make the page show it", async (t
     const response = await route.fetch();
     const result = await response.json();
     result.tally.questions[0].counts.reverse();
-    await route.fulfill({ response, json: result });
+    // The true answer's headers would announce another length, as if this one had broken off.
+    await route.fulfill({ json: result, headers: { "access-control-allow-origin": "*" } });
   });
   await page.goto(auditUrl);
   await press(page, "Verify everything");

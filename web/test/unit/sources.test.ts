@@ -168,6 +168,13 @@ for (const [says, isFirstRanged] of [
   });
 }
 
+test("a result that ends with no error, short of its length, is no server's word", async (t) => {
+  const headers = { "content-length": "100" };
+  t.mock.method(globalThis, "fetch", async () => new Response('{"round":', { headers }));
+  const wanted = { path: "/v1/result", limit: LENGTH, nodes: [0], holders: [], is_needed: false };
+  assert.equal(await new Sources(["url"], () => {}).download(wanted), undefined);
+});
+
 test("a file that is longer than it can be is never taken", async (t) => {
   assert.equal(await network(t, Array(NODES).fill(quick)).download(5, LENGTH - 1), undefined);
 });
