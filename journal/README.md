@@ -322,3 +322,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [174](bug-174-four-journals-in-turn.md), fixed: three journals lost while a fourth node rejoined stopped the board for good
 - [175](bug-175-an-unanswered-check.md), fixed: an unanswered check for lost changes passed for a clean one
 - [176](bug-176-a-result-that-breaks-off.md), fixed: the audit page called a right count wrong when a download broke off
+- [177](bug-177-one-address-in-two-spellings.md), fixed: `federation` took one address in two spellings

@@ -932,3 +932,21 @@ fn two_nodes_with_one_address_make_no_federation() {
     let refusal = desk.run("federation both.toml --out both").unwrap_err();
     assert!(refusal.contains("both give the address") && !desk.has("both"), "{refusal}");
 }
+
+#[test]
+fn one_address_in_two_spellings_makes_no_federation() {
+    let spellings = [
+        ("https://north.example", "https://north.example."),
+        ("https://[::1]:8443", "https://[0::1]:8443"),
+        ("http://127.0.0.1", "http://127.0.0.1:80"),
+    ];
+    for (north, south) in spellings {
+        let desk = Desk::with_server_at(&format!("{north} --proxy 127.0.0.1:8080"));
+        let both = toml::toml! { name = "A" tolerate = 0 servers = ["north/public.json", "south/public.json"] };
+        desk.write("both.toml", &both.to_string());
+        let init = "init south --name south --host south.example --proxy 127.0.0.1:8080";
+        desk.run(&format!("{init} --url {south}")).unwrap();
+        let refusal = desk.run("federation both.toml --out both").unwrap_err();
+        assert!(refusal.contains("both give the address"), "{south}: {refusal}");
+    }
+}

@@ -106,7 +106,7 @@ fn refuse_shared_addresses(nodes: &[Identity]) -> Result<()> {
     let mut owners = BTreeMap::new();
     for node in nodes {
         for address in [&node.url, &node.board, &node.blobs] {
-            let plain = address.trim_end_matches('/').trim_end_matches(":443").to_lowercase();
+            let plain = one_spelling(address).unwrap_or_else(|| address.to_lowercase());
             if let Some(other) = owners.insert(plain, node).filter(|other| other.key != node.key) {
                 bail!(
                     "{:?} and {:?} both give the address {address:?}; ask the body whose it is not to run \
@@ -118,6 +118,14 @@ fn refuse_shared_addresses(nodes: &[Identity]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The host, port and path that a caller would make of a URL, or of `HOST:PORT`.
+fn one_spelling(address: &str) -> Option<String> {
+    let scheme = if address.contains("://") { "" } else { "https://" };
+    let url = reqwest::Url::parse(&format!("{scheme}{address}")).ok()?;
+    let (host, port) = (url.host_str()?.trim_end_matches('.'), url.port_or_known_default()?);
+    Some(format!("{host}:{port}{}", url.path().trim_end_matches('/')))
 }
 
 /// A federation in words.
