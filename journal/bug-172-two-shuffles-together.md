@@ -11,7 +11,7 @@ The honest servers went on calling it for shuffles for another 21 s.
 
 **The fix.** A server wins back only the time by which a duty, counted from the call, was really quicker than is allowed (`scheduler/demotions.rs`). Excused time still adds no delay.
 
-**Test.** `a_slow_server_wins_back_no_delay_by_delivering_two_shuffles_together` plays that seed, which now takes 1.48 times the healthy time.
+**Test.** `a_slow_server_wins_back_no_delay_by_delivering_two_shuffles_together` plays that seed, which now takes 1.48 times the healthy time. With the fix taken out it fails, at 2.03.
 Ten other seeds, the slowest among them, took the same time as before at both speeds, and so did the healthy rounds. The worst is 1.87. Twice the healthy time remains [no guarantee](one-scheduler.md#left).
 
 **The cost.** An honest server that once fell behind wins that time back more slowly while it has a queue.

@@ -15,6 +15,7 @@
 
 **Tests.** `liars_who_let_no_block_become_final_while_a_node_is_away_cost_little_room`, `a_board_whose_blocks_do_not_become_final_slows_down_says_so_and_recovers`,
 and `a_node_catches_up_across_a_run_of_fifteen_thousand_blocks_with_one_certificate`.
+The first fails if each block is stored with its own proof, the second without the pause or if the pause counts as rest, and the third if a long run is not sent backwards.
 
 The reviewer's case was played again with real processes, with 170 blocks in place of 3,000, which would now take hours. They took five minutes. A node stored 1 MiB and held 77 MiB, and the absent one caught up.
 
@@ -27,5 +28,7 @@ That holds for submissions, look-ups, changes and the key. The pages read a save
 
 `a_receipt_is_taken_after_hours_of_blocks_that_were_not_final`, `too_few_servers_cannot_make_the_client_read_a_long_answer` and their twins in `servers.test.ts` show it, with up to 60,000 later headers.
 They replace expected failures in which one server alone had the long receipt, which is just what a liar would send.
+With a fixed limit, the tests of long receipts fail in both languages. If T servers can raise it, the pages' test fails, but the client's did not, since it never asks a server twice.
+`too_few_servers_raise_no_limit_however_often_they_are_asked` does, and fails.
 
 Such a receipt is downloaded in part from T + 1 servers for each step of the limit, and liars can then send four times its length. A page must still get it within its 30 s for one request.

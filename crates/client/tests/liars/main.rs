@@ -156,6 +156,21 @@ async fn too_few_servers_cannot_make_the_client_read_a_long_answer() {
     assert!(!takes_a_receipt_with(3000, PLAY.round().threshold() as u16 - 1, untimed()).await);
 }
 
+/// No other server has an answer, so the client comes back to these with whatever limit it has by then.
+#[tokio::test]
+async fn too_few_servers_raise_no_limit_however_often_they_are_asked() {
+    let threshold = PLAY.round().threshold() as u16;
+    for servers in [threshold - 1, threshold] {
+        let nodes = Nodes::start(move |request| {
+            let key = Receipt::from_bytes(&truth(&PLAY, request)).unwrap();
+            if request.node < servers { say(lengthened(key, 3000)) } else { say("no key") }
+        });
+        let client = nodes.await.client();
+        let is_read = client.key().await.is_ok() || client.key().await.is_ok();
+        assert_eq!(is_read, servers == threshold, "a long answer from {servers} servers");
+    }
+}
+
 #[tokio::test]
 async fn the_key_and_a_look_up_are_taken_after_days_of_blocks_that_were_not_final() {
     let long = |request: &Request| {
