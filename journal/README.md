@@ -323,3 +323,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [175](bug-175-an-unanswered-check.md), fixed: an unanswered check for lost changes passed for a clean one
 - [176](bug-176-a-result-that-breaks-off.md), fixed: the audit page called a right count wrong when a download broke off
 - [177](bug-177-one-address-in-two-spellings.md), fixed: `federation` took one address in two spellings
+- [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten

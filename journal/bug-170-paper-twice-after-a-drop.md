@@ -22,7 +22,7 @@ A second tester found that the first fix missed the issuer's own late changes an
 **Still open.** A correction that was sent, or for which `issuer second` was run, keeps its copy after `forget` in the old folder, even if no body approves it. With the record, that shows who abstained.
 `forget` says so, and `forget --everything` in the correction's folder destroys it. The old folder cannot do that itself, since a correction that runs needs the copy. `known_issue_170` shows it.
 
-**Its limits.** A sole issuer who lost its folder and gave `--without-changes` has taken the old marks upon itself: after the letters `paper` does not look for them.
+**Its limits.** After the letters a sole issuer's `paper` did not look for the old marks, which was [bug 183](bug-183-paper-twice-after-the-letters.md).
 Running `drop` a second time for one id does give up the mark, and says to take the paper back.
 
 **Tests.** `a_mark_is_given_up_only_by_itself_and_even_then_gives_no_second_paper`, `dropping_one_change_keeps_those_of_the_current_round`, `the_other_issuer_s_marks_are_known_though_the_old_folders_are_gone` and

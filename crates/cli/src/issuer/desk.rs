@@ -256,9 +256,8 @@ impl Desk {
     /// were given, by either issuer.
     pub async fn open_for_paper(args: &Args) -> Result<Self> {
         let desk = Self::open_to_change(args).await?;
-        let round = desk.client.round();
-        let is_matched = desk.map.history().is_matched(round.id());
-        if !desk.is_correction || (is_matched && round.issuer_count() == 1) {
+        // That `invite` has passed does not show that it could name every change, or even read them.
+        if !desk.is_correction {
             return Ok(desk);
         }
         let (check, mut doubt, mut has_strange_changes) = (desk.check, None, false);

@@ -15,7 +15,10 @@ use anyhow::{Context, Result, ensure};
 use parmix_api::Voting;
 use parmix_client::{Client, Options, Slot};
 use parmix_crypto::MemberId;
-use parmix_protocol::{Round, result::RoundResult};
+use parmix_protocol::{
+    Round,
+    result::{Outcome, RoundResult},
+};
 use parmix_server::unix_ms;
 use serde_json::json;
 
@@ -30,6 +33,9 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(10);
+const BEFORE_A_CORRECTION: &str = "WARNING: if this round was aborted and the vote will be held again, answer no for \
+    now: a correction needs issuer.secret, the only record of who was revoked, added or given paper. Come back \
+    once `parmix invite` has passed in the correction.\n";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,7 +79,10 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         } else {
             "The letters cannot be made again. Have they all been sent?"
         };
-        if !confirm(&format!("This destroys {names}.\n{question}"))? {
+        // An aborted round is over too, but its vote may not be.
+        let is_map_wanted = paths.contains(&map::FILE.into()) && !has_counts();
+        let warning = if is_map_wanted { BEFORE_A_CORRECTION } else { "" };
+        if !confirm(&format!("This destroys {names}.\n{warning}{question}"))? {
             eprintln!("\nNothing was destroyed.");
             return Ok(Exit::Unavailable.into());
         }
@@ -105,15 +114,27 @@ async fn is_over(round: Round) -> Result<bool> {
     if unix_ms() >= round.manifest().times.latest_cutoff_ms {
         return Ok(true);
     }
-    // `finish` writes this only from a verified record, and the nodes may be gone by now.
-    let result = fs::read(Path::new(files::RESULT).join("result.json")).unwrap_or_default();
-    if serde_json::from_slice::<RoundResult>(&result).is_ok_and(|it| it.round == round.id()) {
+    // The nodes may be gone by now.
+    if verified_outcome(&round).is_some() {
         return Ok(true);
     }
     let options = Options { patience: PATIENCE, ..Options::default() };
     // No round has this slot, so the answer says whether voting is open.
     let found = Client::new(Arc::new(round), vec![], options)?.look_up(MemberId(u32::MAX)).await;
     Ok(matches!(found, Ok(Slot::Unused { voting: Voting::Closed, .. })))
+}
+
+/// How the round ended, if `finish` has written that here. It does so only from a verified record.
+fn verified_outcome(round: &Round) -> Option<Outcome> {
+    let result = fs::read(Path::new(files::RESULT).join("result.json")).ok()?;
+    let result: RoundResult = serde_json::from_slice(&result).ok()?;
+    (result.round == round.id()).then_some(result.outcome)
+}
+
+/// Whether this folder shows that its round was counted, and so not aborted.
+fn has_counts() -> bool {
+    let outcome = files::own_round().ok().and_then(|round| verified_outcome(&round));
+    matches!(outcome, Some(Outcome::Published { .. }))
 }
 
 /// Waits for any `parmix issuer` command, which may be writing letters or noting a change.

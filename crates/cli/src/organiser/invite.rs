@@ -190,6 +190,13 @@ fn take_over_unnoted(round: &Arc<Round>, plan: &Plan, args: &Args) -> Result<()>
         "the nodes must show the changes to a replaced round's roll; try again when more of them run this round, \
          or else give --without-changes",
     );
+    if unnoted.as_ref().is_ok_and(|it| it.has_strange_changes) {
+        eprintln!(
+            "WARNING: members were revoked or given paper in a round that this one replaces, and this folder \
+             cannot tell who. Each can vote with a new letter until that change is made again, as must any \
+             addition be. See to that, with any other issuer, before you send the letters."
+        );
+    }
     let trouble = match unnoted {
         Ok(unnoted) => unnoted.take_over()?,
         Err(error) if args.without_changes => Some(error.root_cause().to_string()),

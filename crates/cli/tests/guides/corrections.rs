@@ -1233,6 +1233,38 @@ fn changes_made_after_the_proposal_are_known_though_the_old_folder_is_forgotten(
     assert_eq!(issuer(&new, 0, "paper 9")["state"], "hand-out");
 }
 
+/// The folder of an aborted round in which 3 had paper and 4 was revoked, and what `forget` asked there.
+fn abort_and_forget() -> (Federation, Desk, String) {
+    let (federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    old.expect(0, "parmix issuer paper 3 && parmix issuer revoke 4");
+    abort(&federation, &old);
+    // This leaves a result, which says that the round was aborted.
+    old.expect(5, "parmix finish");
+    let asked = old.answer(0, "forget", "yes");
+    (federation, old, asked)
+}
+
+#[test]
+fn forget_says_that_a_correction_needs_an_aborted_round_s_secret() {
+    let (_federation, _, asked) = abort_and_forget();
+    assert!(asked.contains("a correction needs issuer.secret"), "{asked}");
+}
+
+#[test]
+fn a_sole_issuer_who_cannot_tell_who_has_had_paper_says_so_after_the_letters_too() {
+    let (mut federation, old, _) = abort_and_forget();
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {} --without-changes", old.get("ROUND")));
+    start(&mut federation, &new);
+    let invited = new.expect(0, "parmix invite");
+    for id in [3, 4] {
+        let said = new.expect(0, &format!("parmix issuer paper {id}"));
+        assert!(said.contains("cannot tell who") && !said.contains("HAND OUT"), "{said}");
+    }
+    assert!(invited.contains("cannot tell who"), "{invited}");
+}
+
 #[test]
 fn a_late_member_whom_a_correction_cannot_name_keeps_nobody_from_a_paper_ballot() {
     let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
