@@ -320,6 +320,8 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [172](bug-172-two-shuffles-together.md), fixed: a slow server won back its delay by delivering two shuffles together
 - [173](bug-173-ballots-of-the-last-instant.md), open: beside three liars, a ballot of the last instant waits over 2 s
 - [174](bug-174-four-journals-in-turn.md), fixed: three journals lost while a fourth node rejoined stopped the board for good
+- [185](bug-185-two-results-of-one-vote.md), fixed: `finish` said to announce both a round and its correction
+- [186](bug-186-a-comparison-that-failed.md), fixed: `finish` said to announce though it could not compare the changes
 - [175](bug-175-an-unanswered-check.md), fixed: an unanswered check for lost changes passed for a clean one
 - [176](bug-176-a-result-that-breaks-off.md), fixed: the audit page called a right count wrong when a download broke off
 - [177](bug-177-one-address-in-two-spellings.md), fixed: `federation` took one address in two spellings

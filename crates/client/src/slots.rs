@@ -4,10 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parmix_api::{HalfState, ListedRound, NoBallot, Voting};
 use parmix_crypto::{MemberId, RoundId, ServerId};
-use parmix_protocol::{Reason, Receipt, Refusal, RoundChanges, Signed, SignedChange};
+use parmix_protocol::{Reason, Receipt, Refusal, RoundChanges, Signed, SignedChange, Stage};
 use reqwest::StatusCode;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -212,6 +212,43 @@ impl Client {
         earlier.map_err(|failures| failures.of("whether a round that this one replaces still runs"))
     }
 
+    /// The rounds that replace this one, or that it replaces, which have opened and are not aborted. Each has its stage.
+    ///
+    /// Both the link and the stage take the word of T+1 servers. Silence shows no round, and servers have
+    /// [`Options::patience`](crate::Options::patience) to list theirs.
+    pub async fn opened_rivals(&self) -> Vec<(RoundId, Stage)> {
+        let (id, options) = (self.round().id(), &self.0.options);
+        let lists = self.servers().map(|server| timeout(options.patience, rounds_on(server)));
+        let mut tellers = BTreeMap::<RoundId, Vec<String>>::new();
+        for (server, answer) in self.servers().zip(join_all(lists).await) {
+            let (Ok(Ok(Some(listed))), Some(host)) = (answer, host_of(server)) else { continue };
+            // A set, so that a liar who repeats itself counts once.
+            let mut named = BTreeSet::new();
+            for entry in listed {
+                if entry.round == id {
+                    named.extend(entry.replaces);
+                } else if entry.replaces.contains(&id) {
+                    named.insert(entry.round);
+                }
+            }
+            for rival in named {
+                tellers.entry(rival).or_default().push(host.url.clone());
+            }
+        }
+        tellers.retain(|_, hosts| hosts.len() >= self.round().threshold());
+
+        let stage_of = async |(rival, hosts): (RoundId, Vec<String>)| {
+            // A round that was removed has no manifest any more, and a liar may take its time to say so.
+            let connect = Self::connect(Some(rival), &hosts, options.clone());
+            let client = timeout(options.patience, connect).await.ok()?.ok()?;
+            let stages = client.statuses().await.into_iter().map(|it| Some(it.ok()?.stage));
+            // An abort is the highest stage, so liars and a server that is behind cannot outvote it.
+            let stage = client.attested(stages)?;
+            (Stage::Intake..Stage::Aborted).contains(&stage).then_some((rival, stage))
+        };
+        join_all(tellers.into_iter().map(stage_of)).await.into_iter().flatten().collect()
+    }
+
     /// Asks every server, and again after each answer that `judge` does not take as the outcome.
     async fn ask_servers<'a, T, F: Future<Output = Result<Answer, NodeError>>>(
         &'a self,
@@ -257,11 +294,16 @@ impl Client {
 
 /// The rounds that a node serves, or `None` if its address is not one of a federation.
 async fn rounds_on(node: &Endpoint) -> Result<Option<Vec<ListedRound>>, NodeError> {
-    let Some(end) = node.url.rfind("/rounds/") else { return Ok(None) };
-    let mut host = node.clone();
-    host.url.truncate(end);
+    let Some(host) = host_of(node) else { return Ok(None) };
     let json = host.get("/v1/rounds", 4 * SMALL).await?;
     serde_json::from_slice(&json).map(Some).map_err(NodeError::lie)
+}
+
+/// A node's address in its federation.
+fn host_of(node: &Endpoint) -> Option<Endpoint> {
+    let mut host = node.clone();
+    host.url.truncate(node.url.rfind("/rounds/")?);
+    Some(host)
 }
 
 fn other_entry() -> NodeError {

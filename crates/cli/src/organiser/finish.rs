@@ -5,6 +5,7 @@
 use std::{path::Path, process::ExitCode, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use parmix_client::{Client, Options};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Progress, Round, Stage, result::Outcome};
 use parmix_record::{Verified, export};
@@ -88,15 +89,25 @@ pub fn run(&Args { without_changes, output }: &Args) -> Result<ExitCode> {
             "Of those, only {REPORT} adds the votes in {TOTALS}. The web pages do not add them either."
         );
     }
-    // The result is written, and must not depend on the issuer's secret.
+    let rivals = if is_aborted { Vec::new() } else { opened_rivals(record.round())? };
+    for &(rival, stage) in &rivals {
+        eprintln!("ANNOUNCE NOTHING YET: {}", about_rival(rival, stage));
+    }
+    // The result is written, and must not depend on the issuer's secret. But one that cannot be read is not absent.
     let lost_changes = lost_changes(record.progress(), record.round(), without_changes);
-    let lost_changes = lost_changes.unwrap_or_else(|error| {
-        eprintln!("Warning: the record was not compared with your changes to the roll: {error:#}");
-        None
-    });
+    let lost_changes = lost_changes.with_context(|| {
+        format!(
+            "ANNOUNCE NOTHING YET: the record was not compared with your changes to the roll. Mend the cause, and \
+             run this again. If you cannot, check those changes yourself, and move {} away. The cause",
+            map::FILE
+        )
+    })?;
     if let Some((exit, lost)) = lost_changes {
         eprintln!("ANNOUNCE NOTHING YET: {lost}");
-        return Ok(exit.into());
+        return Ok(if rivals.is_empty() { exit } else { Exit::Wrong }.into());
+    }
+    if !rivals.is_empty() {
+        return Ok(Exit::Wrong.into());
     }
     if !is_aborted && record.round().issuer_count() == 2 {
         eprintln!(
@@ -116,6 +127,28 @@ pub fn run(&Args { without_changes, output }: &Args) -> Result<ExitCode> {
         );
     }
     Ok(if is_aborted { Exit::Aborted.into() } else { ExitCode::SUCCESS })
+}
+
+/// The other rounds of this vote that have opened and are not aborted, as far as the nodes show them.
+pub(super) fn opened_rivals(round: &Arc<Round>) -> Result<Vec<(RoundId, Stage)>> {
+    let options = Options { patience: NODES_PATIENCE, ..Options::default() };
+    block_on(async { Ok(Client::new(round.clone(), vec![], options)?.opened_rivals().await) })
+}
+
+fn about_rival(rival: RoundId, stage: Stage) -> String {
+    let advice = if stage < Stage::Embargoed {
+        format!(
+            "If this round is the one to keep, have the bodies abort the other while they can, and run this again. If \
+             its board has stopped, each must remove it with `parmix retire --round {rival:.12} --unfinished --remove`."
+        )
+    } else {
+        "It is too late to abort it, so it is for the scrutineer to decide which result stands."
+            .to_owned()
+    };
+    format!(
+        "round {rival:.12} has opened too, and was not aborted. One of the two corrects the other, and members may \
+         have voted in both. This round's files are complete. {advice}"
+    )
 }
 
 /// What the round lacks of the changes to the roll that were confirmed to this issuer, in it or in one that it replaces.

@@ -18,7 +18,7 @@ use serde_json::json;
 
 use super::{
     federation::{Office, Proposed},
-    pages, propose,
+    finish, pages, propose,
 };
 use crate::{
     exit::Exit,
@@ -134,6 +134,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         eprintln!("{}", restore::UNANSWERED);
     }
 
+    let rivals = if stage.is_some() { finish::opened_rivals(&round)? } else { Vec::new() };
+
     let (mut words, mut listing) = (String::new(), None);
     if is_organiser {
         let built = pages::write(&plan, &round, &hosts, key_receipt)?;
@@ -152,6 +154,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         }
         let left_out = credentials.write_letters(&plan, &round, &mut map, cutoff_ms, &hosts)?;
         words += &about_letters(&plan, &round, is_organiser, &left_out);
+    }
+    for (rival, _) in rivals.iter().filter(|(_, stage)| *stage == Stage::Intake) {
+        eprintln!(
+            "WARNING: round {rival:.12} of this vote still takes ballots, so members can vote in both. Have the \
+             bodies abort one of the two now, or the vote will have two results."
+        );
     }
     output.done(json!({"round": round.id(), "pages": listing}), words)
 }

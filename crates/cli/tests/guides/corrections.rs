@@ -946,6 +946,7 @@ fn a_change_that_the_letters_missed_is_named_by_every_command_and_by_finish() {
     assert!(new.expect(0, "parmix issuer look-up 1").contains("3 was revoked"));
     assert!(votes(&new, &[&links(&new, "letters")["1"]]));
     federation.skip_minutes(90);
+    old.expect(5, "parmix status --watch");
     let said = new.expect(3, "parmix finish");
     assert!(said.contains("3 was revoked") && said.contains("4 was marked for paper"), "{said}");
     new.expect(0, "parmix issuer drop 3 4");
@@ -1336,14 +1337,82 @@ fn silence_does_not_show_that_no_correction_has_started() {
 
 #[test]
 fn finish_says_so_if_it_cannot_see_the_replaced_round_s_board() {
-    let (mut federation, _old, new) = open_vote_and_its_correction();
+    let (mut federation, old, new) = open_vote_and_its_correction();
     new.follow("invite");
     assert!(votes(&new, &[&links(&new, "letters")["1"]]));
     federation.skip_minutes(90);
+    old.expect(5, "parmix status --watch");
     new.follow("finish");
     federation.nodes[2..].fill_with(|| None);
     assert!(new.expect(4, "parmix finish").contains("ANNOUNCE NOTHING YET"));
     new.expect(0, "parmix finish --without-changes");
+}
+
+/// Waits until every server shows the round of this folder in that phase.
+fn await_phase(federation: &Federation, desk: &Desk, phase: &str) {
+    let manifest: Value = desk.read("manifest.json").parse().unwrap();
+    let name = &manifest["nonce"].as_str().unwrap()[..16];
+    for body in &federation.bodies[..4] {
+        body.wait_for(&format!(
+            r#"curl -f "$URL/rounds/{name}/v1/status" | grep -F '"phase":"{phase}"'"#
+        ));
+    }
+}
+
+#[test]
+fn finish_announces_neither_of_two_results_of_one_vote() {
+    let (mut federation, old, new) = open_vote_and_its_correction();
+    await_phase(&federation, &old, "intake");
+    let said = new.follow("invite");
+    let warning = format!("round {:.12} of this vote still takes ballots", old.get("ROUND"));
+    assert!(said.contains(&warning), "{said}");
+    for desk in [&old, &new] {
+        assert!(votes(desk, &[&links(desk, "letters")["1"]]));
+    }
+    federation.skip_minutes(90);
+    for (desk, other) in [(&old, &new), (&new, &old)] {
+        await_phase(&federation, other, "published");
+        let said = desk.expect(3, "parmix finish");
+        let stop = format!("ANNOUNCE NOTHING YET: round {:.12} has opened too", other.get("ROUND"));
+        assert!(said.contains(&stop) && !said.contains("Next: announce"), "{said}");
+        desk.expect(0, "test -s result/result.json");
+    }
+    // One server and a witness could both be lying.
+    federation.nodes[1..4].fill_with(|| None);
+    assert!(old.follow("finish").contains("Next: announce"));
+}
+
+#[test]
+fn a_round_that_never_started_and_an_unapproved_correction_stop_no_finish() {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::toml! { open = "in 0s" });
+    propose(&mut organiser, 0, "");
+    federation.approve(&organiser, 0..3);
+    for body in &federation.bodies[..3] {
+        body.wait_for(r#"curl -f "$AT/v1/status""#);
+    }
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    assert!(!organiser.follow("invite").contains("still takes ballots"));
+    let mut unapproved = begin_again(&federation, &organiser, "again");
+    propose(&mut unapproved, 0, &format!("--replaces {}", organiser.get("ROUND")));
+    assert!(votes(&organiser, &[&links(&organiser, "letters")["1"]]));
+    federation.skip_minutes(90);
+    assert!(organiser.follow("finish").contains("Next: announce"));
+}
+
+#[test]
+fn finish_announces_nothing_if_the_issuer_s_secret_is_there_and_cannot_be_read() {
+    let (federation, organiser) = started_vote(toml::toml! { open = "in 0s" });
+    organiser.follow("invite");
+    assert!(votes(&organiser, &[&links(&organiser, "letters")["1"]]));
+    federation.skip_minutes(90);
+    organiser.expect(0, "mv issuer.secret kept && mkdir issuer.secret");
+    let said = organiser.expect(1, "parmix finish");
+    assert!(said.contains("ANNOUNCE NOTHING YET") && !said.contains("Next: announce"), "{said}");
+    organiser.expect(0, "test -s result/result.json && rmdir issuer.secret");
+    assert!(organiser.follow("finish").contains("Next: announce"));
 }
 
 #[test]
