@@ -94,7 +94,9 @@ struct Issued {
 }
 
 pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
-    let desk = Desk::open(args).await?;
+    let mut desk = Desk::open(args).await?;
+    // A long list must not keep the help desk's changes waiting.
+    desk.map.unlock();
     let Terms { vote, voted, .. } = desk.terms();
     // A whole roll takes most of an hour.
     let bar = ProgressBar::new(desk.people().len() as u64).with_finish(ProgressFinish::AndClear);

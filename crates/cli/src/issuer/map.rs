@@ -277,7 +277,8 @@ pub struct Map {
     history: History,
     confirmed: Vec<SignedChange>,
     confirmed_by_slot: HashMap<MemberId, Vec<SignedChange>>,
-    notebook: Notebook,
+    /// None after [`Self::unlock`].
+    notebook: Option<Notebook>,
     unsaved: Vec<Note>,
 }
 
@@ -333,7 +334,7 @@ impl Map {
             history,
             confirmed: Vec::new(),
             confirmed_by_slot: HashMap::new(),
-            notebook,
+            notebook: Some(notebook),
             unsaved: Vec::new(),
         };
         slot_notes.into_iter().for_each(|(slot, note)| map.apply(slot, note));
@@ -463,7 +464,13 @@ impl Map {
 
     /// When this returns, every note is on the disk, also those that earlier commands failed to sync.
     pub fn save(&mut self) -> Result<()> {
-        self.notebook.append(&std::mem::take(&mut self.unsaved))
+        let notebook = self.notebook.as_mut().context("the notes are no longer locked")?;
+        notebook.append(&std::mem::take(&mut self.unsaved))
+    }
+
+    /// Lets other commands use the file. Nothing can be saved afterwards, since that would cut off their notes.
+    pub fn unlock(&mut self) {
+        self.notebook = None;
     }
 
     fn apply(&mut self, slot: MemberId, note: SlotNote) {

@@ -7,7 +7,7 @@
 //! The file is changed only in place, so that no old copy is left on the disk for `parmix forget` to miss.
 
 use std::{
-    fs::File,
+    fs::{File, TryLockError},
     io::{self, Read},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -63,7 +63,10 @@ pub struct Notebook<D = File> {
 
 /// Reads a notebook, once no command is writing to it.
 pub fn read<const N: usize, T: BorshDeserialize>(path: &Path) -> Result<Contents<N, T>> {
-    let file = File::open(path).and_then(|file| file.lock_shared().map(|()| file));
+    let file = File::open(path).and_then(|file| {
+        say_if_held(path, file.try_lock_shared());
+        file.lock_shared().map(|()| file)
+    });
     Ok(load(path, file)?.1)
 }
 
@@ -73,7 +76,18 @@ impl Notebook {
         path: &Path,
     ) -> Result<(Self, Contents<N, T>)> {
         let file = File::options().read(true).write(true).open(path);
-        load(path, file.and_then(|file| file.lock().map(|()| file)))
+        let file = file.and_then(|file| {
+            say_if_held(path, file.try_lock());
+            file.lock().map(|()| file)
+        });
+        load(path, file)
+    }
+}
+
+/// The other command may be waiting for a person, who must know that it holds this one up.
+fn say_if_held(path: &Path, attempt: Result<(), TryLockError>) {
+    if matches!(attempt, Err(TryLockError::WouldBlock)) {
+        eprintln!("Waiting for another parmix command, which is using {}.", path.display());
     }
 }
 

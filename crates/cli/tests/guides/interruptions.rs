@@ -67,6 +67,35 @@ fn of_two_commands_with_one_folder_of_letters_the_second_changes_nothing() {
     assert!(votes(&organiser, &[&letters["1"]]) && votes(&organiser, &[&letters["2"]]));
 }
 
+#[test]
+fn a_long_look_up_keeps_no_change_waiting() {
+    let (_federation, organiser) = invited_vote(toml::Table::new());
+    // Its lines are more than a pipe holds, so the look-up cannot end before they are read.
+    organiser.expect(
+        0,
+        "(parmix issuer look-up $(seq 20000) || true) | {
+             read -r
+             flock --nonblock issuer.secret true
+             parmix issuer add eve --constituency North --patience 500
+             cp issuer.secret after-the-change
+             cat > /dev/null
+         }
+         cmp issuer.secret after-the-change",
+    );
+}
+
+#[test]
+fn a_command_that_waits_for_another_says_so() {
+    let (_federation, organiser) = invited_vote(toml::Table::new());
+    organiser.expect(
+        0,
+        "exec 9< issuer.secret; flock 9
+         parmix issuer reissue 1 --patience 500 9<&- 2> said &
+         until grep -s 'Waiting for another parmix command' said; do sleep 0.1; done
+         flock -u 9; wait $!",
+    );
+}
+
 /// Builds `syncs.c`, and returns what to put before a command to load it.
 fn watch_syncs(desk: &Desk) -> &'static str {
     desk.write("syncs.c", include_str!("syncs.c"));
