@@ -152,11 +152,16 @@ pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCo
         slots.map(|slot| Some((slot, Change::Revoke { from: desk.home_of(slot?) }))).collect(),
     )?;
     let reports = each(found, async |found| {
-        let (slot, halves) = found?;
+        let (slot, halves, is_closed) = match found {
+            Err(Setback::Sealed(slot, halves)) if desk.own(&halves).revoked => (slot, halves, true),
+            found => found.map(|(slot, halves)| (slot, halves, false))?,
+        };
         let is_void = revoke_half(&desk, slot, &halves).await?;
         let mut others = halves.iter().enumerate().filter(|&(at, _)| at != desk.map.id.index());
         let (state, words) = if is_void || others.all(|(_, half)| half.revoked) {
             ("revoked", "is revoked".to_owned())
+        } else if is_closed {
+            ("half-revoked", "is revoked by you alone, and the round has closed".to_owned())
         } else {
             (
                 "half-revoked",
@@ -418,14 +423,19 @@ pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
     // The servers may show an old version. With the same key as last time, the change would be the same too, and
     // its old receipt would make a lost credential pass for a new one.
     let salt = *files::random_seed()?;
-    let found = each(desk.people(), async |who| desk.changeable(&who).await).await;
+    let list = desk.list_digest("reissue");
+    let found = each(desk.people(), async |who| match desk.changeable(&who).await {
+        Err(Setback::Sealed(slot, _)) => Err(reissue_after_seal(&desk, slot, list).await),
+        found => found,
+    });
+    let found = found.await;
     let owed = desk.map.balance(desk.client.round(), &desk.plan).owed;
     let mut refusals = Vec::new();
     for member in desk.list.members() {
         let lacking = owed.iter().find(|change| change.concerns(&member.id));
         refusals.push(lacking.map(|change| Setback::Owed(change.to_string())));
     }
-    let (mut plans, list) = (Vec::new(), desk.list_digest("reissue"));
+    let mut plans = Vec::new();
     let slots = found.iter().map(|found| found.as_ref().ok().map(|&(slot, _)| slot));
     if let Some(slots) = slots.collect::<Option<Vec<_>>>() {
         desk.map.finish_list_if_done_apart(list, &slots);
@@ -454,6 +464,23 @@ pub async fn reissue(args: &IssueArgs) -> Result<ExitCode> {
     args.deliver(&mut desk, &hosts, out, issued, list, news)
 }
 
+/// Tells an unfinished command for `list` whose reissue is on the board from one that comes too late.
+async fn reissue_after_seal(desk: &Desk, slot: MemberId, list: Digest) -> Setback {
+    let made = Setback::MadeEarlier(slot, "reissue");
+    if desk.map.is_done_in(slot, list) {
+        return made;
+    }
+    for reissue in desk.map.undelivered(slot, list) {
+        // A closed board takes no change, so this only asks for a receipt.
+        match desk.issue(slot, reissue.version, &reissue.salt).await {
+            Ok(_) => return made,
+            Err(unknown @ Setback::Unknown(_)) => return unknown,
+            Err(_) => {}
+        }
+    }
+    Setback::Closed
+}
+
 /// Makes the reissue `new`, unless one of the `earlier` ones that were never delivered is the half's latest. A
 /// second run then spends no more of the allowance.
 async fn reissue_once(
@@ -465,16 +492,19 @@ async fn reissue_once(
     // An earlier reissue may have led to the version that the board shows, or may still overtake the new one.
     let before = earlier.iter().filter(|it| it.version.checked_add(1) == Some(new.version));
     let rivals = earlier.iter().filter(|it| it.version == new.version);
+    let mut refusal = Setback::Overtaken;
     for reissue in before.chain([&new]).chain(rivals) {
         match desk.issue(slot, reissue.version, &reissue.salt).await {
             Ok(credential) => {
                 return Ok(Issued { credential, is_left_over: reissue.salt != new.salt });
             }
             Err(Setback::Overtaken) => {}
+            // Another of them may have got in between the look-up and the seal.
+            Err(Setback::Closed) => refusal = Setback::Closed,
             Err(setback) => return Err(setback),
         }
     }
-    Err(Setback::Overtaken)
+    Err(refusal)
 }
 
 pub async fn add(args: &AddArgs) -> Result<ExitCode> {
@@ -573,7 +603,12 @@ async fn late_slot(
             .ok_or_else(|| Setback::Unfinished(desk.place(slot)));
     }
     if let Some((slot, state)) = found.slot {
-        let halves = changeable_halves(state)?;
+        let halves = match changeable_halves(slot, state) {
+            Err(Setback::Sealed(_, halves)) if is_as_asked(slot) && !desk.own(&halves).revoked => {
+                return Err(Setback::MadeEarlier(slot, "addition"));
+            }
+            halves => halves?,
+        };
         let own = desk.own(&halves);
         if !own.revoked {
             return match slot.0 >= desk.client.round().manifest().members {
@@ -779,6 +814,9 @@ fn show(desk: &Desk, output: Output, reports: Vec<Report>) -> Result<ExitCode> {
             let (state, verdict, code) = match setback {
                 Setback::DoneBefore(slot) => {
                     return (json!({"state": "issued-before", "voter_number": slot}), why);
+                }
+                Setback::MadeEarlier(slot, _) => {
+                    return (json!({"state": "made-earlier", "voter_number": slot}), why);
                 }
                 Setback::Unknown(_) | Setback::Unfinished(_) => {
                     ("unknown", "is UNCERTAIN", Exit::Unavailable)

@@ -60,6 +60,10 @@ pub enum Setback {
     Voted,
     OnPaper,
     Closed,
+    /// The round has closed, and left the member's slot with these halves. An earlier run may have changed them.
+    Sealed(MemberId, Vec<HalfState>),
+    /// An earlier run made this change to the slot, and the round has closed since. That is no failure.
+    MadeEarlier(MemberId, &'static str),
     Full,
     Number,
     Early,
@@ -106,7 +110,10 @@ impl Setback {
             Self::OnPaper => "this member is marked as voting on paper already, and can get no new code. \
                               Hand out a paper ballot only if you are sure that no desk has given them one"
                 .into(),
-            Self::Closed => "the round has closed".into(),
+            Self::Closed | Self::Sealed(..) => "the round has closed".into(),
+            Self::MadeEarlier(slot, change) => format!(
+                "has your earlier {change} on the board ({number} {slot}). The round has closed since, so no code is given"
+            ),
             Self::Full => "there is no place left for a late member here".into(),
             Self::Number => format!(
                 "ask the first issuer to add this member, to the same constituency if there are any, and give the {number} that it tells you"
@@ -523,7 +530,7 @@ impl Desk {
             return Err(Setback::Unfinished(self.place(slot)));
         }
         let (slot, state) = found.slot.ok_or(Setback::Stranger)?;
-        Ok((slot, changeable_halves(state)?))
+        Ok((slot, changeable_halves(slot, state)?))
     }
 
     /// Gives a late slot to a person. That is the same change and the same credential each time, in one round.
@@ -578,11 +585,11 @@ impl Desk {
 }
 
 /// A slot's halves, if it can still be changed.
-pub fn changeable_halves(slot: Slot) -> Result<Vec<HalfState>, Setback> {
-    match slot {
+pub fn changeable_halves(slot: MemberId, state: Slot) -> Result<Vec<HalfState>, Setback> {
+    match state {
         Slot::Used(_) => Err(Setback::Voted),
         Slot::Unused { halves, .. } if halves.iter().any(|it| it.paper) => Err(Setback::OnPaper),
-        Slot::Unused { voting: Voting::Closed, .. } => Err(Setback::Closed),
+        Slot::Unused { voting: Voting::Closed, halves, .. } => Err(Setback::Sealed(slot, halves)),
         Slot::Unused { halves, .. } => Ok(halves),
     }
 }

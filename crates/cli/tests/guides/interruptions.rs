@@ -190,6 +190,37 @@ fn an_addition_that_may_yet_take_effect_is_finished_before_any_other_change() {
 }
 
 #[test]
+fn after_the_seal_only_a_change_that_is_not_on_the_board_is_called_refused() {
+    let (federation, organiser) = invited_vote(toml::toml! { open = "in 0s" reissues = 10 });
+    let made = ["revoke 5", "add eve --constituency North", "reissue 1"];
+    for command in made {
+        organiser.expect(1, &format!("parmix issuer {command} --patience 500 > /dev/full"));
+    }
+    issuer(&organiser, 0, "reissue 2");
+    federation.skip_an_hour();
+    for body in &federation.bodies[..4] {
+        body.wait_for(r#"curl "$AT/v1/members/4294967295" | grep '"closed"'"#);
+    }
+    for (command, state) in made.into_iter().zip(["revoked", "made-earlier", "made-earlier"]) {
+        let said = issuer(&organiser, 0, command);
+        assert!(said["state"] == state && said["code"].is_null(), "{said}");
+    }
+    for command in [
+        "revoke 6",
+        "revoke eve",
+        "add fay --constituency North",
+        "add eve --constituency Isles",
+        "add 3 --constituency North",
+        "add 5 --constituency North",
+        "reissue 2",
+        "reissue 3",
+        "paper 5",
+    ] {
+        assert_eq!(issuer(&organiser, 3, command)["state"], "refused");
+    }
+}
+
+#[test]
 fn invite_goes_on_after_a_power_cut_has_torn_its_note() {
     let federation = Federation::set_up();
     let mut organiser = new_vote(&federation, "vote", toml::Table::new());
