@@ -328,3 +328,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten
 - [178](bug-178-a-look-up-locks-the-desk.md), fixed: `look-up --list` locked the help desk out
 - [179](bug-179-failed-after-the-seal.md), fixed: changes that had landed were called FAILED after the seal
+- [180](bug-180-an-id-without-its-zeros.md), fixed: `add 315` gave the member 0315 a second vote

@@ -81,6 +81,9 @@ pub struct AddArgs {
     /// The members' constituency, if the round has them. A list has it in the same column as the members' list
     #[arg(long, value_name = "NAME", conflicts_with = "list")]
     constituency: Option<String>,
+    /// Add them though another member's id differs only by leading zeros. You have checked that they are two people
+    #[arg(long)]
+    other_person: bool,
 }
 
 /// What became of one member, for a script and for a person.
@@ -537,6 +540,14 @@ pub async fn add(args: &AddArgs) -> Result<ExitCode> {
         {
             (slot, *from) = (Err(setback), untaken);
         }
+        // An addition that was begun before has passed this check, and must be finished.
+        if let Ok(free) = slot
+            && !args.other_person
+            && !desk.map.late(who).contains(&free)
+            && let Err(setback) = refuse_other_spelling(&desk, &id).await
+        {
+            (slot, *from) = (Err(setback), untaken);
+        }
         if let Ok(slot) = slot {
             desk.map.note(slot, SlotNote::Late(*who));
             let (_, change) = desk.addition(who, slot);
@@ -581,6 +592,33 @@ fn refuse_namesake(desk: &Desk, owed: &ByMember, id: &[u8]) -> Result<(), Setbac
             [&addition.id, &other].map(|id| printable(&String::from_utf8_lossy(id)));
         Err(Setback::Namesake { owed, listed })
     })
+}
+
+/// A caller or a spreadsheet may have dropped an id's leading zeros, and its member must not get a second vote.
+async fn refuse_other_spelling(desk: &Desk, id: &[u8]) -> Result<(), Setback> {
+    let (map, round) = (&desk.map, desk.client.round());
+    let is_listed = |id: &[u8]| map.people.slot(round, &map.order.pseudonym(id)).is_some();
+    for other in spellings(id).filter(|other| other != id && desk.has_slot(other)) {
+        if (is_listed(id) && is_listed(&other))
+            || map.history().were_two_members(round.id(), id, &other)
+        {
+            continue;
+        }
+        let Found { slot, unfinished } = desk.find(&map.order.pseudonym(&other)).await?;
+        let has_vote = match slot {
+            None => false,
+            Some((_, Slot::Used(_))) => true,
+            Some((slot, Slot::Unused { halves, .. })) => {
+                let is_revoked = halves.iter().all(|half| half.revoked)
+                    || is_void(desk, slot, desk.own(&halves)).await?;
+                !is_revoked || halves.iter().any(|half| half.paper)
+            }
+        };
+        if has_vote || unfinished.is_some() {
+            return Err(Setback::OtherSpelling(printable(&String::from_utf8_lossy(&other))));
+        }
+    }
+    Ok(())
 }
 
 /// The slot for a late member, among the `late` ones of their constituency: the one that they have, or `number`,

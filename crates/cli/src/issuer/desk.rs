@@ -90,6 +90,8 @@ pub enum Setback {
         owed: String,
         listed: String,
     },
+    /// This id has a vote, and differs only by leading zeros from the one to add.
+    OtherSpelling(String),
     Unwritten,
     Refused(Reason),
     Unknown(String),
@@ -159,7 +161,11 @@ impl Setback {
             ),
             Self::Namesake { owed, listed } => format!(
                 "this round has a member {listed}, who may be the same person, and would have two votes. Run \
-                 `parmix issuer drop {owed}`, and add them after that only if they are two people"
+                 `parmix issuer drop {owed}`, and add them after that, with --other-person, only if they are two people"
+            ),
+            Self::OtherSpelling(other) => format!(
+                "this round has a member {other}, who may be the same person, and would have two votes. If so, use \
+                 that id. Only if they are two people, add this one with --other-person"
             ),
             Self::Unwritten => {
                 "the new code is kept, but is in no letter, and any old one is void; run this again".into()

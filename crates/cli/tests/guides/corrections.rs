@@ -1434,6 +1434,33 @@ fn lost_leading_zeros_give_no_second_vote_and_no_second_paper() {
 }
 
 #[test]
+fn an_id_with_other_leading_zeros_is_added_only_as_another_person() {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::toml! { late_members = 20 });
+    let more = "0315,A,North\n007,B,North\n";
+    organiser.write("members.csv", &(organiser.read("members.csv") + more));
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    let add = |code, ids: &str| {
+        organiser.expect(code, &format!("parmix issuer add {ids} --constituency Isles"))
+    };
+    assert!(add(3, "315").contains("has a member 0315"));
+    issuer(&organiser, 0, "paper 2");
+    assert!(add(3, "02").contains("has a member 2"));
+    assert!(add(3, "44 044").contains("044 FAILED: this round has a member 44"));
+
+    // A true late member has a way in, and that command can be run again.
+    assert_eq!(add(0, "044 --other-person"), add(0, "044"));
+    // The list says that these are two people, so one of them can move.
+    issuer(&organiser, 0, "revoke 7");
+    add(0, "7");
+    // An id is mended, and the old one must not come back beside it.
+    issuer(&organiser, 0, "revoke 0315");
+    add(0, "315");
+    assert!(add(3, "0315").contains("has a member 315"));
+}
+
+#[test]
 fn a_liar_s_reissues_and_refused_additions_stop_no_letters() {
     let (mut federation, mut organiser) = started_vote(toml::Table::new());
     let old = organiser.get("ROUND").to_owned();
@@ -1540,7 +1567,7 @@ fn an_aborted_correction_s_revocation_of_a_moved_member_is_owed() {
 #[test]
 fn a_late_member_s_mark_withholds_no_paper_from_a_listed_namesake() {
     let (mut federation, mut organiser) = started_vote(toml::Table::new());
-    issuer(&organiser, 0, "add 007 --constituency North");
+    issuer(&organiser, 0, "add 007 --constituency North --other-person");
     await_all_servers(&federation);
     issuer(&organiser, 0, "paper 007");
     correct(&organiser);
@@ -1553,10 +1580,19 @@ fn a_late_member_s_mark_withholds_no_paper_from_a_listed_namesake() {
 #[test]
 fn a_late_namesake_is_added_and_marked_again_and_gets_no_second_paper() {
     let (mut federation, old) = started_vote(toml::Table::new());
-    old.expect(0, "parmix issuer add 007 --constituency North && parmix issuer paper 007");
-    old.expect(0, "parmix issuer revoke 7 && parmix issuer add 7 --constituency North");
+    old.expect(
+        0,
+        "parmix issuer add 007 --constituency North --other-person && parmix issuer paper 007",
+    );
+    old.expect(
+        0,
+        "parmix issuer revoke 7 && parmix issuer add 7 --constituency North --other-person",
+    );
     // This one only mends an id.
-    old.expect(0, "parmix issuer add 08 --constituency Isles && parmix issuer revoke 8");
+    old.expect(
+        0,
+        "parmix issuer add 08 --constituency Isles --other-person && parmix issuer revoke 8",
+    );
     issuer(&old, 0, "paper 08");
     let mut new = begin_again(&federation, &old, "again");
     propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
