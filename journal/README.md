@@ -329,3 +329,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [178](bug-178-a-look-up-locks-the-desk.md), fixed: `look-up --list` locked the help desk out
 - [179](bug-179-failed-after-the-seal.md), fixed: changes that had landed were called FAILED after the seal
 - [180](bug-180-an-id-without-its-zeros.md), fixed: `add 315` gave the member 0315 a second vote
+- [181](bug-181-a-restore-cut-short.md), fixed: a `restore` that was cut short could not be run again

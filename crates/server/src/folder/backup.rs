@@ -18,11 +18,13 @@ use super::{
     Folder, PublicFile, create_private_dir,
     encrypted::{Backup, BackupKey, Label},
     error::{At, FolderError},
-    files::{Seed, destroy_seed, read_if_there, read_seed, unless_missing, write, write_json},
+    files::{
+        Lock, Seed, destroy_seed, list, read_if_there, read_seed, unless_missing, write, write_json,
+    },
     one_time_keys::box_key,
     round::{APPROVED, RoundFolder},
 };
-use crate::durable::{create_dir_durably, sync_parent, write_secret};
+use crate::durable::{UNFINISHED, create_dir_durably, sync_parent, write_secret};
 
 /// A new backup, and the only copy of its key.
 pub struct WrittenBackup {
@@ -106,9 +108,12 @@ impl Folder {
                 self.check_same_federation(&contents)?;
             }
         } else {
-            let _lock = self.create()?;
             let node = serde_json::from_str(&contents.identity);
             let node = node.map_err(|_| FolderError::BadBackup)?;
+            let _lock = match self.create() {
+                Err(FolderError::NotEmpty(_)) => self.take_unfinished(&node, &contents.settings)?,
+                lock => lock?,
+            };
             write_json(&self.public_file(), &PublicFile { node, box_keys: Vec::new() })?;
             write(&self.settings_file(), &contents.settings)?;
             self.write_key(&contents.key_seed)?;
@@ -142,6 +147,29 @@ impl Folder {
         }
         round.sync()?;
         round.mark(APPROVED)
+    }
+
+    /// Takes a folder that holds only what a restore of `node` writes before the key.
+    fn take_unfinished(&self, node: &Identity, settings: &[u8]) -> Result<Lock, FolderError> {
+        self.check_owner()?;
+        let lock = self.lock()?;
+        let is_own = self.read_identity().is_ok_and(|held| held == *node);
+        let mut paths = list(&self.0)?;
+        if is_own {
+            paths.retain(|path| *path != self.public_file() && *path != self.secrets_dir());
+            paths.extend(list(&self.secrets_dir())?);
+            if read_if_there(&self.settings_file())?.is_some_and(|held| held == settings) {
+                paths.retain(|path| *path != self.settings_file());
+            }
+        }
+        paths.retain(|path| !path.ends_with("lost+found"));
+        let is_draft = |path: &PathBuf| {
+            path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(UNFINISHED))
+        };
+        if !paths.iter().all(is_draft) {
+            return Err(FolderError::NotEmpty(self.0.clone()));
+        }
+        Ok(lock)
     }
 
     /// Nothing tells which of two federations is the later, so neither replaces the other. The earlier one's

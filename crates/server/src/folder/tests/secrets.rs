@@ -315,6 +315,43 @@ fn a_backup_with_a_wrong_secret_or_none_passes_no_check() {
 }
 
 #[test]
+fn a_restore_that_was_cut_short_can_be_run_again_and_overwrites_nothing_else() {
+    let bodies = Bodies::new();
+    let [(backup, key), (others, others_key)] = [0, 1].map(|at| back_up(&bodies.folders[at], None));
+    let whole = Folder::new(bodies.temp.path().join("whole"));
+    whole.restore(&backup, &key).unwrap();
+    // What a restore writes before the key, in its order.
+    let steps = [".unfinished-a", "public.json", "node.toml", "secrets", "secrets/.unfinished-b"];
+    let cut_short = |name: String, done: usize| {
+        let folder = Folder::new(bodies.temp.path().join(name));
+        fs::create_dir(folder.path()).unwrap();
+        for step in &steps[..done] {
+            let (from, to) = (whole.path().join(step), folder.path().join(step));
+            match *step {
+                "secrets" => fs::create_dir(to).unwrap(),
+                _ => fs::write(to, fs::read(from).unwrap_or_default()).unwrap(),
+            }
+        }
+        folder
+    };
+    for done in 1..=steps.len() {
+        let folder = cut_short(format!("cut-{done}"), done);
+        if done > 1 {
+            assert!(matches!(folder.restore(&others, &others_key), Err(FolderError::NotEmpty(_))));
+        }
+        folder.restore(&backup, &key).unwrap();
+        assert_eq!(folder.membership().unwrap().me, whole.membership().unwrap().me);
+    }
+    let strange = ["public.json", "node.toml", "federation.json", "secrets/signing.key.old"];
+    for (number, file) in strange.into_iter().enumerate() {
+        let folder = cut_short(format!("strange-{number}"), steps.len());
+        fs::write(folder.path().join(file), "kept").unwrap();
+        assert!(matches!(folder.restore(&backup, &key), Err(FolderError::NotEmpty(_))), "{file}");
+        assert_eq!(fs::read(folder.path().join(file)).unwrap(), b"kept");
+    }
+}
+
+#[test]
 fn retiring_destroys_the_draft_that_a_killed_restore_left() {
     let bodies = Bodies::new();
     let (folder, sent) = (&bodies.folders[0], bodies.propose());
