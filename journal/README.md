@@ -325,8 +325,9 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [175](bug-175-an-unanswered-check.md), fixed: an unanswered check for lost changes passed for a clean one
 - [176](bug-176-a-result-that-breaks-off.md), fixed: the audit page called a right count wrong when a download broke off
 - [177](bug-177-one-address-in-two-spellings.md), fixed: `federation` took one address in two spellings
-- [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten
 - [178](bug-178-a-look-up-locks-the-desk.md), fixed: `look-up --list` locked the help desk out
 - [179](bug-179-failed-after-the-seal.md), fixed: changes that had landed were called FAILED after the seal
 - [180](bug-180-an-id-without-its-zeros.md), fixed: `add 315` gave the member 0315 a second vote
 - [181](bug-181-a-restore-cut-short.md), fixed: a `restore` that was cut short could not be run again
+- [182](bug-182-a-move-keeps-no-place.md), fixed: `revoke --to` kept no place
+- [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten

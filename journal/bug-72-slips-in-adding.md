@@ -15,4 +15,4 @@ revokes nobody unless all have a place. A plain `revoke` cannot know that a move
 **Tests.** `two_issuers_can_mend_a_wrong_number_and_a_wrong_constituency` and `a_move_revokes_nobody_unless_all_have_a_place` failed before the fix. Two scripts pass
 as they were, and that of the move with `--to`.
 
-**The cost.** Voiding such a slot spends a reissue, which the result counts. `--to` looks at the places and does not reserve them.
+**The cost.** Voiding such a slot spends a reissue, which the result counts. `--to` did not keep the places until [bug 182](bug-182-a-move-keeps-no-place.md).

@@ -66,7 +66,8 @@ pub struct IssueArgs {
 pub struct RevokeArgs {
     #[command(flatten)]
     desk: desk::Args,
-    /// To move members: revoke nobody unless this constituency has a place left for each. Then add them there
+    /// To move members: revoke nobody unless this constituency has a place left for each, and keep those places.
+    /// Then add them there
     #[arg(long, value_name = "NAME")]
     to: Option<String>,
 }
@@ -135,9 +136,10 @@ pub async fn look_up(args: &desk::Args) -> Result<ExitCode> {
 
 pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCode> {
     let mut desk = Desk::open_to_change(args).await?;
-    if let Some(name) = to {
-        refuse_without_places(&desk, name).await?;
-    }
+    let to = match to {
+        Some(name) => Some(refuse_without_places(&desk, name).await?),
+        None => None,
+    };
     let vote = desk.terms().vote;
     let mut found = each(desk.people(), async |who| desk.changeable(&who).await).await;
     let last_words = ByMember::of(desk.map.balance(desk.client.round(), &desk.plan).last_words);
@@ -150,6 +152,9 @@ pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCo
         }
     }
     refuse_past_allowance(&desk, &mut found);
+    for (who, _) in desk.people().into_iter().zip(&found).filter(|(_, found)| found.is_ok()) {
+        desk.map.keep_place(who, to);
+    }
     let slots = found.iter().map(|found| found.as_ref().ok().map(|&(slot, _)| slot));
     desk.announce(
         slots.map(|slot| Some((slot, Change::Revoke { from: desk.home_of(slot?) }))).collect(),
@@ -174,6 +179,12 @@ pub async fn revoke(RevokeArgs { desk: args, to }: &RevokeArgs) -> Result<ExitCo
         Ok((json!({"state": state, "voter_number": slot}), words))
     });
     let reports = reports.await;
+    for (who, report) in desk.people().into_iter().zip(&reports) {
+        // A member whose revocation is refused cannot move.
+        if report.as_ref().is_err_and(|setback| !matches!(setback, Setback::Unknown(_))) {
+            desk.map.keep_place(who, None);
+        }
+    }
     desk.note_answers(&reports);
     conclude(&mut desk, args.output, reports)
 }
@@ -208,13 +219,19 @@ fn refuse_past_allowance(desk: &Desk, found: &mut [Result<(MemberId, Vec<HalfSta
     }
 }
 
-/// A revocation cannot be undone, so a move must know beforehand that each member can be added.
-async fn refuse_without_places(desk: &Desk, name: &str) -> Result<()> {
+/// A revocation cannot be undone, so a move must know beforehand that each member can be added. Returns the
+/// constituency's first late slot.
+async fn refuse_without_places(desk: &Desk, name: &str) -> Result<MemberId> {
     let late = desk.client.round().constituencies().late_slots(constituency_called(desk, name)?);
     let (wanted, mut from) = (desk.list.members().len(), late.start);
-    for left in 0..wanted {
+    let mut others = desk.map.moving_to(&late);
+    desk.people().iter().for_each(|who| _ = others.remove(who));
+    for left in 0..wanted + others.len() {
         match next_free(desk, &late, &mut from).await {
             Ok(_) => {}
+            Err(Setback::Full) if left >= wanted => {
+                bail!("nobody was revoked, since {}", Setback::Kept.in_words(desk.terms()))
+            }
             Err(Setback::Full) => bail!(
                 "{name} has {} left for late members, and this move needs {wanted}; nobody was revoked",
                 count(left, "place")
@@ -222,7 +239,7 @@ async fn refuse_without_places(desk: &Desk, name: &str) -> Result<()> {
             Err(setback) => bail!("{}; nobody was revoked", setback.in_words(desk.terms())),
         }
     }
-    Ok(())
+    Ok(MemberId(late.start))
 }
 
 fn constituency_called(desk: &Desk, name: &str) -> Result<ConstituencyId> {
@@ -667,7 +684,14 @@ async fn late_slot(
         }
         return await_first_issuer(desk, slot).await.map(|()| slot);
     }
-    next_free(desk, &late, from).await
+    let slot = next_free(desk, &late, from).await?;
+    // Slots are given in order, so the last ones are those that moves have kept.
+    let moving = desk.map.moving_to(&late);
+    if !moving.contains(who) && (late.end - slot.0) as usize <= moving.len() {
+        *from = slot.0;
+        return Err(Setback::Kept);
+    }
+    Ok(slot)
 }
 
 /// The first of the `late` slots `from` on that this issuer has given to nobody.

@@ -65,6 +65,8 @@ pub enum Setback {
     /// An earlier run made this change to the slot, and the round has closed since. That is no failure.
     MadeEarlier(MemberId, &'static str),
     Full,
+    /// The places that are left are for members whom `revoke --to` is moving.
+    Kept,
     Number,
     Early,
     Overtaken,
@@ -117,6 +119,9 @@ impl Setback {
                 "has your earlier {change} on the board ({number} {slot}). The round has closed since, so no code is given"
             ),
             Self::Full => "there is no place left for a late member here".into(),
+            Self::Kept => "too few places are left here, beside those kept for members whom you revoked with --to. \
+                           To give up such a place, revoke its member again without --to"
+                .into(),
             Self::Number => format!(
                 "ask the first issuer to add this member, to the same constituency if there are any, and give the {number} that it tells you"
             ),

@@ -9,6 +9,7 @@
 
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
+    ops::Range,
     path::Path,
 };
 
@@ -150,6 +151,10 @@ pub enum SlotNote {
     DoneIn(Digest),
     /// That list has since been finished.
     ListFinished,
+    /// This member is being moved to the constituency of this late slot, where one place is kept for them.
+    Moving(Pseudonym),
+    /// That place is no longer kept.
+    NotMoving(Pseudonym),
 }
 
 /// All that is needed to make a reissue, and its credential, again.
@@ -267,6 +272,8 @@ pub struct Map {
     is_restoring: bool,
     late: HashMap<Pseudonym, Vec<MemberId>>,
     set_aside: HashMap<MemberId, Pseudonym>,
+    /// With a late slot of the constituency that each is moving to.
+    moving: HashMap<Pseudonym, MemberId>,
     undelivered: HashMap<MemberId, Vec<Reissue>>,
     shown: HashMap<MemberId, (u8, Digest)>,
     /// With the number of reissues that had been delivered by then.
@@ -326,6 +333,7 @@ impl Map {
             is_restoring,
             late: HashMap::new(),
             set_aside: HashMap::new(),
+            moving: HashMap::new(),
             undelivered: HashMap::new(),
             shown: HashMap::new(),
             done_in: HashMap::new(),
@@ -376,6 +384,21 @@ impl Map {
 
     pub fn set_aside_for(&self, slot: MemberId) -> Option<&Pseudonym> {
         self.set_aside.get(&slot)
+    }
+
+    /// The members for whom a place is kept among these `late` slots, until they are added.
+    pub fn moving_to(&self, late: &Range<u32>) -> HashSet<Pseudonym> {
+        let moving = self.moving.iter().filter(|(_, slot)| late.contains(&slot.0));
+        moving.map(|(who, _)| *who).collect()
+    }
+
+    /// Keeps a place for a member in the constituency of the late slot `to`, or nowhere.
+    pub fn keep_place(&mut self, who: Pseudonym, to: Option<MemberId>) {
+        match (to, self.moving.get(&who).copied()) {
+            (Some(slot), _) => self.note(slot, SlotNote::Moving(who)),
+            (None, Some(slot)) => self.note(slot, SlotNote::NotMoving(who)),
+            (None, None) => {}
+        }
     }
 
     /// The reissues of a slot that may be on the board, and whose credentials a command for `list` may hand over.
@@ -479,8 +502,11 @@ impl Map {
                 if let Entry::Vacant(free) = self.set_aside.entry(slot) {
                     free.insert(who);
                     self.late.entry(who).or_default().push(slot);
+                    self.moving.remove(&who);
                 }
             }
+            SlotNote::Moving(who) => _ = self.moving.insert(who, slot),
+            SlotNote::NotMoving(who) => _ = self.moving.remove(&who),
             SlotNote::Reissuing(reissue) => self.undelivered.entry(slot).or_default().push(reissue),
             SlotNote::Showing { version, list } => _ = self.shown.insert(slot, (version, list)),
             SlotNote::DoneIn(list) => {

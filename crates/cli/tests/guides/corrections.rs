@@ -755,6 +755,28 @@ fn a_move_revokes_nobody_unless_all_have_a_place() {
 }
 
 #[test]
+fn a_move_keeps_its_places_until_they_are_taken_or_given_up() {
+    let (_federation, organiser) = started_vote(toml::toml! { late_members = 3 });
+    let run = |code, command: &str| organiser.expect(code, &format!("parmix issuer {command}"));
+    run(3, "revoke 1 2 nobody --to Isles");
+    assert!(run(1, "revoke 3 4 --to Isles").contains("kept for members"));
+    assert!(!run(0, "look-up 3 4").contains("revoked"));
+    let said = run(3, "add eve fay 1 --constituency Isles");
+    assert!(said.contains("eve is added") && said.contains("\n1 is added"), "{said}");
+    assert!(said.contains("fay FAILED: too few places"), "{said}");
+    run(0, "revoke 2 --to Isles");
+    run(1, "revoke 3 --to Isles");
+    run(0, "add gus --constituency North");
+
+    // One move is given up, and another ends elsewhere.
+    run(0, "revoke 2");
+    run(0, "revoke 3 --to Isles");
+    run(3, "add fay --constituency Isles");
+    run(0, "add 3 --constituency North");
+    run(0, "add fay --constituency Isles");
+}
+
+#[test]
 fn an_aborted_round_gets_no_letters() {
     let (federation, organiser) = started_vote(toml::Table::new());
     federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));

@@ -1,0 +1,17 @@
+# Bug 182: `revoke --to` kept no place
+
+2027-01-07. In force. Fixed.
+
+**How it showed.** North had one late place. Two commands each revoked a member with `--to North`, and the second member could then not be added there.
+A new late member could take the place too. This was left of [bug 72](bug-72-slips-in-adding.md). A tester of the operator's tools found it.
+
+**The cause.** The check counted only the members of its own command, and left no note.
+
+**The fix.** Before it revokes, the command notes in `issuer.secret` where each member is moving. Later moves count those places as taken, and the first issuer's `add` gives
+them to nobody else. A place is free again once its member is added anywhere, is revoked without `--to`, or has a revocation refused.
+No particular slot is set aside, since that would pass for an addition that may yet take effect.
+
+**Tests.** `a_move_keeps_its_places_until_they_are_taken_or_given_up` failed before the fix.
+
+**The cost.** Two new kinds of note, so older builds call the file damaged after a move. A move that is never finished holds its place, and the refusal says how to free it.
+Another copy of the folder does not know of the places.
