@@ -14,4 +14,7 @@ A `result.json` in a saved record must still be whole.
 **Tests.** `a_right_result_that_breaks_off_anywhere_is_not_called_false` and "a result that ends with no error, short of its length, is no server's word" fail without the fix.
 The browser test now serves its false result with true headers, and asserts what it did. The second tester had checked that change.
 
+A tester of this fix hid a whole false result behind it, with a bracket in a string among the rankings, which kept that list open to the end. A string there is now an error.
+`a_whole_text_cannot_pass_for_one_that_broke_off` fails without that. The first tester's case passed 12 times of 12.
+
 **The cost.** Servers that cut a false result short are not reported for it, just as if they were silent. No reader can parse such a result.

@@ -30,7 +30,8 @@ pub struct Download {
     pub nodes: Vec<usize>,
     /// Those to ask before the others, since they signed for holding it.
     pub holders: Vec<usize>,
-    /// Whether to keep trying. Otherwise there is one try, of a few seconds.
+    /// Whether to keep trying. Otherwise there is one try, of a few seconds, and an answer that passes
+    /// `limit` is handed over as far as it came.
     pub is_needed: bool,
 }
 

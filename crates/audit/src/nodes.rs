@@ -58,6 +58,10 @@ impl Nodes<'_> {
         let right = RightResult::new(right);
         let limit = right.max_len().min(right.text_len() + SPARE_RESULT_BYTES);
         let check = |(_, bytes): (usize, Bytes)| {
+            // Otherwise white space could push a false result out of sight.
+            if bytes.len() as u64 > limit {
+                return Err(Flaw::Result(" is far longer than it should be".into()));
+            }
             let mut served = right.empty_outline();
             served.read(&bytes);
             right.check_served(&served)

@@ -240,6 +240,17 @@ fn a_false_result_is_a_flaw_once_more_than_t_nodes_serve_it() {
 }
 
 #[test]
+fn white_space_hides_no_false_result() {
+    let play = honest();
+    // The host hands over only the start of so long an answer.
+    let padded: Conduct = &|node, path, bytes| {
+        let is_padded = node < 3 && path == "/v1/result";
+        Some(if is_padded { vec![b' '; 16 * bytes.len() + 1] } else { bytes })
+    };
+    assert_eq!(World::new(&play, padded).flaw().check(), "result");
+}
+
+#[test]
 fn a_witness_does_not_help_t_servers_to_discredit_a_right_record() {
     let play = honest();
     let liars: Conduct = &|node, path, bytes| {

@@ -103,3 +103,14 @@ fn a_right_result_that_breaks_off_anywhere_is_not_called_false() {
     let text = text_of(&result);
     assert_eq!(check(&result, &text[..text.find("[[29,29,29],27000]").unwrap()]), Ok(()));
 }
+
+#[test]
+fn a_whole_text_cannot_pass_for_one_that_broke_off() {
+    let (result, _) = large();
+    let text = text_of(&result).replacen("[[29,29,29],27000]", "[[29,29,29],1]", 1);
+    for rankings in [r#"["["]"#, r#"["]"]"#, r#"[["[[", 1]]"#] {
+        let lie = text.replacen('{', &format!(r#"{{"rankings":{rankings},"#), 1);
+        serde_json::from_str::<serde_json::Value>(&lie).unwrap();
+        assert!(check(&result, &lie).is_err(), "{rankings}");
+    }
+}

@@ -91,7 +91,8 @@ class Transfer {
     const range = response.headers.get("content-range");
     if (from > 0 && !range?.startsWith(`bytes ${from}-`)) return this.stop();
     const reader = response.body?.getReader();
-    for (let chunk; (chunk = (await reader?.read())?.value); this.chunks.push(chunk)) {
+    for (let chunk; (chunk = (await reader?.read())?.value);) {
+      this.chunks.push(chunk);
       this.length += chunk.length;
       if (this.length > this.limit) return this.stop();
     }
@@ -155,7 +156,8 @@ export class Sources {
     if (nodes.length === 0) return;
     this.#begin(wanted, nodes, open);
     const ended = await firstToEnd(open, this.timing.glanceMs);
-    return ended?.isWhole ? ended : undefined;
+    // An answer that is too long is the node's own doing, so the verifier hears of it.
+    return ended && (ended.isWhole || ended.length > wanted.limit) ? ended : undefined;
   }
 
   /** Never gives up: a connection may come back, and the reader can stop at any time. */

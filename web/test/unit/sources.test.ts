@@ -175,6 +175,13 @@ test("a result that ends with no error, short of its length, is no server's word
   assert.equal(await new Sources(["url"], () => {}).download(wanted), undefined);
 });
 
+test("a result that is too long is not taken for silence", async (t) => {
+  t.mock.method(globalThis, "fetch", async () => new Response(" ".repeat(101)));
+  const wanted = { path: "/v1/result", limit: 100, nodes: [0], holders: [], is_needed: false };
+  const got = await new Sources(["url"], () => {}).download(wanted);
+  assert.equal(concat(...(got?.chunks ?? [])).length, 101);
+});
+
 test("a file that is longer than it can be is never taken", async (t) => {
   assert.equal(await network(t, Array(NODES).fill(quick)).download(5, LENGTH - 1), undefined);
 });

@@ -7,6 +7,8 @@ const WEIGHT_OF_BRACKET: usize = 512;
 const WEIGHT_OF_COMMA: usize = 64;
 /// Beside twice the weight of the right result, this leaves room for a later one's remixes and blame.
 const SPARE_WEIGHT: usize = 16 << 20;
+/// Stands for rankings that hold a string, so that the outline cannot be parsed.
+const NOT_JSON: u8 = b'!';
 const KEY: &str = "rankings";
 /// The key in its longest spelling, with every letter escaped.
 const MAX_KEY_BYTES: usize = 2 + 6 * KEY.len();
@@ -100,6 +102,11 @@ impl Outline {
     }
 
     fn read_token(&mut self, byte: u8) {
+        if byte == b'"' && matches!(self.place, Place::InRankings(_)) {
+            // A bracket in a string could keep the list open, and a whole text would seem to have broken off.
+            self.place = Place::Outside;
+            self.keep(NOT_JSON, 0);
+        }
         if let Place::InRankings(list) = &mut self.place {
             if let Some(pair) = list.read(byte) {
                 self.place = Place::Outside;
