@@ -82,6 +82,8 @@ impl Wait {
 impl Node {
     /// This node's view of the round.
     pub fn status(&self) -> Status {
+        // Asked first, or a node that catches up meanwhile would vouch for an old snapshot.
+        let may_answer = self.may_answer();
         let snapshot = self.ledger.snapshot();
         let progress = snapshot.progress.as_ref();
         let health = self.health();
@@ -97,8 +99,8 @@ impl Node {
         Status {
             round: self.round().id(),
             node: self.me,
-            ready: self.may_answer() && health.is_ready() && !lost_secret,
-            caught_up: self.may_answer(),
+            ready: may_answer && health.is_ready() && !lost_secret,
+            caught_up: may_answer,
             now_ms: self.clock.now_ms(),
             height: snapshot.height,
             stage: progress.stage(),
