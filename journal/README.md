@@ -332,3 +332,4 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [182](bug-182-a-move-keeps-no-place.md), fixed: `revoke --to` kept no place
 - [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten
 - [187](bug-187-a-padded-result.md), fixed: white space hid the servers' false result from the audit page
+- [184](bug-184-paper-after-an-uncertain-mark.md), fixed: after an uncertain `paper`, the member had a void code and the desk was told to give no paper

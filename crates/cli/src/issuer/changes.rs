@@ -361,6 +361,7 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
         changes.push((slot.is_some() || is_made_again).then_some((slot, Change::Paper)));
         plans.push((found, had_paper));
     }
+    let unanswered = desk.map.history().unanswered_marks(desk.client.round().id());
     desk.announce(changes)?;
     let reports = each(plans, async |(found, had_paper)| {
         if let (Some(again), Err(Setback::OnPaper)) = (&had_paper, &found) {
@@ -375,12 +376,38 @@ pub async fn paper(args: &desk::Args) -> Result<ExitCode> {
             had_paper.as_deref().map_or(("hand-out", first), |again| ("on-paper", again));
         Ok((json!({"state": state, "voter_number": slot}), words.to_owned()))
     });
+    let reports = Vec::from_iter(reports.await.into_iter().zip(desk.list.members()));
+    let reports =
+        each(reports, async |(report, member)| match (report, unanswered.get(&member.id)) {
+            (Err(Setback::OnPaper), Some(&slot)) => Err(recall_mark(&desk, slot, &noise).await),
+            (report, _) => report,
+        });
     let reports = reports.await;
-    if reports.iter().any(Result::is_err) {
+    if reports.iter().any(|it| matches!(it, Err(Setback::OnPaperUnanswered))) {
+        eprintln!("Give paper only as each member's line below says.");
+    } else if reports.iter().any(Result::is_err) {
         eprintln!("Hand out paper only where a line below says HAND OUT.");
     }
     desk.note_answers(&reports);
     conclude(&mut desk, args.output, reports)
+}
+
+/// What to say of a marked slot that an earlier run tried to mark. That is never HAND OUT: the run may have said so
+/// before it was killed, and each copy of the folder would say so again.
+async fn recall_mark(desk: &Desk, slot: MemberId, noise: &[u8; 32]) -> Setback {
+    if let Ok(Slot::Unused { halves, .. }) = desk.look_up(slot).await {
+        let own = desk.own(&halves);
+        if !own.paper && halves.iter().any(|half| half.paper) {
+            return Setback::OnPaper;
+        }
+        // The first mark's bytes are lost. These do as well to keep back a letter, or to put the mark back.
+        let is_kept = desk.map.confirmed_in(slot).iter().any(|it| it.body.action == Action::Paper);
+        if own.paper && !is_kept {
+            desk.confirm(desk.map.issuer.mark(desk.client.round().id(), slot, own.version, noise));
+        }
+    }
+    // Asking the desks would not show who was revoked in a replaced round.
+    if desk.has_strange_changes { Setback::OnPaper } else { Setback::OnPaperUnanswered }
 }
 
 /// What to say in place of HAND OUT, if a replaced round has `marked` ids that are or may be this member's.

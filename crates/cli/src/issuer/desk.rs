@@ -59,6 +59,8 @@ pub enum Setback {
     OnRoll,
     Voted,
     OnPaper,
+    /// As [`Self::OnPaper`], where an earlier run in this folder tried to make the mark and noted no answer.
+    OnPaperUnanswered,
     Closed,
     /// The round has closed, and left the member's slot with these halves. An earlier run may have changed them.
     Sealed(MemberId, Vec<HalfState>),
@@ -113,6 +115,11 @@ impl Setback {
             ),
             Self::OnPaper => "this member is marked as voting on paper already, and can get no new code. \
                               Hand out a paper ballot only if you are sure that no desk has given them one"
+                .into(),
+            Self::OnPaperUnanswered => "this member is marked as voting on paper already, and may have no paper yet: an \
+                                        earlier run for them in this folder was cut short or had no certain answer. \
+                                        Ask every desk, this one too. Give them a paper ballot only if none has, in \
+                                        this round or in one that it replaces"
                 .into(),
             Self::Closed | Self::Sealed(..) => "the round has closed".into(),
             Self::MadeEarlier(slot, change) => format!(

@@ -220,6 +220,24 @@ impl History {
         (made.len(), unanswered.difference(&made).copied().collect())
     }
 
+    /// The slots of the members whose mark in `round` was asked for, and is not known to be made or refused.
+    pub fn unanswered_marks(&self, round: RoundId) -> HashMap<Vec<u8>, MemberId> {
+        let (answers, mut made, mut unanswered) = (self.answers(), HashSet::new(), HashMap::new());
+        for event in &self.events {
+            if let Event::Asked { round: of, run, id, slot, change: Change::Paper, .. } = event
+                && *of == round
+            {
+                match answers.get(&(run, id)) {
+                    Some(true) => _ = made.insert(id),
+                    Some(false) => {}
+                    None => unanswered.extend(slot.map(|slot| (id.clone(), slot))),
+                }
+            }
+        }
+        unanswered.retain(|id, _| !made.contains(id));
+        unanswered
+    }
+
     pub fn partners(&self) -> Vec<VerifyingKey> {
         let mut keys = Vec::new();
         for event in &self.events {

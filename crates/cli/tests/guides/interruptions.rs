@@ -35,6 +35,23 @@ fn a_reissue_whose_codes_were_not_delivered_gives_them_again_and_spends_no_more(
 }
 
 #[test]
+fn a_mark_whose_line_was_lost_is_told_apart_and_no_copy_says_hand_out() {
+    let (federation, organiser) = invited_vote(toml::Table::new());
+    organiser.expect(1, "parmix issuer paper 3 > /dev/full");
+    assert_eq!(issuer(&organiser, 0, "paper 4")["state"], "hand-out");
+    await_all_servers(&federation);
+    organiser.expect(0, "cp -r . ../copy");
+    for folder in [".", "../copy", "."] {
+        let said = organiser.expect(3, &format!("cd {folder} && parmix issuer paper 3"));
+        assert!(said.contains("may have no paper yet") && !said.contains("HAND OUT"), "{said}");
+    }
+    let said = organiser.expect(3, "parmix issuer paper 4");
+    assert!(said.contains("on paper already") && !said.contains("no paper yet"), "{said}");
+    organiser.follow("invite");
+    assert!(!links(&organiser, "letters").contains_key("3"), "a letter with a void code");
+}
+
+#[test]
 fn a_reissue_that_could_not_write_its_letters_voids_no_code() {
     let (federation, organiser) = invited_vote(toml::Table::new());
     organiser.expect(1, "trap '' XFSZ; ulimit -f 0; parmix issuer reissue 1 --out again");
