@@ -333,3 +333,5 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten
 - [187](bug-187-a-padded-result.md), fixed: white space hid the servers' false result from the audit page
 - [184](bug-184-paper-after-an-uncertain-mark.md), fixed: after an uncertain `paper`, the member had a void code and the desk was told to give no paper
+- [188](bug-188-a-status-vouches-for-an-old-state.md), fixed: a starting node's status said "caught up" beside an old phase and turnout
+- [189](bug-189-all-restored-and-no-cure-in-the-guide.md), fixed: the guide omitted the cure when every node was restored before the start
