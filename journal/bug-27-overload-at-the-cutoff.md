@@ -62,21 +62,39 @@ The tester's script then lost 0 of 12 twice, against 4 of 12 before. The library
 A tester of that repair still lost ballots with `submit`, in such a blackout. After an extension it first waits a second for the servers' clocks. Its request for the key asks one more node only every 300 ms.
 And silent servers can use up the further tries. The request for the manifest, with one `--url`, had no second try at all.
 
-All four have one cause: no node was asked again while a request to it was open. So with `closing_retry`, a request with no answer is now repeated after 200 and 400 ms, on another connection (`client/src/repeat.rs`).
+All four have one cause: no node was asked again while a request to it was open. So with `closing_retry`, a request whose first packet is lost is now repeated on another connection (`client/src/repeat.rs`).
 One of the T + 1 servers that are asked first is honest, so silent ones no longer matter. A copy counts only if it succeeds, and only one body is read. We did not skip or shorten the wait for the clocks,
 since a clock that is past the cutoff may only be fast ([bug 147](bug-147-submit-on-a-fast-clock.md)). When every request for the key fails at once, `submit` now first pauses for 200 ms, where it paused for a second.
 
 `timed/mended/bug_27_submit_gets_past_a_short_blackout.py` has three silent servers of nine, and twelve members who begin in a blackout from 600 to 400 ms before the cutoff.
 
-| the request that is lost | ballots lost in two runs, before | after | the test in `liars/lost_requests.rs` that fails without the fix |
+| the request that is lost | ballots lost before | with copies on a timer | with probes |
 |---|---|---|---|
-| the time, in an extension | 24 of 24 | 0 of 24 | `in_an_extension_a_lost_request_for_the_time_is_repeated` |
-| the key | 24 of 24 | 0 of 24 | `near_the_cutoff_a_lost_request_for_the_key_is_repeated` |
-| the ballot | 8 of 24 | 0 of 24 | `near_the_cutoff_silent_servers_do_not_use_up_the_tries_of_a_lost_ballot` |
-| the manifest | 24 of 24 | 0 of 24 | `a_lost_request_for_the_manifest_is_repeated` |
+| the time, in an extension | 24 of 24 | 0 of 24 | 0 of 12 |
+| the key | 24 of 24 | 0 of 24 | 0 of 12 |
+| the ballot | 8 of 24 | 0 of 24 | 0 of 12 |
+| the manifest | 24 of 24 | 0 of 24 | 0 of 12 |
 
-The cost is up to three requests in place of each slow one, from 2 s before the manifest's cutoff and throughout an extension: 27 posts at most before any server has answered, where there were nine. On a narrow link their
-handshakes delay the first. A slow request for the manifest is repeated at any time, since the cutoff is not known yet. A blackout that ends less than 200 ms and a handshake before the cutoff can still cost the ballot,
+The first version repeated every request with no answer after 200 and 400 ms. A tester showed that this was worse than the bug. On a narrow link every request is slow, so nine TLS handshakes became 27,
+which delayed the key and then the ballot, throughout an extension. At 32 kbit/s one command gave up after 72 s with 50 minutes left, where it had taken 40 s.
+These are nine honest servers with TLS and an extended cutoff, and for each member a link that the kernel shapes:
+
+| kbit/s, queue | begun before the cutoff | no copies: lost, time | copies on a timer | with probes |
+|---|---|---|---|---|
+| 64, 64 kB | 24 s | 0 of 4, 14 to 16 s | 4 of 4, 43 to 79 s | 0 of 4, 17 s |
+| 128, 64 kB | 12 s | 0 of 4, 4 to 7 s | 4 of 4, 18 s | 0 of 4, 4 to 7.5 s |
+| 128, 16 kB | 6 s | 0 of 4, 5 to 6.5 s | 4 of 4, 9 to 14 s | 0 of 4, 6.2 to 6.6 s |
+| 256, 64 kB | 5 s | 0 of 4, 2.5 to 3 s | 4 of 4, 10 s | 0 of 4, 2.8 to 3.3 s |
+| 512, 64 kB | 2.5 s | 0 of 4, 1.3 s | 2 of 4, 2.7 to 4.5 s | 0 of 4, 1.4 to 1.7 s |
+
+So a copy now needs evidence. Beside the request goes a probe: a bare TCP connection, closed at once. While none has connected, another follows after 200 and 400 ms. One copy leaves if a later probe connects
+before the first, and within 200 ms. A busy queue keeps its order, and a full one is slow, so neither passes for a blackout. `a_request_that_is_only_slow_is_not_repeated` fails with the timer.
+It replaces six tests whose nodes took a request and did not answer, which is just what must no longer cause a copy. The tests in `repeat.rs` check the rule on a paused clock, and only the timed case loses real packets.
+
+The cost is the probes, from 2 s before the manifest's cutoff and throughout an extension, and for the manifest at any time. On the links above they add up to a third to the time, so a member who had less to spare is now late.
+A second run lost none either. Twenty members behind 2 Mbit/s took a median of 8.5 s, against 7 with no copies and 12 with the timer. At 32 kbit/s two members took 28 and 61 s, against 40.
+A node spends no handshake on a probe, but charges its address for a connection. Three requests with their probes stay within a good standing, though not a fresh one. A member whose round trip is over 200 ms gets no copy.
+A blackout that ends less than 200 ms and a handshake before the cutoff can still cost the ballot,
 and so can one that meets a clock which is over a second slow. If the only `--url` refuses the connection, the command still ends at once and says so.
 
 A cut that leaves a whole quorum together has no fix. Those eight nodes see three others fall silent and then claim trouble, which three liars can do at will, and liars alone must not move the cutoff.

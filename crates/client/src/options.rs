@@ -17,7 +17,7 @@ pub struct Options {
     // With it `parmix submit` lost none of 12 ballots in a blackout of 200 ms, against 4. Turn it on
     // for a lone ballot. See journal/bug-27-overload-at-the-cutoff.md.
     /// From then on, a server that has not been asked yet is asked each time this passes with no
-    /// answer, and any request that has no answer is repeated on another connection, twice at most.
+    /// answer, and a request whose first packet seems lost is repeated once, on another connection.
     /// It gets a ballot past a lost first packet, which TCP sends again only after a second.
     /// Leave it off for many submissions, whose requests it would multiply in an overload.
     pub closing_retry: Option<Duration>,

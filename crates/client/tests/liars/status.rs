@@ -12,7 +12,7 @@ use crate::nodes::{Nodes, PLAY, honest, say};
 const LIARS: [usize; 3] = [0, 1, 7];
 
 /// An open round's status, with these changes.
-pub fn status(node: usize, changes: &Value) -> Status {
+fn status(node: usize, changes: &Value) -> Status {
     let mut status = json!({
         "round": PLAY.round().id(), "node": node, "ready": true, "caught_up": true, "now_ms": 0, "height": 9,
         "phase": "intake", "cutoff_ms": PLAY.round().manifest().times.cutoff_ms, "inputs": 5, "electorate": 10,
