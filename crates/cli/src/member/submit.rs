@@ -30,7 +30,7 @@ use crate::{
     terms::Terms,
 };
 
-/// Near the cutoff, a request with no answer is repeated, and one more server is asked, this often.
+/// Near the cutoff, a lost packet is looked for, and one more server is asked, this often.
 /// A lone ballot can afford the requests.
 const CLOSING_RETRY: Duration = Duration::from_millis(200);
 
@@ -118,7 +118,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let plaintext = given.as_ref().map(|given| round.encode(credential.member(), given));
     let plaintext = plaintext.transpose()?.map(Zeroizing::new);
     let submission = if let Some(saved) = waiting.submission()? {
-        let key = await_key(&client, patience).await?;
+        let (key, _) = await_key(&client, patience).await?;
         let saved = Submission::parse(round, saved).ok();
         let saved = saved.filter(|saved| is_own(saved) && saved.check_proof(round, key).is_ok());
         let saved = saved.with_context(|| in_the_way(waiting.path()))?;
@@ -136,7 +136,16 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     } else {
         let plaintext = plaintext
             .with_context(|| format!("no {ballot} waits in {}", waiting.path().display()))?;
-        if !await_opening(&client, patience).await {
+        let not_cast = || format!("your {ballot} is NOT {cast}");
+        let mut opening = await_opening(&client, patience, CLOCK_PATIENCE).await;
+        if opening == Opening::Assumed {
+            let (_, had_failed) = await_key(&client, patience).await.with_context(not_cast)?;
+            if had_failed {
+                // The outage that hid the time may be over. Near the cutoff, this waits for nobody.
+                opening = await_opening(&client, patience, Duration::ZERO).await;
+            }
+        }
+        if opening == Opening::NotYet {
             let opens = utc(round.manifest().times.open_ms);
             let words = format!(
                 "Your {ballot} is NOT {cast}, and nothing was signed: the round opens {opens}, and the servers \
@@ -145,8 +154,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
             args.output.print(json!({"outcome": "not-open"}), words)?;
             return Ok(Exit::Unavailable.into());
         }
-        let key =
-            await_key(&client, patience).await.context(format!("your {ballot} is NOT {cast}"))?;
+        let (key, _) = await_key(&client, patience).await.with_context(not_cast)?;
         let bytes =
             credential.submission_with(other.as_ref(), key, &plaintext, &*files::random_seed()?)?;
         let submission = Submission::parse(round, bytes)?;
@@ -159,26 +167,35 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     send(&client, &submission, &waiting, &args).await
 }
 
+#[derive(PartialEq)]
+enum Opening {
+    /// T + 1 servers say that the round is open.
+    Attested,
+    /// Only this machine's clock says so.
+    Assumed,
+    NotYet,
+}
+
 /// Whether the round is open, or opens within `patience`. A server could keep what is signed earlier, and cast it at
-/// the opening.
-async fn await_opening(client: &Client, patience: Duration) -> bool {
+/// the opening. Near the cutoff, the servers have only `least` to tell the time.
+async fn await_opening(client: &Client, patience: Duration, least: Duration) -> Opening {
     let (open_ms, give_up) = (client.round().manifest().times.open_ms, Instant::now() + patience);
     let cutoff_ms = client.round().manifest().times.cutoff_ms;
     loop {
         // Just before the cutoff, a wait for slow servers could cost the ballot.
         let own_ms = unix_ms();
         if own_ms >= open_ms && (own_ms..own_ms + LAST_MINUTE_MS).contains(&cutoff_ms) {
-            return true;
+            return Opening::Assumed;
         }
         // This machine's clock may be slow or fast, so it counts only if too few servers answer.
-        let spare = Duration::from_millis(cutoff_ms.saturating_sub(own_ms + LAST_MINUTE_MS));
-        let now_ms = servers_time_ms(client, open_ms, spare).await.unwrap_or_else(unix_ms);
+        let told_ms = servers_time_ms(client, open_ms, least).await;
+        let now_ms = told_ms.unwrap_or_else(unix_ms);
         let left = Duration::from_millis(open_ms.saturating_sub(now_ms));
         if left.is_zero() {
-            return true;
+            return if told_ms.is_some() { Opening::Attested } else { Opening::Assumed };
         }
         if left > give_up.saturating_duration_since(Instant::now()) {
-            return false;
+            return Opening::NotYet;
         }
         tokio::time::sleep(left.min(ASK_EVERY)).await;
     }
@@ -187,17 +204,23 @@ async fn await_opening(client: &Client, patience: Duration) -> bool {
 /// `open_ms` as soon as T + 1 servers say that it has come. Otherwise, if as many say that it has not, a time that
 /// no T of them can have put back.
 ///
-/// With time to `spare`, it waits as long as the request for the key would. So a link that is too slow for the time
-/// is also too slow for the key, without which nothing is signed.
-async fn servers_time_ms(client: &Client, open_ms: u64, spare: Duration) -> Option<u64> {
-    let began = Instant::now();
+/// With time to spare, it waits as long as one request for the key would. So a link that is too slow for the time
+/// is also too slow for the key, without which nothing is signed. There is none to spare if any clock shows the last
+/// minute, even one server's: it may lie, but a lost ballot is worse than one that is signed early.
+async fn servers_time_ms(client: &Client, open_ms: u64, least: Duration) -> Option<u64> {
+    let (began, mut latest_ms) = (Instant::now(), unix_ms());
+    let last_minute_ms = client.round().manifest().times.cutoff_ms.saturating_sub(LAST_MINUTE_MS);
     let ask = |server: ServerId| client.status(server.into());
     let mut answers = FuturesUnordered::from_iter(client.round().servers().map(ask));
     let (needed, mut open, mut early_ms) = (client.round().threshold(), 0, Vec::new());
     loop {
-        let wait = if early_ms.len() < needed { spare.max(CLOCK_PATIENCE) } else { CLOCK_PATIENCE };
+        let spare = Duration::from_millis(last_minute_ms.saturating_sub(latest_ms));
+        let wait = if early_ms.len() < needed { spare.max(least) } else { CLOCK_PATIENCE };
         match timeout(wait.saturating_sub(began.elapsed()), answers.next()).await {
-            Ok(Some(Ok(status))) if status.now_ms >= open_ms => open += 1,
+            Ok(Some(Ok(status))) if status.now_ms >= open_ms => {
+                open += 1;
+                latest_ms = latest_ms.max(status.now_ms);
+            }
             Ok(Some(Ok(status))) => early_ms.push(status.now_ms),
             Ok(Some(Err(_))) => {}
             Ok(None) | Err(_) => break,
@@ -210,19 +233,20 @@ async fn servers_time_ms(client: &Client, open_ms: u64, spare: Duration) -> Opti
     early_ms.get(needed - 1).copied()
 }
 
-/// A moment's outage should not end the command, here any more than while it sends.
+/// A moment's outage should not end the command, here any more than while it sends. Also says if there was one.
 async fn await_key(
     client: &Client,
     patience: Duration,
-) -> Result<&PublicKey, parmix_client::Error> {
+) -> Result<(&PublicKey, bool), parmix_client::Error> {
     let give_up = Instant::now() + patience;
     // The first pause is short, since the cutoff may be less than a second away.
-    let mut pause = CLOSING_RETRY;
+    let (mut pause, mut had_failed) = (CLOSING_RETRY, false);
     loop {
         match client.key().await {
             Err(_) if Instant::now() + pause < give_up => tokio::time::sleep(pause).await,
-            outcome => return outcome,
+            outcome => return outcome.map(|key| (key, had_failed)),
         }
+        had_failed = true;
         pause = ASK_EVERY.min(2 * pause);
     }
 }
