@@ -129,3 +129,17 @@ async fn replay<E: Environment, S: Storage>(
     replay.finish()?.sync_all().await?;
     Ok(artifacts)
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::Error::{BlobInsufficientLength, ReadFailed};
+
+    use super::*;
+
+    /// The runtime says `ReadFailed`, with no cause, if it cannot list the journal's files or read their headers.
+    #[test]
+    fn a_read_that_fails_with_no_cause_is_no_sign_of_a_corrupt_journal() {
+        assert!(is_io_error(&journal::Error::Runtime(ReadFailed)));
+        assert!(!is_io_error(&journal::Error::Runtime(BlobInsufficientLength)));
+    }
+}
