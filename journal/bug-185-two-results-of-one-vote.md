@@ -18,5 +18,9 @@ one's `finish` then names the first. Liars can stop it only together with an hon
 **Tests.** `finish_announces_neither_of_two_results_of_one_vote` shows the bug, and that T servers and a witness stop nothing. `a_round_that_never_started_and_an_unapproved_correction_stop_no_finish` guards the other side.
 Two older tests let an empty round abort by itself beside its correction. They now wait for that abort before they run `finish`.
 
+**A regression.** A tester of the fix found that the new exit came before the warning of uncounted paper, and called the files complete. So did the exits for lost changes and for a comparison that failed.
+The warning now comes before all three, and the files are only called written. `finish_warns_of_uncounted_paper_whatever_else_stops_it` failed before that.
+The message also says that a round which was replaced on purpose stops counting once the bodies remove it.
+
 **Cost.** `invite` and `finish` ask each server for its rounds, and wait up to 5 s for a silent one. In a corrected vote they also ask for the other round's manifest and statuses. Once both rounds are past aborting, `finish` exits
 with 3 in each for as long as the nodes serve the other.

@@ -712,9 +712,10 @@ async fn late_slot(
         return await_first_issuer(desk, slot).await.map(|()| slot);
     }
     let slot = next_free(desk, &late, from).await?;
-    // Slots are given in order, so the last ones are those that moves have kept.
+    // The last free slots are those that moves have kept. After a look-up that failed, a later slot may be taken.
     let moving = desk.map.moving_to(&late);
-    if !moving.contains(who) && (late.end - slot.0) as usize <= moving.len() {
+    let mut free = (slot.0..late.end).filter(|&later| !desk.map.is_set_aside(MemberId(later)));
+    if !moving.contains(who) && free.nth(moving.len()).is_none() {
         *from = slot.0;
         return Err(Setback::Kept);
     }

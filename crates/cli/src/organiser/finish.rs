@@ -89,6 +89,13 @@ pub fn run(&Args { without_changes, output }: &Args) -> Result<ExitCode> {
             "Of those, only {REPORT} adds the votes in {TOTALS}. The web pages do not add them either."
         );
     }
+    let awaits_paper = items.iter().any(Item::awaits_paper);
+    if awaits_paper {
+        eprintln!(
+            "THE PAPER BALLOTS ARE NOT COUNTED YET. Write their totals for every question in {TOTALS}, as \
+             `parmix report --help` shows, and run this again before you announce anything."
+        );
+    }
     let rivals = if is_aborted { Vec::new() } else { opened_rivals(record.round())? };
     for &(rival, stage) in &rivals {
         eprintln!("ANNOUNCE NOTHING YET: {}", about_rival(rival, stage));
@@ -115,12 +122,7 @@ pub fn run(&Args { without_changes, output }: &Args) -> Result<ExitCode> {
              in the other's folder too."
         );
     }
-    if items.iter().any(Item::awaits_paper) {
-        eprintln!(
-            "THE PAPER BALLOTS ARE NOT COUNTED YET. Write their totals for every question in {TOTALS}, as \
-             `parmix report --help` shows, and run this again before you announce anything."
-        );
-    } else {
+    if !awaits_paper {
         eprintln!(
             "Next: announce the result, publish the folder {RECORD}, and ask every body to run `parmix retire`.\n\
              When disputes are settled, run `parmix forget`."
@@ -142,12 +144,13 @@ fn about_rival(rival: RoundId, stage: Stage) -> String {
              its board has stopped, each must remove it with `parmix retire --round {rival:.12} --unfinished --remove`."
         )
     } else {
-        "It is too late to abort it, so it is for the scrutineer to decide which result stands."
+        "It is too late to abort it, so it is for the scrutineer to decide which result stands. A round that was \
+         replaced on purpose stops counting here once the bodies remove it from their nodes."
             .to_owned()
     };
     format!(
         "round {rival:.12} has opened too, and was not aborted. One of the two corrects the other, and members may \
-         have voted in both. This round's files are complete. {advice}"
+         have voted in both. This round's files are written. {advice}"
     )
 }
 
@@ -185,7 +188,7 @@ fn lost_changes(
     map.take_over(earlier_changes);
     let for_good = restore::lacking_in(progress, round, &map).map(|lost| {
         format!(
-            "{lost} The board has closed, so this command will always say so. The result's files are complete, \
+            "{lost} The board has closed, so this command will always say so. The result's files are written, \
              and it is for the scrutineer to decide whether they stand."
         )
     });

@@ -777,6 +777,37 @@ fn a_move_keeps_its_places_until_they_are_taken_or_given_up() {
 }
 
 #[test]
+#[should_panic(expected = "bug 182: a place is kept through a correction")]
+fn known_issue_182_a_move_keeps_its_place_through_a_correction() {
+    let (mut federation, mut organiser) = started_vote(toml::toml! { late_members = 1 });
+    organiser.expect(0, "parmix issuer revoke 2 --to Isles");
+    organiser.expect(3, "parmix issuer add eve --constituency Isles");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    let said = organiser.expect(0, "parmix issuer add eve --constituency Isles 2>&1 || true");
+    assert!(
+        !said.contains("eve is added"),
+        "bug 182: a place is kept through a correction: {said}"
+    );
+    assert!(said.contains("kept for members"), "{said}");
+}
+
+#[test]
+fn a_move_that_is_begun_again_in_a_correction_keeps_its_place() {
+    let (mut federation, mut organiser) = started_vote(toml::toml! { late_members = 1 });
+    organiser.expect(0, "parmix issuer revoke 2 --to Isles");
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    organiser.expect(0, "parmix issuer revoke 2 --to Isles");
+    await_all_servers(&federation);
+    let said = organiser.expect(3, "parmix issuer add eve --constituency Isles");
+    assert!(said.contains("kept for members"), "{said}");
+    organiser.expect(0, "parmix issuer add 2 --constituency Isles");
+}
+
+#[test]
 fn an_aborted_round_gets_no_letters() {
     let (federation, organiser) = started_vote(toml::Table::new());
     federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
@@ -1402,6 +1433,29 @@ fn finish_announces_neither_of_two_results_of_one_vote() {
     // One server and a witness could both be lying.
     federation.nodes[1..4].fill_with(|| None);
     assert!(old.follow("finish").contains("Next: announce"));
+}
+
+#[test]
+fn finish_warns_of_uncounted_paper_whatever_else_stops_it() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.follow("invite");
+    old.expect(0, "parmix issuer paper 3");
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {}", old.get("ROUND")));
+    start(&mut federation, &new);
+    new.expect(0, "parmix issuer drop 3");
+    new.follow("invite");
+    for desk in [&old, &new] {
+        assert!(votes(desk, &[&links(desk, "letters")["1"]]));
+    }
+    federation.skip_minutes(90);
+    await_phase(&federation, &new, "published");
+    let said = old.expect(3, "parmix finish");
+    assert!(said.contains("NOT COUNTED YET") && !said.contains("are complete"), "{said}");
+    assert!(said.contains("has opened too") && said.contains("replaced on purpose"), "{said}");
+
+    old.expect(0, "mv issuer.secret kept && mkdir issuer.secret");
+    assert!(old.expect(1, "parmix finish").contains("NOT COUNTED YET"));
 }
 
 #[test]
