@@ -63,6 +63,7 @@ impl Endpoint {
         cutoff_ms: u64,
     ) -> Result<Vec<Self>, Error> {
         let receipt_limit = Arc::new(receipt_limit);
+        let repeat = Repeat::new(options, cutoff_ms);
         let mut builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(redirect::Policy::none())
@@ -83,7 +84,7 @@ impl Endpoint {
             timeout: options.timeout,
             number,
             receipt_limit: receipt_limit.clone(),
-            repeat: Repeat::new(options, cutoff_ms),
+            repeat: repeat.clone(),
         };
         Ok(urls.iter().enumerate().map(endpoint).collect())
     }
