@@ -330,7 +330,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [180](bug-180-an-id-without-its-zeros.md), fixed: `add 315` gave the member 0315 a second vote
 - [181](bug-181-a-restore-cut-short.md), fixed: a `restore` that was cut short could not be run again
 - [182](bug-182-a-move-keeps-no-place.md), fixed in part: `revoke --to` kept no place
-- [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten
+- [183](bug-183-paper-twice-after-the-letters.md), fixed in part: a second paper after `invite`, once an aborted round's folder was forgotten
 - [187](bug-187-a-padded-result.md), fixed: white space hid the servers' false result from the audit page
 - [184](bug-184-paper-after-an-uncertain-mark.md), fixed: after an uncertain `paper`, the member had a void code and the desk was told to give no paper
 - [188](bug-188-a-status-vouches-for-an-old-state.md), fixed: a starting node's status said "caught up" beside an old phase and turnout

@@ -2,12 +2,23 @@
 //!
 //! Both go to every server at once. They are few, and an issuer should not wait for a server that is down.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    time::Duration,
+};
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    channel::oneshot,
+    future::{Either, join_all, select},
+    stream::FuturesUnordered,
+};
 use parmix_api::{HalfState, ListedRound, NoBallot, Voting};
 use parmix_crypto::{MemberId, RoundId, ServerId};
-use parmix_protocol::{Reason, Receipt, Refusal, RoundChanges, Signed, SignedChange, Stage};
+use parmix_protocol::{
+    Action, Reason, Receipt, Refusal, RoundChanges, Signed, SignedChange, Stage,
+};
 use reqwest::StatusCode;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -15,6 +26,9 @@ use crate::{
     Client, Error, Failures, NodeError, Outcome,
     http::{Answer, Endpoint, SMALL},
 };
+
+/// How long the remaining nodes have to bear out a change that too few have told of. One liar can cause this wait.
+const WAIT_FOR_TELLERS: Duration = Duration::from_secs(3);
 
 /// What the board says of a member's slot.
 #[derive(Clone, Debug)]
@@ -115,6 +129,7 @@ impl Client {
     /// What several nodes say that they stored in the rounds that this one replaces. None of it is checked.
     ///
     /// So many have answered that T+1 of them are in any quorum. So each change that had a receipt is in an answer.
+    /// If a revocation or mark is in no more than T answers, the other nodes get a little longer.
     pub async fn replaced_changes(&self) -> Result<Vec<Vec<RoundChanges>>, Error> {
         let (round, mut said) = (self.round(), BTreeMap::new());
         let needed = self.0.nodes.len() - round.committee().quorum() + round.threshold();
@@ -122,14 +137,33 @@ impl Client {
             let bytes = node.get("/v1/replaced-changes", RoundChanges::MAX_BYTES).await?;
             borsh::from_slice(&bytes).map_err(NodeError::lie)
         };
-        let judge = |node, rounds| {
+        let (start_wait, wait_started) = oneshot::channel();
+        let mut start_wait = Some(start_wait);
+        let judge = |node, rounds: Vec<RoundChanges>| {
             said.insert(node, rounds);
-            Ok((said.len() >= needed).then(|| std::mem::take(&mut said).into_values().collect()))
+            if said.len() < needed {
+                return Ok(None);
+            }
+            if let Some(start_wait) = start_wait.take() {
+                _ = start_wait.send(());
+            }
+            Ok(is_borne_out(&said, round.threshold()).then_some(()))
         };
-        let answers = self.ask_each(self.0.nodes.iter(), ask, judge).await;
-        answers.map_err(|failures| {
-            failures.of("the changes to the roll of any round that this one replaces")
-        })
+        let asking = self.ask_each(self.0.nodes.iter(), ask, judge);
+        let waiting = async {
+            _ = wait_started.await;
+            sleep(WAIT_FOR_TELLERS).await;
+        };
+        let failures = match select(pin!(asking), pin!(waiting)).await {
+            Either::Left((outcome, _)) => outcome.err(),
+            Either::Right(_) => None,
+        };
+        match failures {
+            Some(failures) if said.len() < needed => {
+                Err(failures.of("the changes to the roll of any round that this one replaces"))
+            }
+            _ => Ok(said.into_values().collect()),
+        }
     }
 
     /// A correction that has started and replaces this round, if T+1 servers say so. Silence shows nothing, so this
@@ -290,6 +324,21 @@ impl Client {
         }
         Err(failures)
     }
+}
+
+/// Whether each revocation and mark in these answers is in `threshold` of them.
+fn is_borne_out(answers: &BTreeMap<usize, Vec<RoundChanges>>, threshold: usize) -> bool {
+    let mut tellers = BTreeMap::<_, BTreeSet<usize>>::new();
+    for (&node, answer) in answers {
+        for kept in answer {
+            for change in &kept.changes {
+                if !matches!(change.body.action, Action::Issue(_)) {
+                    tellers.entry((kept.round, change.digest())).or_default().insert(node);
+                }
+            }
+        }
+    }
+    tellers.values().all(|nodes| nodes.len() >= threshold)
 }
 
 /// The rounds that a node serves, or `None` if its address is not one of a federation.

@@ -45,6 +45,8 @@ pub enum Event {
     /// In a replaced round the other issuer made the mark with this digest, for the member who has this pseudonym
     /// under that `order`. That issuer owes it, and this one only hands out no second paper.
     MarkedByOther { digest: Digest, order: [u8; 32], who: [u8; 16] },
+    /// The board of this replaced round has this revocation or mark, in borsh, and its member could not be named.
+    Strange { round: RoundId, change: Vec<u8> },
 }
 
 /// Constituencies are named as in the members' list. The name is empty in a round that has none.
@@ -252,6 +254,10 @@ impl History {
         &self.events
     }
 
+    pub fn has(&self, event: &Event) -> bool {
+        self.known.contains(event)
+    }
+
     pub fn is_matched(&self, round: RoundId) -> bool {
         self.known.contains(&Event::Matched(round))
     }
@@ -296,6 +302,7 @@ impl History {
             | Event::Adding(_)
             | Event::Namesakes { .. }
             | Event::Partner(_)
+            | Event::Strange { .. }
             | Event::MarkedByOther { .. } => false,
         })
     }

@@ -1,7 +1,8 @@
 //! Matching this issuer's notes against what the nodes have kept of the boards that a correction replaces.
 //!
 //! Notes can lack a change, since any copy of the folder can make one. The boards cannot. Each change on them bears
-//! its issuer's signature, so no node can make one up, and enough nodes are asked that none can be left out.
+//! its issuer's signature, so no node can make one up, and enough nodes are asked that none can be left out. A change
+//! by a key that is not known here needs the word of T+1 nodes, which a later run may not get. So it is noted.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -25,7 +26,7 @@ use crate::{output::some_of, plan::Plan, terms::Terms};
 /// The changes on the old boards that no folder here has noted.
 #[derive(Default)]
 pub struct Unnoted {
-    /// Those whose member could be named, as if they had been noted.
+    /// Those whose member could be named, as if they had been noted, and any strange ones that are new.
     events: Vec<Event>,
     /// The others, in words.
     nameless: Vec<String>,
@@ -51,32 +52,42 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
     let mut boards = BTreeMap::<RoundId, OldBoard>::new();
     let mut of_others = BTreeMap::<RoundId, BTreeMap<Digest, &SignedChange>>::new();
     let mut tellers = HashMap::<_, HashSet<_>>::new();
-    let said =
-        answers.iter().enumerate().flat_map(|(node, all)| all.iter().map(move |it| (node, it)));
-    for (node, kept) in said.filter(|(_, kept)| kept.round != round.id()) {
-        for change in &kept.changes {
-            let digest = change.digest();
-            tellers.entry(digest).or_default().insert(node);
-            if boards.get(&kept.round).is_some_and(|it| it.changes.contains_key(&digest))
-                || of_others.get(&kept.round).is_some_and(|it| it.contains_key(&digest))
-            {
-                continue;
+    let mut said = Vec::new();
+    for (node, answer) in answers.iter().enumerate() {
+        for kept in answer {
+            for change in &kept.changes {
+                let digest = change.digest();
+                tellers.entry((kept.round, digest)).or_default().insert(node);
+                said.push((kept.round, digest, change));
             }
-            let signer = folders.iter().find(|(key, _)| change.is_by(*key, kept.round));
-            let Some((_, folder)) = signer else {
-                of_others.entry(kept.round).or_default().insert(digest, change);
-                continue;
-            };
-            let new = || OldBoard { folder: folder.clone(), changes: BTreeMap::new() };
-            boards.entry(kept.round).or_insert_with(new).changes.insert(digest, change.clone());
         }
+    }
+    // These are judged afresh, since a folder or a list may have turned up that names their members.
+    let remembered = strange_in_notes(&history)?;
+    said.extend(remembered.iter().map(|(&(old, digest), change)| (old, digest, change)));
+    for (old, digest, change) in said {
+        if old == round.id()
+            || boards.get(&old).is_some_and(|it| it.changes.contains_key(&digest))
+            || of_others.get(&old).is_some_and(|it| it.contains_key(&digest))
+        {
+            continue;
+        }
+        let Some((_, folder)) = folders.iter().find(|(key, _)| change.is_by(*key, old)) else {
+            of_others.entry(old).or_default().insert(digest, change);
+            continue;
+        };
+        let new = || OldBoard { folder: folder.clone(), changes: BTreeMap::new() };
+        boards.entry(old).or_insert_with(new).changes.insert(digest, change.clone());
     }
 
     let is_first = round.manifest().issuing.issuers.first().is_some_and(|it| it.key == own_key);
     let (mut unnoted, number) = (Unnoted::default(), Terms::of(round.manifest()).number);
     let roll_of = |roll| folders.iter().find_map(|(_, it)| map::roll_in(it, roll));
-    let is_attested =
-        |digest: &Digest| tellers.get(digest).is_some_and(|nodes| nodes.len() >= round.threshold());
+    // Tellers count for one round only, or a lone liar could list a true change under a round of its own making.
+    let is_attested = |old: RoundId, digest: Digest| {
+        remembered.contains_key(&(old, digest))
+            || tellers.get(&(old, digest)).is_some_and(|nodes| nodes.len() >= round.threshold())
+    };
     let (partners, known) = (history.partners(), OthersMarks::in_notes(&history).digests);
     for (old, mut changes) in of_others {
         // A revocation takes both issuers, so one who made changes in that round has its own note of it.
@@ -87,11 +98,12 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
                 Action::Revoke => !had_part,
                 Action::Issue(_) => false,
             };
-            matters && (is_attested(digest) || partners.iter().any(|&key| change.is_by(key, old)))
+            matters
+                && (is_attested(old, *digest) || partners.iter().any(|&key| change.is_by(key, old)))
         });
         if !changes.is_empty() {
             let roll = attested_roll(&client, &answers, old).and_then(roll_of);
-            unnoted.note_others(changes, roll, &history.ids_by_slot(old));
+            unnoted.note_others(old, changes, roll, &history.ids_by_slot(old))?;
         }
     }
 
@@ -108,7 +120,7 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
             let is_second = matches!(change.body.action, Action::Issue(_))
                 && filled.contains(&change.body.member);
             !change.body.is_reissue(members.unwrap_or(0))
-                && (is_attested(&change.digest()) || !is_second)
+                && (is_attested(old, change.digest()) || !is_second)
         });
         if changes.is_empty() {
             continue;
@@ -138,7 +150,9 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
                 }
                 _ => {
                     // An addition takes nobody's vote, and gives nobody a paper.
-                    unnoted.has_strange_changes |= !matches!(action, Action::Issue(_));
+                    if !matches!(action, Action::Issue(_)) {
+                        unnoted.note_strange(old, &signed)?;
+                    }
                     let action = in_words(action);
                     unnoted
                         .nameless
@@ -150,7 +164,20 @@ pub async fn unnoted(round: &Arc<Round>, plan: &Plan, patience: Duration) -> Res
             unnoted.events.push(Event::Asked { round: old, run, column, id, slot, change });
         }
     }
+    unnoted.events.retain(|event| !matches!(event, Event::Strange { .. }) || !history.has(event));
     Ok(unnoted)
+}
+
+/// The changes that an earlier run found on an old board and could not name, by their rounds and digests.
+fn strange_in_notes(history: &History) -> Result<BTreeMap<(RoundId, Digest), SignedChange>> {
+    let mut changes = BTreeMap::new();
+    for event in history.events() {
+        if let Event::Strange { round, change } = event {
+            let change: SignedChange = borsh::from_slice(change)?;
+            changes.insert((*round, change.digest()), change);
+        }
+    }
+    Ok(changes)
 }
 
 /// No signature covers the roll's digest, and a false one would put the wrong name to a slot.
@@ -173,13 +200,13 @@ impl Unnoted {
     /// Notes whom another issuer marked in one round. Both issuers have its `roll`, and both added the `late` members.
     fn note_others(
         &mut self,
+        old: RoundId,
         changes: BTreeMap<Digest, &SignedChange>,
         roll: Option<(Order, Vec<Pseudonym>)>,
         late: &HashMap<MemberId, &[u8]>,
-    ) {
+    ) -> Result<()> {
         let Some((order, people)) = roll else {
-            self.has_strange_changes = true;
-            return;
+            return changes.values().try_for_each(|change| self.note_strange(old, change));
         };
         for (digest, change) in changes {
             let slot = change.body.member;
@@ -189,10 +216,17 @@ impl Unnoted {
                 (Some(who), Action::Paper) => {
                     self.events.push(Event::MarkedByOther { digest, order: order.0, who });
                 }
-                (None, Action::Paper) => self.has_strange_changes = true,
+                (None, Action::Paper) => self.note_strange(old, change)?,
                 _ => {}
             }
         }
+        Ok(())
+    }
+
+    fn note_strange(&mut self, round: RoundId, change: &SignedChange) -> Result<()> {
+        self.has_strange_changes = true;
+        self.events.push(Event::Strange { round, change: borsh::to_vec(change)? });
+        Ok(())
     }
 
     /// Notes the changes whose member could be named, and says what is wrong if there are others.

@@ -1,6 +1,6 @@
 //! What a round's folder keeps must belong to that very round, through corrections, copies and second thoughts.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, ops::Range, thread, time::Duration};
 
 use parmix_client::Issuer;
 use parmix_crypto::MemberId;
@@ -1317,6 +1317,73 @@ fn a_sole_issuer_who_cannot_tell_who_has_had_paper_says_so_after_the_letters_too
         assert!(said.contains("cannot tell who") && !said.contains("HAND OUT"), "{said}");
     }
     assert!(invited.contains("cannot tell who"), "{invited}");
+}
+
+/// Restarts these nodes with something else for the changes that they have kept of the `old` round.
+fn rewrite_kept_changes(
+    federation: &mut Federation,
+    old: &str,
+    nodes: Range<usize>,
+    rewrite: impl Fn(RoundChanges) -> Vec<u8>,
+) {
+    let file = format!("node/rounds/{old}/roll-changes");
+    for node in nodes {
+        let body = &federation.bodies[node];
+        body.wait_for(&format!("test -e {file}"));
+        federation.nodes[node] = None;
+        let kept = borsh::from_slice(&fs::read(body.dir.join(&file)).unwrap()).unwrap();
+        fs::write(body.dir.join(&file), rewrite(kept)).unwrap();
+        federation.nodes[node] = Some(body.start("serve"));
+        body.wait_for(r#"curl -f "$AT/v1/key""#);
+    }
+}
+
+/// A correction of a round in which 3 had paper, and whose key is lost. Of five nodes, one comes to lie and one to lack
+/// the mark, and two cannot answer. Returns what `paper 3` says then.
+fn paper_beside_one_teller(is_invited_first: bool) -> String {
+    let (mut federation, old) = started_vote(toml::Table::new());
+    issuer(&old, 0, "paper 3");
+    await_all_servers(&federation);
+    old.expect(0, "rm issuer.secret");
+    let mut new = begin_again(&federation, &old, "again");
+    propose(&mut new, 0, &format!("--replaces {} --without-changes", old.get("ROUND")));
+    start(&mut federation, &new);
+    if is_invited_first {
+        assert!(new.expect(0, "parmix invite").contains("cannot tell who"));
+    }
+    let emptied = |kept| borsh::to_vec(&RoundChanges { changes: Vec::new(), ..kept }).unwrap();
+    rewrite_kept_changes(&mut federation, old.get("ROUND"), 0..2, emptied);
+    rewrite_kept_changes(&mut federation, old.get("ROUND"), 3..5, |_| Vec::new());
+    new.expect(0, "parmix issuer paper 3 --patience 500")
+}
+
+#[test]
+fn a_mark_that_could_not_be_named_is_remembered_when_too_few_nodes_tell_of_it() {
+    let said = paper_beside_one_teller(true);
+    assert!(said.contains("cannot tell who") && !said.contains("HAND OUT"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "a second paper ballot")]
+fn known_issue_183_a_lost_key_s_mark_that_too_few_nodes_ever_told_of_gives_no_second_paper() {
+    assert!(!paper_beside_one_teller(false).contains("HAND OUT"), "a second paper ballot");
+}
+
+#[test]
+fn a_liar_who_lists_true_changes_under_another_round_keeps_nobody_from_a_paper_ballot() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    let old = organiser.get("ROUND").to_owned();
+    issuer(&organiser, 0, "revoke 4");
+    await_all_servers(&federation);
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    let round = "ab".repeat(32).parse().unwrap();
+    let misplaced = |kept| borsh::to_vec(&RoundChanges { round, ..kept }).unwrap();
+    rewrite_kept_changes(&mut federation, &old, 0..1, misplaced);
+    // The liar's answer is needed now.
+    rewrite_kept_changes(&mut federation, &old, 3..5, |_| Vec::new());
+    assert_eq!(issuer(&organiser, 0, "paper 9 --patience 500")["state"], "hand-out");
 }
 
 #[test]
