@@ -335,3 +335,5 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [184](bug-184-paper-after-an-uncertain-mark.md), fixed: after an uncertain `paper`, the member had a void code and the desk was told to give no paper
 - [188](bug-188-a-status-vouches-for-an-old-state.md), fixed: a starting node's status said "caught up" beside an old phase and turnout
 - [189](bug-189-all-restored-and-no-cure-in-the-guide.md), fixed: the guide omitted the cure when every node was restored before the start
+- [190](bug-190-errors-on-a-full-disk.md), open: a command that cannot write its errors exits with 101
+- [191](bug-191-receipts-across-an-extension.md), open: a ballot that is cast as the cutoff moves waits over 2 s

@@ -37,7 +37,8 @@ although `invite` had warned in that folder. Two restored nodes of five did the 
 **Tests.** `a_mark_that_could_not_be_named_is_remembered_when_too_few_nodes_tell_of_it`, `a_liar_who_lists_true_changes_under_another_round_keeps_nobody_from_a_paper_ballot`,
 and for the wait [a case with real processes](../tests/known-issues/mended/bug_183_slower_nodes_are_heard_before_a_second_paper.py).
 
-**Cost.** One liar beside a silent node can add 3 s to each command that reads the old boards. Up to eleven answers are held in memory, where seven were. Older versions call an `issuer.secret` with the new note damaged.
+**Cost.** One liar beside a silent node can add 3 s to each command that reads the old boards. A tester of the repair found worse, which is open and has no test: liars who answer with 32 MB of made-up marks
+make each `paper` in a correction take 30 to 40 s, probably for checking their signatures. It still says HAND OUT. Up to eleven answers are held in memory, where seven were. Older versions call an `issuer.secret` with the new note damaged.
 
 **What remains.** If no run from this folder has heard T+1 tellers in time, `paper` still says HAND OUT, and nothing warns: `known_issue_183`. Another copy of the folder lacks the note until it has heard them itself.
 Counting answers cannot mend that. T tellers beside silent nodes look just like T liars who have made a mark up, and if no node that answers has the old round, nothing shows the mark at all.

@@ -91,8 +91,21 @@ So a copy now needs evidence. Beside the request goes a probe: a bare TCP connec
 before the first, and within 200 ms. A busy queue keeps its order, and a full one is slow, so neither passes for a blackout. `a_request_that_is_only_slow_is_not_repeated` fails with the timer.
 It replaces six tests whose nodes took a request and did not answer, which is just what must no longer cause a copy. The tests in `repeat.rs` check the rule on a paused clock, and only the timed case loses real packets.
 
-The cost is the probes, from 2 s before the manifest's cutoff and throughout an extension, and for the manifest at any time. On the links above they add up to a third to the time, so a member who had less to spare is now late.
-A second run lost none either. Twenty members behind 2 Mbit/s took a median of 8.5 s, against 7 with no copies and 12 with the timer. At 32 kbit/s two members took 28 and 61 s, against 40.
+At first the probes went on throughout an extension. A second tester then lost 5 of 8 ballots at 32 kbit/s, begun 35 to 45 s before the cutoff, and all at 24 kbit/s, where the build without probes lost none.
+So a client now probes only for 2 s from its first request near the cutoff (`a_ballot_that_takes_long_stops_probing_every_node`). A third tester compared that with the build without probes:
+
+| link, and lead before an extended cutoff | lost without probes | lost now |
+|---|---|---|
+| 32 kbit/s, 38 to 45 s | 0 of 56 | 0 of 56 |
+| 32 kbit/s, 35 s | 0 of 38 | 18 of 38 |
+| 40 kbit/s, 25 to 28 s | 0 of 54 | 21 of 54 |
+| 64 to 256 kbit/s, barely in time | 28 of 94 | 34 of 94 |
+| 24 to 48 kbit/s, 50 minutes | 0 of 20 | 0 of 20 |
+
+**So a regression remains, and has no test.** It takes a narrow link, and a start within about 10 s of the least that the link needs. We keep the probes, as the third tester advised, since the old bug lost ballots on any link.
+The blackout case still lost 0 of 48. The tests in `repeat.rs` now check that one copy is sent and that a refused one ends nothing. That tester found them less strict than the six that the timer had:
+only the timed case goes through `Client`, and none pins the boundary of 2 s before the cutoff, or that all nodes share one time for probing.
+
 A node spends no handshake on a probe, but charges its address for a connection. Three requests with their probes stay within a good standing, though not a fresh one. A member whose round trip is over 200 ms gets no copy.
 A blackout that ends less than 200 ms and a handshake before the cutoff can still cost the ballot,
 and so can one that meets a clock which is over a second slow. If the only `--url` refuses the connection, the command still ends at once and says so.

@@ -88,3 +88,8 @@ So those tries do not support the guess about ports. The failure was on version 
 | 11 | The programs are 0.2.0 | They are 0.3.0 |
 | 12 | Seed 9264 passed after fixes to the system | A rule was narrowed too |
 | 13 | The headline figures | They name their commits and their ballot |
+
+## The mutations
+
+All 241 ran in one go on `f19c6b9d`, in six copies, and 240 were caught. `read-error-discards-the-journal` survived: its test's failed reads no longer arrive as the one kind of error that it took out.
+It now takes out the kind that they do arrive as, and `unlisted-journal-is-discarded` has the other, with a new unit test. Both are caught. The whole run was not repeated after the fixes of bugs 175 and later.
