@@ -22,6 +22,7 @@ const START_MS: u64 = 1_800_000_000_000;
 pub const TIMES: Times = Times {
     deal_by_ms: START_MS + 10_000,
     open_ms: START_MS + 30_000,
+    close_ms: START_MS + 80_000,
     cutoff_ms: START_MS + 90_000,
     tolerance_ms: 1000,
     latest_cutoff_ms: START_MS + 190_000,

@@ -178,7 +178,7 @@ impl Bodies {
         };
         let organiser = SigningKey::from_seed(&seed.derive("organiser", 0));
         let federation = Federation {
-            version: manifest::VERSION,
+            version: parmix_protocol::federation::VERSION,
             name: "a rehearsal".into(),
             organiser: organiser.public(),
             tolerate: board.tolerate,
@@ -299,6 +299,7 @@ pub fn times(settings: &workload::Round, keys_by_ms: u64, open_ms: u64) -> Times
     Times {
         deal_by_ms: keys_by_ms,
         open_ms,
+        close_ms: open_ms + settings.window_ms().saturating_sub(manifest::DEFAULT_CLOSING_MS),
         cutoff_ms: open_ms + settings.window_ms(),
         tolerance_ms: manifest::DEFAULT_TOLERANCE_MS,
         latest_cutoff_ms: open_ms + settings.window_ms() + 24 * 3_600_000,

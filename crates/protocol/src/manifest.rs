@@ -12,8 +12,12 @@ use crate::{
     text::{Lines, Text, TextError, check_languages},
 };
 
-/// The protocol version that this code speaks.
-pub const VERSION: u32 = 3;
+/// The protocol version of the rounds that this code holds.
+pub const VERSION: u32 = 4;
+/// The oldest version whose manifests, records and receipts it reads.
+pub const OLDEST_VERSION: u32 = 3;
+/// The default for [`Times::closing_ms`].
+pub const DEFAULT_CLOSING_MS: u64 = 10_000;
 /// The longest `manifest.json` that anyone reads.
 pub const MAX_MANIFEST_BYTES: usize = 16 << 20;
 /// The most nodes that a board may have.
@@ -161,9 +165,12 @@ pub struct Times {
     pub deal_by_ms: u64,
     /// Intake opens.
     pub open_ms: u64,
-    /// Intake closes, unless the servers extend it.
+    /// The end of the vote, as members are told it. A ballot that is cast by then is counted. Version 3 has none: 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub close_ms: u64,
+    /// Servers take ballots until then, unless they extend it.
     pub cutoff_ms: u64,
-    /// A submission that no honest node has within this long after the cutoff never gets in.
+    /// No honest node votes for a ballot or a change once the cutoff is this long past.
     pub tolerance_ms: u64,
     /// No extension moves the cutoff past this.
     pub latest_cutoff_ms: u64,
@@ -180,6 +187,11 @@ pub(crate) fn is_zero<N: Default + PartialEq>(number: &N) -> bool {
 }
 
 impl Times {
+    /// The length of the closing period, which ends at the cutoff, also at an extended one. In version 3 it is 0.
+    pub fn closing_ms(&self) -> u64 {
+        if self.close_ms == 0 { 0 } else { self.cutoff_ms.saturating_sub(self.close_ms) }
+    }
+
     /// The deadlines that blocks pass up to the seal, in order.
     pub fn deadlines(&self) -> [u64; 3] {
         [self.deal_by_ms, self.open_ms, self.cutoff_ms]
@@ -226,7 +238,7 @@ pub enum ManifestError {
     #[error(transparent)]
     Text(#[from] TextError),
     #[error(
-        "the times must run deal_by <= open < cutoff <= latest_cutoff, with at most a minute of tolerance"
+        "the times must run deal_by <= open <= close < cutoff <= latest_cutoff, with at most a minute of tolerance"
     )]
     Times,
     #[error("auto_extend may be an hour at most, and may not reach past latest_cutoff")]
@@ -260,7 +272,8 @@ impl OtherVersion {
         let digits =
             str::from_utf8(rest.get(..rest.iter().position(|&byte| byte == b',')?)?).ok()?;
         let version: u32 = digits.parse().ok()?;
-        if version == 0 || version == VERSION || version.to_string() != digits {
+        let is_known = (OLDEST_VERSION..=VERSION).contains(&version);
+        if version == 0 || is_known || version.to_string() != digits {
             return None;
         }
         let tag = format!("parmix v{version} manifest");
@@ -348,7 +361,7 @@ impl Manifest {
     }
 
     pub(crate) fn check(&self) -> Result<(), ManifestError> {
-        if self.version != VERSION {
+        if !(OLDEST_VERSION..=VERSION).contains(&self.version) {
             return Err(ManifestError::Version(self.version));
         }
         check_board(self.servers.len(), self.witnesses.len(), self.tolerate)?;
@@ -363,7 +376,12 @@ impl Manifest {
         self.texts().try_for_each(|(text, lines)| text.check(&self.languages, lines))?;
         let times = self.times;
         let exact_in_javascript = times.latest_cutoff_ms < 1 << 52;
+        let close_fits = match self.version {
+            3 => times.close_ms == 0,
+            _ => (times.open_ms.max(1)..times.cutoff_ms).contains(&times.close_ms),
+        };
         let in_order = times.deadlines().is_sorted()
+            && close_fits
             && times.open_ms < times.cutoff_ms
             && times.cutoff_ms <= times.latest_cutoff_ms;
         if !in_order || !exact_in_javascript || times.tolerance_ms > 60_000 {

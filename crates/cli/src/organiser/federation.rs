@@ -24,7 +24,7 @@ use parmix_crypto::{
 };
 use parmix_protocol::{
     federation::{Federation, Identity, OneTimeKey, RoundKeys, RoundProposal, Terms},
-    manifest::{VERSION, witnesses_fit},
+    manifest::witnesses_fit,
 };
 use parmix_server::{
     can_be_called,
@@ -82,8 +82,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     refuse_shared_addresses(&nodes)?;
     let seed = files::random_seed()?;
     let organiser = SigningKey::from_seed(&seed).public();
-    let federation =
-        Federation { version: VERSION, name: plan.name, organiser, tolerate: plan.tolerate, nodes };
+    let federation = Federation {
+        version: parmix_protocol::federation::VERSION,
+        name: plan.name,
+        organiser,
+        tolerate: plan.tolerate,
+        nodes,
+    };
     Federation::parse(&federation.to_bytes()).with_context(cannot_use)?;
 
     files::must_be_new(&args.out)?;

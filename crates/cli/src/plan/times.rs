@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use jiff::{Span, SpanRelativeTo};
-use parmix_protocol::manifest::{DEFAULT_TOLERANCE_MS, Times};
+use parmix_protocol::manifest::{DEFAULT_CLOSING_MS, DEFAULT_TOLERANCE_MS, Times};
 
 use super::Plan;
 use crate::time::{absolute, duration};
@@ -36,6 +36,7 @@ impl Plan {
         Ok(Times {
             deal_by_ms,
             open_ms,
+            close_ms: cutoff_ms.saturating_sub(DEFAULT_CLOSING_MS).max(open_ms),
             cutoff_ms,
             tolerance_ms,
             latest_cutoff_ms,

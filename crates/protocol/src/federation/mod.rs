@@ -15,8 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     chain::NodeId,
-    manifest::{ManifestError, VERSION, check_board},
+    manifest::{ManifestError, check_board},
 };
+
+/// The version of `federation.json`. A federation outlives versions of the protocol.
+pub const VERSION: u32 = 3;
 
 /// What a body publishes about its node, for all rounds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -76,6 +76,7 @@ impl Setup {
             times: Times {
                 deal_by_ms: EPOCH_MS + OPEN_MS / 3,
                 open_ms: EPOCH_MS + OPEN_MS,
+                close_ms: EPOCH_MS + CUTOFF_MS - 5000,
                 cutoff_ms: EPOCH_MS + CUTOFF_MS,
                 tolerance_ms: TOLERANCE_MS,
                 latest_cutoff_ms: EPOCH_MS + 10 * CUTOFF_MS,
