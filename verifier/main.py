@@ -153,8 +153,8 @@ def main(arguments):
         code, answer, lines = judge(options)
     except OtherVersion as version:
         print(
-            f"The record is NOT verified: it claims protocol version {version}, and this program speaks version 3. "
-            "Do not rely on it unless a program of that version verifies it.",
+            f"The record is NOT verified: it claims protocol version {version}, and this program speaks versions "
+            "3 and 4. Do not rely on it unless a program of that version verifies it.",
             file=sys.stderr,
         )
         return UNCHECKED

@@ -16,6 +16,8 @@ from .hashing import tagged
 from .signatures import is_strong
 from .wordings import is_languages, is_line, is_prose, is_text
 
+VERSIONS = (3, 4)
+
 
 class _Optional(NamedTuple):
     shape: object
@@ -113,7 +115,9 @@ def _shape(languages):
             "paper": _optional_unless_empty(u32),
         },
         "times": {
-            **dict.fromkeys(["deal_by_ms", "open_ms", "cutoff_ms", "tolerance_ms", "latest_cutoff_ms"], u64),
+            **dict.fromkeys(["deal_by_ms", "open_ms"], u64),
+            "close_ms": _optional_unless_empty(u64),
+            **dict.fromkeys(["cutoff_ms", "tolerance_ms", "latest_cutoff_ms"], u64),
             **dict.fromkeys(["auto_extend_ms", "reveal_ms"], _Optional(u64)),
         },
         "assumed_known": u32,
@@ -145,16 +149,16 @@ def parse_json(data):
 
 
 def other_version(data):
-    """The version that a manifest claims, if that is not 3 (4.3)."""
+    """The version that a manifest claims, if that is not one of `VERSIONS` (4.3)."""
     claim = re.match(rb'\{\n  "version": ([1-9][0-9]{0,9}),', data)
     version = int(claim[1]) if claim and len(data) <= 2**24 else 3
-    return version if version != 3 and version < 2**32 else None
+    return version if version not in VERSIONS and version < 2**32 else None
 
 
 def _parse_manifest(data):
     m = parse_json(data)
     require(type(m) is dict, "it is not an object")
-    require(m.get("version") == 3, "its version is not 3")
+    require(m.get("version") in VERSIONS, "its version is neither 3 nor 4")
     shape = _shape(m.get("languages"))
     require(_has_fields(m, shape), "it does not have the fields of a manifest, in order")
     for field, value in m.items():
@@ -168,7 +172,7 @@ class Manifest:
 
     def __init__(self, data):
         m = _parse_manifest(data)
-        self.round = tagged("parmix v3 manifest", data)
+        self.version, self.round = m["version"], tagged("parmix v3 manifest", data)
         self.servers, self.tolerate = len(m["servers"]), m["tolerate"]
         self.members, self.roll = m["members"], bytes.fromhex(m["roll"])
         issuing, times = m["issuing"], m["times"]
@@ -195,6 +199,10 @@ class Manifest:
         self.form = RoundForm(m["form"])
         in_order = self.deal_by <= self.open < self.cutoff <= self.latest_cutoff < 2**52
         require(in_order, "its deadlines are out of order")
+        if self.version == 3:
+            require("close_ms" not in times, "version 3 has no `close_ms`")
+        else:
+            require("close_ms" in times and self.open <= times["close_ms"] < self.cutoff, "its close is out of order")
         require(times["tolerance_ms"] <= 60_000, "its tolerance is above a minute")
         longest = min(3_600_000, self.latest_cutoff - self.cutoff)
         if "auto_extend_ms" in times:

@@ -52,8 +52,10 @@ def issuing(issuers=1, late_members=0, reissues=0, **more):
 
 
 def times(**changes):
-    usual = {"deal_by_ms": 10, "open_ms": 30, "cutoff_ms": CUTOFF, "tolerance_ms": 0, "latest_cutoff_ms": 2 * CUTOFF}
-    return usual | changes
+    """A time of `None` is left out."""
+    usual = {"deal_by_ms": 10, "open_ms": 30, "close_ms": CUTOFF - 100, "cutoff_ms": CUTOFF}
+    usual |= {"tolerance_ms": 0, "latest_cutoff_ms": 2 * CUTOFF}
+    return {name: time for name, time in (usual | changes).items() if time is not None}
 
 
 def _roll(manifest):
@@ -68,7 +70,7 @@ def _node(number):
 def manifest_text(members=1, **changes):
     """Four servers that tolerate one. Every member on the roll has the same key."""
     manifest = {
-        "version": 3,
+        "version": 4,
         "languages": _ABSENT,
         "title": "TITLE",
         "description": _ABSENT,

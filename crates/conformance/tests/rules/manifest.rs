@@ -95,7 +95,11 @@ fn keys_must_be_strong_distinct_and_fit_the_role() {
 
 #[test]
 fn deadlines_must_be_in_order_and_in_range() {
-    let changes: [fn(&mut Manifest); 6] = [
+    let changes: [fn(&mut Manifest); 10] = [
+        |m| m.times.close_ms = 0,
+        |m| m.times.close_ms = m.times.open_ms - 1,
+        |m| m.times.close_ms = m.times.cutoff_ms,
+        |m| m.version = 3,
         |m| m.times.deal_by_ms = m.times.open_ms + 1,
         |m| m.times.open_ms = m.times.cutoff_ms,
         |m| m.times.cutoff_ms = 1 << 52,
@@ -106,6 +110,11 @@ fn deadlines_must_be_in_order_and_in_range() {
     for change in changes {
         assert_eq!(refusal(change), Some(ManifestError::Times));
     }
+}
+
+#[test]
+fn version_3_is_read_and_has_no_close() {
+    assert_eq!(refusal(|m| (m.version, m.times.close_ms) = (3, 0)), None);
 }
 
 #[test]
