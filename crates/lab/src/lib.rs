@@ -117,10 +117,10 @@ pub struct Options {
     /// Hold the public ports of all nodes to this one core, and keep everything else off it
     #[arg(long, value_name = "CORE")]
     pub port_core: Option<usize>,
-    // Keeps a busy host from being reported as a broken promise; there is no gain in speed. Off,
-    // since nodes that overload the host also wait for cores. Use it for tests that share their
-    // cores, and never to measure. See journal/hearing-the-judge.md.
-    /// Other work shares this host: a ballot that is lost while a thread has no core for 50 ms or more makes the run void, and breaks no promise
+    // Keeps a busy host from making a run with browsers void; there is no gain in speed. Off, since
+    // nodes that overload the host also wait for cores. Use it for tests that share their cores, and
+    // never to measure. See journal/rehearsing-the-closing-period.md.
+    /// Other work shares this host: waits for a core are reported, and do not count towards the browsers' lateness
     #[arg(long)]
     pub crowded: bool,
     /// Members beyond the workload's, whose credentials are for people.

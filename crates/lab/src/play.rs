@@ -127,19 +127,25 @@ impl Rehearsal {
         self.workload.round.window_ms() as i64
     }
 
+    /// The manifest's cutoff, from open.
+    pub(crate) fn cutoff_ms(&self) -> i64 {
+        self.workload.round.cutoff_ms() as i64
+    }
+
     fn follow(&self) -> Result<Played> {
         self.events.cues.give(Moment::Open, 0, self.clock.at(0));
         self.events.cues.give(Moment::Close, 0, self.clock.at(self.window_ms()));
+        self.events.cues.give(Moment::Cutoff, 0, self.clock.at(self.cutoff_ms()));
         let runtime = self.runtime.handle();
         let _within = runtime.enter();
-        let (open, cutoff) = (self.clock.at(0), self.clock.at(self.window_ms()));
+        let (open, cutoff) = (self.clock.at(0), self.clock.at(self.cutoff_ms()));
         let (settings, liars) = (&self.workload.round, self.workload.liars());
         let calm_until = settings.has_browsers().then_some(cutoff);
         let watch = Watch::start(&self.observer, settings.nodes(), &liars, calm_until);
         let start_auditor = || Auditor::start(&self.round, &self.out, self.options.nodes.threads);
         let auditor = (!self.options.no_auditor).then(start_auditor).transpose()?;
         let give_up = cutoff + self.workload.round.give_up();
-        let in_window = self.lines.partition_point(|line| line.at_ms < self.window_ms());
+        let in_window = self.lines.partition_point(|line| line.at_ms < self.cutoff_ms());
         let voting = progress::stage("Voting", in_window);
         // A weak handle, since late requests go on after this progress bar has been replaced by the next.
         let history = History::create(&self.out.history(), &self.lines, voting.downgrade())?;

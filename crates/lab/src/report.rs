@@ -111,6 +111,7 @@ impl Rehearsal {
         judge.ended(outcome, &outputs);
         played.broken.extend_from_slice(judge.breaches());
         played.broken.extend(self.process_breaches(&played, &judge, &blamed));
+        played.broken.extend(self.seal_breaches(&played, &judge));
         played.broken.extend(self.load_breaches(&played, &judge));
 
         let mirrors = || played.statuses.iter().flatten().map(|status| &status.mirror);
@@ -118,17 +119,19 @@ impl Rehearsal {
             played.answers.iter().map(|answer| answer.connections.map(f64::from)).sum();
         let is_duplicate =
             |shuffle: &&Shuffle| !shuffle.accepted && !liars.contains(&shuffle.server.index());
-        let after_cutoff_s = |at| rounded((self.clock.ms(at) - self.window_ms() as f64) / 1000.0);
+        let after_close_s = |at| rounded((self.clock.ms(at) - self.window_ms() as f64) / 1000.0);
         let remixes = remixes(progress, &played);
         let summary = Summary {
             outcome,
             round: self.round.id(),
-            close_to_result_s: played.ending.map(|ending| after_cutoff_s(ending.at)),
-            close_to_verified_s: played.audit.map(|audit| after_cutoff_s(audit.at)),
+            close_to_result_s: played.ending.map(|ending| after_close_s(ending.at)),
+            close_to_verified_s: played.audit.map(|audit| after_close_s(audit.at)),
+            cutoff_to_verified_s: (played.audit)
+                .map(|audit| rounded((self.clock.ms(audit.at) - judge.cutoff_ms()) / 1000.0)),
             auditor_cpu_s: played.audit.map(|audit| rounded(audit.usage.cpu.as_secs_f64())),
             auditor_rss_mib: played.audit.map(|audit| summary::mib(audit.usage.peak_rss_bytes)),
-            close_to_answers_s: played.answers_served.map(after_cutoff_s),
-            close_to_seal_s: played.sealed.map(after_cutoff_s),
+            close_to_answers_s: played.answers_served.map(after_close_s),
+            close_to_seal_s: played.sealed.map(after_close_s),
             verify_s: seconds(verify),
             verify_cpu_s: seconds(verify_cpu),
             record_mib: size(&self.out.record()).ok().map(summary::mib),

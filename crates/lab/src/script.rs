@@ -29,6 +29,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Line {
     pub id: i64,
+    /// When it is due to be sent, from open.
     pub at_ms: i64,
     pub via: u16,
     pub bytes: Bytes,
@@ -198,7 +199,7 @@ impl Author<'_> {
         request: &Request,
         quotable: &HashMap<i64, Line>,
     ) -> Result<Line> {
-        let &Request { id, at_ms, via, ref action } = request;
+        let (&Request { id, via, ref action, .. }, at_ms) = (request, request.sending_ms(round));
         let quoted = |of| quotable.get(of).context("the quoted request is not made yet");
         let valid =
             |member, output: Option<&Ballot>| Some(Valid::new(member, output, self.form.comments));

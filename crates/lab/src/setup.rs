@@ -296,17 +296,18 @@ pub fn folder(dir: &Path, node: usize) -> Folder {
 
 /// The deadlines of a round that waits for every server's keys until `keys_by_ms`.
 pub fn times(settings: &workload::Round, keys_by_ms: u64, open_ms: u64) -> Times {
+    let cutoff_ms = open_ms + settings.cutoff_ms();
     Times {
         deal_by_ms: keys_by_ms,
         open_ms,
-        close_ms: open_ms + settings.window_ms().saturating_sub(manifest::DEFAULT_CLOSING_MS),
-        cutoff_ms: open_ms + settings.window_ms(),
+        close_ms: open_ms + settings.window_ms(),
+        cutoff_ms,
         tolerance_ms: manifest::DEFAULT_TOLERANCE_MS,
-        latest_cutoff_ms: open_ms + settings.window_ms() + 24 * 3_600_000,
+        latest_cutoff_ms: cutoff_ms + 24 * 3_600_000,
         auto_extend_ms: settings.auto_extend_ms(),
         reveal_ms: match settings.reveal_ms() {
             0 => 0,
-            after_ms => open_ms + settings.window_ms() + after_ms,
+            after_ms => cutoff_ms + after_ms,
         },
     }
 }

@@ -16,17 +16,19 @@ pub struct Summary {
     pub outcome: RoundOutcome,
     /// The round's id.
     pub round: RoundId,
-    /// From the cutoff until an honest node served the result, or said that the round was aborted.
+    /// From the close until an honest node served the result, or said that the round was aborted.
     pub close_to_result_s: Option<f64>,
-    /// With comments apart, from the cutoff until an honest node served the tally of the answers.
+    /// With comments apart, from the close until an honest node served the tally of the answers.
     pub close_to_answers_s: Option<f64>,
-    /// From the cutoff until an auditor's process, following from outside, had verified the record.
+    /// From the close until an auditor's process, following from outside, had verified the record.
     pub close_to_verified_s: Option<f64>,
+    /// The same, from the final cutoff.
+    pub cutoff_to_verified_s: Option<f64>,
     /// That auditor's CPU time, from before the window.
     pub auditor_cpu_s: Option<f64>,
     /// The most memory that it held.
     pub auditor_rss_mib: Option<f64>,
-    /// From the cutoff until an honest node said that the inputs were sealed.
+    /// From the close until an honest node said that the inputs were sealed.
     pub close_to_seal_s: Option<f64>,
     /// What the nodes used.
     #[serde(flatten)]
@@ -49,7 +51,7 @@ pub struct Summary {
     pub connections_per_member: Option<f64>,
     /// With browsers, how well this host kept up with playing them.
     pub generator: Option<Generator>,
-    /// With `--crowded`, the spells that did not count for promise 7.
+    /// With `--crowded`, the spells in which some thread had no core.
     pub crowded: Option<Crowding>,
     /// The connections and requests that floods sent.
     pub flooded: u64,
@@ -152,12 +154,12 @@ pub struct Requests {
     pub left_out: usize,
     /// How long before the cutoff the earliest of those was sent.
     pub earliest_left_out_ms: Option<f64>,
-    /// Valid ballots of members who have no input, that were due early enough for promise 7. If no promise is
-    /// broken, too many nodes were faulty, or they were held up.
+    /// Valid ballots of members who have no input, that were due by the close. If no promise is broken,
+    /// too many nodes were faulty, or they were held up.
     pub left_out_in_time: usize,
     /// Valid ballots of members who have no input, that promise 7 would have covered if this host had kept up.
     pub held_up: usize,
-    /// How long before the cutoff is early enough, for these clients and with any flood.
+    /// How long before the close is early enough for promise 7. It has no margin, so this is 0.
     pub in_time_ms: f64,
 }
 
@@ -216,7 +218,6 @@ impl fmt::Display for Summary {
                     missed_cutoff,
                     left_out_in_time,
                     held_up,
-                    in_time_ms,
                     ..
                 },
             costs,
@@ -225,20 +226,23 @@ impl fmt::Display for Summary {
         let after = self.close_to_result_s.unwrap_or_default();
         match self.outcome {
             RoundOutcome::Published => {
-                writeln!(f, "Published {inputs} outputs, {after:.1} s after the cutoff.")?
+                writeln!(f, "Published {inputs} outputs, {after:.1} s after the close.")?
             }
             RoundOutcome::Aborted => {
-                writeln!(f, "Aborted with {inputs} inputs, {after:.1} s after the cutoff.")?
+                writeln!(f, "Aborted with {inputs} inputs, {after:.1} s after the close.")?
             }
             RoundOutcome::Waiting => {
                 writeln!(f, "Still {}.", self.waited_for.last().map_or("waiting", String::as_str))?;
             }
         }
         if let Some(after) = self.close_to_answers_s {
-            writeln!(f, "The answers came first, {after:.1} s after the cutoff.")?;
+            writeln!(f, "The answers came first, {after:.1} s after the close.")?;
         }
-        if let Some(after) = self.close_to_verified_s {
-            writeln!(f, "An auditor had verified it {after:.1} s after the cutoff.")?;
+        if let Some((close, cutoff)) = self.close_to_verified_s.zip(self.cutoff_to_verified_s) {
+            writeln!(
+                f,
+                "An auditor had verified it {close:.1} s after the close, and {cutoff:.1} s after the cutoff."
+            )?;
         }
         write!(f, "Requests: {receipt} receipts, {refused} refused, {unknown} unknown")?;
         if let Some(Spread { p50, p99, max }) = self.receipt_ms {
@@ -269,8 +273,8 @@ impl fmt::Display for Summary {
         if *left_out_in_time > 0 && self.broken.iter().all(|breach| breach.promise != 7) {
             writeln!(
                 f,
-                "PROMISE 7 WAS NOT KEPT: {left_out_in_time} ballots that were due {in_time_ms} ms or more \
-                 before the cutoff were not counted. Too many nodes failed, or this host sent them late."
+                "PROMISE 7 WAS NOT KEPT: {left_out_in_time} ballots that were due by the close \
+                 were not counted. Too many nodes failed, or this host sent them late."
             )?;
         }
         if *held_up > 0 {
@@ -316,7 +320,6 @@ impl fmt::Display for Summary {
 impl Summary {
     /// Why this host could not play the clients as the workload asks, if it could not.
     pub fn void(&self) -> Option<&str> {
-        // One thread's wait covers every ballot, so it cannot show that the nodes were not to blame.
         let is_held_up = self.requests.held_up > 0;
         let browsers = self.generator.as_ref().and_then(|generator| generator.void.as_deref());
         browsers.or(is_held_up.then_some("this host held up ballots that were due in time"))

@@ -5,23 +5,20 @@ use std::collections::{BTreeSet, HashSet};
 use parmix_api::Mirror;
 use parmix_core::tuning::remix::PATIENCE_MS;
 use parmix_crypto::ServerId;
-use parmix_protocol::{Reason, Stage, chain::Block};
+use parmix_protocol::{Reason, chain::Block};
 
 use crate::{
     Played, Rehearsal,
     clients::{Answer, Outcome},
     events::Sighting,
-    judge::{
-        Breach, Crowding, Deadline, IN_TIME_MS, IN_TIME_UNDER_FLOOD_MS, Judge, Outage, Outages,
-        Pace, RECOVERY_MS, RoundOutcome, Terms, Valid,
-    },
+    judge::{Breach, Closing, Judge, Outage, Outages, Pace, RoundOutcome, Terms, Valid},
     script::Line,
     summary::{Applied, Requests, Spread},
     workload::{Disk, FaultLine, Harm, Moment},
 };
 
-/// A browser may need a new connection to reach an honest server, and one more if that is refused.
-const ROUND_TRIPS_TO_A_SERVER: f64 = 5.0;
+/// A ballot that this host sent more than this long after the close says nothing about the nodes.
+const HELD_UP_MS: f64 = 1000.0;
 
 impl Rehearsal {
     /// A judge who has heard the requests, the board's `blocks`, the answers and the nodes' events.
@@ -37,11 +34,14 @@ impl Rehearsal {
         for (line, answer) in requests() {
             judge.sent(line.id, line.digest, line.valid, answer.sent_ms);
         }
-        let is_owed = self.is_owed(played, &played.crowding);
-        for (line, _) in requests().filter(|(_, answer)| is_owed(answer.sent_ms)) {
-            judge.owes_input(line.digest);
-        }
         blocks.for_each(|block| drop(judge.block(&self.round, &block)));
+        let outages = self.outages(played);
+        let closing = self.closing(&judge, &outages);
+        for (line, answer) in requests() {
+            if is_owed(&closing, line, answer) && !is_held_up(&closing, answer) {
+                judge.owes_input(line.digest);
+            }
+        }
         for (line, _) in requests().filter(|(_, answer)| answer.outcome == Outcome::Receipt) {
             judge.receipt(line.digest);
         }
@@ -62,29 +62,13 @@ impl Rehearsal {
         judge
     }
 
-    /// Whether promise 7 covers a ballot that was begun at some time: early enough, and with few enough faults.
-    fn is_owed<'a>(
-        &self,
-        played: &Played,
-        crowding: &'a Crowding,
-    ) -> impl Fn(f64) -> bool + use<'a> {
-        let (outages, cutoff_ms) =
-            (self.outages_with(played, crowding), self.final_cutoff_ms(played));
-        let drained_ms = cutoff_ms + self.round.manifest().times.tolerance_ms as f64;
-        let deadline = Deadline { cutoff_ms, margin_ms: self.in_time_ms(played), crowding };
-        move |begun_ms| deadline.is_met(begun_ms) && outages.owes_drain(begun_ms, drained_ms)
-    }
-
-    /// How long before the cutoff a ballot must be begun, to be sure to count.
-    fn in_time_ms(&self, played: &Played) -> f64 {
-        let (round, cutoff_ms) = (&self.workload.round, self.final_cutoff_ms(played));
-        if is_flooded(played, cutoff_ms - IN_TIME_UNDER_FLOOD_MS, cutoff_ms) {
-            IN_TIME_UNDER_FLOOD_MS
-        } else if round.has_browsers() {
-            IN_TIME_MS + ROUND_TRIPS_TO_A_SERVER * round.round_trip_ms
-        } else {
-            IN_TIME_MS
-        }
+    /// The round's times, as the board that the `judge` has seen leaves them.
+    fn closing<'a>(&self, judge: &Judge, outages: &'a Outages) -> Closing<'a> {
+        let times = self.round.manifest().times;
+        // So many wrong clocks can use up the allowance at once.
+        let allowance_ms = if self.clock_error_ms() > 0.0 { 0 } else { times.auto_extend_ms };
+        let (period_ms, cutoff_ms) = (times.closing_ms() as f64, judge.cutoff_ms());
+        Closing { period_ms, cutoff_ms, top_ms: judge.base_ms() + allowance_ms as f64, outages }
     }
 
     /// The pace of the members' ballots. Resends, and ballots that were refused as second ones, are no work done.
@@ -99,18 +83,49 @@ impl Rehearsal {
         Pace::new(waits)
     }
 
+    /// The breaches of the promise that T faults neither move the cutoff nor hold up the seal.
+    pub(crate) fn seal_breaches(&self, played: &Played, judge: &Judge) -> Vec<Breach> {
+        let (outages, times) = (self.outages(played), self.round.manifest().times);
+        let due_ms = |cutoff_ms: f64| {
+            let close_ms = cutoff_ms - times.closing_ms() as f64;
+            // On other machines, faults may have struck that the workload does not list.
+            let is_excused = self.is_attached || self.was_overloaded(played, close_ms, cutoff_ms);
+            outages.seal_due_ms(close_ms, cutoff_ms).filter(|_| !is_excused)
+        };
+        let moved = judge.moved_ms().iter().filter(|&&cutoff_ms| due_ms(cutoff_ms).is_some());
+        let moved = moved.map(|cutoff_ms| format!("the cutoff at {cutoff_ms} ms")).collect();
+        let mut late = Vec::new();
+        if let Some((sealed, due_ms)) = played.sealed.zip(due_ms(judge.cutoff_ms()))
+            && judge.is_sealed()
+            && self.clock.ms(sealed) > due_ms
+        {
+            late.push(format!("at {:.0} ms, and not by {due_ms} ms", self.clock.ms(sealed)));
+        }
+        let cases = [("T faults moved the cutoff", moved), ("T faults held up the seal", late)];
+        cases.into_iter().filter_map(|(what, cases)| breach(7, what, cases)).collect()
+    }
+
+    /// Whether there was a flood between these times, or an honest node says that it was short of room.
+    fn was_overloaded(&self, played: &Played, from_ms: f64, until_ms: f64) -> bool {
+        let open_ms = self.round.manifest().times.open_ms as f64;
+        let mut spells = played.statuses.iter().flatten().flat_map(|status| &status.turned_away);
+        is_flooded(played, from_ms, until_ms)
+            || spells.any(|spell| {
+                (spell.overloaded || spell.ballots > 0)
+                    && spell.from_ms as f64 - open_ms < until_ms
+                    && spell.until_ms as f64 - open_ms > from_ms
+            })
+    }
+
     /// The breaches of promise 9.
     pub(crate) fn load_breaches(&self, played: &Played, judge: &Judge) -> Vec<Breach> {
-        let (outages, cutoff_ms) = (self.outages(played), self.final_cutoff_ms(played));
-        let drained_ms = cutoff_ms + self.round.manifest().times.tolerance_ms as f64;
-        let deadline =
-            Deadline { cutoff_ms, margin_ms: IN_TIME_UNDER_FLOOD_MS, crowding: &played.crowding };
-        let mut kept_out = Vec::new();
-        for (line, &Answer { sent_ms, .. }) in self.lines.iter().zip(&played.answers) {
+        let (outages, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
+        let (closing, mut kept_out) = (self.closing(judge, &outages), Vec::new());
+        for (line, answer @ &Answer { sent_ms, .. }) in self.lines.iter().zip(&played.answers) {
             if line.valid.is_some_and(|it| judge.is_sealed() && !judge.has_input(it.member))
-                && deadline.is_met(sent_ms)
+                && is_owed(&closing, line, answer)
+                && !is_held_up(&closing, answer)
                 && is_flooded(played, sent_ms, cutoff_ms)
-                && outages.owes_drain(sent_ms, drained_ms)
             {
                 kept_out.push(format!("request {}, sent at {sent_ms:.0} ms", line.id));
             }
@@ -123,7 +138,7 @@ impl Rehearsal {
             }
         }
         let cases = [
-            ("a flood kept out a ballot that was begun five seconds before the cutoff", kept_out),
+            ("a flood kept out a ballot that was cast by the close", kept_out),
             ("an overloaded round counted less than 80% of what it had served well", slumps),
         ];
         cases.into_iter().filter_map(|(what, cases)| breach(9, what, cases)).collect()
@@ -132,7 +147,7 @@ impl Rehearsal {
     /// From each request's `at_ms` to its receipt. With browsers, a valid ballot that got no answer waited for
     /// ever, and so did one that was cast in time and then refused as too late.
     pub(crate) fn receipt_ms(&self, played: &Played, judge: &Judge) -> Option<Spread> {
-        let last_ms = judge.cutoff_ms() - self.in_time_ms(played);
+        let last_ms = judge.cutoff_ms() - self.round.manifest().times.closing_ms() as f64;
         let mut waits = Vec::new();
         for (line, answer) in self.lines.iter().zip(&played.answers) {
             let is_lost =
@@ -197,23 +212,19 @@ impl Rehearsal {
     pub(crate) fn requests(&self, played: &Played, judge: &Judge) -> Requests {
         let requests = || self.lines.iter().zip(&played.answers);
         let count = |outcome| requests().filter(|(_, answer)| answer.outcome == outcome).count();
-        let (outages, cutoff_ms) = (self.outages(played), self.final_cutoff_ms(played));
+        let (outages, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
+        let closing = self.closing(judge, &outages);
         let patience_ms = parmix_client::Options::default().patience.as_millis() as f64;
         let is_left_out = |line: &Line| line.valid.is_some_and(|it| !judge.has_input(it.member));
+        let is_in_time = |line: &Line| line.at_ms as f64 <= closing.close_ms();
         let is_unserved = |&(line, answer): &(&Line, &Answer)| {
             let owed_by = |ms: f64| outages.owes_answer(answer.sent_ms, ms);
             let gives_up_ms = answer.sent_ms + patience_ms;
             (answer.outcome == Outcome::Unknown && owed_by(gives_up_ms))
-                || (is_left_out(line) && owed_by(gives_up_ms.min(cutoff_ms)))
+                || (is_left_out(line) && is_in_time(line) && owed_by(gives_up_ms.min(cutoff_ms)))
         };
-        let in_time_ms = self.in_time_ms(played);
-        let deadline = Deadline { cutoff_ms, margin_ms: in_time_ms, crowding: &played.crowding };
-        let is_due_in_time = |line: &&Line| deadline.is_met(line.at_ms as f64);
-        let idle = Crowding::default();
-        let (was_planned, is_owed) =
-            (self.is_owed(played, &idle), self.is_owed(played, &played.crowding));
-        let is_held_up = |&(line, answer): &(&Line, &Answer)| {
-            is_left_out(line) && was_planned(line.at_ms as f64) && !is_owed(answer.sent_ms)
+        let was_held_up = |&(line, answer): &(&Line, &Answer)| {
+            is_left_out(line) && is_owed(&closing, line, answer) && is_held_up(&closing, answer)
         };
         let closed = || requests().filter(|(_, answer)| answer.reason == Some(Reason::Closed));
         let left_out: Vec<_> = (requests().filter(|(line, _)| is_left_out(line)))
@@ -228,33 +239,17 @@ impl Rehearsal {
             unserved: requests().filter(is_unserved).count(),
             missed_cutoff: closed().filter(|(line, _)| (line.at_ms as f64) < cutoff_ms).count(),
             left_out: left_out.len(),
-            left_out_in_time: self
-                .lines
-                .iter()
-                .filter(is_due_in_time)
-                .filter(|it| is_left_out(it))
+            left_out_in_time: (self.lines.iter())
+                .filter(|line| is_in_time(line) && is_left_out(line))
                 .count(),
-            held_up: requests().filter(is_held_up).count(),
-            in_time_ms,
+            held_up: requests().filter(was_held_up).count(),
+            in_time_ms: 0.0,
             earliest_left_out_ms: left_out.into_iter().reduce(f64::max).map(f64::round),
         }
     }
 
-    /// The cutoff at which honest nodes say that the board was sealed, from the opening.
-    fn final_cutoff_ms(&self, played: &Played) -> f64 {
-        let times = self.round.manifest().times;
-        let sealed = played.statuses.iter().flatten().find(|status| status.stage >= Stage::Sealed);
-        (sealed.map_or(times.cutoff_ms, |status| status.cutoff_ms) - times.open_ms) as f64
-    }
-
     fn outages(&self, played: &Played) -> Outages {
-        self.outages_with(played, &played.crowding)
-    }
-
-    fn outages_with(&self, played: &Played, crowding: &Crowding) -> Outages {
-        // A node that has no core cannot catch up.
-        let delayed = |ended_ms| crowding.after(ended_ms, RECOVERY_MS) - RECOVERY_MS;
-        let give_up_ms = self.window_ms() as f64 + self.workload.round.give_up().as_millis() as f64;
+        let give_up_ms = self.cutoff_ms() as f64 + self.workload.round.give_up().as_millis() as f64;
         let outage = |Applied { fault, applied_ms }: &Applied| match fault {
             FaultLine::Dishonest(lie) => Some(Outage::throughout(lie.server)),
             FaultLine::Flood(_) => None,
@@ -265,7 +260,7 @@ impl Rehearsal {
                 Outage {
                     node: fault.server,
                     from_ms: from_ms as f64,
-                    until_ms: ended_ms.filter(|&ms| ms < give_up_ms).map_or(f64::INFINITY, delayed),
+                    until_ms: ended_ms.filter(|&ms| ms < give_up_ms).unwrap_or(f64::INFINITY),
                     disk: if let Harm::Kill { disk, .. } = fault.harm { disk } else { Disk::Kept },
                 }
             }),
@@ -286,7 +281,10 @@ impl Rehearsal {
         let (mut lost, mut others) = (BTreeSet::new(), BTreeSet::from_iter(self.workload.liars()));
         for fault in self.workload.timed_faults() {
             let is_back = fault.for_ms.is_some_and(|ms| ms < wait_ms);
-            let is_sealed = !matches!(fault.after, Moment::Setup | Moment::Open | Moment::Close);
+            let is_sealed = !matches!(
+                fault.after,
+                Moment::Setup | Moment::Open | Moment::Close | Moment::Cutoff
+            );
             let lost_journal = matches!(fault.harm, Harm::Kill { disk: Disk::Restored, .. });
             if fault.loses_data() && is_back && (!lost_journal || (is_sealed && can_rejoin)) {
                 lost.insert(fault.server);
@@ -318,6 +316,17 @@ impl Rehearsal {
         wrong.extend(self.workload.liars());
         if wrong.len() > self.workload.round.tolerate.into() { skews.iter().sum() } else { 0.0 }
     }
+}
+
+/// Whether promise 7 covers a request. It goes by when the request was due, however late this host sent it.
+fn is_owed(closing: &Closing<'_>, line: &Line, answer: &Answer) -> bool {
+    // A client that has its verdict had nothing left to try.
+    let has_given_up = answer.outcome == Outcome::Unknown;
+    closing.owes_place(line.at_ms as f64, if has_given_up { answer.done_ms } else { f64::INFINITY })
+}
+
+fn is_held_up(closing: &Closing<'_>, answer: &Answer) -> bool {
+    answer.sent_ms > closing.close_ms() + HELD_UP_MS
 }
 
 /// Whether a flood was under way at some moment between these two.

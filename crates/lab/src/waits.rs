@@ -65,7 +65,7 @@ impl Waits {
             let now_ms = self.clock.now_ms();
             let longest = [now_ms - longest_ms, now_ms];
             self.longest.lock().extend([overslept, longest]);
-            // Some thread is nearly always in a short wait, and a ballot's margin has room for those.
+            // Some thread is nearly always in a short wait, so those are not worth reporting.
             if longest_ms >= now_ms - read_ms {
                 self.stalls.lock().push(longest);
             }

@@ -39,8 +39,6 @@ use crate::{
 
 /// The browsers' addresses end before the flood's.
 const ADDRESSES: u32 = 1 << 23;
-/// One in so many browsers is on a mobile network.
-const SHARING_ONE_IN: usize = 5;
 /// The visits that one process begins in a second. It then uses under a tenth of a core in a healthy round,
 /// which leaves room for the retries of an overloaded one.
 const VISITS_PER_S: usize = 250;
@@ -94,7 +92,7 @@ impl Browsers<'_> {
             let number = usize::try_from(report.number)?;
             // After the cutoff the mix takes every core, which says nothing about intake.
             if let Some(line) = self.lines.get(number)
-                && line.at_ms < self.settings.window_ms() as i64
+                && line.at_ms < self.settings.cutoff_ms() as i64
             {
                 casts.push((line.at_ms as f64, report.lag_ms));
             }
@@ -178,7 +176,7 @@ impl Browsers<'_> {
             servers: self.servers.clone(),
             round_trip_ms: self.settings.round_trip_ms,
             think_ms: self.settings.think_ms(),
-            last_cutoff_ms: (self.settings.window_ms() + self.settings.auto_extend_ms()) as i64,
+            last_cutoff_ms: (self.settings.cutoff_ms() + self.settings.auto_extend_ms()) as i64,
             keep_receipts: self.keep_receipts,
             visits: lines.map(|(number, line)| self.visit(number, line)).collect(),
         };
@@ -201,16 +199,22 @@ impl Browsers<'_> {
             at_ms: line.at_ms,
             via: line.via,
             member: claimed.map_or(0, u32::from_le_bytes) % self.round.manifest().members.max(1),
-            source: has_own_address.then(|| address(number, self.settings.shared_addresses)),
+            source: has_own_address.then(|| {
+                address(number, self.settings.shared_addresses, self.settings.shared_share)
+            }),
             bytes: line.bytes.to_vec(),
         }
     }
 }
 
-/// The address of the `number`th browser. The first `shared` addresses are those of mobile networks.
-fn address(number: usize, shared: u32) -> Ipv4Addr {
+/// The address of the `number`th browser. The first `shared` addresses are those of mobile networks or of a hall,
+/// and a `share` of the browsers use them.
+fn address(number: usize, shared: u32, share: f64) -> Ipv4Addr {
+    const MILLION: usize = 1_000_000;
+    let sharing =
+        |among: usize| (among * (share * MILLION as f64).round() as usize).div_ceil(MILLION);
     let offset = match shared as usize {
-        shared @ 1.. if number.is_multiple_of(SHARING_ONE_IN) => number / SHARING_ONE_IN % shared,
+        shared @ 1.. if sharing(number + 1) > sharing(number) => sharing(number) % shared,
         shared => shared + number,
     };
     Ipv4Addr::from_bits(crate::dial::FIRST_BROWSER.to_bits() + (offset % ADDRESSES as usize) as u32)
@@ -233,11 +237,12 @@ mod tests {
         let users = |shared| {
             let mut users = HashMap::<_, usize>::new();
             for number in 0..1000 {
-                *users.entry(address(number, shared)).or_default() += 1;
+                *users.entry(address(number, shared, 0.2)).or_default() += 1;
             }
             let count = |wanted| users.values().filter(|&&users| users == wanted).count();
             (count(1), count(10))
         };
         assert_eq!((users(20), users(0)), ((800, 20), (1000, 0)));
+        assert!((0..1000).all(|number| address(number, 1, 1.0) == crate::dial::FIRST_BROWSER));
     }
 }

@@ -23,13 +23,19 @@ pub struct Shape {
     /// The size of the roll [default: a quarter more than submit]
     #[arg(long)]
     pub members: Option<u32>,
-    /// Seconds from open to cutoff
+    /// Seconds from open to close
     #[arg(long, default_value_t = 10.0)]
     pub window_s: f64,
+    /// Seconds from the close to the cutoff
+    #[arg(long, default_value_t = workload::default_closing_s())]
+    pub closing_s: f64,
+    /// The most by which servers may extend the cutoff by themselves, in seconds
+    #[arg(long, default_value_t = 0.0)]
+    pub auto_extend_s: f64,
     /// Spread submissions evenly, with no opening rush and no closing surge
     #[arg(long)]
     pub steady: bool,
-    /// First ballots stop this many milliseconds before the cutoff
+    /// First ballots stop this many milliseconds before the close
     #[arg(long, default_value_t = 500)]
     pub last_ms: u64,
     /// Mix servers, M
@@ -83,9 +89,12 @@ pub struct Shape {
     /// The round trip between a browser and each server
     #[arg(long, default_value_t = workload::default_round_trip_ms())]
     pub round_trip_ms: f64,
-    /// A fifth of the browsers share this many addresses; 0 for none
+    /// Some of the browsers share this many addresses; 0 for none
     #[arg(long, default_value_t = workload::default_shared_addresses())]
     pub shared_addresses: u32,
+    /// The share of the browsers that use those addresses; 1 for a hall
+    #[arg(long, default_value_t = workload::default_shared_share())]
+    pub shared_share: f64,
     /// How long before it casts its ballot a browser opens the link
     #[arg(long, default_value_t = workload::default_think_s())]
     pub think_s: f64,
@@ -166,6 +175,7 @@ impl Shape {
             constituencies: self.divide(members),
             by_constituency: self.by_constituency,
             window_s: self.window_s,
+            closing_s: self.closing_s,
             servers: self.servers,
             tolerate: self.tolerate,
             comment_bytes: self.comment_bytes,
@@ -176,12 +186,13 @@ impl Shape {
             assumed_known: 0,
             min_inputs: 1,
             strict_secrecy: self.strict_secrecy,
-            auto_extend_s: 0.0,
+            auto_extend_s: self.auto_extend_s,
             reveal_s: 0.0,
             give_up_s: self.give_up_s,
             clients: if self.browsers { Clients::Browsers } else { Clients::Library },
             round_trip_ms: self.round_trip_ms,
             shared_addresses: self.shared_addresses,
+            shared_share: self.shared_share,
             think_s: self.think_s,
             wording: self.wording.clone(),
         }

@@ -19,7 +19,7 @@ pub enum Scenario {
     KillMany,
     /// T servers are paused for good in the middle of the mix
     PauseMany,
-    /// T servers run a tenth of the time from the cutoff on
+    /// T servers run a tenth of the time from the close on
     SlowMany,
     /// T servers are cut off for good in the closing surge
     CutMany,
@@ -29,7 +29,7 @@ pub enum Scenario {
     Crashes,
     /// T servers tell every lie that leaves them in the round long enough to tell the others
     Liars,
-    /// TLS handshakes flood every server, from a minute before the cutoff to half a minute after
+    /// TLS handshakes flood every server, from a minute before the close to half a minute after the cutoff
     FloodHandshakes,
     /// The same, with connections that fall silent
     FloodIdle,
@@ -86,22 +86,22 @@ impl Scenario {
                 .flat_map(|(server, lies)| lies.iter().map(move |&lie| (server, lie.to_owned())))
                 .map(|(server, lie)| FaultLine::Dishonest(Misbehaviour { server, lie, from: None }))
                 .collect(),
-            Self::FloodHandshakes => flood(FloodKind::Handshakes, window_ms),
-            Self::FloodIdle => flood(FloodKind::Idle, window_ms),
-            Self::FloodForgeries => flood(FloodKind::Forgeries, window_ms),
-            Self::FloodReads => flood(FloodKind::Reads, window_ms),
-            Self::FloodAll => flood(FloodKind::All, window_ms),
+            Self::FloodHandshakes => flood(FloodKind::Handshakes, round),
+            Self::FloodIdle => flood(FloodKind::Idle, round),
+            Self::FloodForgeries => flood(FloodKind::Forgeries, round),
+            Self::FloodReads => flood(FloodKind::Reads, round),
+            Self::FloodAll => flood(FloodKind::All, round),
         }
     }
 }
 
-/// A flood through the last minute, or the whole of a shorter window, and for half as long again.
-fn flood(kind: FloodKind, window_ms: i64) -> Vec<FaultLine> {
-    let ahead_ms = window_ms.min(60_000);
+/// A flood through the last minute, or the whole of a shorter window, the closing period, and half as long again.
+fn flood(kind: FloodKind, round: &Round) -> Vec<FaultLine> {
+    let ahead_ms = round.window_ms().min(60_000);
     vec![FaultLine::Flood(Flood {
         after: Moment::Close,
-        at_ms: -ahead_ms,
-        for_ms: Some(ahead_ms.unsigned_abs() * 3 / 2),
+        at_ms: -(ahead_ms as i64),
+        for_ms: Some(ahead_ms * 3 / 2 + round.closing_ms()),
         kind,
         addresses: Flood::default_addresses(),
         among_members: false,

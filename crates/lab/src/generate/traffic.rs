@@ -51,7 +51,6 @@ impl Traffic {
         let mut members: Vec<u32> = (0..round.members).collect();
         members.shuffle(&mut rng);
         let abstainers = members.split_off(shape.submissions as usize);
-        // A ballot sent in the last instant may rightly miss the cutoff, and sizes should be exact.
         let span_ms = round.window_ms() - (round.window_ms() / 4).min(shape.last_ms);
         let mut first_ballots: Vec<_> = (members.into_iter())
             .map(|member| ((arrival(&mut rng, shape.steady) * span_ms as f64) as u32, member))
@@ -155,8 +154,8 @@ impl Iterator for Traffic {
                 Some((at_ms, member)) => (at_ms.into(), self.first_ballot(at_ms.into(), member)),
                 None => self.planned.pop_first().map(|((at_ms, _), action)| (at_ms, action))?,
             };
-        let request =
-            Request { id: self.next_id, at_ms, via: self.servers.pick(&mut self.rng), action };
+        let via = self.servers.pick(&mut self.rng);
+        let request = Request { id: self.next_id, at_ms, exact: false, via, action };
         self.next_id += 1;
         Some(request)
     }

@@ -111,9 +111,10 @@ impl Ballots {
         self.owed.push(digest);
     }
 
-    /// Checks promise 7. Another submission of the same member may have been counted in a submission's place.
-    pub fn sealed(&self, found: &mut Findings) {
-        for sent in self.owed.iter().filter_map(|digest| self.sent.get(digest)) {
+    /// Checks promise 7, once the board is sealed. Another submission of the same member may have been counted in a submission's place.
+    pub fn check_owed(&mut self, found: &mut Findings) {
+        for sent in std::mem::take(&mut self.owed).iter().filter_map(|digest| self.sent.get(digest))
+        {
             let is_left_out = sent.valid.is_some_and(|valid| !self.has_input(valid.member));
             let case = format_args!("request {}, sent at {} ms", sent.request, sent.first_sent_ms);
             found.note_if(is_left_out, 7, "a ballot that was sent in time was not counted", case);

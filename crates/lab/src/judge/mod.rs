@@ -6,6 +6,8 @@
 //! first what was sent, then the blocks, then the rest.
 
 mod ballots;
+mod closing;
+mod crowding;
 mod findings;
 mod outages;
 mod pace;
@@ -13,7 +15,6 @@ mod shuffles;
 mod terms;
 #[cfg(test)]
 mod tests;
-mod timely;
 mod tracks;
 
 use std::collections::BTreeSet;
@@ -21,18 +22,20 @@ use std::collections::BTreeSet;
 use parmix_crypto::{BatchId, Digest, ServerId};
 use parmix_protocol::{
     Entry, Extension, Offer, OfferId, Reason, Remix, Round, Statement, chain::Block,
+    manifest::Times,
 };
 use serde::{Deserialize, Serialize};
 
 use self::{ballots::Ballots, findings::Findings};
 pub use self::{
     ballots::{Valid, fingerprint},
+    closing::Closing,
+    crowding::Crowding,
     findings::Breach,
-    outages::{Outage, Outages, RECOVERY_MS},
-    pace::{IN_TIME_UNDER_FLOOD_MS, Pace},
+    outages::{Outage, Outages},
+    pace::Pace,
     shuffles::{Shuffles, Slot, slot},
     terms::{Region, Terms},
-    timely::{Crowding, Deadline, IN_TIME_MS},
     tracks::Expected,
 };
 
@@ -69,6 +72,10 @@ pub struct Judge {
     /// Whether the seal holds too few inputs.
     has_too_few: bool,
     extended_by_ms: u64,
+    /// How far the latest extension by hand had moved the cutoff. The allowance runs from there.
+    by_hand_ms: u64,
+    /// The cutoffs, on the observer's clock, that people had set and that the servers then moved by themselves.
+    moved_ms: Vec<f64>,
     abort_requests: BTreeSet<ServerId>,
     /// Servers that signed two shuffles for one slot.
     equivocators: BTreeSet<ServerId>,
@@ -86,6 +93,8 @@ impl Judge {
             is_sealed: false,
             has_too_few: false,
             extended_by_ms: 0,
+            by_hand_ms: 0,
+            moved_ms: Vec::new(),
             abort_requests: BTreeSet::new(),
             equivocators: BTreeSet::new(),
             found: Findings::default(),
@@ -122,11 +131,24 @@ impl Judge {
     /// input at the seal.
     pub fn owes_input(&mut self, digest: Digest) {
         self.ballots.owe(digest);
+        if self.is_sealed {
+            self.ballots.check_owed(&mut self.found);
+        }
     }
 
     /// The cutoff on the observer's clock, after the extensions so far.
     pub fn cutoff_ms(&self) -> f64 {
         self.terms.cutoff_ms
+    }
+
+    /// The cutoff that people set last: the manifest's, or that of an extension by hand.
+    pub fn base_ms(&self) -> f64 {
+        self.terms.cutoff_ms - (self.extended_by_ms - self.by_hand_ms) as f64
+    }
+
+    /// Each cutoff that people had set, and that the servers moved by themselves.
+    pub fn moved_ms(&self) -> &[f64] {
+        &self.moved_ms
     }
 
     /// A client has a receipt for those bytes.
@@ -170,7 +192,7 @@ impl Judge {
     fn seal(&mut self) {
         if !self.is_sealed && !self.may_abort() {
             self.is_sealed = true;
-            self.ballots.sealed(&mut self.found);
+            self.ballots.check_owed(&mut self.found);
             let tracks;
             (tracks, self.has_too_few) = tracks::expected(&self.terms, &self.ballots.voters);
             self.shuffles.begin(tracks);
@@ -199,6 +221,11 @@ impl Judge {
         let case = format_args!("to {} ms", extension.cutoff_ms);
         self.found.note_if(!is_valid, 1, "the cutoff was extended against the rules", case);
         if is_valid {
+            if !is_rung(times, times.cutoff_ms + self.by_hand_ms, extension.cutoff_ms) {
+                self.by_hand_ms = by_ms;
+            } else if self.extended_by_ms == self.by_hand_ms {
+                self.moved_ms.push(self.terms.cutoff_ms);
+            }
             self.terms.cutoff_ms += (by_ms - self.extended_by_ms) as f64;
             self.extended_by_ms = by_ms;
         }
@@ -296,4 +323,14 @@ impl Judge {
     fn may_abort(&self) -> bool {
         self.has_too_few || self.majority_asks_to_abort()
     }
+}
+
+/// Whether servers can have chosen `cutoff_ms` by themselves, with an allowance that runs from `base_ms`.
+fn is_rung(times: Times, base_ms: u64, cutoff_ms: u64) -> bool {
+    let top_ms = (base_ms + times.auto_extend_ms).min(times.latest_cutoff_ms) - 1;
+    let mut periods = (0..22).flat_map(|doublings| [2 << doublings, 3 << doublings]);
+    let is_step = periods.any(|it: u64| {
+        cutoff_ms == base_ms + it * times.closing_ms().min(times.auto_extend_ms) + 1
+    });
+    cutoff_ms == top_ms || (is_step && cutoff_ms < top_ms)
 }

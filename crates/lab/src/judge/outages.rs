@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::workload::Disk;
 
 /// A node counts as faulty for this long after its fault ends, while it catches up.
-pub const RECOVERY_MS: f64 = 5000.0;
+const RECOVERY_MS: f64 = 5000.0;
 /// What a client may lose on each useless server that it meets, and on each of two blocks.
 const DELAY_MS: f64 = 2000.0;
 
@@ -31,6 +31,9 @@ impl Outage {
 
 /// What a round owed, given its faults.
 pub struct Outages {
+    /// Each fault, with its time for recovery.
+    faulty: Vec<Outage>,
+    spare: usize,
     /// The stretches of time in which more nodes were faulty than the round can spare.
     too_many: Vec<(f64, f64)>,
     owes_result: bool,
@@ -52,7 +55,7 @@ impl Outages {
         let owes_result = survives(spare, &[Disk::Restored])
             && survives(tolerate.into(), &[Disk::Restored, Disk::Empty, Disk::Old]);
         let service_ms = DELAY_MS * f64::from(tolerate + 2);
-        Self { too_many: more_than(spare, &faulty), owes_result, service_ms }
+        Self { too_many: more_than(spare, &faulty), faulty, spare, owes_result, service_ms }
     }
 
     /// Whether the round had to end.
@@ -61,10 +64,27 @@ impl Outages {
     }
 
     /// Whether the round was healthy all the time between these times, and had to end.
-    pub fn owes_drain(&self, from_ms: f64, until_ms: f64) -> bool {
+    pub fn was_healthy(&self, from_ms: f64, until_ms: f64) -> bool {
         let overlaps =
             |&(began_ms, ended_ms): &(f64, f64)| began_ms < until_ms && ended_ms > from_ms;
         self.owes_result && !self.too_many.iter().any(overlaps)
+    }
+
+    /// Whether the round had to end, and each outage that began before `began_by_ms` was over by `ended_by_ms`.
+    /// Its nodes may still have been catching up then.
+    pub fn had_ended(&self, began_by_ms: f64, ended_by_ms: f64) -> bool {
+        let is_too_long = |&(began_ms, recovered_ms): &(f64, f64)| {
+            began_ms < began_by_ms && recovered_ms - RECOVERY_MS > ended_by_ms
+        };
+        self.owes_result && !self.too_many.iter().any(is_too_long)
+    }
+
+    /// When the seal was due, if so few nodes failed from the close until then that they could not delay it.
+    pub fn seal_due_ms(&self, close_ms: f64, cutoff_ms: f64) -> Option<f64> {
+        let due_ms = cutoff_ms + self.service_ms;
+        let in_span = self.faulty.iter().filter(|it| it.from_ms < due_ms && it.until_ms > close_ms);
+        let nodes: BTreeSet<_> = in_span.map(|it| it.node).collect();
+        (nodes.len() <= self.spare).then_some(due_ms)
     }
 
     /// Whether the round was healthy for long enough, between these times, to serve a client.
@@ -113,6 +133,13 @@ mod tests {
             outages(&[(0, 0.0, 1000.0), (1, 6000.0, 7000.0), (2, 12e3, 13e3)], Disk::Empty);
         assert!(in_turn.owes_result() && in_turn.owes_answer(0.0, 6000.0));
         assert!(!in_turn.owes_answer(0.0, 5999.0));
+    }
+
+    #[test]
+    fn the_seal_is_due_unless_too_many_nodes_failed_since_the_close_even_in_turn() {
+        let in_turn = outages(&[(0, 0.0, 1000.0), (1, 12e3, 13e3)], Disk::Kept);
+        assert_eq!(in_turn.seal_due_ms(6000.0, 16e3), Some(22e3));
+        assert_eq!(in_turn.seal_due_ms(5999.0, 16e3), None);
     }
 
     #[test]

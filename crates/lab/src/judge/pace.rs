@@ -3,8 +3,6 @@
 //! A rehearsal is not told the round's capacity. It knows a lower bound, which is the best rate that the
 //! same run served well, and it holds the round to that.
 
-/// The floods of a workload cost no ballot that was begun this long before the cutoff.
-pub const IN_TIME_UNDER_FLOOD_MS: f64 = 5000.0;
 /// Rates are taken over this long.
 const SPAN_MS: f64 = 5000.0;
 /// A rate is served well if 99 in 100 wait less than this.

@@ -158,10 +158,8 @@ fn an_honest_history_breaks_nothing() {
 fn a_ballot_that_was_owed_and_left_out_is_caught() {
     let mut judge = History::honest().send(9, Some(9), 9750.0, Unknown).judge();
     judge.owes_input(digest(1));
-    judge.ballots.sealed(&mut judge.found);
     assert_eq!(broken(&judge), [""; 0]);
     judge.owes_input(digest(9));
-    judge.ballots.sealed(&mut judge.found);
     assert_eq!(broken(&judge), ["a ballot that was sent in time was not counted"]);
 }
 

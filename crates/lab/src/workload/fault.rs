@@ -25,7 +25,7 @@ pub enum FaultLine {
 pub struct Fault {
     /// The moment that `at_ms` counts from.
     pub after: Moment,
-    /// May be negative after `open` and `close`, whose times are known beforehand.
+    /// May be negative after `open`, `close` and `cutoff`, whose times are known beforehand.
     #[serde(default, deserialize_with = "super::whole_ms")]
     pub at_ms: i64,
     /// The node: a server or a witness.
@@ -107,7 +107,7 @@ pub struct Misbehaviour {
 pub struct Flood {
     /// The moment that `at_ms` counts from.
     pub after: Moment,
-    /// May be negative after `open` and `close`.
+    /// May be negative after `open`, `close` and `cutoff`.
     #[serde(default, deserialize_with = "super::whole_ms")]
     pub at_ms: i64,
     /// How long it lasts; for good, if absent.
@@ -160,8 +160,10 @@ pub enum Moment {
     Setup,
     /// The window opens.
     Open,
-    /// The cutoff.
+    /// The window ends, and the closing period begins.
     Close,
+    /// The manifest's cutoff.
+    Cutoff,
     /// The first batch starts this shuffle step.
     Step(u16),
     /// Another node first sees this server's shuffle for this step.
@@ -241,6 +243,7 @@ impl fmt::Display for Moment {
             Self::Setup => f.write_str("setup"),
             Self::Open => f.write_str("open"),
             Self::Close => f.write_str("close"),
+            Self::Cutoff => f.write_str("cutoff"),
             Self::Step(step) => write!(f, "step:{step}"),
             Self::Offer(step) => write!(f, "offer:{step}"),
             Self::Decrypt => f.write_str("decrypt"),
@@ -258,13 +261,14 @@ impl FromStr for Moment {
             ("setup", _) => Self::Setup,
             ("open", _) => Self::Open,
             ("close", _) => Self::Close,
+            ("cutoff", _) => Self::Cutoff,
             ("decrypt", _) => Self::Decrypt,
             ("comments", _) => Self::Comments,
             ("result", _) => Self::Result,
             (_, Some(("step", Ok(step)))) => Self::Step(step),
             (_, Some(("offer", Ok(step)))) => Self::Offer(step),
             _ => bail!(
-                "{text:?} is no moment: use setup, open, close, step:K, offer:K, decrypt, comments or result"
+                "{text:?} is no moment: use setup, open, close, cutoff, step:K, offer:K, decrypt, comments or result"
             ),
         })
     }
@@ -295,6 +299,7 @@ mod tests {
             r#"{"after":"decrypt","at_ms":0,"server":4,"do":"kill","disk":"old","snapshot":"close"}"#,
             r#"{"after":"offer:0","at_ms":0,"server":1,"do":"pause"}"#,
             r#"{"after":"close","at_ms":-500,"server":1,"do":"slow","for_ms":1}"#,
+            r#"{"after":"cutoff","at_ms":-500,"server":1,"do":"pause"}"#,
             r#"{"after":"open","at_ms":0,"server":1,"do":"skew","by_ms":-60000}"#,
             r#"{"after":"open","at_ms":0,"server":1,"do":"cut","peers":[0,2],"one_way":true}"#,
             r#"{"do":"misbehave","server":2,"as":"drop","from":"step:1"}"#,

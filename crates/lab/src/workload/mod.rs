@@ -14,7 +14,10 @@ use anyhow::{Context, Result};
 pub use fault::{Disk, Fault, FaultLine, Flood, FloodKind, Harm, Misbehaviour, Moment};
 pub use request::{Action, Copying, Mangling, Request};
 pub use round::{Clients, Constituency, Question, Round, Wording};
-pub(crate) use round::{default_round_trip_ms, default_shared_addresses, default_think_s};
+pub(crate) use round::{
+    default_closing_s, default_round_trip_ms, default_shared_addresses, default_shared_share,
+    default_think_s,
+};
 use serde::{Deserialize, Deserializer};
 
 use crate::jsonl;

@@ -11,9 +11,12 @@ use super::Round;
 pub struct Request {
     /// Unique in the workload.
     pub id: i64,
-    /// When it is sent, from open.
+    /// When it is due, from open.
     #[serde(deserialize_with = "super::whole_ms")]
     pub at_ms: i64,
+    /// Whether it is sent at `at_ms` even past the window, as a request in the closing period must be.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub exact: bool,
     /// The server that is tried first.
     pub via: u16,
     /// What is sent.
@@ -127,6 +130,12 @@ impl Action {
 }
 
 impl Request {
+    /// When it is sent, from open. One that is past the window is as late for the cutoff as it is for the close.
+    pub fn sending_ms(&self, round: &Round) -> i64 {
+        let is_put_off = self.at_ms > round.window_ms() as i64 && !self.exact;
+        self.at_ms.saturating_add(if is_put_off { round.closing_ms() as i64 } else { 0 })
+    }
+
     pub(super) fn check(&self, round: &Round) -> Result<()> {
         ensure!(usize::from(self.via) < round.nodes(), "there is no server {}", self.via);
         if let Some(member) = self.action.member() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use parmix_protocol::{
     ballot::{self, Comments},
-    manifest::witnesses_fit,
+    manifest::{DEFAULT_CLOSING_MS, witnesses_fit},
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,11 @@ use serde::{Deserialize, Serialize};
 pub struct Round {
     /// The size of the roll.
     pub members: u32,
-    /// Seconds from open to cutoff.
+    /// Seconds from open to close.
     pub window_s: f64,
+    /// Seconds from the close to the cutoff.
+    #[serde(default = "default_closing_s")]
+    pub closing_s: f64,
     /// Mix servers, M.
     pub servers: u16,
     /// Dishonest servers tolerated, T.
@@ -65,9 +68,12 @@ pub struct Round {
     /// Between a browser and each server.
     #[serde(default = "default_round_trip_ms")]
     pub round_trip_ms: f64,
-    /// A fifth of the browsers share this many addresses. With 0, each has its own.
+    /// Some of the browsers share this many addresses. With 0, each has its own.
     #[serde(default = "default_shared_addresses")]
     pub shared_addresses: u32,
+    /// The share of the browsers that use those addresses: 1 in a hall.
+    #[serde(default = "default_shared_share")]
+    pub shared_share: f64,
     /// How long before its `at_ms` a browser opens the link.
     #[serde(default = "default_think_s")]
     pub think_s: f64,
@@ -151,6 +157,14 @@ fn default_give_up_s() -> f64 {
     7200.0
 }
 
+pub(crate) fn default_closing_s() -> f64 {
+    DEFAULT_CLOSING_MS as f64 / 1000.0
+}
+
+pub(crate) fn default_shared_share() -> f64 {
+    0.2
+}
+
 pub(crate) fn default_round_trip_ms() -> f64 {
     50.0
 }
@@ -206,9 +220,19 @@ impl Round {
         2 * (usize::from(self.tolerate) + 1)
     }
 
-    /// Milliseconds from open to cutoff.
+    /// Milliseconds from open to close.
     pub fn window_ms(&self) -> u64 {
         (self.window_s * 1000.0).round() as u64
+    }
+
+    /// Milliseconds from the close to the cutoff.
+    pub fn closing_ms(&self) -> u64 {
+        (self.closing_s * 1000.0).round() as u64
+    }
+
+    /// Milliseconds from open to the manifest's cutoff.
+    pub fn cutoff_ms(&self) -> u64 {
+        self.window_ms() + self.closing_ms()
     }
 
     /// The most by which servers may extend the cutoff by themselves, in milliseconds.
@@ -240,6 +264,8 @@ impl Round {
         const YEAR_S: f64 = 365.0 * 86_400.0;
         ensure!(self.servers > 0, "a round needs at least one server");
         ensure!((0.001..YEAR_S).contains(&self.window_s), "window_s must be above 0, under a year");
+        ensure!((0.001..=3600.0).contains(&self.closing_s), "closing_s must be above 0, to 3600");
+        ensure!((0.0..=1.0).contains(&self.shared_share), "shared_share must be from 0 to 1");
         ensure!((0.0..YEAR_S).contains(&self.give_up_s), "give_up_s must be from 0 to a year");
         ensure!(
             (0.0..=3600.0).contains(&self.auto_extend_s),

@@ -13,7 +13,7 @@ fn with_browsers() -> Shape {
 fn browsers_get_every_kind_of_answer_over_tls_though_a_server_is_cut_off() {
     let cut = json!({"after": "open", "at_ms": 500, "for_ms": 2000, "server": 1, "do": "cut"});
     let played = rehearse(&Shape { batches: None, ..with_browsers() }, [cut]).published();
-    assert_eq!(played.summary.cutoff_ms, 4000);
+    assert_eq!(played.summary.cutoff_ms, 8000);
     assert!(played.summary.requests.refused >= 9);
 
     let history = played.lines("history.jsonl");

@@ -31,6 +31,7 @@ pub fn small() -> Shape {
     Shape {
         submissions: 300,
         window_s: 4.0,
+        closing_s: 4.0,
         batches: Some(9),
         give_up_s: 180.0,
         ..Shape::default()

@@ -52,6 +52,8 @@ pub fn run(Args { submissions, open, messages, out }: Args) -> Result<ExitCode> 
     let shape = Shape {
         submissions,
         window_s,
+        // As in a meeting, since someone is watching.
+        closing_s: 5.0,
         messages,
         ranked: !messages,
         apart: !messages,

@@ -57,7 +57,8 @@ impl Nodes {
     /// As [`Nodes::new`], with other values for some fields of `round.json`.
     pub fn with(changes: Value) -> Self {
         let (dir, _permit) = (folder(), cluster_permit());
-        let mut settings = json!({"members": 1000, "window_s": 3600, "servers": SERVERS,
+        // With the default closing period, the cutoff comes an hour after the opening.
+        let mut settings = json!({"members": 1000, "window_s": 3590, "servers": SERVERS,
                                   "tolerate": 1, "comment_bytes": 140, "batches": 4});
         settings.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
         let now_ms = unix_ms();
