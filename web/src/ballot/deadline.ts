@@ -4,6 +4,7 @@
 
 import { t } from "../member/text.ts";
 import type { Servers } from "../net/servers.ts";
+import { closeOf } from "../protocol/round.ts";
 import { fill, h, note } from "../ui/dom.ts";
 import { duration, moment } from "../ui/language.ts";
 
@@ -33,15 +34,18 @@ export class Deadline {
     setInterval(() => this.#timer.isConnected && this.#tick(), TICK_MS);
   }
 
-  /** The cutoff, and whether it was extended. */
+  /** The close, and whether it was extended. */
   notice(): HTMLElement {
     const { cutoff, round } = this.servers;
-    const { cutoff_ms, auto_extend_ms = 0 } = round.manifest.times;
-    const [first, latestMs] = [moment(cutoff_ms), cutoff_ms + auto_extend_ms];
+    const plannedMs = closeOf(round.manifest);
+    const [first, latestMs] = [
+      moment(plannedMs),
+      plannedMs + (round.manifest.times.auto_extend_ms ?? 0),
+    ];
     fill(
       this.#notice,
-      h("p", { class: "lead" }, t("choose.lead", { cutoff: moment(cutoff.atMs) })),
-      cutoff.atMs < latestMs && h("p", {}, t("choose.mayExtend", { cutoff: moment(latestMs) })),
+      h("p", { class: "lead" }, t("choose.lead", { cutoff: moment(cutoff.closeMs) })),
+      cutoff.closeMs < latestMs && h("p", {}, t("choose.mayExtend", { cutoff: moment(latestMs) })),
       cutoff.extendedToMs !== undefined && note("calm", t("choose.extended", { cutoff: first })),
     );
     return this.#notice;
@@ -56,7 +60,7 @@ export class Deadline {
   /** A warning that appears when the time is nearly up. */
   warning = (): HTMLElement => this.#hurry;
 
-  #leftMs = () => this.servers.cutoff.atMs - this.servers.clock.nowMs();
+  #leftMs = () => this.servers.cutoff.closeMs - this.servers.clock.nowMs();
 
   #tick(): void {
     const epochMs = Date.now() - performance.now();

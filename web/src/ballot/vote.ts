@@ -123,7 +123,7 @@ class Visit {
         allQuestions(form).length === 0 && senderNote(this.round),
         ballotForm(form, this.#constituency, this.#draft, keep, () => this.#review(key)),
         this.#unusedNote(key),
-        limits(this.round),
+        limits(this.#servers),
       ],
     }));
   }
@@ -249,14 +249,19 @@ function senderNote({ manifest }: Round): HTMLElement {
   return note("warn", t("choose.senders", { issuer }));
 }
 
-function limits({ manifest }: Round): HTMLElement {
+function limits({ round: { manifest }, cutoff }: Servers): HTMLElement {
   const issuer = manifest.issuing.issuers.length === 1 ? "issuer" : "issuers";
   const points = ["secret", "public", "device", "proof", issuer] as const;
   const list = points.map((point) => h("li", {}, t(`limits.${point}`)));
+  const times = {
+    close: moment(cutoff.closeMs, "2-digit"),
+    cutoff: moment(cutoff.atMs, "2-digit"),
+  };
   return h(
     "details",
     {},
     h("summary", {}, t("limits.title")),
     h("ul", {}, list, h("li", {}, t("start.history"))),
+    h("p", { class: "hint" }, t("limits.times", times)),
   );
 }

@@ -3,7 +3,7 @@
 import { attempt } from "../crypto/bytes.ts";
 import type { Extension } from "../protocol/api.ts";
 import { checkExtension } from "../protocol/extension.ts";
-import type { Round } from "../protocol/round.ts";
+import { type Round, closeOf } from "../protocol/round.ts";
 
 export class Cutoff {
   /** The latest cutoff that a majority has signed, and that T+1 servers hold. */
@@ -13,6 +13,11 @@ export class Cutoff {
 
   get atMs(): number {
     return this.extendedToMs ?? this.round.manifest.times.cutoff_ms;
+  }
+
+  /** The end of the vote as members are told it. */
+  get closeMs(): number {
+    return closeOf(this.round.manifest, this.atMs);
   }
 
   /** The cutoff that one server's answer shows. An old or a false extension shows nothing new. */

@@ -80,6 +80,8 @@ export interface Manifest extends Titled {
   };
   times: {
     open_ms: number;
+    /** Absent in version 3. */
+    close_ms?: number;
     cutoff_ms: number;
     latest_cutoff_ms: number;
     auto_extend_ms?: number;

@@ -5,7 +5,7 @@ import { tagged } from "../crypto/hash.ts";
 import { type Manifest, nodesOf } from "./api.ts";
 import { width } from "./form.ts";
 
-const VERSION = 3;
+const VERSIONS = [3, 4];
 
 export interface Round {
   id: Uint8Array;
@@ -26,12 +26,17 @@ export interface Round {
 /** How many of so many nodes must sign a block. */
 export const quorumOf = (nodes: number): number => nodes - Math.floor((nodes - 1) / 3);
 
+/** The close that goes with a cutoff. An extension moves both alike, and version 3 has one time for both. */
+export function closeOf({ times }: Manifest, cutoffMs = times.cutoff_ms): number {
+  return cutoffMs - (times.cutoff_ms - (times.close_ms ?? times.cutoff_ms));
+}
+
 /** With `expected`, it refuses the manifest of any other round. */
 export function readRound(bytes: Uint8Array, expected?: Uint8Array): Round {
   const id = tagged("parmix v3 manifest", bytes);
   ensure(!expected || equalBytes(id, expected), "the manifest is of another round");
   const manifest: Manifest = JSON.parse(new TextDecoder().decode(bytes));
-  ensure(manifest.version === VERSION, "the manifest is for another protocol version");
+  ensure(VERSIONS.includes(manifest.version), "the manifest is for another protocol version");
   const keys = nodesOf(manifest).map((node) => fromHex(node.key));
   return {
     id,

@@ -11,11 +11,14 @@ import { fill, h, note } from "../ui/dom.ts";
 import { speakOf } from "../ui/language.ts";
 import { masthead } from "../ui/masthead.ts";
 import { words } from "../ui/wording.ts";
-import { ask } from "./node.ts";
+import { ask, nodeNowMs } from "./node.ts";
+import { currencyOf } from "./overview.ts";
 import { type Heard, Pace } from "./pace.ts";
 import { type Page, page } from "./page.ts";
 import { Live } from "./parts.ts";
 import { t } from "./text.ts";
+
+const TICK_MS = 250;
 
 const header = h("header");
 const main = h("main", { class: "column" });
@@ -30,6 +33,13 @@ let status: Status | undefined;
 let result: Result | undefined;
 let elected: Count[] | undefined;
 let shown: Page | undefined;
+/** Whether the node answered when it was last asked. */
+let isHeard = false;
+
+function tellPhase() {
+  if (manifest && status)
+    shown?.headline(status, currencyOf(manifest, status, isHeard, nodeNowMs()));
+}
 
 function redraw() {
   if (manifest) speakOf(manifest);
@@ -38,12 +48,14 @@ function redraw() {
   document.title = manifest ? words(manifest.title) : t("brand");
   fill(main, shown?.content ?? h("h1", {}, t("loading")));
   if (status) shown?.update(status, result, elected);
+  tellPhase();
 }
 
 async function poll(): Promise<Heard> {
   manifest ??= await ask<Manifest>("manifest");
   const latest = manifest && (await ask<Status>("overview"));
   contact.update(latest ? "" : t("trouble.lost"));
+  isHeard = latest !== undefined;
   if (!manifest || !latest) return "failure";
   const isNews = JSON.stringify(latest) !== JSON.stringify(status);
   status = latest;
@@ -69,6 +81,7 @@ async function follow() {
   const pace = new Pace();
   for (;;) {
     const wait = pace.next(await poll(), status?.phase);
+    tellPhase();
     await new Promise((resolve) => setTimeout(resolve, wait));
     // A hidden tab gets no frames, and so asks nothing.
     await new Promise(requestAnimationFrame);
@@ -76,4 +89,5 @@ async function follow() {
 }
 
 redraw();
+setInterval(tellPhase, TICK_MS);
 void follow();

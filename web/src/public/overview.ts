@@ -8,6 +8,7 @@ import {
   hasEnded,
   standsStill,
 } from "../protocol/api.ts";
+import { closeOf } from "../protocol/round.ts";
 import { bar } from "../ui/counts.ts";
 import { type Child, foreign, h, note } from "../ui/dom.ts";
 import { moment, number, percent, period, share } from "../ui/language.ts";
@@ -30,18 +31,45 @@ const STAGE_OF: Record<Exclude<Phase, "aborted">, (typeof STAGES)[number]> = {
 
 const BEFORE_DECRYPTION: Phase[] = ["ready", "intake", "sealed", "mixing", "embargoed"];
 
-export function stages({ times, servers }: Manifest, status: Status): Child {
+/** Whether a status still tells if voting is open. It stops doing so at the next planned change, or if the node is lost. */
+export type Currency = "current" | "closing" | "unknown";
+
+export function currencyOf(
+  manifest: Manifest,
+  status: Status,
+  isHeard: boolean,
+  nowMs: number,
+): Currency {
+  const { phase } = status;
+  if (phase !== "ready" && phase !== "intake") return "current";
+  if (!isHeard || !status.caught_up) return "unknown";
+  if (nowMs >= closeOf(manifest, status.cutoff_ms)) return "closing";
+  return phase === "ready" && nowMs >= manifest.times.open_ms ? "unknown" : "current";
+}
+
+/** The small print. */
+export function closeAndCutoff(manifest: Manifest, cutoffMs: number): Child {
+  const closeMs = closeOf(manifest, cutoffMs);
+  const times = { close: moment(closeMs, "2-digit"), cutoff: moment(cutoffMs, "2-digit") };
+  return closeMs < cutoffMs && t("times", times);
+}
+
+export function stages(manifest: Manifest, status: Status, currency: Currency): Child {
+  const { times, servers } = manifest;
   const { phase } = status;
   if (isGivenUp(servers.length, status)) {
     const what = phase === "answers-published" ? "answersStand" : "givenUp";
     return h("p", { class: "lead" }, t(`phase.${what}`));
   }
-  const values = { open: moment(times.open_ms), cutoff: moment(status.cutoff_ms) };
+  const values = {
+    open: moment(times.open_ms),
+    cutoff: moment(closeOf(manifest, status.cutoff_ms)),
+  };
   const isDueLater = times.reveal_ms !== undefined && BEFORE_DECRYPTION.includes(phase);
   const sentence = h(
     "p",
     { class: "lead" },
-    t(`phase.${headline(status)}`, values),
+    t(`phase.${headline(status, currency)}`, values),
     isDueLater && [" ", h("strong", {}, t("phase.due", { reveal: moment(times.reveal_ms!) }))],
   );
   if (phase === "aborted" || STAGE_OF[phase] === "result") return sentence;
@@ -61,8 +89,9 @@ function isGivenUp(servers: number, status: Status) {
 }
 
 /** The phase, unless its usual sentence would promise too much. */
-function headline({ phase, mirror, stalled }: Status) {
+function headline({ phase, mirror, stalled }: Status, currency: Currency) {
   if (stalled) return phase === "intake" ? "stalledVoting" : "stalled";
+  if (currency !== "current") return currency;
   if (phase === "answers-published" && mirror.state === "answers-verified")
     return "answersVerified";
   return phase === "published" && mirror.state !== "verified" ? "provisional" : phase;
@@ -109,7 +138,8 @@ export function troubles(manifest: Manifest, status: Status): Child {
   const planned = manifest.times.cutoff_ms;
   const asked = status.abort_requests;
   return [
-    status.cutoff_ms > planned && note("calm", t("trouble.extended", { cutoff: moment(planned) })),
+    status.cutoff_ms > planned &&
+      note("calm", t("trouble.extended", { cutoff: moment(closeOf(manifest)) })),
     status.clock_error_ms !== null && note("warn", t("trouble.clock")),
     status.lost_secret && note("warn", t("trouble.lostSecret")),
     status.lost_blobs &&

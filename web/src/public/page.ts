@@ -9,7 +9,7 @@ import { comments } from "./comments.ts";
 import { downloads } from "./downloads.ts";
 import { type Mix, grid } from "./grid.ts";
 import { type Presence, nodeList } from "./nodes.ts";
-import { alarms, stages, troubles, turnout } from "./overview.ts";
+import { type Currency, alarms, closeAndCutoff, stages, troubles, turnout } from "./overview.ts";
 import { Live, fold, nameOf, scroller, section } from "./parts.ts";
 import { type Regional, regions } from "./regions.ts";
 import { type Counted, abortNotice, counts, verdict } from "./result.ts";
@@ -18,12 +18,15 @@ import { t } from "./text.ts";
 
 export interface Page {
   content: Child;
+  /** Time alone can change the headline. */
+  headline(status: Status, currency: Currency): void;
   update(status: Status, result: Result | undefined, elected: Count[] | undefined): void;
 }
 
 export function page(manifest: Manifest, { round, node }: Status): Page {
   const announced = () => h("div", { role: "status" });
-  const phase = new Live((status: Status) => stages(manifest, status), announced());
+  const phase = new Live((data: [Status, Currency]) => stages(manifest, ...data), announced());
+  const times = new Live((ms: number) => closeAndCutoff(manifest, ms), h("p", { class: "hint" }));
   const alarm = new Live(alarms, announced());
   const trouble = new Live((data: Status) => troubles(manifest, data), announced());
   const inputs = new Live((status: Status) => turnout(manifest, status));
@@ -58,15 +61,17 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
         t("nodes.title"),
         h("p", { class: "hint" }, t("nodes.lead", { name: nameOf(manifest, node) })),
         nodes.element,
+        times.element,
         h("p", { class: "hint round" }, t("round"), " ", h("code", {}, round)),
       ),
       secrecy(manifest),
       files.element,
       manifest.help !== undefined && section("help", t("help"), prose(manifest.help)),
     ],
+    headline: (status, currency) => phase.update([status, currency]),
     update(status, result, elected) {
       const { batches, tasks, blamed, absent, mirror } = status;
-      phase.update(status);
+      times.update(status.cutoff_ms);
       alarm.update(status);
       trouble.update(status);
       inputs.update(status);

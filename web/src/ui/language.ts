@@ -109,10 +109,10 @@ export function percent(fraction: number, decimals = 1): string {
   return fraction.toLocaleString(locale(), { style: "percent", minimumFractionDigits: decimals });
 }
 
-export function moment(ms: number): string {
+export function moment(ms: number, second?: "2-digit"): string {
   const day = { year: "numeric", month: "long", day: "numeric" } as const;
   const time = { hour: "numeric", minute: "2-digit", timeZoneName: "short" } as const;
-  return new Date(ms).toLocaleString(locale(), { ...day, ...time });
+  return new Date(ms).toLocaleString(locale(), { ...day, ...time, second });
 }
 
 /** To the second, since what matters is how near the cutoff it was. */

@@ -90,6 +90,23 @@ function batch(number: number, done: number): BatchStatus {
   };
 }
 
+test("voting is called open only before the close, and while the node answers", async (t) => {
+  const { close_ms, cutoff_ms } = manifest.times;
+  const says: { status?: Status | undefined } = { status: { ...STATUS, phase: "intake" } };
+  const page = await visit(t, says as { status: Status });
+  const lead = (text: RegExp) => page.locator(".lead").getByText(text).waitFor();
+  await page.clock.setFixedTime(close_ms! - 1);
+  await lead(/^Voting is open until 9 October 2096 at 06:46 BST/);
+  await unfold(page);
+  await page.getByText(/The close: .*06:46:30.*The cutoff.*06:46:40/).waitFor();
+  await page.clock.setFixedTime(close_ms!);
+  await lead(/^The closing time, .* has passed/);
+  says.status = { ...STATUS, phase: "intake", cutoff_ms: cutoff_ms + 85_000 };
+  await lead(/^Voting is open until 9 October 2096 at 06:47 BST/);
+  says.status = undefined;
+  await lead(/^This page cannot tell whether voting is open/);
+});
+
 test("a round that stands still is given up once a majority of the servers says so", async (t) => {
   const gave_up = [0, 1, 2, 3, 4].map((server) => notice(server));
   const stalled = { nodes: [] };

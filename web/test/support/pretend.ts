@@ -49,7 +49,7 @@ const node = (number: number) => ({
 });
 
 export const manifest: Manifest = {
-  version: 3,
+  version: 4,
   title: "Annual ballot",
   tolerate: 3,
   servers: [0, 1, 2, 3, 4, 5, 6, 7, 8].map(node),
@@ -59,6 +59,7 @@ export const manifest: Manifest = {
   issuing: { issuers: [{ name: "The organiser", key: "" }], late_members: 0, reissues: 0 },
   times: {
     open_ms: 4_000_000_000_000,
+    close_ms: 4_000_599_990_000,
     cutoff_ms: 4_000_600_000_000,
     latest_cutoff_ms: 4_000_700_000_000,
   },
