@@ -5,8 +5,10 @@ use std::{fmt, str::FromStr, sync::LazyLock};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use data_encoding::{Encoding, Specification};
+use icu_normalizer::DecomposingNormalizerBorrowed;
 use parmix_crypto::{Digest, MemberId, PublicKey, RoundId, sign::SigningKey, submission::encrypt};
 use parmix_protocol::{IssuerId, MAX_VERSION, Submission};
+use percent_encoding::percent_decode_str;
 use zeroize::Zeroizing;
 
 pub(crate) const SECRET_LEN: usize = 12;
@@ -14,6 +16,9 @@ const BODY_LEN: usize = 4 + 1 + SECRET_LEN;
 const CODE_CHECK_LEN: usize = 3;
 const LINK_CHECK_LEN: usize = 5;
 const GROUP_LEN: usize = 4;
+const LINK_LEN: usize = 72;
+/// Room for a link inside the addresses that mail scanners wrap round it.
+const MAX_TEXT_BYTES: usize = 8192;
 
 pub(crate) type Secret = Zeroizing<[u8; SECRET_LEN]>;
 
@@ -50,8 +55,8 @@ pub enum BadCredential {
 impl Credential {
     /// Reads a typed code, in any case, with or without spaces and dashes.
     pub fn from_code(round: RoundId, text: &str) -> Result<Self, BadCredential> {
-        let letters = text.chars().filter(|it| it.is_alphanumeric());
-        let letters = Zeroizing::new(String::from_iter(letters.map(|it| it.to_ascii_uppercase())));
+        let letters = plain_letters(text).filter(|it| it.is_alphanumeric());
+        let letters = Zeroizing::new(String::from_iter(letters.flat_map(char::to_uppercase)));
         let bytes = CODE.decode(letters.as_bytes()).map_err(|_| BadCredential::Code)?;
         Self::from_bytes(round, &Zeroizing::new(bytes), CODE_CHECK_LEN).ok_or(BadCredential::Code)
     }
@@ -138,6 +143,12 @@ impl Credential {
         Zeroizing::new(body.iter().chain(&check).take(BODY_LEN + check_len).copied().collect())
     }
 
+    fn from_link(letters: &[u8]) -> Option<Self> {
+        let bytes = Zeroizing::new(URL_SAFE_NO_PAD.decode(letters).ok()?);
+        let (&round, rest) = bytes.split_first_chunk()?;
+        Self::from_bytes(RoundId(Digest(round)), rest, LINK_CHECK_LEN)
+    }
+
     fn from_bytes(round: RoundId, bytes: &[u8], check_len: usize) -> Option<Self> {
         let (&[member @ .., half], rest) = bytes.split_first_chunk::<5>()?;
         let read = Self {
@@ -154,15 +165,33 @@ impl Credential {
 impl FromStr for Credential {
     type Err = BadCredential;
 
-    /// Takes a whole link, or what follows its `#`, with any punctuation that was copied after it.
+    /// Takes a whole link, or what follows its `#`, as a mail program or a keyboard may leave it: escaped,
+    /// broken over lines, or with more before or after it. The check shows where in the text it is.
     fn from_str(text: &str) -> Result<Self, BadCredential> {
-        let text = text.rsplit_once('#').map_or(text, |(_, fragment)| fragment).trim();
-        let text =
-            text.trim_end_matches(|it: char| !it.is_ascii_alphanumeric() && it != '-' && it != '_');
-        let bytes = Zeroizing::new(URL_SAFE_NO_PAD.decode(text).map_err(|_| BadCredential::Link)?);
-        let (&round, rest) = bytes.split_first_chunk().ok_or(BadCredential::Link)?;
-        Self::from_bytes(RoundId(Digest(round)), rest, LINK_CHECK_LEN).ok_or(BadCredential::Link)
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(BadCredential::Link);
+        }
+        let text = Zeroizing::new(percent_decode_str(text).decode_utf8_lossy().into_owned());
+        let mut letters = Zeroizing::new(Vec::with_capacity(2 * text.len()));
+        for letter in plain_letters(&text) {
+            match letter {
+                // Keyboards make a long dash of two hyphens.
+                '\u{2014}' => letters.extend(b"--"),
+                '\u{2010}'..='\u{2013}' | '\u{2212}' => letters.push(b'-'),
+                'A'..='Z' | 'a'..='z' | '0'..='9' | '-' | '_' => letters.push(letter as u8),
+                _ => {}
+            }
+        }
+        let mut found = letters.windows(LINK_LEN).filter_map(Self::from_link);
+        let first = found.next().ok_or(BadCredential::Link)?;
+        let is_alone = found.all(|other| other.to_text() == first.to_text());
+        is_alone.then_some(first).ok_or(BadCredential::Link)
     }
+}
+
+/// The text with wide letters as ordinary ones, and with accents apart from their letters.
+fn plain_letters(text: &str) -> impl Iterator<Item = char> {
+    DecomposingNormalizerBorrowed::new_nfkd().normalize_iter(text.chars())
 }
 
 impl fmt::Debug for Credential {
@@ -216,6 +245,25 @@ mod tests {
             wrong.chain([swapped, short]).for_each(|it| assert_eq!(is_read(&it), it == code));
         }
         assert!(Credential::from_code(RoundId(Digest([3; 32])), &example().code()).is_err());
+    }
+
+    #[test]
+    fn links_and_codes_are_read_as_the_vectors_say() {
+        let vectors: serde_json::Value =
+            include_str!("../../../vectors/links.json").parse().unwrap();
+        let from_code = |text: &str| Credential::from_code(ROUND, text);
+        for (kind, read) in
+            [("links", &Credential::from_str as &dyn Fn(&str) -> _), ("codes", &from_code)]
+        {
+            for case in vectors[kind].as_array().unwrap() {
+                let found = read(case["text"].as_str().unwrap()).ok().map(|it| it.to_text());
+                assert_eq!(
+                    found.as_ref().map(|it| it.as_str()),
+                    case["credential"].as_str(),
+                    "{case}"
+                );
+            }
+        }
     }
 
     #[test]

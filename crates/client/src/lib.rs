@@ -42,6 +42,7 @@ mod outbox;
 mod overview;
 mod receipt_limit;
 mod repeat;
+pub mod schedule;
 mod slots;
 mod statements;
 mod submit;
