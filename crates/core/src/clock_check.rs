@@ -1,4 +1,4 @@
-//! Whether this node's clock is wrong. That informs people, and a node whose clock is behind lists less in the drain.
+//! Whether this node's clock is wrong. That informs people, and a server whose clock is far ahead gives no word.
 
 use std::collections::BTreeMap;
 
@@ -17,8 +17,8 @@ pub(crate) struct ClockCheck {
 }
 
 impl ClockCheck {
-    /// A clock counts as wrong beyond half the manifest's tolerance, which is all that the drain allows for
-    /// network delay and clock error together.
+    /// A clock counts as wrong beyond half the manifest's tolerance, which leaves the other half for a block to reach
+    /// its voters.
     pub(crate) fn new(round: &Round, me: NodeId) -> Self {
         let manifest = round.manifest();
         let (nodes, allowed_ms) = (manifest.node_count(), manifest.times.tolerance_ms / 2);

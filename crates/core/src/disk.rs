@@ -13,7 +13,7 @@ pub enum Note {
     Confirmations,
     /// Its evidence that the board has forked.
     Fork,
-    /// The extension of the cutoff that it holds, whether it has voted to seal, and what it owes for a jump of its clock.
+    /// The extension of the cutoff that it holds, and whether it has voted to seal.
     Extensions,
 }
 
@@ -29,15 +29,6 @@ pub enum Release {
     Output(BatchId, Step),
     /// Their proof, and the offer that names both.
     Offer(BatchId, Step),
-}
-
-/// A write to the file of undecided submissions.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PoolWrite {
-    /// Adds to its end.
-    Append(Vec<u8>),
-    /// Replaces it, all or nothing.
-    Replace(Vec<u8>),
 }
 
 /// Durable storage. A write that returns `Ok` survives a power cut.
@@ -62,10 +53,4 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Writes a note.
     fn write_note(&self, note: Note, bytes: &[u8]) -> io::Result<()>;
-
-    /// The file of undecided submissions, which is empty on a new disk.
-    fn read_pool(&self) -> io::Result<Vec<u8>>;
-
-    /// Writes to that file.
-    fn write_pool(&self, write: PoolWrite) -> io::Result<()>;
 }

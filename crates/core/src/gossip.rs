@@ -8,7 +8,7 @@ use parmix_protocol::{
 };
 
 use crate::{
-    drain::{holdings::HeldList, pulse::Pulse, reports::Report},
+    closing::Word,
     peers::{Announcement, Appeal, EarlyOutput},
 };
 
@@ -24,12 +24,8 @@ pub enum Gossip {
     Submissions(Vec<u8>),
     /// A statement for the next leader.
     Statement(Signed<Statement>),
-    /// Other submissions that the sender may propose, concatenated, so that the receiver can vote for them.
-    Echo(Vec<u8>),
-    /// How far the sender has drained.
-    Report(Report),
-    /// Submissions that a node held in time.
-    Held(HeldList),
+    /// Servers' words that they were well in the closing period.
+    Words(Vec<Signed<Word>>),
     /// Servers' consents to a later cutoff.
     Consents(Vec<Signed<Consent>>),
     /// The sender is there, and says whether it can work.
@@ -44,8 +40,6 @@ pub enum Gossip {
     Appeal(Appeal),
     /// The sender, a server, serves the output of a shuffle that it is still proving.
     EarlyOutput(EarlyOutput),
-    /// How the sender is doing around the cutoff.
-    Pulse(Pulse),
 }
 
 impl Gossip {
@@ -53,15 +47,11 @@ impl Gossip {
     pub const SUBMISSIONS_TAG: u8 = 0;
     /// The first byte of an encoded [`Gossip::Statement`].
     pub const STATEMENT_TAG: u8 = 1;
-    /// The first byte of an encoded [`Gossip::Echo`].
-    pub const ECHO_TAG: u8 = 2;
-    /// The first byte of an encoded [`Gossip::Report`].
-    pub const REPORT_TAG: u8 = 3;
-    /// The first byte of an encoded [`Gossip::Held`].
-    pub const HELD_TAG: u8 = 4;
-    const CONSENTS_TAG: u8 = 5;
-    const FORK_TAG: u8 = 7;
-    const CHANGES_TAG: u8 = 8;
+    /// The first byte of an encoded [`Gossip::Words`].
+    pub const WORDS_TAG: u8 = 2;
+    const CONSENTS_TAG: u8 = 3;
+    const FORK_TAG: u8 = 5;
+    const CHANGES_TAG: u8 = 6;
 
     /// The message as it is sent.
     pub fn to_bytes(&self) -> Bytes {
@@ -81,10 +71,8 @@ pub struct Heartbeat {
     pub gave_up: Option<Signed<GiveUp>>,
     /// Its clock.
     pub clock_ms: u64,
-    /// Its [older clock](crate::clock_jump).
-    pub older_clock_ms: u64,
-    /// Since when the board has had a quorum without a break, by that clock and as far as the node knows.
-    pub quorum_since_ms: u64,
+    /// Whether it would refuse the seal, so that operators can join in an extension.
+    pub holds_back: bool,
     /// The nodes whose clocks it finds too far ahead of its own, and by how many milliseconds.
     pub ahead: Vec<(NodeId, u64)>,
 }
@@ -92,7 +80,7 @@ pub struct Heartbeat {
 /// What it takes to handle a message, so that a driver can choose a thread for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cost {
-    /// It holds submissions, and is only stamped with the time and queued. Handle it as soon as it arrives.
+    /// It holds submissions, and is only queued. Handle it as soon as it arrives.
     Queued,
     /// It writes nothing, and waits for no block.
     Quick,
@@ -104,7 +92,7 @@ impl Cost {
     /// The cost of an encoded message, by its first byte.
     pub fn of(message: &[u8]) -> Self {
         match message.first() {
-            Some(&(Gossip::SUBMISSIONS_TAG | Gossip::ECHO_TAG)) => Self::Queued,
+            Some(&Gossip::SUBMISSIONS_TAG) => Self::Queued,
             Some(
                 &(Gossip::STATEMENT_TAG
                 | Gossip::CONSENTS_TAG
@@ -114,15 +102,6 @@ impl Cost {
             _ => Self::Quick,
         }
     }
-}
-
-/// A message of submissions that has arrived.
-#[derive(Clone, Debug)]
-pub(crate) struct Incoming {
-    pub(crate) from: NodeId,
-    /// When it arrived, by this node's clock.
-    pub(crate) arrived_ms: u64,
-    pub(crate) gossip: Gossip,
 }
 
 /// A message to send.
@@ -140,10 +119,9 @@ impl Outgoing {
         Self { to: None, gossip }
     }
 
-    /// As many messages of `kind`, [`Gossip::Submissions`] or [`Gossip::Echo`], as `submissions` need.
+    /// As many messages as `submissions` need.
     pub fn of_submissions<'a>(
         to: Option<NodeId>,
-        kind: fn(Vec<u8>) -> Gossip,
         submissions: impl IntoIterator<Item = &'a Submission>,
     ) -> Vec<Self> {
         let mut messages = Vec::<Vec<u8>>::new();
@@ -155,6 +133,6 @@ impl Outgoing {
                 _ => messages.push(bytes.to_vec()),
             }
         }
-        messages.into_iter().map(|bytes| Self { to, gossip: kind(bytes) }).collect()
+        messages.into_iter().map(|bytes| Self { to, gossip: Gossip::Submissions(bytes) }).collect()
     }
 }

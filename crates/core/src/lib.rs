@@ -25,7 +25,7 @@
 //! | module | what it decides |
 //! |---|---|
 //! | [`ledger`] | which entries to admit, propose and vote for |
-//! | [`drain`] | what still gets in after the cutoff, and when to seal |
+//! | [`closing`] | when to seal, and when to ask for a later cutoff instead |
 //! | [`gossip`] | nothing. It defines what nodes tell each other, which `node/hearing.rs` dispatches |
 //! | [`peers`] | who is absent, whether the link is full, whom to ask for a blob |
 //! | [`scheduler`] | which server does each duty, and when another takes over |
@@ -47,7 +47,7 @@
 //! **A new timeout rule.** Put its constant in [`tuning`], with the reason. If it is about a late server,
 //! the rule goes in `Scheduler::can_count_on`; about a silent one, in [`peers::Presence`]; about a slow
 //! download, in `peers/pace.rs`. Show it working in the simulator's `cases/schedule.rs`. Two kinds of
-//! timeout are elsewhere: those around the cutoff are beside their rules in [`drain`] and [`ledger`], and
+//! timeout are elsewhere: those of intake and the closing period are in [`closing::timers`], and
 //! those for a board leader are in the `pacemaker` of `parmix-board`.
 //!
 //! **A new message.** Add it to [`Gossip`](gossip::Gossip), and handle it in `Core::hear`. If that takes more
@@ -57,13 +57,12 @@
 //! `Progress::apply`, and both to `docs/spec.md` and the second verifier. Then add a [`Job`](job::Job)
 //! that makes it, say in `Mixer::ceremony` when that job is due, and do it in [`worker::Honest`]. The mixer
 //! repeats the statement until it is on the board. Neither driver changes. A statement that needs no round
-//! secret can skip the worker, as an extension does in `Ledger::spread`. The two judges read statements too:
+//! secret can skip the worker, as an extension does in `Ledger::post_extension`. The two judges read statements too:
 //! `judge/mod.rs` in `parmix-lab`, and `checker/promises/board.py`.
 
 mod clock_check;
-pub mod clock_jump;
+pub mod closing;
 pub mod disk;
-pub mod drain;
 mod fork;
 pub mod gossip;
 pub mod job;

@@ -7,7 +7,7 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use parmix_conformance::{Plan, Play};
 use parmix_core::{
-    disk::{Disk, Note, PoolWrite, Release},
+    disk::{Disk, Note, Release},
     job::Job,
     mixer::{Losses, Mixer},
     peers::Contact,
@@ -20,12 +20,6 @@ use parmix_protocol::{Blob, OfferId};
 struct Holds(bool);
 
 impl Disk for Holds {
-    fn read_pool(&self) -> io::Result<Vec<u8>> {
-        Ok(Vec::new())
-    }
-    fn write_pool(&self, _: PoolWrite) -> io::Result<()> {
-        Ok(())
-    }
     fn note(&self, _: Note) -> Option<Bytes> {
         None
     }

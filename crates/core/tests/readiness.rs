@@ -155,8 +155,7 @@ fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
         catching_up: false,
         gave_up: None,
         clock_ms: TIMES.open_ms + TIMES.tolerance_ms,
-        older_clock_ms: 0,
-        quorum_since_ms: 0,
+        holds_back: false,
         ahead: Vec::new(),
     };
     for peer in node.round().nodes().filter(|&peer| peer != ME) {

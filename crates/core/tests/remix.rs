@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use parmix_conformance::{Parties, Plan, Play, Region};
 use parmix_core::{
     Event,
-    disk::{Disk, Note, PoolWrite, Release},
+    disk::{Disk, Note, Release},
     job::{Job, JobError, Worker},
     mixer::{self, Losses, Mixer},
     peers::{Appeal, Contact},
@@ -53,12 +53,6 @@ impl Disk for Lacks {
         Ok(None)
     }
     fn note_release(&self, _: Release, _: Digest) -> io::Result<()> {
-        Ok(())
-    }
-    fn read_pool(&self) -> io::Result<Vec<u8>> {
-        Ok(Vec::new())
-    }
-    fn write_pool(&self, _: PoolWrite) -> io::Result<()> {
         Ok(())
     }
     fn note(&self, note: Note) -> Option<Bytes> {

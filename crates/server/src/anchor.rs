@@ -9,11 +9,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use parmix_core::clock_jump::MIN_JUMP_MS;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, durable::write_durably};
+
+const MIN_JUMP_MS: u64 = 1000;
 
 /// Its name in the node's folder. An operator deletes it to say that the time is right.
 pub(crate) const ANCHOR_FILE: &str = "clock-anchor.json";

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use parmix_core::{Core, Effects, Event, Now, Unsaved};
+use parmix_core::Now;
 use parmix_crypto::RoundId;
 
 use crate::{Error, anchor::Anchors, time_source::is_time_authenticated};
@@ -103,27 +103,6 @@ impl RoundClock {
     /// Since when the time of day is known not to have been stepped, also in earlier runs.
     pub(crate) fn steady_since_ms(&self) -> u64 {
         self.host.anchors.steady_since_ms(&self.round, self.host.offset_ms.load(Ordering::Relaxed))
-    }
-
-    /// Tells the core how far the time of day has jumped ahead.
-    pub(crate) fn tell_jump(&self, core: &Core) -> Unsaved<Effects> {
-        // Held to the end, so that an older reading cannot overtake a newer one.
-        let accepted_offset_ms = self.accepted_offset_ms.lock();
-        let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
-        let progress = core.ledger().snapshot().progress;
-        let (times, anchors) = (progress.round().manifest().times, &self.host.anchors);
-        // A step made while the node was down may be a correction. Only ballots that would be lost are worth the wait.
-        let (mut jump_ms, offsets_jump_ms) = if times.auto_extend_ms > 0 && !progress.closed() {
-            anchors.lasting_jumps_ms(&self.round, offset_ms)
-        } else {
-            (anchors.jump_ms(&self.round, offset_ms), offset_ms - *accepted_offset_ms)
-        };
-        // A rehearsal sets the offset to let time pass. It stands for a fault only while the round can extend itself.
-        if progress.cutoff_ms() < times.cutoff_ms + times.auto_extend_ms {
-            jump_ms += offsets_jump_ms;
-        }
-        let now = Now { clock_ms: self.now_ms(), ..Now::default() };
-        core.handle(Event::Jump { ahead_ms: jump_ms }, now)
     }
 
     /// How far the machine's time of day has jumped ahead while the node ran, and nobody has accepted.

@@ -1,16 +1,14 @@
-//! What a node keeps on disk besides the board: blobs, the digests of the shuffles it released, notes, and
-//! undecided submissions.
+//! What a node keeps on disk besides the board: blobs, the digests of the shuffles it released, and notes.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
-    fs,
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use parmix_core::disk::{Disk, Note, PoolWrite, Release};
+use parmix_core::disk::{Disk, Note, Release};
 use parmix_crypto::Digest;
 use parmix_protocol::Blob;
 
@@ -25,8 +23,6 @@ pub struct Files {
     /// The releases that this process has written and synced.
     synced_releases: Mutex<BTreeSet<Release>>,
     journal: PathBuf,
-    /// The file of undecided submissions.
-    pool: PathBuf,
     /// The length of each blob's file.
     held: RwLock<HashMap<Digest, u64>>,
     held_at_start: HashSet<Digest>,
@@ -71,7 +67,6 @@ impl Files {
             releases,
             synced_releases: Mutex::default(),
             journal,
-            pool: data_dir.join("submissions"),
             held_at_start: held.keys().copied().collect(),
             held: RwLock::new(held),
             unreadable: Mutex::default(),
@@ -126,12 +121,6 @@ impl Files {
             // A file that stays is only wasted space.
             let _ = fs::remove_file(self.path(digest));
         }
-    }
-
-    /// Deletes the file of undecided submissions, which is of no use once the round has ended.
-    pub fn discard_pool(&self) {
-        // A file that stays does no harm.
-        let _ = fs::remove_file(&self.pool);
     }
 
     /// Checks a blob. One that fails is no longer held, so that it is fetched again and not passed on.
@@ -254,35 +243,6 @@ impl Disk for Files {
         self.notes.write().insert(note, Bytes::copy_from_slice(bytes));
         Ok(())
     }
-
-    fn read_pool(&self) -> io::Result<Vec<u8>> {
-        match fs::read(&self.pool) {
-            // It is made now, so that an append need not sync the folder.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                write_durably(&self.pool, &[]).map(|()| Vec::new())
-            }
-            read => read.map_err(within(&self.pool)),
-        }
-    }
-
-    fn write_pool(&self, write: PoolWrite) -> io::Result<()> {
-        let written = match write {
-            PoolWrite::Replace(bytes) => write_durably(&self.pool, &bytes),
-            PoolWrite::Append(bytes) => append(&self.pool, &bytes),
-        };
-        written.map_err(within(&self.pool))
-    }
-}
-
-fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = patiently(|| fs::File::options().append(true).open(path))?;
-    let len = file.metadata()?.len();
-    let written = file.write_all(bytes).and_then(|()| file.sync_data());
-    if written.is_err() {
-        // On ext4 a failed page that has left the cache cannot be read, which would fail every later start.
-        let _ = file.set_len(len);
-    }
-    written
 }
 
 fn hash_file(path: &Path) -> io::Result<Digest> {
@@ -314,6 +274,8 @@ fn within(folder: &Path) -> impl FnOnce(io::Error) -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use parmix_crypto::{BatchId, Step};
 
     use super::*;

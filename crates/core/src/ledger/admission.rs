@@ -3,7 +3,7 @@
 use parmix_protocol::{Invalid, Reason, Submission};
 
 use super::{Decision, Ledger, decision, pool::QueueId};
-use crate::drain::reports::Drained;
+use crate::closing::Trouble;
 
 /// The most submissions that are checked together. After a forgery, each of them is checked again alone.
 const MAX_CHECKED_TOGETHER: usize = 40;
@@ -17,8 +17,7 @@ pub enum Admission {
     Retry(Retry),
     /// Ticks soon, which relays the submission, and waits for its [decision](super::LedgerView::decision).
     Accepted,
-    /// Waits for its decision. The submission is late, or it or another of the same member is pooled
-    /// already.
+    /// Waits for its decision. The submission, or another of the same member, is pooled already.
     Wait,
 }
 
@@ -35,8 +34,6 @@ pub enum Retry {
     NotOpen,
     /// This server's queue is full.
     Busy,
-    /// The cutoff has passed by this server's clock, but perhaps by no other.
-    PastCutoff,
 }
 
 impl Ledger {
@@ -105,50 +102,51 @@ impl Ledger {
         if !is_pooled {
             // An overloaded server spends no check on what it would turn away.
             if is_full && decided.is_none() {
-                return Admission::Retry(Retry::Busy);
+                return self.turn_away(Retry::Busy, arrived_ms);
             }
             let progress = self.snapshot().progress;
             let refuse = |reason| Admission::Decided(Decision::Refused(reason));
             match submission.check(&self.roll, &progress) {
                 Ok(()) => {}
                 Err(Invalid::Refused(reason)) => return refuse(reason),
-                Err(Invalid::Store(_)) => return Admission::Retry(Retry::Busy),
+                Err(Invalid::Store(_)) => return self.turn_away(Retry::Busy, arrived_ms),
                 Err(_) if progress.closed() => return refuse(Reason::Closed),
                 Err(Invalid::Early) => return Admission::Retry(Retry::Early),
-                Err(_) => return Admission::Retry(Retry::NoKey),
+                Err(_) => return self.turn_away(Retry::NoKey, arrived_ms),
             }
         }
         self.admit_authentic(own, submission, arrived_ms)
     }
 
+    /// Turns a member away for a reason that lies with this server, and not with the request.
+    fn turn_away(&self, retry: Retry, clock_ms: u64) -> Admission {
+        self.note_trouble(Trouble::Busy, clock_ms, clock_ms);
+        Admission::Retry(retry)
+    }
+
+    /// The cutoff plays no part here. A late submission waits for the seal or an extension, since a refusal must rest on
+    /// final state (spec: Ballots and changes).
     fn admit_authentic(&self, own: QueueId, submission: &Submission, arrived_ms: u64) -> Admission {
         let state = self.state.read();
         if let Some(decision) = decision(&state, submission) {
             return Admission::Decided(decision);
         }
-        let (times, intake) = (self.round.manifest().times, &mut *self.intake.lock());
-        // Once it has reported its own ballots decided, a server must accept no more, whatever its clock said.
-        let is_late =
-            arrived_ms >= intake.cutoff.at_ms || intake.reports.own() >= Some(Drained::Own);
-        let is_on_its_way = intake.pool.contains(submission)
-            || intake.pool.of_member(own, submission.member()).is_some();
-        let retry = if arrived_ms + times.tolerance_ms < times.open_ms {
-            Retry::NotOpen
-        } else if is_late && intake.reports.extension_is_wanted(arrived_ms) {
-            // A request that waited for the seal would miss the extension, since it is in no pool.
-            Retry::PastCutoff
-        } else if is_late && intake.reports.others_have_passed_cutoff(arrived_ms) {
-            // A refusal must rest on final state, so wait for the seal, which will come soon.
+        let (times, mut intake) = (self.round.manifest().times, self.intake.lock());
+        if arrived_ms + times.tolerance_ms < times.open_ms {
+            let is_pooled = intake.pool.contains(submission);
+            return if is_pooled { Admission::Wait } else { Admission::Retry(Retry::NotOpen) };
+        }
+        let is_new = intake.pool.insert(own, submission);
+        if !intake.pool.note_given(submission.member(), arrived_ms) {
+            // It may wait in a peer's queue, but nothing there holds up this server's word.
+            intake.closing.note_trouble(Trouble::Busy, arrived_ms, arrived_ms);
+            let is_pooled = intake.pool.contains(submission);
+            return if is_pooled { Admission::Wait } else { Admission::Retry(Retry::Busy) };
+        }
+        if !is_new {
             return Admission::Wait;
-        } else if is_late {
-            Retry::PastCutoff
-        } else if intake.pool.insert(own, submission, arrived_ms) {
-            // Relay it even if a peer has already relayed it here: that peer may have sent it to nobody else.
-            intake.relay.push(submission);
-            return Admission::Accepted;
-        } else {
-            Retry::Busy
-        };
-        if is_on_its_way { Admission::Wait } else { Admission::Retry(retry) }
+        }
+        intake.relay.push(submission);
+        Admission::Accepted
     }
 }

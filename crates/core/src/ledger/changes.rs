@@ -1,23 +1,22 @@
 //! Issuers' changes to the roll, from their arrival to a block.
 //!
 //! Only an authentic change that is valid on the final state is pooled, so nobody but an issuer can fill the
-//! pool, and each issuer has its own share. Changes are not drained: no server accepts one and no leader proposes
-//! one after the cutoff, no voter approves one after C + δ, and the seal waits for none.
+//! pool, and each issuer has its own share. A change has the same cutoff as a ballot, but the seal waits for none.
 
 use std::collections::BTreeMap;
 
 use parmix_protocol::{Invalid, IssuerId, SignedChange, State};
 
-use super::{Admission, Decision, Ledger, Retry, relay::Timer};
-use crate::gossip::{Gossip, Outgoing};
+use super::{Admission, Decision, Ledger, Retry};
+use crate::{
+    closing::timers::{RELAY_AGAIN_MS, RELAY_CHANGES_MS, Timer},
+    gossip::{Gossip, Outgoing},
+};
 
 /// How many changes each issuer may have waiting.
 const MAX_WAITING_PER_ISSUER: usize = 512;
 /// How many of each issuer's go in one block: about 1% of it, so that a flood of changes delays no ballot.
 const MAX_PER_ISSUER_PER_BLOCK: usize = 128;
-/// New changes are relayed together, at most this often, since heartbeats and statements share their queue.
-const RELAY_MS: u64 = 50;
-const RELAY_AGAIN_MS: u64 = 2000;
 
 struct Waiting {
     change: SignedChange,
@@ -72,11 +71,13 @@ impl ChangePool {
     }
 
     /// The changes that this server accepted and has not relayed, and now and then all that still wait.
-    pub(super) fn relay(&mut self, now_ms: u64) -> Option<Outgoing> {
-        if self.queues.values().all(Vec::is_empty) || !self.relay.is_due(now_ms, RELAY_MS) {
+    pub(super) fn relay(&mut self, steady_ms: u64) -> Option<Outgoing> {
+        if self.queues.values().all(Vec::is_empty)
+            || !self.relay.is_due(steady_ms, RELAY_CHANGES_MS)
+        {
             return None;
         }
-        let again = self.relay_again.is_due(now_ms, RELAY_AGAIN_MS);
+        let again = self.relay_again.is_due(steady_ms, RELAY_AGAIN_MS);
         let mut changes = Vec::new();
         for waiting in self.queues.values_mut().flatten() {
             if waiting.is_own && (again || !waiting.is_relayed) {
@@ -94,8 +95,8 @@ impl Ledger {
         decision(&self.state.read(), change)
     }
 
-    /// Checks and pools an issuer's change, which arrived at `arrived_ms` by this node's clock.
-    pub(crate) fn admit_change(&self, change: &SignedChange, arrived_ms: u64) -> Admission {
+    /// Checks and pools an issuer's change.
+    pub(crate) fn admit_change(&self, change: &SignedChange) -> Admission {
         if self.round.as_server(self.me).is_none() {
             return Admission::Retry(Retry::Witness);
         }
@@ -108,8 +109,6 @@ impl Ledger {
         } else if state.allows(&change.body).is_err() {
             // It builds on a change that is not final here yet.
             Admission::Retry(Retry::Early)
-        } else if arrived_ms >= intake.cutoff.at_ms {
-            Admission::Retry(Retry::PastCutoff)
         } else if intake.changes.insert(change.clone(), true) {
             Admission::Accepted
         } else {

@@ -1,29 +1,23 @@
 //! A node's copy of the state machine, and the entries that wait for a block.
 //!
 //! Only [`Core`](crate::Core) can change it. Everyone else reads it through a [`LedgerView`].
-//! [`drain`](crate::drain) explains what it does around the cutoff.
+//! [`closing`](crate::closing) explains what it does around the cutoff.
 
 mod admission;
 mod changes;
-mod clocks;
-mod early;
 mod extending;
 mod intake;
 mod peers;
 mod pool;
 mod proposing;
 mod relay;
-mod saving;
 mod sightings;
 mod statements;
 mod tick;
 mod view;
 mod voting;
 
-use std::{
-    io,
-    sync::{Arc, atomic::AtomicU64},
-};
+use std::sync::Arc;
 
 pub use admission::{Admission, Retry};
 use intake::Intake;
@@ -36,14 +30,9 @@ use parmix_protocol::{
 };
 use statements::StatementPool;
 pub use tick::Pace;
-pub(crate) use tick::Tick;
 pub use view::LedgerView;
 
-use crate::{
-    disk::Disk,
-    drain::{extensions::Extensions, outage::Owed},
-    job::JobError,
-};
+use crate::{closing::Extensions, job::JobError};
 
 /// A copy of the final state as of one block, which can be kept without holding the ledger's locks.
 #[derive(Clone)]
@@ -72,14 +61,10 @@ pub(crate) struct Ledger {
     me: NodeId,
     state: RwLock<State>,
     statements: Mutex<StatementPool>,
-    /// The extensions, and what is owed for a jump, as they were last written to the journal.
-    saved_extensions: Mutex<(Extensions, Owed)>,
-    /// Held during a write to the file of undecided submissions, so that writes land in the order of their making.
-    pool_file: Mutex<()>,
+    /// The extensions as they were last written to the journal.
+    saved_extensions: Mutex<Extensions>,
     intake: Mutex<Intake>,
     snapshot: RwLock<Snapshot>,
-    /// How far the time of day is ahead of the [older clock](crate::clock_jump).
-    ahead_ms: AtomicU64,
 }
 
 impl Ledger {
@@ -91,8 +76,6 @@ impl Ledger {
             state: RwLock::new(state),
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
-            pool_file: Mutex::default(),
-            ahead_ms: AtomicU64::new(0),
             intake: Mutex::new(Intake::new(&round, me)),
             round,
             roll,
@@ -143,23 +126,6 @@ impl Ledger {
         self.intake.lock().pool.len()
     }
 
-    /// Takes the submissions and lists that [`Ledger::save_pool`] wrote before a restart.
-    pub(crate) fn load_pool(&self, disk: &dyn Disk) -> io::Result<()> {
-        let file = disk.read_pool()?;
-        self.intake.lock().saver.load(&self.round, &file);
-        Ok(())
-    }
-
-    /// Writes the undecided submissions and the lists that are due to be saved.
-    pub(crate) fn save_pool(&self, disk: &dyn Disk, now_ms: u64) -> io::Result<()> {
-        let _writing = self.pool_file.lock();
-        let write = {
-            let Intake { saver, pool, holdings, cutoff, .. } = &mut *self.intake.lock();
-            saver.next_write(&self.round, pool, holdings, *cutoff, now_ms)
-        };
-        write.map_or(Ok(()), |write| disk.write_pool(write))
-    }
-
     /// Keeps an authentic statement for a block, if it is or may become valid.
     pub(crate) fn pool_statement(&self, signed: Signed<Statement>, from_author: bool) {
         let state = self.state.read();
@@ -189,9 +155,9 @@ impl Ledger {
                 intake.pool.drop_refused(change.body.member, &state);
             }
             intake.changes.review(&state);
-            intake.follow(state.progress());
+            intake.closing.follow(state.progress());
             if state.progress().closed() {
-                intake.close(&state);
+                intake.close();
             }
         }
         let snapshot = snapshot_of(&state);

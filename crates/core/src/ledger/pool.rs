@@ -30,21 +30,18 @@ pub(super) enum QueueId {
 
 pub(super) struct Pooled {
     pub(super) submission: Submission,
-    /// When its bytes first arrived, by this node's clock.
-    pub(super) held_ms: u64,
+    /// When a member first gave it to this server, if one has, by this node's clock.
+    pub(super) given_ms: Option<u64>,
 }
 
 /// All the queues. Submissions are numbered in the order in which they were pooled.
 pub(super) struct Pool {
     own: Option<QueueId>,
     block_len: usize,
-    queue_count: usize,
     next_number: u64,
     pooled: BTreeMap<u64, Pooled>,
     number_of: HashMap<Digest, u64>,
     queues: BTreeMap<QueueId, Queue>,
-    /// The submissions that have turned out to be held earlier, or have been accepted here, since they were pooled.
-    amended: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -58,47 +55,30 @@ impl Pool {
         Self {
             own: me.map(QueueId::Server),
             block_len: MAX_BLOCK_BYTES / (Submission::len(round) + ENTRY_OVERHEAD),
-            queue_count: round.server_count() + 1,
             next_number: 0,
             pooled: BTreeMap::new(),
             number_of: HashMap::new(),
             queues: BTreeMap::new(),
-            amended: BTreeSet::new(),
         }
     }
 
-    /// The most submissions that a pool can hold.
-    pub(super) fn capacity(&self) -> usize {
-        self.queue_count * PEER_QUOTA_BLOCKS * self.block_len
-    }
-
-    /// How many honest leaders' blocks empty an honest server's queue, however full the others are.
-    pub(super) fn blocks_to_drain(&self) -> usize {
-        self.queue_count * OWN_QUOTA_BLOCKS
+    pub(super) fn clear(&mut self) {
+        (self.pooled, self.number_of, self.queues) = Default::default();
     }
 
     pub(super) fn len(&self) -> usize {
         self.pooled.len()
     }
 
-    /// Whether more is waiting than one block holds.
-    pub(super) fn has_backlog(&self) -> bool {
-        self.len() > self.block_len
-    }
-
     pub(super) fn get(&self, digest: Digest) -> Option<&Pooled> {
         self.pooled.get(self.number_of.get(&digest)?)
-    }
-
-    pub(super) fn numbered(&self, number: u64) -> Option<&Pooled> {
-        self.pooled.get(&number)
     }
 
     pub(super) fn contains(&self, submission: &Submission) -> bool {
         self.number_of.contains_key(&submission.digest())
     }
 
-    pub(super) fn number_of(&self, submission: &Submission) -> Option<u64> {
+    fn number_of(&self, submission: &Submission) -> Option<u64> {
         self.number_of.get(&submission.digest()).copied()
     }
 
@@ -125,65 +105,30 @@ impl Pool {
 
     /// Adds an authentic submission to a queue. Returns false if the queue is full, or already has one
     /// of this member's.
-    pub(super) fn insert(
-        &mut self,
-        queue_id: QueueId,
-        submission: &Submission,
-        held_ms: u64,
-    ) -> bool {
+    pub(super) fn insert(&mut self, queue_id: QueueId, submission: &Submission) -> bool {
         if self.room(queue_id) == 0 || self.of_member(queue_id, submission.member()).is_some() {
             return false;
         }
-        self.add(queue_id, submission, held_ms);
-        true
-    }
-
-    /// Adds a submission that waited in a queue before a restart. What has come since must not keep it out, or a
-    /// liar could make the node forget a ballot. So it may overfill the queue, and takes the place of a later rival.
-    pub(super) fn restore(&mut self, queue_id: QueueId, submission: &Submission, held_ms: u64) {
-        let member = submission.member();
-        if let Some(rival) = self.of_member(queue_id, member)
-            && rival.submission.digest() != submission.digest()
-        {
-            if rival.held_ms <= held_ms {
-                return;
-            }
-            self.remove_from(queue_id, member);
-        }
-        self.add(queue_id, submission, held_ms);
-    }
-
-    fn add(&mut self, queue_id: QueueId, submission: &Submission, held_ms: u64) {
         let number = *self.number_of.entry(submission.digest()).or_insert(self.next_number);
-        let was_pooled = number < self.next_number;
         self.next_number = self.next_number.max(number + 1);
-        let new = || Pooled { submission: submission.clone(), held_ms };
-        let pooled = self.pooled.entry(number).or_insert_with(new);
-        if was_pooled && (held_ms < pooled.held_ms || Some(queue_id) == self.own) {
-            self.amended.insert(number);
-        }
-        // Another peer's copy may have arrived earlier and been checked later.
-        pooled.held_ms = pooled.held_ms.min(held_ms);
+        let new = || Pooled { submission: submission.clone(), given_ms: None };
+        self.pooled.entry(number).or_insert_with(new);
         let queue = self.queues.entry(queue_id).or_default();
         queue.numbers.insert(number);
         queue.of_member.insert(submission.member(), number);
+        true
     }
 
-    /// Drops a member's submission from one queue, and from the pool if it waits in no other.
-    fn remove_from(&mut self, queue_id: QueueId, member: MemberId) {
-        let Some(queue) = self.queues.get_mut(&queue_id) else { return };
-        let Some(number) = queue.of_member.remove(&member) else { return };
-        queue.numbers.remove(&number);
-        if self.queue_of(number).is_none()
-            && let Some(pooled) = self.pooled.remove(&number)
-        {
-            self.number_of.remove(&pooled.submission.digest());
-        }
-    }
-
-    /// The submissions whose saved copies, if they have any, have become out of date since the last call.
-    pub(super) fn take_amended(&mut self) -> BTreeSet<u64> {
-        std::mem::take(&mut self.amended)
+    /// Notes that a member has asked this server for a place on the board, and returns whether its own queue has a
+    /// submission of theirs. The earliest time counts, even if the clock has been set back since.
+    pub(super) fn note_given(&mut self, member: MemberId, clock_ms: u64) -> bool {
+        let own = self.own.and_then(|own| self.queues.get(&own));
+        let number = own.and_then(|queue| queue.of_member.get(&member));
+        let Some(pooled) = number.and_then(|number| self.pooled.get_mut(number)) else {
+            return false;
+        };
+        pooled.given_ms = Some(pooled.given_ms.map_or(clock_ms, |ms| ms.min(clock_ms)));
+        true
     }
 
     /// Any one of the submissions that a member has waiting.
@@ -224,11 +169,6 @@ impl Pool {
         }
     }
 
-    /// The number that the next new submission will get.
-    pub(super) fn next_number(&self) -> u64 {
-        self.next_number
-    }
-
     /// The submissions from `number` on, oldest first, with their numbers.
     pub(super) fn since(&self, number: u64) -> impl Iterator<Item = (u64, &Pooled)> + Clone {
         self.pooled.range(number..).map(|(&number, pooled)| (number, pooled))
@@ -242,33 +182,14 @@ impl Pool {
             .filter_map(|number| self.pooled.get(number))
     }
 
-    pub(super) fn is_accepted(&self, number: u64) -> bool {
-        self.own.is_some() && self.queue_of(number) == self.own
-    }
-
-    /// A queue that a submission waits in: this server's own, if it waits in that.
-    pub(super) fn queue_of(&self, number: u64) -> Option<QueueId> {
-        let mut found = None;
-        for (&queue_id, queue) in &self.queues {
-            if queue.numbers.contains(&number) && (found.is_none() || Some(queue_id) == self.own) {
-                found = Some(queue_id);
-            }
-        }
-        found
-    }
-
-    /// The oldest of each queue, then the second oldest of each, and so on, among those that are
-    /// `wanted`. A submission comes once for each queue that it is in.
-    pub(super) fn in_rotation(
-        &self,
-        wanted: impl Fn(&Pooled) -> bool,
-    ) -> impl Iterator<Item = &Submission> {
+    /// The oldest of each queue, then the second oldest of each, and so on. A submission comes once for each queue
+    /// that it is in.
+    pub(super) fn in_rotation(&self) -> impl Iterator<Item = &Submission> {
         let mut queues =
             VecDeque::from_iter(self.queues.values().map(|queue| queue.numbers.iter()));
         std::iter::from_fn(move || {
             while let Some(mut queue) = queues.pop_front() {
-                let mut rest = queue.by_ref().filter_map(|number| self.pooled.get(number));
-                if let Some(pooled) = rest.find(|pooled| wanted(pooled)) {
+                if let Some(pooled) = queue.find_map(|number| self.pooled.get(number)) {
                     queues.push_back(queue);
                     return Some(&pooled.submission);
                 }

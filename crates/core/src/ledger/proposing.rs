@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parmix_crypto::Digest;
 use parmix_protocol::{
     Draft, Entry, Progress, Stage,
     chain::{
@@ -11,25 +10,25 @@ use parmix_protocol::{
     },
 };
 
-use super::{Ledger, Snapshot, above, draft_after, intake::Intake, pool::Pooled};
-use crate::drain::Cutoff;
+use super::{Ledger, Snapshot, above, draft_after, intake::Intake};
+use crate::closing::Period;
 
-/// From this long before the cutoff, a submission no longer waits for others to share its block.
-const FULL_PACE_MS: u64 = 3000;
 /// With this many submissions waiting, a block is made at once. So leaders who pass submissions over can
 /// delay only this many.
 const ENOUGH_SUBMISSIONS: usize = 64;
 
 impl Ledger {
     /// Whether a block after `pending` would carry an entry or pass a deadline, and how soon it is needed.
-    /// All through the drain it is urgent, since the grace runs only while blocks become final.
     pub(crate) fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
         self.statements.lock().drop_lapsed(now_ms);
         let Snapshot { height, progress } = self.snapshot();
         let pending = above(pending, height);
         let passed = |deadline| pending.clone().any(|block| block.header().time_ms >= deadline);
         let deadline = progress.next_deadline_ms().filter(|&deadline| !passed(deadline));
-        let deadline = deadline.map(|deadline| self.due_ms(deadline));
+        // While the seal waits, a block could only be empty.
+        let is_held =
+            |deadline| deadline == progress.cutoff_ms() && self.seal_wait(now_ms).is_some();
+        let deadline = deadline.filter(|&deadline| !is_held(deadline));
         if deadline.is_some_and(|deadline| deadline <= now_ms) {
             return Work::Urgent;
         }
@@ -38,21 +37,23 @@ impl Ledger {
         if self.statements.lock().valid().any(|waiting| is_new(&waiting.bytes)) {
             return Work::Urgent;
         }
-        let takes_changes = now_ms < progress.cutoff_ms();
-        if takes_changes
-            && self.intake.lock().changes.next().any(|change| is_new(&change.to_entry()))
-        {
+        // What is pooled after the cutoff waits for an extension, and is no leader's fault.
+        let idle = deadline.map_or(Work::None, Work::At);
+        if now_ms >= progress.cutoff_ms() {
+            return idle;
+        }
+        if self.intake.lock().changes.next().any(|change| is_new(&change.to_entry())) {
             return Work::Urgent;
         }
         let in_pending: usize = pending.clone().map(|block| block.entries().len()).sum();
         let waiting = self.pooled().saturating_sub(in_pending);
         if progress.stage() != Stage::Intake || waiting == 0 {
-            return deadline.map_or(Work::None, Work::At);
+            return idle;
         }
         if may_gather(waiting, &progress, now_ms) { Work::Gather } else { Work::Urgent }
     }
 
-    /// Whether submissions are so few, and the cutoff so far, that they can wait for others to share their costs.
+    /// Whether submissions are so few, and the close so far, that they can wait for others to share their costs.
     pub(super) fn may_gather(&self, now_ms: u64) -> bool {
         may_gather(self.pooled(), &self.snapshot().progress, now_ms)
     }
@@ -65,25 +66,13 @@ impl Ledger {
             return Proposal { time_ms: now_ms, entries: Vec::new() };
         };
         let (statements, mut intake) = (self.statements.lock(), self.intake.lock());
-        intake.follow(draft.progress());
-        let cutoff_ms = draft.progress().cutoff_ms();
-        let mut time_ms = now_ms;
-        for deadline in [cutoff_ms, self.round.manifest().times.reveal_ms] {
-            if deadline > draft.progress().passed_ms() && now_ms < self.due_ms(deadline) {
-                time_ms = time_ms.min(deadline - 1);
-            }
-        }
-        if !draft.progress().closed() {
-            let may_seal = time_ms >= cutoff_ms
-                && intake.reports.may_propose_seal(now_ms)
-                && !intake.holds_back_seal(now_ms)
-                && !intake.is_seal_held_back(now_ms);
-            // If the two cutoffs differ, this node holds an extension that the board lacks.
-            if cutoff_ms == intake.cutoff.at_ms && may_seal {
-                intake.extensions.note_seal_vote(cutoff_ms);
-            } else {
+        intake.closing.follow(draft.progress());
+        let (board, mut time_ms) = (draft.progress(), now_ms);
+        if !board.closed() && now_ms >= board.cutoff_ms() {
+            match intake.closing.leader_waits_for(board, now_ms) {
+                None => intake.closing.note_seal_vote(),
                 // A block dated at the cutoff or later would seal the inputs.
-                time_ms = time_ms.min(cutoff_ms - 1);
+                Some(_) => time_ms = board.cutoff_ms() - 1,
             }
         }
         draft.begin_block(time_ms);
@@ -92,22 +81,18 @@ impl Ledger {
         for waiting in statements.all() {
             block.add(&waiting.entry, &waiting.bytes);
         }
+        // The cutoff is the one that this block's statements leave on the board (spec: Ballots and changes).
         if now_ms < block.draft.progress().cutoff_ms() {
             block.add_changes(&intake);
-        }
-        if block.draft.progress().stage() == Stage::Intake {
-            if now_ms <= block.propose_by_ms(&intake) {
-                block.add_submissions(&intake, |_| true);
-            } else {
-                intake.proposed_late = block.add_submissions_late(&intake);
-            }
+            block.add_submissions(&intake);
         }
         Proposal { time_ms, entries: block.entries }
     }
 }
 
 fn may_gather(waiting: usize, progress: &Progress, now_ms: u64) -> bool {
-    waiting < ENOUGH_SUBMISSIONS && now_ms + FULL_PACE_MS < progress.cutoff_ms()
+    let period = Period::until(progress.cutoff_ms(), progress.round().manifest().times);
+    waiting < ENOUGH_SUBMISSIONS && now_ms < period.close_ms
 }
 
 struct Builder<'a> {
@@ -139,46 +124,14 @@ impl Builder<'_> {
         }
     }
 
-    /// C + δ, for the cutoff on the board as this block leaves it.
-    fn propose_by_ms(&self, intake: &Intake) -> u64 {
-        Cutoff { at_ms: self.draft.progress().cutoff_ms(), ..intake.cutoff }.propose_by_ms()
-    }
-
-    /// Adds the `wanted` submissions that this node held by C + δ, and returns their digests.
-    fn add_submissions(&mut self, intake: &Intake, wanted: impl Fn(Digest) -> bool) -> Vec<Digest> {
-        let by_ms = self.propose_by_ms(intake);
-        let may_propose =
-            |pooled: &Pooled| pooled.held_ms <= by_ms && wanted(pooled.submission.digest());
-        let mut added = Vec::new();
-        for submission in intake.pool.in_rotation(may_propose) {
-            match self.add(&Entry::Submission(submission.clone()), submission.bytes()) {
-                Some(true) => added.push(submission.digest()),
-                Some(false) => {}
-                None => break,
+    fn add_submissions(&mut self, intake: &Intake) {
+        if self.draft.progress().stage() != Stage::Intake {
+            return;
+        }
+        for submission in intake.pool.in_rotation() {
+            if self.add(&Entry::Submission(submission.clone()), submission.bytes()).is_none() {
+                break;
             }
         }
-        added
-    }
-
-    /// Adds submissions to a block that is proposed after C + δ.
-    ///
-    /// Voters then refuse a whole block for one submission that they did not hold in time. So the submissions
-    /// that voters surely have go first, in blocks of their own. A leader whose last block was refused proposes
-    /// no submissions once, because the grace is counted in final blocks and would otherwise never end.
-    fn add_submissions_late(&mut self, intake: &Intake) -> Vec<Digest> {
-        let Intake { pool, holdings, relay, proposed_late, .. } = intake;
-        let mut last_proposed = proposed_late.iter().filter_map(|&digest| pool.get(digest));
-        let was_refused = last_proposed.any(|pooled| self.draft.admits(&pooled.submission));
-        if was_refused {
-            return Vec::new();
-        }
-        let mut added = self.add_submissions(intake, |digest| holdings.is_listed_by_quorum(digest));
-        if added.is_empty() {
-            added = self.add_submissions(intake, |digest| holdings.is_attested(digest));
-        }
-        if added.is_empty() {
-            added = self.add_submissions(intake, |digest| !relay.is_unechoed(digest));
-        }
-        added
     }
 }

@@ -62,7 +62,7 @@ impl LedgerView {
         if progress.closed() {
             return progress.extensions().last().cloned();
         }
-        self.0.intake.lock().extensions.complete().cloned()
+        self.0.intake.lock().closing.extensions().complete().cloned()
     }
 
     /// The cutoff in force at this node.

@@ -8,17 +8,15 @@ use parmix_protocol::{
 };
 
 use super::{Ledger, draft_after, intake::Intake, pool::QueueId, statements::has_lapsed};
-use crate::drain::{Cutoff, reports::Drained};
-
-/// A block can overtake the reports and relays that justify it. A voter waits this long for them, and
-/// looks again at the shorter interval.
-const DOUBT_MS: u64 = 250;
-const LOOK_AGAIN_MS: u64 = 10;
+use crate::closing::{
+    SealWait,
+    timers::{DOUBT_MS, LOOK_AGAIN_MS},
+};
 
 /// A valid block, applied to a draft of the state.
 struct Applied {
     entries: Vec<Entry>,
-    /// When the latest deadline that it passes is due, by this node's clock.
+    /// The latest deadline that it passes.
     passed_ms: Option<u64>,
     seals: bool,
     after: Progress,
@@ -28,7 +26,7 @@ impl Ledger {
     /// Whether `block` is valid after `pending`, and timely by this node's clock.
     ///
     /// A quorum holds honest voters. So no deadline passes before their clocks reach it, the seal waits
-    /// for the [drain](crate::drain), and no late submission gets in. A block's time is checked in no
+    /// for the [closing period](crate::closing), and no late submission gets in. A block's time is checked in no
     /// other way, so after the seal a wrong clock matters only to a remix.
     pub(crate) fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
         let applied = match self.try_apply(pending, block) {
@@ -44,7 +42,7 @@ impl Ledger {
             Verdict::Accept => {}
             verdict => return verdict,
         }
-        self.authenticate_proposed(applied, now_ms)
+        self.authenticate_proposed(applied)
     }
 
     /// An error is the verdict on a block that is invalid, or at a height that is decided.
@@ -63,20 +61,14 @@ impl Ledger {
         let after = draft.progress();
         Ok(Applied {
             entries,
-            passed_ms: Some(after.passed_ms())
-                .filter(|&ms| ms > before_ms)
-                .map(|ms| self.due_ms(ms)),
+            passed_ms: Some(after.passed_ms()).filter(|&ms| ms > before_ms),
             seals: after.seal() != was_sealed,
             after: after.clone(),
         })
     }
 
     /// Checks the entries that are not pooled, and pools the submissions among them.
-    fn authenticate_proposed(
-        &self,
-        Applied { entries, after, .. }: Applied,
-        now_ms: u64,
-    ) -> Verdict {
+    fn authenticate_proposed(&self, Applied { entries, after, .. }: Applied) -> Verdict {
         let unseen: Vec<&Entry> = {
             let (statements, intake) = (self.statements.lock(), self.intake.lock());
             let seen = |entry: &Entry| match entry {
@@ -100,7 +92,7 @@ impl Ledger {
                 continue;
             }
             if key_is_final && state.refusal(submission).is_none() {
-                intake.pool.insert(QueueId::Block, submission, now_ms);
+                intake.pool.insert(QueueId::Block, submission);
             }
         }
         Verdict::Accept
@@ -109,39 +101,30 @@ impl Ledger {
 
 impl Intake {
     fn timeliness(&mut self, block: &Block, applied: &Applied, now_ms: u64) -> Verdict {
-        self.follow(&applied.after);
-        let cutoff = Cutoff { at_ms: applied.after.cutoff_ms(), ..self.cutoff };
-        // Blocks are dated before the cutoff all through the drain, so only this keeps out a late change.
-        let has_change = applied.entries.iter().any(|entry| entry.change().is_some());
-        if has_change && now_ms > cutoff.propose_by_ms() {
+        let board = &applied.after;
+        self.closing.follow(board);
+        // A leader can date its block as it likes, so only this keeps a late entry out. The cutoff is the board's, since
+        // an extension that is not on it may yet lose to the seal (spec: Ballots and changes).
+        let tolerance_ms = board.round().manifest().times.tolerance_ms;
+        let is_late = now_ms > board.cutoff_ms() + tolerance_ms;
+        if is_late && applied.entries.iter().any(|entry| !matches!(entry, Entry::Statement(_))) {
             return Verdict::Reject;
         }
-        // This node holds an extension that the block ignores.
-        if applied.seals && cutoff != self.cutoff {
+        // Waiting for a seal that is plainly early would hold up members' receipts.
+        if applied.seals && now_ms + tolerance_ms < self.closing.period().cutoff_ms {
             return Verdict::Reject;
-        }
-        if applied.seals && self.holds_back_seal(now_ms) {
-            // The reports that show an extension to be impossible may be on their way.
-            return self.doubt(block, now_ms);
-        }
-        if applied.seals && !self.reports.may_approve_seal(now_ms) {
-            // Reject at once a seal that is plainly early. Waiting for it to become timely would hold up
-            // members' receipts.
-            let is_plausible = self.reports.own() >= Some(Drained::Own);
-            return if is_plausible { self.doubt(block, now_ms) } else { Verdict::Reject };
         }
         if let Some(deadline) = applied.passed_ms.filter(|&deadline| now_ms < deadline) {
             return Verdict::NotBefore(deadline);
         }
         if applied.seals {
-            self.extensions.note_seal_vote(cutoff.at_ms);
+            match self.closing.voter_waits_for(board, now_ms) {
+                None => self.closing.note_seal_vote(),
+                Some(SealWait::Words) => return self.doubt(block, now_ms),
+                Some(SealWait::Extension | SealWait::Operators) => return Verdict::Reject,
+            }
         }
-        let mut submissions = applied.entries.iter().filter_map(Entry::submission);
-        if submissions.all(|submission| self.is_in_time(submission.digest(), cutoff, now_ms)) {
-            Verdict::Accept
-        } else {
-            self.doubt(block, now_ms)
-        }
+        Verdict::Accept
     }
 
     /// Asks for the block to be judged again shortly, until it has waited too long for its justification.

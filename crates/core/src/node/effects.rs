@@ -23,9 +23,6 @@ pub struct Effects {
     pub liars: BTreeSet<NodeId>,
     /// The authentic statements that the event brought, for the driver's log.
     pub statements: Vec<Signed<Statement>>,
-    /// A time that other servers vouch for, if this node's [older clock](crate::clock_jump) is behind it. The driver
-    /// moves that clock up to it.
-    pub vouched_ms: Option<u64>,
 }
 
 /// A server's part in the mix, as of one moment.

@@ -36,29 +36,14 @@ pub enum Event {
     },
     /// [`HEARTBEAT_MS`](crate::tuning::presence::HEARTBEAT_MS) have passed.
     Heartbeat(Vitals),
-    /// The node's port has fallen behind its callers, however briefly. This goes before the next tick, since the seal
-    /// would not wait for a heartbeat.
+    /// Members may have been kept from the node's port, however briefly, from some time until now. This goes before
+    /// the next tick.
     Busy {
-        /// When, by the node's clock.
+        /// From when, by the node's clock.
         at_ms: u64,
-    },
-    /// The node's clocks have been compared. This goes before each tick, heartbeat, proposal and vote, and after the
-    /// reading of the time that goes with it.
-    Jump {
-        /// How far the time of day has run ahead of the monotonic clock, or behind if negative. See
-        /// [`clock_jump`](crate::clock_jump).
-        ahead_ms: i64,
-    },
-    /// The node has started, and knows from an earlier run that its clock has not been stepped for some time.
-    SteadySince {
-        /// Since when, by that clock.
-        clock_ms: u64,
     },
     /// This server's own operator has signed a consent to a later cutoff. It is unchecked.
     OwnConsent(Signed<Consent>),
-    /// The timer for saving undecided submissions has fired. It has the pace of the tick, but is apart from it so
-    /// that a slow disk delays no gossip.
-    SaveDue,
     /// The driver has an authentic statement for the board, such as an operator's request to abort.
     Statement(Signed<Statement>),
     /// An operator has sent a notice that their server expects no result. It is unchecked.

@@ -4,7 +4,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{GiveUp, Held, Signed, chain::NodeId};
 
 use super::{Core, Now};
-use crate::{fork, mixer::owed};
+use crate::{closing::SealWait, fork, mixer::owed};
 
 /// A node whose peers are gone never catches up. After this long it goes by the blocks that it has.
 const ALONE_MS: u64 = 60_000;
@@ -22,8 +22,6 @@ pub struct Health {
     pub clock_error_ms: Option<i64>,
     /// How far its clock is ahead of most nodes', if that is too far. Unlike the above, this outlasts the round.
     pub clock_lead_ms: u64,
-    /// How far its clock has jumped ahead, if it puts off the seal and the end of an embargo by that much.
-    pub jump_ms: Option<u64>,
     /// The blobs of the record that it signed for and does not hold.
     pub owed_blobs: Vec<Held>,
     /// The blobs that some server has named as lost, and that this one lacks. A remix may follow.
@@ -34,8 +32,8 @@ pub struct Health {
     pub absent: Vec<NodeId>,
     /// The nodes that are catching up, this one included.
     pub catching_up: Vec<NodeId>,
-    /// Whether the seal waits for servers that want a later cutoff.
-    pub is_seal_held_back: bool,
+    /// What the seal waits for, if the cutoff has passed.
+    pub seal_wait: Option<SealWait>,
     /// Servers' notices that they expect no result, unless they have lapsed.
     pub gave_up: Vec<Signed<GiveUp>>,
     /// Whether the round has ended, and no remix is under way or in sight. Until then the round secret may be needed.
@@ -69,7 +67,7 @@ impl Core {
         let error_ms = self.clocks.lock().error_ms();
         let clock_error_ms = error_ms.filter(|_| is_running);
         let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());
-        let is_seal_held_back = self.ledger.is_seal_held_back(now.clock_ms);
+        let seal_wait = self.ledger.seal_wait(now.clock_ms);
         let knows_the_board = caught_up || now.steady_ms > ALONE_MS;
         let lacks_blobs = !owed_blobs.is_empty() || !missing_blobs.is_empty();
 
@@ -87,13 +85,12 @@ impl Core {
                 && peers.presence.is_behind(steady_ms),
             clock_error_ms,
             clock_lead_ms: error_ms.unwrap_or(0).max(0).unsigned_abs(),
-            jump_ms: Some(self.ledger.jump_ms()).filter(|&ms| ms > 0 && is_running),
             owed_blobs,
             missing_blobs,
             forked_at,
             absent: peers.absent(steady_ms),
             catching_up,
-            is_seal_held_back,
+            seal_wait,
             gave_up,
             may_retire: !is_running && knows_the_board && !lacks_blobs,
         }

@@ -8,9 +8,9 @@ use parmix_protocol::{
 
 use super::{Core, Effects, Now, Unsaved, Write};
 use crate::{
+    closing::Reading,
     fork,
-    gossip::{Cost, Gossip, Incoming, Outgoing},
-    ledger::Tick,
+    gossip::{Cost, Gossip, Outgoing},
 };
 
 impl Core {
@@ -33,16 +33,14 @@ impl Core {
                 effects.wake_board = true;
                 self.ledger.hear_changes(changes)
             }
-            Ok(Gossip::Report(report)) => {
-                self.ledger.hear_report(from, report, now.clock_ms);
-                true
+            Ok(Gossip::Words(words)) => {
+                effects.wake_board = true;
+                self.ledger.hear_words(words)
             }
-            Ok(Gossip::Held(list)) => self.ledger.hear_held(from, list, now.clock_ms),
-            Ok(Gossip::Pulse(pulse)) => {
-                self.ledger.hear_pulse(from, pulse, now.clock_ms);
-                true
+            Ok(Gossip::Consents(consents)) if self.ledger.hear_consents(&consents) => {
+                return self.after(Write::Extensions, effects);
             }
-            Ok(Gossip::Consents(consents)) => self.ledger.hear_consents(&consents),
+            Ok(Gossip::Consents(_)) => false,
             Ok(Gossip::Heartbeat(heartbeat)) => self.hear_heartbeat(from, heartbeat, now),
             Ok(Gossip::Downloads(announcement)) => {
                 let (mut peers, steady_ms) = self.peers(now);
@@ -57,7 +55,7 @@ impl Core {
             Ok(Gossip::EarlyOutput(early)) => self.peers(now).0.hear_early_output(from, early),
             Ok(Gossip::Fork(evidence)) => return self.hear_fork(from, evidence),
             // These were queued above.
-            Ok(Gossip::Submissions(_) | Gossip::Echo(_)) => true,
+            Ok(Gossip::Submissions(_)) => true,
             Err(_) => false,
         };
         if !is_honest {
@@ -80,17 +78,20 @@ impl Core {
     }
 
     pub(super) fn check_queued_relays(&self, now: Now) -> Option<Effects> {
-        let batch = self.inbox.lock().take()?;
+        let batch = self.inbox.lock().take();
+        if batch.is_empty() {
+            return None;
+        }
         let mut effects = Effects { wake_board: true, ..Effects::default() };
         let mut decoded = Vec::new();
-        for &(from, arrived_ms, ref message) in &batch.messages {
-            match borsh::from_slice(message) {
-                Ok(gossip) => decoded.push(Incoming { from, arrived_ms, gossip }),
-                Err(_) => _ = effects.liars.insert(from),
+        for (from, message) in batch {
+            match borsh::from_slice(&message) {
+                Ok(Gossip::Submissions(bytes)) => decoded.push((from, bytes)),
+                _ => _ = effects.liars.insert(from),
             }
         }
         effects.liars.extend(self.ledger.hear_submissions(&decoded));
-        self.inbox.lock().finish(batch, &effects.liars, now);
+        self.inbox.lock().penalize(&effects.liars, now);
         Some(effects)
     }
 
@@ -98,15 +99,13 @@ impl Core {
         let now_ms = now.clock_ms;
         let (peers, steady_ms) = self.peers(now);
         let silence_ms = peers.presence.quorum_silence_ms(steady_ms);
+        let peers_block_seal = peers.presence.is_seal_blocked(steady_ms);
         drop(peers);
-        self.ledger.note_tick(now_ms, silence_ms);
-        let error_ms = self.clocks.lock().error_ms();
-        self.ledger.note_clock(now_ms, error_ms.unwrap_or(0).min(0).unsigned_abs());
-        // A relayed ballot counts as held from its arrival, so the node has not drained while one is unread.
-        let read_until_ms = self.inbox.lock().read_until_ms(now_ms);
+        let clock_lead_ms = self.clocks.lock().error_ms().unwrap_or(0).max(0).unsigned_abs();
+        let reading = Reading { now, caught_up, silence_ms, clock_lead_ms, peers_block_seal };
         let work_before = self.ledger.work(&[], now_ms);
-        let send = self.ledger.tick(&Tick { now_ms, read_until_ms, caught_up, key: &self.key });
-        // A tick can pool entries: the node's own statements, and submissions that were put aside.
+        let send = self.ledger.tick(reading, &self.key);
+        // A tick can pool the node's own statements, and can end the wait for the seal.
         let wake_board = self.ledger.work(&[], now_ms) != work_before;
         Effects { send, wake_board, ..Effects::default() }
     }

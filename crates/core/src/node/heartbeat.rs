@@ -4,7 +4,7 @@ use parmix_protocol::chain::NodeId;
 
 use super::{Core, Effects, Now, Vitals};
 use crate::{
-    drain::outage::{QuorumKept, Reading},
+    closing::Trouble,
     fork,
     gossip::{Gossip, Heartbeat, Outgoing},
 };
@@ -18,26 +18,22 @@ impl Core {
         if let Some(ago_ms) = board_rested_ago_ms {
             peers.presence.board_is_well(steady_ms.saturating_sub(ago_ms));
         }
-        let has_quorum = caught_up && peers.presence.has_quorum(&peers.link, steady_ms);
-        let silence_ms = peers.presence.quorum_silence_ms(steady_ms);
         let in_step = peers.contact(caught_up, steady_ms).in_step;
         let announcement = peers.announcement(steady_ms);
         drop(peers);
-        let reading = Reading { now_ms: now.clock_ms, has_quorum, silence_ms, shed_ms };
-        let quorum_since_ms = self.ledger.note_reading(reading);
+        // A time in the future was read from a clock that has since been set back.
+        if let Some(shed_ms) = shed_ms.filter(|&ms| ms <= now.clock_ms) {
+            self.ledger.note_trouble(Trouble::Absent, shed_ms, shed_ms);
+        }
 
         let server = self.ledger.round().as_server(self.ledger.me());
         let gave_up = server.and_then(|me| self.notices.lock().of(me, now.clock_ms));
-        let older_clock_ms = now.clock_ms.saturating_sub(self.ledger.ahead_ms());
-        let reached_ms = self.older_clocks.lock().reached_ms(self.ledger.round());
-        let vouched_ms = reached_ms.filter(|&ms| ms > older_clock_ms && self.ledger.jump_ms() > 0);
         let heartbeat = Heartbeat {
             can_work: self.mixer.is_some() && in_step,
             catching_up: !caught_up,
             gave_up,
             clock_ms: now.clock_ms,
-            older_clock_ms,
-            quorum_since_ms,
+            holds_back: self.ledger.holds_back(now.clock_ms),
             ahead: self.clocks.lock().peers_ahead(),
         };
         let mut send = vec![Outgoing::to_all(Gossip::Heartbeat(heartbeat))];
@@ -48,28 +44,18 @@ impl Core {
         if let Some(evidence) = fork::evidence(self.disk.as_ref()) {
             send.push(Outgoing::to_all(Gossip::Fork(evidence.into())));
         }
-        Effects { send, vouched_ms, ..Effects::default() }
+        Effects { send, ..Effects::default() }
     }
 
     /// Returns whether an honest node could have sent it.
     pub(super) fn hear_heartbeat(&self, from: NodeId, heartbeat: Heartbeat, now: Now) -> bool {
-        let Heartbeat {
-            can_work,
-            catching_up,
-            gave_up,
-            clock_ms,
-            older_clock_ms,
-            quorum_since_ms,
-            ahead,
-        } = heartbeat;
-        self.older_clocks.lock().hear(from, older_clock_ms);
+        let Heartbeat { can_work, catching_up, gave_up, clock_ms, holds_back, ahead } = heartbeat;
         self.clocks.lock().hear(from, clock_ms, &ahead, now.clock_ms);
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.note_catching_up(from, catching_up);
+        peers.presence.note_holding_back(from, holds_back);
         peers.presence.heartbeat(from, can_work, steady_ms);
         drop(peers);
-        let kept = QuorumKept { since_ms: quorum_since_ms, until_ms: clock_ms };
-        self.ledger.hear_quorum_kept(from, kept);
         gave_up.is_none_or(|notice| {
             self.notices.lock().keep(self.ledger.round(), notice, now.clock_ms)
         })

@@ -31,7 +31,7 @@ use unsaved::Write;
 
 use crate::{
     clock_check::ClockCheck,
-    clock_jump::OlderClocks,
+    closing::Trouble,
     disk::Disk,
     fork,
     job::{Job, JobError, Outcome},
@@ -71,7 +71,6 @@ pub struct Core {
     inbox: Mutex<Inbox>,
     peers: Mutex<Peers>,
     clocks: Mutex<ClockCheck>,
-    older_clocks: Mutex<OlderClocks>,
     notices: Mutex<Notices>,
     mixer: Option<Mutex<Mixer>>,
 }
@@ -82,7 +81,6 @@ impl Core {
         let Setup { state, roll, me, key, has_worker, remix_after_ms } = setup;
         let ledger = Ledger::new(state, roll, me);
         ledger.load_extensions(disk.as_ref())?;
-        ledger.load_pool(disk.as_ref())?;
         let round = ledger.round().clone();
         let mixer = match round.as_server(me) {
             Some(server) if has_worker => {
@@ -97,7 +95,6 @@ impl Core {
             disk,
             inbox: Mutex::new(Inbox::new(&round)),
             clocks: Mutex::new(ClockCheck::new(&round, me)),
-            older_clocks: Mutex::default(),
             peers: Mutex::new(Peers::new(round, me)),
             notices: Mutex::default(),
             mixer,
@@ -116,22 +113,13 @@ impl Core {
             Event::Tick { caught_up } => self.nothing_to_save(self.tick(caught_up, now)),
             Event::Heartbeat(vitals) => self.nothing_to_save(self.beat(vitals, now)),
             Event::Busy { at_ms } => {
-                self.ledger.note_busy(at_ms);
-                self.nothing_to_save(Effects::default())
-            }
-            Event::Jump { ahead_ms } => {
-                let wake_board = self.ledger.note_jump(ahead_ms, now.clock_ms);
-                self.nothing_to_save(Effects { wake_board, ..Effects::default() })
-            }
-            Event::SteadySince { clock_ms } => {
-                self.ledger.note_steady_since(clock_ms);
+                self.ledger.note_trouble(Trouble::Busy, at_ms, now.clock_ms);
                 self.nothing_to_save(Effects::default())
             }
             Event::OwnConsent(consent) => {
-                self.ledger.take_operators_consent(consent);
-                self.nothing_to_save(Effects::default())
+                self.ledger.hear_consents(&[consent]);
+                self.after(Write::Extensions, Effects::default())
             }
-            Event::SaveDue => self.after(Write::Pool { now_ms: now.clock_ms }, Effects::default()),
             Event::Statement(signed) => self.nothing_to_save(self.post(signed)),
             Event::GiveUp(notice) => self.nothing_to_save(self.take_notice(notice, now)),
             Event::Fork(fork) => self.hear_fork(self.ledger.me(), fork),
@@ -155,7 +143,7 @@ impl Core {
     pub fn admit<'a>(&self, request: impl Into<Request<'a>>, arrived_ms: u64) -> Admission {
         match request.into() {
             Request::Submission(submission) => self.ledger.admit(submission, arrived_ms),
-            Request::Change(change) => self.ledger.admit_change(change, arrived_ms),
+            Request::Change(change) => self.ledger.admit_change(change),
         }
     }
 

@@ -19,8 +19,6 @@ pub struct Unsaved<T> {
 pub(super) enum Write {
     /// The extension that the node holds, and whether it has voted to seal.
     Extensions,
-    /// The undecided submissions that are due to be saved, and then the extensions.
-    Pool { now_ms: u64 },
     /// Evidence of a fork, which has been verified.
     Fork(Box<Fork>),
 }
@@ -38,10 +36,6 @@ impl<T> Unsaved<T> {
         match self.write {
             None => {}
             Some((Write::Extensions, ledger)) => ledger.save_extensions(disk)?,
-            Some((Write::Pool { now_ms }, ledger)) => {
-                ledger.save_pool(disk, now_ms)?;
-                ledger.save_extensions(disk)?;
-            }
             Some((Write::Fork(evidence), _)) => fork::keep(disk, &evidence)?,
         }
         Ok(self.value)

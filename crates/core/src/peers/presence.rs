@@ -13,6 +13,7 @@ use parmix_crypto::ServerId;
 use parmix_protocol::{Blob, Loss, RemixConsent, Round, Signed, chain::NodeId};
 
 use super::{EarlyOutput, link::Link};
+use crate::closing::timers::SILENT_MS;
 use crate::tuning::presence::{
     ABSENT_MS, BOARD_STALLED_MS, DELAY_FACTOR, DELAY_MEMORY_MS, HEARTBEAT_MS, MAX_EXTRA_MS,
     ROWS_PER_EXTRA_MS,
@@ -74,6 +75,7 @@ struct Peer {
     /// When it last said that it could work.
     could_work_ms: Option<u64>,
     catching_up: bool,
+    holds_back: bool,
     /// The worst recent delay of its heartbeats, and when that heartbeat came.
     delay_ms: u64,
     delayed_at_ms: u64,
@@ -140,6 +142,19 @@ impl Presence {
         self.peers.entry(from).and_modify(|peer| peer.catching_up = catching_up);
     }
 
+    /// Notes whether a node says that it would refuse the seal.
+    pub fn note_holding_back(&mut self, from: NodeId, holds_back: bool) {
+        self.peers.entry(from).and_modify(|peer| peer.holds_back = holds_back);
+    }
+
+    /// Whether some peers hold back the seal, and too few others are heard to make a quorum without them.
+    pub fn is_seal_blocked(&self, now_ms: u64) -> bool {
+        let since_ms = now_ms.saturating_sub(SILENT_MS);
+        let heard = self.round.nodes().filter_map(|node| self.heard(node, since_ms));
+        let (holding, willing): (Vec<&Peer>, Vec<&Peer>) = heard.partition(|peer| peer.holds_back);
+        !holding.is_empty() && willing.len() < self.round.committee().quorum()
+    }
+
     /// The other nodes that last said that they were catching up.
     pub fn catching_up(&self) -> Vec<NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.catching_up).map(|(&node, _)| node).collect()
@@ -175,13 +190,6 @@ impl Presence {
     pub fn absent(&self, link: &Link, now_ms: u64) -> Vec<NodeId> {
         let since_ms = self.heard_since_ms(link, now_ms);
         self.round.nodes().filter(|&node| self.heard(node, since_ms).is_none()).collect()
-    }
-
-    /// Whether the nodes that are heard and have caught up, this one included, are a quorum.
-    pub fn has_quorum(&self, link: &Link, now_ms: u64) -> bool {
-        let since_ms = self.heard_since_ms(link, now_ms);
-        let heard = self.round.nodes().filter_map(|node| self.heard(node, since_ms));
-        heard.filter(|peer| !peer.catching_up).count() >= self.round.committee().quorum()
     }
 
     /// For how long this node has not heard from all of any quorum of nodes that have caught up.

@@ -60,7 +60,7 @@ fn node_after(play: &Play, blocks: &[Block]) -> Node {
 fn deliver(play: &Play, node: &Node, bytes: &[u8]) {
     let is_taken = || node.hear_bytes(NodeId(1), bytes.to_vec().into(), 0);
     match borsh::from_slice(bytes) {
-        Ok(Gossip::Fork(_) | Gossip::Held(_)) | Err(_) => assert!(!is_taken()),
+        Ok(Gossip::Fork(_)) | Err(_) => assert!(!is_taken()),
         Ok(Gossip::Consents(all)) => assert_eq!(is_taken(), all.is_empty()),
         Ok(Gossip::Statement(signed)) => {
             let entry = play.says(signed.server.0, signed.body);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use parmix_conformance::{Parties, Play};
 use parmix_core::{
     Core, Effects, Event, Now, PENALTY_MS, Request, Setup,
-    disk::{Disk, Note, PoolWrite, Release},
+    disk::{Disk, Note, Release},
     gossip::Gossip,
     ledger::{Admission, LedgerView},
     tuning::remix::PATIENCE_MS,
@@ -125,7 +125,6 @@ pub struct MemoryDisk {
     pub blobs: Mutex<BTreeMap<Blob, Bytes>>,
     pub releases: Mutex<BTreeMap<Release, Digest>>,
     pub notes: Mutex<BTreeMap<Note, Bytes>>,
-    pub submissions: Mutex<Vec<u8>>,
 }
 
 impl Disk for MemoryDisk {
@@ -157,18 +156,6 @@ impl Disk for MemoryDisk {
 
     fn write_note(&self, note: Note, bytes: &[u8]) -> io::Result<()> {
         self.notes.lock().insert(note, Bytes::copy_from_slice(bytes));
-        Ok(())
-    }
-
-    fn read_pool(&self) -> io::Result<Vec<u8>> {
-        Ok(self.submissions.lock().clone())
-    }
-
-    fn write_pool(&self, write: PoolWrite) -> io::Result<()> {
-        match write {
-            PoolWrite::Append(bytes) => self.submissions.lock().extend(bytes),
-            PoolWrite::Replace(bytes) => *self.submissions.lock() = bytes,
-        }
         Ok(())
     }
 }

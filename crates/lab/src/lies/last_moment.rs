@@ -1,18 +1,15 @@
-//! Hoards every submission that it is sent, and hands each to one honest node only: just before that node
-//! may no longer propose it, and again just before it may no longer vote for it. It tells only that node
-//! that it held the submission in time, tells half the nodes that it has drained, and votes for no block
-//! in the drain. So an honest leader's block needs the vote of every honest node.
+//! Hoards every submission that it is sent, and hands each to one honest node only: just before the first
+//! half of the closing period ends, just before the cutoff, and just before the tolerance ends. It hides all words from
+//! half the nodes, and votes for no block from the close to the seal. So an honest leader's block needs the vote of
+//! every honest node.
 
-use parmix_core::{
-    drain::reports::Drained,
-    gossip::{Gossip, Outgoing},
-};
+use parmix_core::gossip::Outgoing;
 use parmix_protocol::{Submission, chain::NodeId};
 
 use super::{Answer, Liar, Lie};
 
-/// In units of δ after the cutoff.
-const MOMENTS: [std::ops::Range<f64>; 2] = [0.85..1.0, 1.85..2.0];
+/// How long before each of those moments it acts. It is asked at least this often.
+const JUST_BEFORE_MS: i64 = 100;
 
 pub struct LastMoment;
 
@@ -26,8 +23,10 @@ impl Lie for LastMoment {
     }
 
     fn gossips(&self, liar: &Liar) -> Option<Vec<Outgoing>> {
-        let now = liar.deltas_past_cutoff();
-        if !MOMENTS.iter().any(|moment| moment.contains(&now)) {
+        let times = liar.round().manifest().times;
+        let moments_ms = [-(times.closing_ms() as i64) / 2, 0, times.tolerance_ms as i64];
+        let is_next = |&ms: &i64| (ms - JUST_BEFORE_MS..ms).contains(&liar.past_cutoff_ms());
+        if !moments_ms.iter().any(is_next) {
             return None;
         }
         let is_honest =
@@ -38,19 +37,16 @@ impl Lie for LastMoment {
             honest.iter().cycle().skip(liar.me.index()).take(honest.len()).enumerate()
         {
             let share = Vec::from_iter(hoard.iter().skip(number).step_by(honest.len()).cloned());
-            outgoing.extend(Outgoing::of_submissions(Some(node), Gossip::Submissions, &share));
-            outgoing.extend(
-                liar.lists(&share).into_iter().map(|gossip| Outgoing { to: Some(node), gossip }),
-            );
+            outgoing.extend(Outgoing::of_submissions(Some(node), &share));
         }
         Some(outgoing).filter(|outgoing| !outgoing.is_empty())
     }
 
-    fn reports(&self, peer: NodeId) -> Option<Drained> {
-        Some(if peer.0.is_multiple_of(2) { Drained::All } else { Drained::No })
+    fn hides_words(&self, peer: NodeId) -> bool {
+        !peer.0.is_multiple_of(2)
     }
 
     fn abstains(&self, liar: &Liar) -> bool {
-        liar.deltas_past_cutoff() >= 0.0 && !liar.progress().closed()
+        liar.is_past_close() && !liar.progress().closed()
     }
 }

@@ -11,7 +11,6 @@ use parmix_board::{Proposal, Verdict};
 use parmix_core::{
     Core,
     disk::Disk,
-    drain::reports::Report,
     gossip::{Gossip, Outgoing},
     job::{Job, JobError, Outcome, Worker},
     ledger::LedgerView,
@@ -66,6 +65,10 @@ pub(super) struct Stash {
     pub(super) now_ms: u64,
     /// Its clock when it last said that a blob was lost.
     pub(super) appealed_ms: u64,
+    /// Its clock when it last gave a false word.
+    pub(super) worded_ms: u64,
+    /// Its clock when it last consented with no cause.
+    pub(super) consented_ms: u64,
 }
 
 /// A dishonest server.
@@ -188,9 +191,11 @@ impl Liar {
 
     /// What it tells `peer` when an honest node would send `honest`.
     pub fn tell(&self, peer: NodeId, honest: Gossip) -> Gossip {
-        let Gossip::Report(report) = honest else { return honest };
-        let drained = self.first(&self.progress(), |lie| lie.reports(peer));
-        Gossip::Report(Report { drained: drained.unwrap_or(report.drained), ..report })
+        let hides = |lie: &dyn Lie| lie.hides_words(peer).then(|| Gossip::Words(Vec::new()));
+        match honest {
+            Gossip::Words(_) => self.first(&self.progress(), hides).unwrap_or(honest),
+            _ => honest,
+        }
     }
 
     /// Whether it sends nothing in the view that it now leads.

@@ -225,8 +225,8 @@ impl Outlet for Voter {
     }
 
     fn tells(&self, peer: NodeId, gossip: &Bytes) -> Bytes {
-        let report = Some(gossip).filter(|bytes| bytes.first() == Some(&Gossip::REPORT_TAG));
-        let told = report
+        let words = Some(gossip).filter(|bytes| bytes.first() == Some(&Gossip::WORDS_TAG));
+        let told = words
             .and_then(|bytes| borsh::from_slice(bytes).ok())
             .map(|it| self.liar.tell(peer, it));
         told.map_or_else(|| gossip.clone(), |told| told.to_bytes())

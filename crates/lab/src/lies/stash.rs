@@ -1,11 +1,11 @@
-//! What the lies about the cutoff do with the submissions that a liar has kept.
+//! What the lies about the cutoff share: the submissions that a liar has kept, and its clock.
 
 use std::collections::BTreeSet;
 
-use parmix_core::{drain::holdings::HeldList, gossip::Gossip};
+use parmix_core::closing::timers::REPEAT_MS;
 use parmix_protocol::Submission;
 
-use super::Liar;
+use super::{Liar, liar::Stash};
 
 impl Liar {
     /// Takes the unused submissions that could still become inputs, one for each member.
@@ -23,19 +23,26 @@ impl Liar {
         submissions
     }
 
-    /// Signs that it held these in time.
-    pub(super) fn lists(&self, submissions: &[Submission]) -> Vec<Gossip> {
-        let list = |some: &[Submission]| {
-            let (digests, cutoff_ms) =
-                (some.iter().map(Submission::digest), self.ledger.cutoff_ms());
-            HeldList::new(self.round(), self.me.into(), &self.key, cutoff_ms, digests.collect())
-        };
-        submissions.chunks(HeldList::MAX_DIGESTS).map(list).map(Gossip::Held).collect()
+    /// How long ago the cutoff was, by its clock. Before the cutoff that is negative.
+    pub(super) fn past_cutoff_ms(&self) -> i64 {
+        let now_ms = self.stash.lock().now_ms;
+        now_ms as i64 - self.ledger.cutoff_ms() as i64
     }
 
-    /// How long ago the cutoff was, in units of δ, which is half the tolerance.
-    pub(super) fn deltas_past_cutoff(&self) -> f64 {
-        let past_ms = self.stash.lock().now_ms as f64 - self.ledger.cutoff_ms() as f64;
-        2.0 * past_ms / self.round().manifest().times.tolerance_ms as f64
+    /// Whether its clock has reached the close that the manifest names.
+    pub(super) fn is_past_close(&self) -> bool {
+        self.stash.lock().now_ms >= self.round().manifest().times.close_ms
+    }
+
+    /// Whether to say again what it last said at `said_ms`. That is from the close to the seal, as often as an honest node.
+    pub(super) fn is_time_to_repeat(&self, said_ms: fn(&mut Stash) -> &mut u64) -> bool {
+        let is_closing = self.is_past_close() && !self.progress().closed();
+        let stash = &mut *self.stash.lock();
+        let now_ms = stash.now_ms;
+        let is_due = is_closing && now_ms.abs_diff(*said_ms(stash)) >= REPEAT_MS;
+        if is_due {
+            *said_ms(stash) = now_ms;
+        }
+        is_due
     }
 }

@@ -43,12 +43,10 @@ impl App for BoardApp {
     }
 
     fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
-        self.save(self.clock.tell_jump(&self.core));
         self.core.work(pending, now_ms)
     }
 
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
-        self.save(self.clock.tell_jump(&self.core));
         self.save(self.core.propose(pending, now_ms)).unwrap_or_default()
     }
 
@@ -57,7 +55,6 @@ impl App for BoardApp {
     }
 
     fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
-        self.save(self.clock.tell_jump(&self.core));
         self.save(self.core.vote(pending, block, now_ms)).unwrap_or(Verdict::Reject)
     }
 

@@ -140,7 +140,6 @@ impl From<Retry> for Unavailable {
             Retry::NotOpen => Self("the round is not open yet; retry later"),
             Retry::Early => Self("this server does not know that credential yet; retry later"),
             Retry::Busy => BUSY,
-            Retry::PastCutoff => Self("the cutoff has passed by this server's clock; try another"),
         }
     }
 }

@@ -42,17 +42,12 @@ impl Driver {
         tasks.spawn(self.clone().keep_checking_relays(unread.has_relays));
         tasks.spawn(self.clone().keep_ticking());
         tasks.spawn(self.clone().keep_beating());
-        tasks.spawn(self.clone().keep_saving());
     }
 
     /// Gives the core an event, on this thread, and carries out what follows. Returns whether the event's sender
     /// was honest.
     pub fn handle(&self, event: Event) -> Result<bool, Error> {
         let now = self.clock.now();
-        if matches!(event, Event::Tick { .. } | Event::Heartbeat(_)) {
-            let told = self.clock.tell_jump(&self.core).save(self.files.as_ref());
-            self.carry_out(told.map_err(JobError::Disk)?);
-        }
         let unsaved = self.core.handle(event, now);
         let effects = unsaved.save(self.files.as_ref()).map_err(JobError::Disk)?;
         let was_honest = effects.liars.is_empty();
@@ -78,15 +73,8 @@ impl Driver {
 
     pub(super) fn carry_out(&self, effects: Effects) {
         // Only `Inboxes` hands over messages that are queued, and so only it is asked to check relays.
-        let Effects {
-            send,
-            wake_board,
-            check_relays: _,
-            review_downloads,
-            liars,
-            statements,
-            vouched_ms,
-        } = effects;
+        let Effects { send, wake_board, check_relays: _, review_downloads, liars, statements } =
+            effects;
         for signed in &statements {
             self.events.saw(signed);
         }
@@ -95,9 +83,6 @@ impl Driver {
         }
         if wake_board {
             self.board.wake();
-        }
-        if let Some(vouched_ms) = vouched_ms {
-            self.clock.accept_up_to(vouched_ms);
         }
         if review_downloads {
             self.fetcher.review();
@@ -146,7 +131,6 @@ impl Driver {
     }
 
     async fn keep_ticking(self: Arc<Self>) -> Result<(), Error> {
-        self.handle(Event::SteadySince { clock_ms: self.clock.steady_since_ms() })?;
         loop {
             let pace = self.core.pace(self.clock.now_ms());
             let Some(max_ms) = pace.max_tick_ms else {
@@ -176,14 +160,5 @@ impl Driver {
             }))?;
             sleep(Duration::from_millis(HEARTBEAT_MS)).await;
         }
-    }
-
-    async fn keep_saving(self: Arc<Self>) -> Result<(), Error> {
-        while let Some(tick_ms) = self.core.pace(self.clock.now_ms()).max_tick_ms {
-            self.handle_slow(Event::SaveDue).await?;
-            sleep(Duration::from_millis(tick_ms)).await;
-        }
-        self.files.discard_pool();
-        Ok(())
     }
 }

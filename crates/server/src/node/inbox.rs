@@ -51,10 +51,8 @@ impl Inboxes {
 
     pub(crate) fn deliver(&self, from: NodeId, message: Bytes) {
         let kind = match message.first() {
-            Some(&(Gossip::SUBMISSIONS_TAG | Gossip::ECHO_TAG)) => Kind::Submissions,
-            Some(&(Gossip::STATEMENT_TAG | Gossip::REPORT_TAG | Gossip::HELD_TAG)) => {
-                Kind::Statements
-            }
+            Some(&Gossip::SUBMISSIONS_TAG) => Kind::Submissions,
+            Some(&(Gossip::STATEMENT_TAG | Gossip::WORDS_TAG)) => Kind::Statements,
             _ => Kind::Heartbeats,
         };
         self.received.add(kind, message.len());

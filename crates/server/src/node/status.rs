@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use parmix_api::{
-    BatchStatus, CLOCK_JUMP, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting,
+use parmix_api::{BatchStatus, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting};
+use parmix_core::{
+    Health, closing::SealWait, peers::Contact, scheduler::Ring, tuning::presence::HEARTBEAT_MS,
 };
-use parmix_core::{Health, peers::Contact, scheduler::Ring, tuning::presence::HEARTBEAT_MS};
 use parmix_crypto::{BatchId, ServerId, Step};
 use parmix_protocol::{
     Mix, Progress, Round, Stage, Task,
@@ -39,6 +39,7 @@ struct Missing {
 enum Need {
     Quorum,
     Deals,
+    Words,
     HeldSeal,
     Servers,
     Confirmations,
@@ -90,12 +91,11 @@ impl Node {
         let missing = self.missing(&health);
         let batches = progress.mix().map(|mix| batch_statuses(progress, mix));
         let lost_secret = self.lost_secret();
-        let waiting =
-            waiting(progress, &missing, health.is_seal_held_back).map(|(need, waiting)| {
-                let recent =
-                    self.wait.lock().is_recent((progress.stage(), need), self.clock.steady_ms());
-                Waiting { recent, ..waiting }
-            });
+        let waiting = waiting(progress, &missing, health.seal_wait).map(|(need, waiting)| {
+            let recent =
+                self.wait.lock().is_recent((progress.stage(), need), self.clock.steady_ms());
+            Waiting { recent, ..waiting }
+        });
         Status {
             round: self.round().id(),
             node: self.me,
@@ -116,7 +116,7 @@ impl Node {
             waiting,
             stalled: self.stalled(&health),
             clock_error_ms: health.clock_error_ms,
-            clock_jump_ms: health.jump_ms,
+            clock_jump_ms: None,
             time_unauthenticated: !self.clock.is_authenticated,
             kept_waiting_ms: self.turned_away.kept_waiting_ms(),
             turned_away: self.turned_away.all(),
@@ -146,7 +146,6 @@ impl Node {
             let way = if error_ms > 0 { "ahead of" } else { "behind" };
             format!("this node's clock is {way} most other nodes'; check that NTP runs")
         });
-        let jump = health.jump_ms.map(|_| CLOCK_JUMP.to_owned());
         let stalled = self.stalled(&health).map(|stalled| stalled.message);
         let secret = self.lost_secret().then(|| LOST_SECRET.to_owned());
         let blobs = self.lost_blobs(&health).map(|lost| lost.message);
@@ -155,9 +154,8 @@ impl Node {
         let behind = health
             .is_behind
             .then(|| "this node is catching up on blocks that it missed".to_owned());
-        let troubles = Vec::from_iter(
-            [clock, jump, stalled, woken, behind, secret, blobs].into_iter().flatten(),
-        );
+        let troubles =
+            Vec::from_iter([clock, stalled, woken, behind, secret, blobs].into_iter().flatten());
         (!troubles.is_empty()).then(|| troubles.join("; "))
     }
 
@@ -179,7 +177,7 @@ impl Node {
 
     fn time_wait(&self) {
         let (progress, health) = (self.ledger.snapshot().progress, self.health());
-        let waiting = waiting(&progress, &self.missing(&health), health.is_seal_held_back);
+        let waiting = waiting(&progress, &self.missing(&health), health.seal_wait);
         self.wait
             .lock()
             .note(waiting.map(|(need, _)| (progress.stage(), need)), self.clock.steady_ms());
@@ -277,7 +275,7 @@ fn waiting_for_quorum(round: &Round, missing: &Missing) -> Option<Waiting> {
 fn waiting(
     progress: &Progress,
     missing: &Missing,
-    is_seal_held_back: bool,
+    seal_wait: Option<SealWait>,
 ) -> Option<(Need, Waiting)> {
     let (round, keygen) = (progress.round(), progress.keygen());
     if progress.ending().is_some() {
@@ -292,17 +290,28 @@ fn waiting(
     let out = |server: &ServerId| {
         missing.unable.contains(server) || progress.blamed().contains_key(server)
     };
+    let absent_servers = || {
+        let absent = servers(&|&server| missing.absent.contains(&server.into()));
+        Some(absent).filter(|absent| !absent.is_empty())
+    };
     let (need, waited_for, why) = match progress.stage() {
         Stage::KeyGeneration if keygen.keys().is_none() => {
             let why = "the key needs their deals".to_owned();
             (Need::Deals, servers(&|it| !keygen.dealt().contains(it)), why)
         }
-        Stage::Intake if is_seal_held_back => {
+        Stage::Intake if seal_wait == Some(SealWait::Words) => {
+            let why = format!(
+                "the seal needs the word of {} servers that were well in the closing period, or \
+                 else {} must consent to a later cutoff",
+                round.threshold(),
+                round.majority(),
+            );
+            (Need::Words, absent_servers()?, why)
+        }
+        Stage::Intake if seal_wait == Some(SealWait::Operators) => {
             let why = "some servers have consented to a later cutoff, and hold up the seal in case \
                        others join them, for a minute at most";
-            let is_absent = |&server: &ServerId| missing.absent.contains(&server.into());
-            let absent = Some(servers(&is_absent)).filter(|absent| !absent.is_empty())?;
-            (Need::HeldSeal, absent, why.to_owned())
+            (Need::HeldSeal, absent_servers()?, why.to_owned())
         }
         _ if progress.seal().is_some() && servers(&|it| !out(it)).len() < round.threshold() => {
             let why = format!("mixing needs {} servers that can work", round.threshold());

@@ -1,6 +1,6 @@
 //! A blackout at the cutoff, after which the nodes come back one by one.
 
-use parmix_core::drain::outage::HOLD_MS;
+use parmix_core::closing::timers::HOLD_MS;
 use parmix_lab::{lies::Name, workload::Disk};
 
 use super::publish_all;

@@ -3,17 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parmix_core::{
-    Event, Now,
     gossip::{Gossip, Outgoing},
-    ledger::{Admission, Decision, Retry},
+    ledger::{Admission, Decision},
 };
 use parmix_crypto::{MemberId, PublicKey, hazmat};
 use parmix_lab::lies::Answer;
-use parmix_protocol::{
-    Reason, Submission,
-    ballot::Ballot,
-    chain::{Block, NodeId},
-};
+use parmix_protocol::{Reason, Submission, ballot::Ballot, chain::Block};
 
 use super::{
     World,
@@ -270,16 +265,6 @@ impl World {
             return self.move_on(number);
         }
         let admission = core.admit(&submission, clock_ms);
-        // A liar takes submissions whatever its clock says.
-        let is_late = matches!(admission, Admission::Wait | Admission::Retry(Retry::PastCutoff));
-        if is_late && self.scenario.is_liar(node) {
-            let message = Gossip::Submissions(submission.bytes().to_vec()).to_bytes();
-            let relayed = Event::Gossip { from: NodeId(node as u16), message };
-            let backdated = Now { clock_ms: EPOCH_MS + CUTOFF_MS - 1, ..self.now(node) };
-            self.save(node, core.handle(relayed, backdated));
-            self.check_relays(node);
-            self.relay(node, &submission);
-        }
         match admission {
             Admission::Decided(decision) => return self.hear(node, number, decision),
             Admission::Retry(_) => return self.move_on(number),

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use parmix_core::disk::{Disk, Note, PoolWrite, Release};
+use parmix_core::disk::{Disk, Note, Release};
 use parmix_crypto::Digest;
 use parmix_protocol::Blob;
 
@@ -16,8 +16,6 @@ pub struct Data {
     /// `None` is a file whose content is damaged, which shows only when it is read.
     pub blobs: BTreeMap<Blob, Option<Bytes>>,
     pub blocks: usize,
-    /// The file of undecided submissions.
-    pub submissions: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -129,18 +127,5 @@ impl Disk for ModelDisk {
             platter.notes.insert(note, Bytes::copy_from_slice(bytes));
         }
         outcome
-    }
-
-    fn read_pool(&self) -> io::Result<Vec<u8>> {
-        Ok(self.platter().data.submissions.clone())
-    }
-
-    fn write_pool(&self, write: PoolWrite) -> io::Result<()> {
-        let file = &mut self.platter().data.submissions;
-        match write {
-            PoolWrite::Append(bytes) => file.extend(bytes),
-            PoolWrite::Replace(bytes) => *file = bytes,
-        }
-        Ok(())
     }
 }

@@ -36,9 +36,6 @@ impl World {
         }
         self.tick_ledger(node);
         let (core, now_ms) = (self.process(node).core.clone(), self.clock_ms(node));
-        if self.handle(node, Event::SaveDue).is_none() {
-            return;
-        }
         if let Some(Extension { cutoff_ms, .. }) = core.ledger().extension()
             && let Some(status) = self.save(node, core.extend(&[], cutoff_ms).unwrap())
             && status.state == ExtensionState::Held

@@ -1,0 +1,68 @@
+//! The cutoffs to which servers consent by themselves (spec: The allowance).
+//!
+//! They are fixed, so that servers which come back at different moments sign the same one.
+
+use parmix_protocol::{Progress, manifest::Times};
+
+use super::{period_ms, timers::PATIENCE_MS};
+
+/// The rungs above one base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ladder {
+    base_ms: u64,
+    top_ms: u64,
+    period_ms: u64,
+}
+
+impl Ladder {
+    /// The ladder of a board. It starts afresh at each extension that was made by hand.
+    pub fn of(board: &Progress) -> Self {
+        let cutoffs_ms = board.extensions().iter().map(|extension| extension.cutoff_ms);
+        Self::after(board.round().manifest().times, cutoffs_ms)
+    }
+
+    /// The ladder after extensions to these cutoffs, in this order.
+    pub fn after(times: Times, cutoffs_ms: impl IntoIterator<Item = u64>) -> Self {
+        let mut ladder = Self::above(times, times.cutoff_ms);
+        for cutoff_ms in cutoffs_ms {
+            if !ladder.has_rung(cutoff_ms) {
+                ladder = Self::above(times, cutoff_ms);
+            }
+        }
+        ladder
+    }
+
+    fn above(times: Times, base_ms: u64) -> Self {
+        let end_ms = times.latest_cutoff_ms.min(base_ms + times.auto_extend_ms);
+        Self { base_ms, top_ms: end_ms.saturating_sub(1), period_ms: period_ms(times) }
+    }
+
+    /// The last rung, at which the allowance ends.
+    pub fn top_ms(self) -> u64 {
+        self.top_ms
+    }
+
+    /// Every rung, in order. The steps grow, so that a long outage needs few consents.
+    pub fn rungs(self) -> impl Iterator<Item = u64> {
+        let periods = (0..u64::BITS - 2).flat_map(|doublings| [2 << doublings, 3 << doublings]);
+        // The odd millisecond keeps a rung apart from the times that people choose.
+        let rungs = periods.map(move |periods: u64| self.base_ms + periods * self.period_ms + 1);
+        let top = Some(self.top_ms).filter(|&top_ms| top_ms > self.base_ms);
+        rungs.take_while(move |&rung_ms| rung_ms < self.top_ms).chain(top)
+    }
+
+    pub(super) fn has_rung(self, cutoff_ms: u64) -> bool {
+        self.rungs().any(|rung_ms| rung_ms == cutoff_ms)
+    }
+
+    /// Whether servers can still move `cutoff_ms` by themselves.
+    pub(super) fn has_allowance(self, cutoff_ms: u64, clock_ms: u64) -> bool {
+        self.top_ms > cutoff_ms.max(clock_ms)
+    }
+
+    /// The first rung that leaves time for the extension to reach the board and then a whole period, or else the top.
+    pub(super) fn next_rung(self, clock_ms: u64) -> u64 {
+        let earliest_ms = clock_ms + PATIENCE_MS + self.period_ms;
+        self.rungs().find(|&rung_ms| rung_ms >= earliest_ms).unwrap_or(self.top_ms)
+    }
+}

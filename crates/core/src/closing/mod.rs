@@ -1,0 +1,299 @@
+//! The closing period: when a node lets the board be sealed, and when it asks for a later cutoff instead.
+//!
+//! `docs/spec-closing.md` has the rules, and the comments here name its headings. In short:
+//!
+//! 1. From the close on, a client whose ballot has no receipt reaches every server in each half of the period.
+//! 2. At the cutoff, a server that was well and has none of the first half's ballots undecided gives its [`Word`].
+//! 3. The seal needs the words of T + 1 servers. One of them is honest, so every timely ballot is on the board.
+//! 4. A server that lacks those words consents to the next rung of the [`Ladder`], and a majority's consents move the
+//!    cutoff. When no rung is left, the seal needs no words.
+//!
+//! Nothing here knows of single ballots. The [`ledger`](crate::ledger) keeps those, and refuses late ones.
+
+mod extensions;
+mod ladder;
+pub mod timers;
+mod wellness;
+mod words;
+
+use std::sync::Arc;
+
+pub(crate) use extensions::Extensions;
+pub use ladder::Ladder;
+use parmix_crypto::{ServerId, sign::SigningKey};
+use parmix_protocol::{
+    Consent, Progress, Round, Signed,
+    manifest::{DEFAULT_CLOSING_MS, Times},
+};
+use timers::{HOLD_MS, PATIENCE_MS, PAUSE_MS, REPEAT_MS, SILENT_MS, Timer, WAKING_MS};
+pub(crate) use wellness::Trouble;
+use wellness::Wellness;
+pub use words::Word;
+use words::Words;
+
+use crate::{Now, gossip::Gossip};
+
+/// The closing period of one cutoff.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Period {
+    pub(crate) close_ms: u64,
+    pub(crate) cutoff_ms: u64,
+}
+
+impl Period {
+    pub(crate) fn until(cutoff_ms: u64, times: Times) -> Self {
+        Self { close_ms: cutoff_ms.saturating_sub(period_ms(times)), cutoff_ms }
+    }
+
+    /// When its first half ends.
+    pub(crate) fn middle_ms(self) -> u64 {
+        self.close_ms.midpoint(self.cutoff_ms)
+    }
+}
+
+/// A manifest of version 3 names no close.
+fn period_ms(times: Times) -> u64 {
+    Some(times.closing_ms()).filter(|&ms| ms > 0).unwrap_or(DEFAULT_CLOSING_MS)
+}
+
+/// How a node is doing. It takes a reading at each tick.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reading {
+    pub(crate) now: Now,
+    pub(crate) caught_up: bool,
+    /// For how long it has not heard from all of any quorum of nodes that have caught up.
+    pub(crate) silence_ms: u64,
+    /// How far its clock is ahead of most nodes'.
+    pub(crate) clock_lead_ms: u64,
+    /// Whether some peers say that they hold back, and too few others are heard to make a quorum.
+    pub(crate) peers_block_seal: bool,
+}
+
+/// What the seal waits for at one node, once the cutoff has passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SealWait {
+    /// The node holds an extension that is not on the board yet.
+    Extension,
+    /// Fewer than T + 1 servers have given their word.
+    Words,
+    /// Some servers hold back, so that operators can join in an extension.
+    Operators,
+}
+
+/// One node's part in the closing period of the cutoff in force at it.
+pub(crate) struct Closing {
+    round: Arc<Round>,
+    me: Option<ServerId>,
+    period: Period,
+    extensions: Extensions,
+    wellness: Wellness,
+    words: Words,
+    last: Option<Reading>,
+    /// When the node last woke from a pause, by its uptime.
+    woke_ms: Option<u64>,
+    /// For how long it has had a quorum since the cutoff, without a break.
+    unbroken_ms: u64,
+    /// The same in all.
+    waited_ms: u64,
+    repeat: Timer,
+}
+
+impl Closing {
+    pub(crate) fn new(round: Arc<Round>, me: Option<ServerId>) -> Self {
+        let times = round.manifest().times;
+        Self {
+            me,
+            period: Period::until(times.cutoff_ms, times),
+            extensions: Extensions::default(),
+            wellness: Wellness::default(),
+            words: Words::new(&round),
+            last: None,
+            woke_ms: None,
+            unbroken_ms: 0,
+            waited_ms: 0,
+            repeat: Timer::default(),
+            round,
+        }
+    }
+
+    /// The period of the cutoff in force, which the board may not have reached yet.
+    pub(crate) fn period(&self) -> Period {
+        self.period
+    }
+
+    pub(crate) fn extensions(&self) -> &Extensions {
+        &self.extensions
+    }
+
+    /// Changes what is known of extensions. If that moves the cutoff, a new period begins (spec: Extensions).
+    pub(crate) fn update_extensions(&mut self, update: impl FnOnce(&mut Extensions)) {
+        update(&mut self.extensions);
+        let held_ms = self.extensions.complete().map(|extension| extension.cutoff_ms);
+        let Some(cutoff_ms) = held_ms.filter(|&ms| ms > self.period.cutoff_ms) else { return };
+        tracing::info!(cutoff_ms, "a majority of the servers has extended the cutoff");
+        self.period = Period::until(cutoff_ms, self.round.manifest().times);
+        self.wellness.restart(self.period);
+        self.words = Words::new(&self.round);
+        (self.unbroken_ms, self.waited_ms) = (0, 0);
+        // The extension may be in a race with the seal.
+        self.repeat.expire();
+    }
+
+    /// Learns of an extension that is in a block, final or not.
+    pub(crate) fn follow(&mut self, board: &Progress) {
+        if let Some(extension) = board.extensions().last() {
+            self.update_extensions(|extensions| extensions.adopt(extension));
+        }
+    }
+
+    /// Notes trouble that lasted from one time to another, by the node's clock.
+    pub(crate) fn note_trouble(&mut self, trouble: Trouble, from_ms: u64, until_ms: u64) {
+        self.wellness.note(self.period, trouble, from_ms, until_ms);
+    }
+
+    /// Accounts for the time since the last reading (spec: The word of a server that was well, rule 1).
+    pub(crate) fn note_reading(&mut self, reading: Reading) {
+        let Now { clock_ms, uptime_ms, .. } = reading.now;
+        let Some(Reading { now: last, .. }) = self.last.replace(reading) else {
+            return self.note_trouble(Trouble::Absent, 0, clock_ms);
+        };
+        let elapsed_ms = uptime_ms.saturating_sub(last.uptime_ms);
+        let was_paused = elapsed_ms > PAUSE_MS;
+        if was_paused {
+            self.woke_ms = Some(uptime_ms);
+        }
+        let was_stepped = clock_ms.abs_diff(last.clock_ms) > PAUSE_MS;
+        if was_stepped && clock_ms < last.clock_ms {
+            self.wellness.note_step_back(self.period, clock_ms);
+        }
+        let had_quorum = !was_paused && reading.caught_up && reading.silence_ms <= SILENT_MS;
+        // By a clock that is this fast, the first half is over before clients have had their share of it.
+        let is_fast = reading.clock_lead_ms > (self.period.middle_ms() - self.period.close_ms) / 2;
+        if !had_quorum || was_stepped || is_fast {
+            self.note_trouble(Trouble::Absent, last.clock_ms.min(clock_ms), clock_ms);
+        }
+
+        match clock_ms.checked_sub(self.period.cutoff_ms) {
+            None => (self.unbroken_ms, self.waited_ms) = (0, 0),
+            Some(past_ms) if had_quorum => {
+                self.unbroken_ms += elapsed_ms.min(past_ms);
+                self.waited_ms += elapsed_ms.min(past_ms);
+            }
+            Some(_) => self.unbroken_ms = 0,
+        }
+    }
+
+    /// Gives this server's word, if the cutoff has passed and it was well. `is_first_half_decided` answers rule 3.
+    pub(crate) fn give_word(
+        &mut self,
+        key: &SigningKey,
+        clock_ms: u64,
+        is_first_half_decided: impl FnOnce() -> bool,
+    ) {
+        let Some(me) = self.me.filter(|&me| self.words.lacks(me)) else { return };
+        let cutoff_ms = self.period.cutoff_ms;
+        if clock_ms >= cutoff_ms && self.wellness.was_well() && is_first_half_decided() {
+            self.words.add(Signed::new(self.round.id(), me, key, Word { cutoff_ms }));
+            self.repeat.expire();
+        }
+    }
+
+    /// Whether a word is worth the check of its signature.
+    pub(crate) fn lacks_word(&self, word: &Signed<Word>) -> bool {
+        word.body.cutoff_ms == self.period.cutoff_ms && self.words.lacks(word.server)
+    }
+
+    /// Takes an authentic word.
+    pub(crate) fn add_word(&mut self, word: Signed<Word>) {
+        if self.lacks_word(&word) {
+            self.words.add(word);
+            // Liars may have given theirs to this node alone, and the others need them to vote for its seal.
+            if self.words.are_enough() {
+                self.repeat.expire();
+            }
+        }
+    }
+
+    /// Consents to the next rung, if this server has lacked words for long enough (spec: The allowance).
+    pub(crate) fn consent_if_due(&mut self, key: &SigningKey, board: &Progress, clock_ms: u64) {
+        let Some(me) = self.me.filter(|_| self.unbroken_ms >= PATIENCE_MS) else { return };
+        if board.cutoff_ms() < self.period.cutoff_ms || !self.needs_words(board, clock_ms) {
+            return;
+        }
+        let cutoff_ms = Ladder::of(board).next_rung(clock_ms);
+        if self.extensions.incomplete_of(me).any(|ms| ms == cutoff_ms) {
+            return;
+        }
+        tracing::warn!(
+            cutoff_ms,
+            "too few servers were well in the closing period, so this one consents to a later cutoff"
+        );
+        let (round, body) = (self.round.clone(), Consent { cutoff_ms });
+        let consent = Signed::new(round.id(), me, key, body);
+        self.update_extensions(|extensions| extensions.add(&round, &[consent]));
+        self.repeat.expire();
+    }
+
+    /// The consents that `board` lacks and the words, if it is time to send them.
+    pub(crate) fn gossip(&mut self, board: &Progress, steady_ms: u64) -> Option<Vec<Gossip>> {
+        if !self.repeat.is_due(steady_ms, self.round.spread_ms(REPEAT_MS)) {
+            return None;
+        }
+        let (mut gossip, mut consents) = (Vec::new(), self.extensions.consents());
+        consents.retain(|consent| consent.body.cutoff_ms > board.cutoff_ms());
+        if !consents.is_empty() {
+            gossip.push(Gossip::Consents(consents));
+        }
+        if !self.words.all().is_empty() {
+            gossip.push(Gossip::Words(self.words.all().to_vec()));
+        }
+        Some(gossip)
+    }
+
+    /// Why this node would not vote for the seal of `board`, whose cutoff has passed (spec: The seal).
+    pub(crate) fn voter_waits_for(&self, board: &Progress, clock_ms: u64) -> Option<SealWait> {
+        if board.cutoff_ms() < self.period.cutoff_ms {
+            Some(SealWait::Extension)
+        } else if self.needs_words(board, clock_ms) {
+            Some(SealWait::Words)
+        } else if self.holds_back(board, clock_ms) {
+            Some(SealWait::Operators)
+        } else {
+            None
+        }
+    }
+
+    /// The same of a leader, which also proposes no seal that would fail for the peers that hold back. Each view that
+    /// fails lengthens the timeouts of the next, and each vote for a seal makes an extension less certain.
+    pub(crate) fn leader_waits_for(&self, board: &Progress, clock_ms: u64) -> Option<SealWait> {
+        // Peers are believed for no longer than an honest one holds back.
+        let is_blocked =
+            self.waited_ms < HOLD_MS && self.last.is_some_and(|last| last.peers_block_seal);
+        self.voter_waits_for(board, clock_ms).or(is_blocked.then_some(SealWait::Operators))
+    }
+
+    fn needs_words(&self, board: &Progress, clock_ms: u64) -> bool {
+        !self.words.are_enough() && Ladder::of(board).has_allowance(self.period.cutoff_ms, clock_ms)
+    }
+
+    /// Whether this server waits for other operators to join its own (spec: Holding back).
+    pub(crate) fn holds_back(&self, board: &Progress, clock_ms: u64) -> bool {
+        let Some(me) = self.me.filter(|_| self.waited_ms < HOLD_MS) else { return false };
+        let is_by_hand = |ms| ms > clock_ms && !Ladder::of(board).has_rung(ms);
+        self.is_waking(clock_ms) || self.extensions.incomplete_of(me).any(is_by_hand)
+    }
+
+    /// Whether this server may have a consent of its operator's that it has not read yet. One that starts reads it
+    /// before anything else.
+    fn is_waking(&self, clock_ms: u64) -> bool {
+        let Some(Reading { now: last, .. }) = self.last else { return false };
+        // A vote may be asked for before the first tick after a pause.
+        clock_ms > last.clock_ms + PAUSE_MS
+            || self.woke_ms.is_some_and(|woke_ms| last.uptime_ms < woke_ms + WAKING_MS)
+    }
+
+    /// Notes that this node proposes the seal or votes for it. That must be saved before it is sent.
+    pub(crate) fn note_seal_vote(&mut self) {
+        self.extensions.note_seal_vote(self.period.cutoff_ms);
+    }
+}

@@ -1,0 +1,59 @@
+//! Every duration that intake and the closing period use, each with its reason.
+
+/// A node that took no reading for this long was paused, or its clock was stepped. It takes ten a second.
+pub const PAUSE_MS: u64 = 1000;
+/// A node that has not heard a quorum for this long has none: five heartbeats. The mix's failure detector allows more
+/// after heartbeats have been late, but a member's ballot cannot wait longer for that.
+pub const SILENT_MS: u64 = 1250;
+/// A server consents to an extension once it has lacked words for this long. That covers clocks which differ by the
+/// default tolerance, a last block, and a few lost messages. It is also what an extension gets to reach the board.
+pub const PATIENCE_MS: u64 = 2000;
+/// A server that wakes from a pause has this long to find a consent that its operator gave meanwhile.
+pub const WAKING_MS: u64 = 2000;
+/// The longest that a server holds back the seal, counted while it has a quorum. Other signers are back by then.
+pub const HOLD_MS: u64 = 60_000;
+/// How often a node repeats the words and the consents that it has, since gossip can be lost.
+pub const REPEAT_MS: u64 = 250;
+/// A seal can overtake the words that justify it. A voter waits this long for them.
+pub const DOUBT_MS: u64 = 250;
+/// How often it looks again meanwhile.
+pub const LOOK_AGAIN_MS: u64 = 10;
+
+/// How often a server relays again what it took and is still in no block.
+pub const RELAY_AGAIN_MS: u64 = 2000;
+/// The same in the closing period, where half of it must leave room for several lost relays.
+pub const CLOSING_RELAY_AGAIN_MS: u64 = 400;
+/// New changes are relayed together, at most this often, since heartbeats and statements share their queue.
+pub const RELAY_CHANGES_MS: u64 = 50;
+/// How often the pool is searched for submissions that repeat an input's randomness.
+pub const PRUNE_MS: u64 = 1000;
+
+/// The time between ticks.
+pub const TICK_MS: u64 = 100;
+/// The same from the cutoff on, and while submissions come in. The seal waits for one tick.
+pub const SHORT_TICK_MS: u64 = 10;
+/// The least time between two checks of relayed submissions. Each check has a fixed cost of about ten
+/// submissions, so it pays to gather them.
+pub const GATHER_MS: u64 = 16;
+/// The same while they would have to wait for a block anyway.
+pub const LONG_GATHER_MS: u64 = 50;
+
+/// Says when a periodic action is next due, by the steady clock.
+#[derive(Default)]
+pub(crate) struct Timer(Option<u64>);
+
+impl Timer {
+    /// True the first time, and then once in every `interval_ms`.
+    pub(crate) fn is_due(&mut self, steady_ms: u64, interval_ms: u64) -> bool {
+        let is_due = self.0.is_none_or(|last_ms| steady_ms >= last_ms + interval_ms);
+        if is_due {
+            self.0 = Some(steady_ms);
+        }
+        is_due
+    }
+
+    /// Makes the action due at once.
+    pub(crate) fn expire(&mut self) {
+        self.0 = None;
+    }
+}

@@ -1,0 +1,47 @@
+//! Servers' signed word that they were well (spec: The word of a server that was well).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parmix_crypto::ServerId;
+use parmix_protocol::{Round, Signable, Signed};
+
+/// A server's word that it was well all through the closing period of one cutoff.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Word {
+    /// That cutoff.
+    pub cutoff_ms: u64,
+}
+
+impl Signable for Word {
+    const TAG: &'static str = "parmix v4 well";
+}
+
+/// The authentic words that a node has for the cutoff in force. It keeps T + 1 at most, since no rule asks for more.
+pub(super) struct Words {
+    needed: usize,
+    kept: Vec<Signed<Word>>,
+}
+
+impl Words {
+    pub(super) fn new(round: &Round) -> Self {
+        Self { needed: round.threshold(), kept: Vec::new() }
+    }
+
+    pub(super) fn are_enough(&self) -> bool {
+        self.kept.len() >= self.needed
+    }
+
+    /// Whether this server's word would bring the seal nearer.
+    pub(super) fn lacks(&self, server: ServerId) -> bool {
+        !self.are_enough() && self.kept.iter().all(|word| word.server != server)
+    }
+
+    pub(super) fn add(&mut self, word: Signed<Word>) {
+        if self.lacks(word.server) {
+            self.kept.push(word);
+        }
+    }
+
+    pub(super) fn all(&self) -> &[Signed<Word>] {
+        &self.kept
+    }
+}
