@@ -40,7 +40,8 @@ soak: need-rust need-nextest
 	$(MAKE) --no-print-directory test-known-issues
 
 # In a folder of its own, so that it need not wait for the tests' build.
-lint: need-rust need-lints
+lint: need-rust need-lints need-python
+	scripts/lint-python.sh
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked --target-dir $(TARGET)/lint -- -D warnings
 
