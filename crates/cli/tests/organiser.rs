@@ -875,6 +875,20 @@ fn a_letter_says_that_the_cutoff_may_move_if_it_may() {
 }
 
 #[test]
+fn a_letter_gives_the_close_as_it_was_written() {
+    let day = jiff::Zoned::now().date() + jiff::Span::new().days(5);
+    for (key, before) in [("close", ""), ("cutoff", "10 seconds before ")] {
+        let desk = Desk::with_server_at("https://north.example");
+        let plan = PLAN.replace("cutoff = \"in 2h\"", &format!("{key} = '{day} 08:00+10:00'"));
+        let shown = desk.propose(&plan).unwrap();
+        assert!(shown.contains("  Close  ") && shown.contains("  Cutoff  "), "{shown}");
+        desk.run(INVITE).unwrap();
+        let close = format!("<b>{before}{}, 08:00 UTC+10:00</b>", day.strftime("%A %-d %B %Y"));
+        assert!(desk.read("letters/letters-00001.html").contains(&close), "{close}");
+    }
+}
+
+#[test]
 fn a_letter_without_a_name_still_says_whose_it_is() {
     let desk = Desk::with_server_at("https://north.example");
     desk.write("members.csv", "Numéro;Nom\n0042;Zoé\n0043;Noël\n");

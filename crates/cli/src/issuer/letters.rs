@@ -41,6 +41,7 @@ const FILE_PREFIX: &str = "letters-";
 const LETTERS_PER_FILE: usize = 1000;
 /// So many lines of an address fit in an envelope's window, below the name.
 const ADDRESS_LINES: usize = 5;
+const MINUTE_MS: u64 = 60_000;
 /// The white border that a scanner needs, in modules.
 const QUIET_ZONE: usize = 4;
 
@@ -190,16 +191,30 @@ impl Printer<'_> {
             round => self.round.id().to_string(),
             opens => self.time(manifest.times.open_ms)?,
             due => Some(manifest.times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
-            closes => self.time(self.cutoff_ms)?,
+            closes => self.close()?,
             latest => Some(latest_ms).filter(|&ms| ms > self.cutoff_ms).map(|ms| self.time(ms)).transpose()?,
         };
         let html = self.templates.get_template(TEMPLATE_FILE)?.render(values);
         html.context("letter.html cannot be filled in; is a column missing?")
     }
 
+    /// The close. If the organiser chose the cutoff and not the close, the letter keeps the hour that was chosen.
+    fn close(&self) -> Result<String> {
+        let period_ms = self.round.manifest().times.closing_ms();
+        if self.cutoff_ms.is_multiple_of(MINUTE_MS) && !period_ms.is_multiple_of(MINUTE_MS) {
+            let seconds = period_ms.div_ceil(1000);
+            return Ok(format!("{seconds} seconds before {}", self.time(self.cutoff_ms)?));
+        }
+        self.time(self.cutoff_ms.saturating_sub(period_ms))
+    }
+
+    /// A time, rounded down to the minute.
     fn time(&self, ms: u64) -> Result<String> {
         let time = Timestamp::from_millisecond(ms.try_into()?)?.to_zoned(self.zone.clone());
-        Ok(time.strftime("%A %-d %B %Y, %H:%M %Z").to_string())
+        let zone = time.strftime("%Z").to_string();
+        let zone =
+            if zone.starts_with(['+', '-']) { time.strftime("UTC%:z").to_string() } else { zone };
+        Ok(format!("{} {zone}", time.strftime("%A %-d %B %Y, %H:%M")))
     }
 
     /// The row's cells by their headings, and what follows from its link.

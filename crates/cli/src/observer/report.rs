@@ -104,6 +104,7 @@ pub fn html(verified: &Verified, added: &[Added]) -> Result<String> {
         "version": env!("CARGO_PKG_VERSION"),
         "made": time(parmix_server::unix_ms()),
         "opened": time(manifest.times.open_ms),
+        "close": (manifest.times.closing_ms() > 0).then(|| time(manifest.times.close_ms)),
         "cutoff": time(manifest.times.cutoff_ms),
         "reveal": (manifest.times.reveal_ms > 0).then(|| time(manifest.times.reveal_ms)),
         "on_roll": manifest.members,

@@ -247,7 +247,11 @@ impl fmt::Display for Words<'_> {
             Stage::Intake => {
                 let Status { inputs, electorate, .. } = *status;
                 let (turnout, cutoff) = (percent(inputs.into(), electorate.into()), utc(cutoff_ms));
-                writeln!(f, "; {inputs} {cast}, or {turnout} of {electorate}; cutoff {cutoff}")?;
+                let close = utc(cutoff_ms.saturating_sub(times.closing_ms()));
+                writeln!(
+                    f,
+                    "; {inputs} {cast}, or {turnout} of {electorate}; close {close}; cutoff {cutoff}"
+                )?;
                 write_shortfall(f, round, status)?;
             }
             _ => writeln!(f, "; {} of {} members took part", status.inputs, status.electorate)?,

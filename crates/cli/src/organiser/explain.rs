@@ -21,6 +21,7 @@ use super::{
 use crate::{
     files,
     output::{Output, count, node_name, utc},
+    plan::LEAST_PERIODS,
     terms::Terms,
 };
 
@@ -100,6 +101,7 @@ impl<'a> Explanation<'a> {
         let (servers, best_board) = (self.of.server_count(), 3 * tolerate + 2);
         let witnesses_would_help = !manifest.strict_secrecy
             && witnesses_fit(servers, best_board.saturating_sub(servers), manifest.tolerate);
+        let least_allowance_ms = LEAST_PERIODS.saturating_mul(manifest.times.closing_ms());
         let checks = [
             (
                 tolerate == 0,
@@ -169,6 +171,14 @@ impl<'a> Explanation<'a> {
                     "The cutoff does not move by itself. If the servers are down or overloaded just before it, \
                      a {ballot} that was sent in time can be lost, unless a majority of the operators extends it \
                      by hand before the seal. To prevent that, allow auto_extend, and a latest_cutoff with room for it."
+                ),
+            ),
+            (
+                (1..least_allowance_ms).contains(&manifest.times.auto_extend_ms),
+                format!(
+                    "The cutoff moves by itself too little to ride out an outage, so a {ballot} that was sent in \
+                     time can be lost. Give auto_extend and latest_cutoff room for {} s or more.",
+                    least_allowance_ms / 1000
                 ),
             ),
             (
@@ -264,6 +274,13 @@ impl fmt::Display for Explanation<'_> {
         }
         writeln!(f, "  Approve by      {}", utc(times.deal_by_ms))?;
         writeln!(f, "  Opens           {}", utc(times.open_ms))?;
+        if times.closing_ms() > 0 {
+            writeln!(
+                f,
+                "  Close           {}, the time that members are told",
+                utc(times.close_ms)
+            )?;
+        }
         writeln!(f, "  Cutoff          {}", utc(times.cutoff_ms))?;
         let tolerance_s = times.tolerance_ms as f64 / 1000.0;
         writeln!(
@@ -279,7 +296,7 @@ impl fmt::Display for Explanation<'_> {
             writeln!(f, "  By themselves   servers extend it, as far as {top}, after an outage")?;
             writeln!(
                 f,
-                "                  or overload in its last minute. A short flood can bring that about."
+                "                  or overload around the close. A short flood can bring that about."
             )?;
         }
         if times.reveal_ms > 0 {

@@ -12,7 +12,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use jiff::tz::TimeZone;
 use parmix_crypto::{Digest, RoundId};
 use parmix_pages::Hosts;
 use parmix_protocol::{
@@ -23,6 +22,7 @@ use parmix_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::times::LEAST_PERIODS;
 use self::{
     constituencies::{Division, Overrides},
     questions::Asked,
@@ -86,7 +86,10 @@ pub struct Plan {
     pub printed_letters: bool,
 
     open: toml::Value,
-    cutoff: toml::Value,
+    close: Option<toml::Value>,
+    closing_period: Option<String>,
+    /// In place of `close`, which is then a closing period earlier.
+    cutoff: Option<toml::Value>,
     // Keeps the result from everybody, operators too, until then. Off, since the result is late,
     // and the servers must stay up for it. Turn it on if the vote closes before the meeting that
     // hears the result. The gain is not a matter of measurement. See journal/the-embargo.md.
@@ -254,12 +257,6 @@ impl Plan {
     /// Where the two pages will be, if they may be there.
     pub fn hosts(&self, manifest: &Manifest) -> Result<Hosts> {
         Hosts::new(manifest, &self.ballot_page, &self.checker_page).with_context(cannot_use)
-    }
-
-    /// The zone in which letters give times: the one that the cutoff was written in, or else this machine's.
-    pub fn zone(&self) -> TimeZone {
-        let cutoff = self.cutoff.as_str().and_then(|text| text.parse::<jiff::Zoned>().ok());
-        cutoff.map_or_else(TimeZone::system, |cutoff| cutoff.time_zone().clone())
     }
 
     fn text(&self, text: &Text) -> Text {

@@ -1,11 +1,11 @@
 //! A round's deadlines, as an organiser writes them.
 
-use anyhow::{Context, Result, ensure};
-use jiff::{Span, SpanRelativeTo};
+use anyhow::{Context, Result, bail, ensure};
+use jiff::{Span, SpanRelativeTo, tz::TimeZone};
 use parmix_protocol::manifest::{DEFAULT_CLOSING_MS, DEFAULT_TOLERANCE_MS, Times};
 
 use super::Plan;
-use crate::time::{absolute, duration};
+use crate::time::{absolute, duration, zoned};
 
 const HOUR_MS: u64 = 3_600_000;
 /// How far the cutoff may be extended, unless the organiser says otherwise.
@@ -15,28 +15,38 @@ const LONGEST_EXTENSION_MS: u64 = 24 * HOUR_MS;
 const AUTO_EXTEND_MS: u64 = HOUR_MS / 2;
 /// How long key generation waits for an absent server, unless the organiser says otherwise.
 const LONGEST_DEALING_MS: u64 = 72 * HOUR_MS;
+/// Half of the closing period must be enough for a receipt while three nodes are faulty.
+const SHORTEST_CLOSING_MS: u64 = 4000;
+/// With a longer closing period, the longest `auto_extend` would have no room for [`LEAST_PERIODS`].
+const LONGEST_CLOSING_MS: u64 = HOUR_MS / LEAST_PERIODS;
+/// The closing periods that `auto_extend` should last. An outage must end two periods before it runs out.
+pub const LEAST_PERIODS: u64 = 6;
 
 impl Plan {
     pub fn times(&self, now_ms: u64) -> Result<Times> {
-        let (open_ms, cutoff_ms) = (time(&self.open, now_ms)?, time(&self.cutoff, now_ms)?);
-        ensure!(cutoff_ms > now_ms, "the cutoff has passed already");
-        ensure!(open_ms < cutoff_ms, "the cutoff must come after the opening");
+        let open_ms = time(&self.open, now_ms)?;
+        let (close_ms, cutoff_ms) = self.close_and_cutoff(open_ms, now_ms)?;
         let given = |it: &Option<toml::Value>| it.as_ref().map(|it| time(it, now_ms)).transpose();
         let deal_by_ms = given(&self.approve_by)?.unwrap_or(deal_by(now_ms, open_ms));
         ensure!(deal_by_ms <= open_ms, "approve_by may not be later than the opening");
         let latest_cutoff_ms =
             given(&self.latest_cutoff)?.unwrap_or(cutoff_ms + LONGEST_EXTENSION_MS);
+        ensure!(
+            latest_cutoff_ms >= cutoff_ms,
+            "latest_cutoff may not be before the cutoff, which is {} s after the close",
+            (cutoff_ms - close_ms) / 1000
+        );
         let tolerance_ms = self.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
         let reveal_ms = given(&self.embargo_until)?.unwrap_or(0);
         let auto_extend_ms = match self.auto_extend.as_deref() {
-            None => auto_extend(cutoff_ms, latest_cutoff_ms, reveal_ms),
+            None => auto_extend(close_ms, cutoff_ms, latest_cutoff_ms, reveal_ms),
             Some("off") => 0,
             Some(text) => duration(text).context("auto_extend is a length of time, or \"off\"")?,
         };
         Ok(Times {
             deal_by_ms,
             open_ms,
-            close_ms: cutoff_ms.saturating_sub(DEFAULT_CLOSING_MS).max(open_ms),
+            close_ms,
             cutoff_ms,
             tolerance_ms,
             latest_cutoff_ms,
@@ -44,12 +54,50 @@ impl Plan {
             reveal_ms,
         })
     }
+
+    /// Whichever of the two the plan gives stays as written, and the other is a closing period away.
+    fn close_and_cutoff(&self, open_ms: u64, now_ms: u64) -> Result<(u64, u64)> {
+        let period_ms = self.closing_period.as_deref().map_or(Ok(DEFAULT_CLOSING_MS), duration)?;
+        ensure!(
+            (SHORTEST_CLOSING_MS..=LONGEST_CLOSING_MS).contains(&period_ms),
+            "closing_period must be from {} seconds to {} minutes; \"5s\" suits a meeting",
+            SHORTEST_CLOSING_MS / 1000,
+            LONGEST_CLOSING_MS / 60_000
+        );
+        let close_ms = match (&self.close, &self.cutoff) {
+            (Some(close), None) => time(close, now_ms)?,
+            (None, Some(cutoff)) => time(cutoff, now_ms)?.saturating_sub(period_ms),
+            (Some(_), Some(_)) => {
+                bail!("give close, and leave cutoff out: it follows by closing_period")
+            }
+            (None, None) => {
+                bail!("say when the vote ends, as in close = \"2030-03-08 20:00[Europe/Oslo]\"")
+            }
+        };
+        let cutoff_ms = close_ms + period_ms;
+        ensure!(cutoff_ms > now_ms, "the cutoff has passed already");
+        ensure!(
+            open_ms <= close_ms,
+            "the close must come after the opening; it is {} s before the cutoff",
+            period_ms / 1000
+        );
+        Ok((close_ms, cutoff_ms))
+    }
+
+    /// The zone in which letters give times: the one that the close was written in, or else this machine's.
+    pub fn zone(&self) -> TimeZone {
+        let end =
+            self.close.as_ref().or(self.cutoff.as_ref()).and_then(|it| zoned(&written(it)).ok());
+        end.map_or_else(TimeZone::system, |end| end.time_zone().clone())
+    }
 }
 
-/// The default stays within the latest cutoff, and leaves half of an embargo for the mix.
-fn auto_extend(cutoff_ms: u64, latest_cutoff_ms: u64, reveal_ms: u64) -> u64 {
-    let most_ms = AUTO_EXTEND_MS.min(latest_cutoff_ms.saturating_sub(cutoff_ms));
-    if reveal_ms == 0 { most_ms } else { most_ms.min(reveal_ms.saturating_sub(cutoff_ms) / 2) }
+/// The default stays within the latest cutoff. It leaves half of an embargo for the mix, unless that would leave no
+/// room to ride out an outage: a late result costs less than a lost ballot.
+fn auto_extend(close_ms: u64, cutoff_ms: u64, latest_cutoff_ms: u64, reveal_ms: u64) -> u64 {
+    let embargo_ms = if reveal_ms == 0 { u64::MAX } else { reveal_ms.saturating_sub(cutoff_ms) };
+    let wanted_ms = AUTO_EXTEND_MS.min(embargo_ms / 2).max(LEAST_PERIODS * (cutoff_ms - close_ms));
+    wanted_ms.min(latest_cutoff_ms - cutoff_ms)
 }
 
 /// Letters wait for the key, so it must not wait long for a server that is absent. That server loses
@@ -60,8 +108,7 @@ fn deal_by(now_ms: u64, open_ms: u64) -> u64 {
 
 /// An absolute time, or one counted from now.
 fn time(value: &toml::Value, now_ms: u64) -> Result<u64> {
-    let text = value.as_datetime().map(ToString::to_string);
-    let text = text.as_deref().or(value.as_str()).unwrap_or_default();
+    let text = &written(value);
     let Some(wait) = text.strip_prefix("in ") else { return absolute(text) };
     let wait =
         wait.parse::<Span>().and_then(|it| it.to_duration(SpanRelativeTo::days_are_24_hours()));
@@ -69,9 +116,43 @@ fn time(value: &toml::Value, now_ms: u64) -> Result<u64> {
     ms.with_context(|| format!("{value} is not a time; write \"in 2h 30m\""))
 }
 
+/// A time may stand in quotes, or be one of TOML's own.
+fn written(value: &toml::Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The close, the cutoff and the allowance, in seconds.
+    fn ends(settings: &str) -> Result<[u64; 3]> {
+        let plan =
+            format!("title = ''\nballot_page = ''\nchecker_page = ''\nopen = 'in 0s'\n{settings}");
+        let times = toml::from_str::<Plan>(&plan)?.times(0)?;
+        Ok([times.close_ms, times.cutoff_ms, times.auto_extend_ms].map(|ms| ms / 1000))
+    }
+
+    #[test]
+    fn the_time_that_is_given_stays_and_the_other_is_a_closing_period_away() {
+        assert_eq!(ends("close = 'in 100s'").unwrap(), [100, 110, 1800]);
+        assert_eq!(ends("cutoff = 'in 100s'").unwrap(), [90, 100, 1800]);
+        assert_eq!(ends("close = 'in 100s'\nclosing_period = '5s'").unwrap(), [100, 105, 1800]);
+        for (settings, why) in [
+            ("", "say when the vote ends"),
+            ("close = 'in 1h'\ncutoff = 'in 2h'", "leave cutoff out"),
+            ("close = 'in 1h'\nclosing_period = '3s'", "from 4 seconds"),
+            ("close = 'in 1h'\nlatest_cutoff = 'in 1h'", "10 s after the close"),
+        ] {
+            assert!(ends(settings).unwrap_err().to_string().contains(why), "{settings}");
+        }
+    }
+
+    #[test]
+    fn the_default_allowance_lasts_six_periods_however_short_the_embargo() {
+        assert_eq!(ends("close = 'in 100s'\nembargo_until = 'in 120s'").unwrap(), [100, 110, 60]);
+        assert_eq!(ends("close = 'in 100s'\nclosing_period = '10m'").unwrap(), [100, 700, 3600]);
+    }
 
     #[test]
     fn an_absent_server_does_not_hold_up_letters_that_go_out_three_weeks_ahead() {

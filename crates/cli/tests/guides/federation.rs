@@ -157,6 +157,8 @@ pub fn write_down_key(body: &mut Desk, said: &str) {
 /// Writes the guide's plan, with `changes`, for a handful of members.
 pub fn write_plan(organiser: &Desk, changes: toml::Table) {
     let mut plan: toml::Table = block("file=round.toml").parse().unwrap();
+    // These tests skip their clocks to the cutoff, so they give that in place of the guide's close.
+    plan.remove("close");
     plan.extend(toml::toml! { open = "in 0s" cutoff = "in 1h" fewest_ballots = 1 });
     // To the nodes, a skip of their clocks is an outage at the cutoff.
     plan.extend(toml::toml! { auto_extend = "off" });
