@@ -24,6 +24,12 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Reads a file that a person has saved, such as `round.toml`.
+pub fn read_text(path: &Path) -> Result<String> {
+    parmix_server::text::decode(&read(path)?)
+        .with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// Unlike [`Path::exists`], it does not take a read error for an absence.
 pub fn exists(path: &Path) -> Result<bool> {
     path.try_exists().with_context(|| format!("cannot read {}", path.display()))

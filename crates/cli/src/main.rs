@@ -5,12 +5,14 @@ mod exit;
 mod files;
 mod issuer;
 mod member;
+mod names;
 mod observer;
 mod operator;
 mod organiser;
 mod output;
 mod plan;
 mod source;
+mod table;
 mod terms;
 mod time;
 

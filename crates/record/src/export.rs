@@ -10,8 +10,10 @@ use parmix_protocol::{
     tally::{Rankings, Tally},
 };
 
-/// The first line of a file of [`comment_csv`] lines.
-pub const COMMENTS_HEADING: &str = "comment\r\n";
+/// Without this at a file's start, Excel misreads every character beyond ASCII.
+pub const BYTE_ORDER_MARK: &str = "\u{feff}";
+/// The first line of a file of [`comment_csv`] lines. It begins with the [`BYTE_ORDER_MARK`].
+pub const COMMENTS_HEADING: &str = "\u{feff}comment\r\n";
 
 /// A line for each option, and one without an option for each question's blank answers.
 /// For a ranked question the counts are first preferences.
@@ -19,6 +21,8 @@ pub const COMMENTS_HEADING: &str = "comment\r\n";
 /// With constituencies there are two more columns. `scope` is `all`, `region` for a region's part of a common
 /// question, or `local`; and `constituencies` names the region. A local question that was aborted has one line,
 /// which says so and has no count.
+///
+/// It begins with the [`BYTE_ORDER_MARK`], unless it is all ASCII.
 pub fn counts_csv(form: &Form, tally: &Tally, by_track: &[TrackReport]) -> String {
     let (heading, scope) =
         if by_track.is_empty() { ("", "") } else { (",scope,constituencies", ",all,") };
@@ -39,7 +43,7 @@ pub fn counts_csv(form: &Form, tally: &Tally, by_track: &[TrackReport]) -> Strin
             None => write_aborted(&mut csv, questions, &more_cells),
         }
     }
-    csv
+    if csv.is_ascii() { csv } else { BYTE_ORDER_MARK.to_owned() + &csv }
 }
 
 fn write_aborted(csv: &mut String, questions: &[Question], more_cells: &str) {
@@ -125,8 +129,12 @@ fn blt_lines(rankings: &Rankings) -> String {
 /// file short, become spaces. The record has the exact text.
 fn cell(text: &str) -> String {
     let text = text.replace(|c: char| c.is_control() && c != '\n', " ");
-    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
-    format!("\"{}{}\"", if is_formula { "'" } else { "" }, text.replace('"', "\"\""))
+    format!("\"{}{}\"", if is_formula(&text) { "'" } else { "" }, text.replace('"', "\"\""))
+}
+
+/// Whether a spreadsheet would run a cell with this text.
+pub fn is_formula(text: &str) -> bool {
+    text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
 }
 
 #[cfg(test)]
@@ -160,6 +168,13 @@ mod tests {
             r#"2,"Chair, 2030",1,"Ann ""A""",1"#,
         ];
         assert_eq!(csv.lines().take(5).collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn counts_with_an_accent_begin_with_the_byte_order_mark() {
+        let (mut form, tally) = example();
+        form.questions[0].title = "Trésorier".into();
+        assert!(counts_csv(&form, &tally, &[]).starts_with("\u{feff}question,"));
     }
 
     #[test]

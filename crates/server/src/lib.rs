@@ -17,6 +17,7 @@ pub mod capacity;
 pub mod disk;
 pub mod durable;
 pub mod folder;
+pub mod text;
 pub mod tls;
 
 mod anchor;

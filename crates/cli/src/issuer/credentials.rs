@@ -41,7 +41,7 @@ impl Credentials {
         cutoff_ms: u64,
         hosts: &Hosts,
     ) -> Result<Vec<String>> {
-        letters::warn_of_long_addresses(plan, &self.list)?;
+        letters::check_addresses(plan, &self.list)?;
         roll::note_letters_for(round.id())?;
         map.note_letters()?;
         let (mut void_rows, mut void_ids) = (HashSet::new(), Vec::new());
@@ -109,16 +109,17 @@ fn slots(map: &Map, list: &List, plan: &Plan, round: &Round) -> Result<Vec<Membe
     };
     let found: Vec<_> = list.members().par_iter().zip(homes).map(find).collect();
     let place = if plan.constituency_column.is_some() { " in this constituency" } else { "" };
-    let strangers = list.members().iter().zip(&found).filter(|(_, slot)| slot.is_none());
-    let mut problems = Vec::from_iter(
-        strangers.map(|(it, _)| format!("line {}: this id is not on the roll{place}", it.line)),
-    );
+    let strangers = found.iter().enumerate().filter(|(_, slot)| slot.is_none());
+    let mut problems =
+        Vec::from_iter(strangers.map(|(row, _)| {
+            format!("{}: this id is not on the roll{place}", list.table().place(row))
+        }));
     let slots = Vec::from_iter(found.into_iter().flatten());
     let missing = members as usize - slots.len();
     if missing > 0 {
         problems.insert(0, format!("it lacks {missing} of the roll's {members} members"));
     }
-    list.file().refuse(&problems).map(|()| slots).context(
+    list.table().refuse(&problems).map(|()| slots).context(
         "the members have changed since the round was proposed. Until there are letters, `parmix propose` takes \
          the new list. Afterwards use `parmix issuer add` and `revoke`",
     )

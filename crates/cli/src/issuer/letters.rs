@@ -2,32 +2,28 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, DirBuilder, File},
-    io::{BufRead, BufReader},
+    fs::{self, DirBuilder},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    sync::Once,
 };
 
 use anyhow::{Context, Result, anyhow};
 use base64::{Engine, engine::general_purpose::STANDARD};
-use csv::StringRecord;
 use fast_qr::{ECL, QRBuilder};
 use jiff::{Timestamp, tz::TimeZone};
 use minijinja::{Environment, UndefinedBehavior, Value, context};
-use parmix_client::Credential;
+use parmix_client::{Credential, printable};
 use parmix_pages::Hosts;
 use parmix_protocol::Round;
 use parmix_server::durable::{UNFINISHED, move_durably};
 use rayon::prelude::*;
 
-use super::{list::List, merge};
-use crate::{
-    csv_file::{delimiter_of, position},
-    files,
-    output::some_of,
-    plan::Plan,
+use super::{
+    address::{self, Address},
+    list::{ADDED_COLUMNS, List},
+    merge,
 };
+use crate::{files, names, output::some_of, plan::Plan, table::is_blank};
 
 pub const FOLDER: &str = "letters";
 /// Where the letters of `parmix issuer` are written, until they are whole. Only the holder of the map's lock may use it.
@@ -59,34 +55,79 @@ pub fn write(
     let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| files::cannot_write(dir))?;
     destroy(dir)?;
-    merge::write(&dir.join(MERGE_FILE), list, hosts, credential)?;
+    let rows = merge::write(&dir.join(MERGE_FILE), list, hosts, &credential)?;
     if plan.printed_letters {
-        print(dir, plan, round, cutoff_ms)?;
+        let printer = Printer {
+            layout: Layout::new(plan, list)?,
+            round,
+            cutoff_ms,
+            zone: plan.zone(),
+            hosts,
+        };
+        // The letters of a large round do not fit in memory together.
+        rows.par_chunks(LETTERS_PER_FILE).enumerate().try_for_each(|(number, rows)| {
+            let html =
+                printer.render(rows.iter().filter_map(|&row| Some((row, credential(row)?))))?;
+            files::create_secret(
+                &dir.join(format!("{FILE_PREFIX}{:05}.html", number + 1)),
+                html.as_bytes(),
+            )
+        })?;
     }
     files::sync_folder(dir)?;
     files::sync_folder(Path::new("."))
 }
 
-/// Names the members whose printed address does not fit in an envelope's window.
-pub fn warn_of_long_addresses(plan: &Plan, list: &List) -> Result<()> {
+/// Refuses a list from which the letters could go astray, and warns of addresses that may not show in full.
+pub fn check_addresses(plan: &Plan, list: &List) -> Result<()> {
     if !plan.printed_letters {
         return Ok(());
     }
-    let mut lines = Vec::new();
-    for (member, address) in list.members().iter().zip(list.column("address")?.unwrap_or_default())
-    {
-        if address.trim_end().lines().count() > ADDRESS_LINES {
-            lines.push(member.line.to_string());
-        }
+    let (layout, table) = (Layout::new(plan, list)?, list.table());
+    if address::prints(&layout.template, "name") && table.position("name")?.is_none() {
+        eprintln!(
+            "Warning: the list has no column \"name\", so the printed letters show only each member's id."
+        );
     }
-    if !lines.is_empty() {
+    let rows = table.rows().enumerate();
+    let long = rows.filter(|&(_, row)| layout.address.lines(row).lines().count() > ADDRESS_LINES);
+    let long = Vec::from_iter(long.map(|(at, _)| table.place(at)));
+    if !long.is_empty() {
         eprintln!(
             "Warning: an address of more than {ADDRESS_LINES} lines is printed whole, but its end may not show in an \
-             envelope's window. See these lines of the list: {}.",
-            some_of(&lines)
+             envelope's window. See the list: {}.",
+            some_of(&long)
         );
     }
     Ok(())
+}
+
+/// How the first letter will be addressed, and which columns it leaves out. Only the organiser can tell whether one
+/// of those belongs to the address.
+pub fn preview(plan: &Plan, list: &List) -> Result<String> {
+    let Some(row) = list.table().row(0).filter(|_| plan.printed_letters) else {
+        return Ok(String::new());
+    };
+    let Layout { template, address, .. } = Layout::new(plan, list)?;
+    let mut left_out = Vec::new();
+    for (at, heading) in list.table().headings().iter().enumerate() {
+        let is_used = address.has(at)
+            || address::prints(&template, heading)
+            || names::same(heading, &plan.id_column);
+        left_out.extend((!is_used && !is_blank(heading)).then(|| format!("{heading:?}")));
+    }
+    let name = list.table().position("name")?.map_or("", |at| row.cell(at));
+    let lines = format!("{name}\n{}", address.lines(row));
+    let lines = Vec::from_iter(lines.lines().filter(|line| !is_blank(line)).map(printable));
+    let to = if lines.is_empty() { "no name or address".to_owned() } else { lines.join(" / ") };
+    let mut words = format!("\nThe first printed letter goes to: {to}\n");
+    if !left_out.is_empty() {
+        words += &format!(
+            "Not printed: {}. If the address needs one, set address_columns.\n",
+            left_out.join(", ")
+        );
+    }
+    Ok(words)
 }
 
 /// Makes [`DRAFT`] the new folder `out`, whole and durably.
@@ -132,56 +173,52 @@ pub fn is_unfinished(file: &Path) -> bool {
     file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(UNFINISHED))
 }
 
-/// Reads the mail-merge file as it goes, since the letters of a large round do not fit in memory.
-fn print(dir: &Path, plan: &Plan, round: &Round, cutoff_ms: u64) -> Result<()> {
-    let own = Path::new(TEMPLATE_FILE);
-    let template = if own.exists() { files::read(own)? } else { TEMPLATE.into() };
-    let mut templates = Environment::new();
-    templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
-    let template = String::from_utf8(template)?;
-    let prints_name = template.contains("letter.name");
-    templates.add_template_owned(TEMPLATE_FILE, template)?;
-    let path = dir.join(MERGE_FILE);
-    let cannot_use = || format!("cannot print letters from {}", path.display());
-    let mut file = BufReader::new(File::open(&path).with_context(cannot_use)?);
-    let delimiter = delimiter_of(file.fill_buf().with_context(cannot_use)?);
-    let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(file);
-    let headings = reader.headers().with_context(cannot_use)?.clone();
-    if prints_name && position(headings.as_byte_record(), "name").is_none() {
-        // A trial run comes before the real one.
-        static WARNED: Once = Once::new();
-        WARNED.call_once(|| eprintln!(
-            "Warning: the list has no column \"name\", so the printed letters show only each member's id. \
-             They take names and addresses from the columns \"name\" and \"address\"."
-        ));
-    }
-    let id_at = position(headings.as_byte_record(), &plan.id_column);
-    let printer = Printer { headings, id_at, round, cutoff_ms, zone: plan.zone(), templates };
+/// The letter's template, and where it finds its cells in a list.
+struct Layout<'a> {
+    list: &'a List,
+    template: String,
+    templates: Environment<'static>,
+    /// What the template calls each column.
+    variables: Vec<String>,
+    address: Address,
+}
 
-    let mut rows = reader.into_records();
-    let batches = std::iter::from_fn(|| {
-        let batch: Result<Vec<_>, _> = rows.by_ref().take(LETTERS_PER_FILE).collect();
-        (!batch.as_ref().is_ok_and(Vec::is_empty)).then_some(batch)
-    });
-    batches.zip(1u32..).par_bridge().try_for_each(|(batch, number)| {
-        let html = printer.render(&batch.with_context(cannot_use)?)?;
-        files::create_secret(&dir.join(format!("{FILE_PREFIX}{number:05}.html")), html.as_bytes())
-    })
+impl<'a> Layout<'a> {
+    fn new(plan: &Plan, list: &'a List) -> Result<Self> {
+        let (own, table) = (Path::new(TEMPLATE_FILE), list.table());
+        let template = if own.exists() { files::read_text(own)? } else { TEMPLATE.into() };
+        for heading in table.headings().iter().filter(|it| address::prints(&template, it)) {
+            // This refuses a heading that comes twice, as when an employer's name follows the member's.
+            table.position(heading)?;
+        }
+        let mut templates = Environment::new();
+        templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
+        templates.add_template_owned(TEMPLATE_FILE, template.clone())?;
+        let variables = Vec::from_iter(table.headings().iter().map(|it| address::variable(it)));
+        Ok(Self {
+            list,
+            address: Address::of(plan, table, &template)?,
+            template,
+            templates,
+            variables,
+        })
+    }
 }
 
 struct Printer<'a> {
+    layout: Layout<'a>,
     round: &'a Round,
     cutoff_ms: u64,
     zone: TimeZone,
-    headings: StringRecord,
-    id_at: Option<usize>,
-    templates: Environment<'static>,
+    hosts: &'a Hosts,
 }
 
 impl Printer<'_> {
-    fn render(&self, rows: &[StringRecord]) -> Result<String> {
+    /// One file, with the letters of the members at these positions.
+    fn render(&self, members: impl Iterator<Item = (usize, Credential)>) -> Result<String> {
         let manifest = self.round.manifest();
-        let letters: Vec<_> = rows.iter().map(|row| self.letter(row)).collect::<Result<_>>()?;
+        let letters: Vec<_> =
+            members.map(|(at, credential)| self.letter(at, &credential)).collect::<Result<_>>()?;
         let latest_ms = manifest.times.cutoff_ms + manifest.times.auto_extend_ms;
         let values = context! {
             letters,
@@ -194,7 +231,7 @@ impl Printer<'_> {
             closes => self.close()?,
             latest => Some(latest_ms).filter(|&ms| ms > self.cutoff_ms).map(|ms| self.time(ms)).transpose()?,
         };
-        let html = self.templates.get_template(TEMPLATE_FILE)?.render(values);
+        let html = self.layout.templates.get_template(TEMPLATE_FILE)?.render(values);
         html.context("letter.html cannot be filled in; is a column missing?")
     }
 
@@ -217,11 +254,12 @@ impl Printer<'_> {
         Ok(format!("{} {zone}", time.strftime("%A %-d %B %Y, %H:%M")))
     }
 
-    /// The row's cells by their headings, and what follows from its link.
-    fn letter(&self, row: &StringRecord) -> Result<BTreeMap<String, Value>> {
-        let link = self.headings.iter().position(|it| it == "link").and_then(|at| row.get(at));
-        let link = link.context("the mail-merge file has no links")?;
-        let credential: Credential = link.parse()?;
+    /// A row's cells by their headings, and what follows from its credential.
+    fn letter(&self, at: usize, credential: &Credential) -> Result<BTreeMap<String, Value>> {
+        let Layout { list, variables, address, .. } = &self.layout;
+        let row = list.table().row(at).context("a letter has no row")?;
+        let merged = merge::cells(credential, self.hosts);
+        let [link, ..] = &merged;
 
         let issuers = self.round.manifest().issuing.issuers.iter().enumerate();
         let (own, other): (Vec<_>, Vec<_>) =
@@ -232,7 +270,8 @@ impl Printer<'_> {
         let home = self.round.constituencies().of(credential.member());
         let home = home.and_then(|id| self.round.manifest().form.constituencies.get(id.index()));
         let added = [
-            ("member_id", self.id_at.and_then(|at| row.get(at)).into()),
+            ("member_id", list.given_id(at).into()),
+            ("address", address.lines(row).into()),
             ("votes_in", home.map(|constituency| &*constituency.name).into()),
             ("qr", Value::from_safe_string(qr_image(link)?)),
             ("page", link.split('#').next().into()),
@@ -240,8 +279,10 @@ impl Printer<'_> {
             ("other_issuer", other),
             ("replaces", (credential.version() > is_late.into()).into()),
         ];
-        let cells = self.headings.iter().zip(row.iter().map(Value::from));
-        Ok(cells.chain(added).map(|(name, value)| (name.trim().to_lowercase(), value)).collect())
+        let given = variables.iter().map(String::as_str).zip(row.cells());
+        let merged = ADDED_COLUMNS.into_iter().zip(merged.iter().map(|cell| cell.as_str()));
+        let cells = given.chain(merged).map(|(name, cell)| (name, Value::from(cell)));
+        Ok(cells.chain(added).map(|(name, value)| (name.to_owned(), value)).collect())
     }
 }
 

@@ -1,26 +1,30 @@
-//! An issuer's list of members: a CSV file in which one column holds each member's id.
+//! An issuer's list of members: a table in which one column holds each member's id.
 
 use std::{
     collections::{BTreeMap, HashMap},
-    path::Path,
+    hash::{BuildHasher, RandomState},
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::ByteRecord;
 use parmix_protocol::IssuerId;
+use rayon::prelude::*;
 
+use super::{ids, strays::Pattern};
 use crate::{
-    csv_file::{CsvFile, list_headings, normalised, position},
+    files,
+    names::{self, normalised},
     plan::{MEMBERS_FILE, Members, Plan},
+    table::{Key, Table, WORKBOOK_EXTENSIONS},
 };
 
 /// The columns that the mail-merge file adds.
 pub const ADDED_COLUMNS: [&str; 5] = ["link", "code", "voter_number", "checker", "audit"];
-const NOT_TEXT: &str = "it cannot be read; save the list as \"CSV UTF-8\"";
 
-/// A list in which every row is whole, has an id of its own, and holds no formula.
+/// A list in which every row is a member, with an id of its own.
 pub struct List {
-    file: CsvFile,
+    table: Table,
+    id_column: usize,
     members: Vec<Member>,
 }
 
@@ -28,60 +32,61 @@ pub struct List {
 pub struct Member {
     /// [Normalised](normalised): two rows whose ids look alike are one person.
     pub id: Vec<u8>,
-    /// Where the row starts, as an editor counts.
-    pub line: u64,
 }
 
 impl List {
     pub fn read(path: &Path, id_column: &str) -> Result<Self> {
-        let list = Self::parse(CsvFile::read(path)?, id_column)?;
-        list.refuse_joined_lines().map(|()| list)
+        Self::read_all(&[path.to_owned()], id_column)
     }
 
-    /// If a list lacks its last line end, joining another to it makes one line of its last row and the other's
-    /// headings. With several columns that line has too many cells. With one, it passes for an id.
-    fn refuse_joined_lines(&self) -> Result<()> {
-        let headings = self.file.reader().byte_headers()?.clone();
-        if headings.len() > 1 {
-            return Ok(());
+    /// One list from several files.
+    fn read_all(paths: &[PathBuf], id_column: &str) -> Result<Self> {
+        let advice = "name the one that tells members apart, such as a membership number, as id_column in round.toml";
+        let read = |path| {
+            Self::new(Table::read(path, Key { heading: id_column, advice })?, id_column, true)
+        };
+        let (first, others) = paths.split_first().context("members names no file")?;
+        let mut list = read(first)?;
+        for path in others {
+            let other = read(path)?;
+            list.table.append(&other.table)?;
+            list.members.extend(other.members);
         }
-        let (heading, mut problems) = (normalised(headings.as_slice()), Vec::new());
-        for Member { line, .. } in self.members.iter().filter(|it| it.id.ends_with(&heading)) {
-            problems.push(format!(
-                "line {line}: it ends with the heading, as if two lists were joined there. If it is a true id, \
-                 give the list a second column"
-            ));
-        }
-        self.file.refuse(&problems)
+        list.refuse_repeats().map(|()| list)
     }
 
     /// The members that `round.toml` names. The first issuer wrote that file, so it has no say in the second's list.
     pub fn of_issuer(plan: &Plan, issuer: IssuerId) -> Result<Self> {
-        if issuer != IssuerId(0) {
-            return Self::read(Path::new(MEMBERS_FILE), &plan.id_column);
-        }
-        match &plan.members {
-            Members::List(path) => Self::read(path, &plan.id_column),
-            &Members::Numbered(count) => {
+        let list = match plan.members.as_ref().filter(|_| issuer == IssuerId(0)) {
+            None => Self::read(&usual_file()?, &plan.id_column),
+            Some(Members::List(path)) => Self::read(path, &plan.id_column),
+            Some(Members::Lists(paths)) => Self::read_all(paths, &plan.id_column),
+            Some(&Members::Numbered(count)) => {
                 Self::of_ids((1..=count).map(|id| id.to_string()), &plan.id_column)
             }
+        }?;
+        if let Some(expected) = plan.member_count {
+            ensure!(
+                list.members.len() == expected,
+                "{} has {} members, and member_count says {expected}; find those that are missing or too many, or \
+                 correct member_count",
+                list.table.name(),
+                list.members.len()
+            );
         }
+        Ok(list)
     }
 
     pub fn of_ids(ids: impl IntoIterator<Item: AsRef<str>>, id_column: &str) -> Result<Self> {
-        let mut csv = csv::Writer::from_writer(Vec::new());
-        csv.write_record([id_column])?;
-        ids.into_iter().try_for_each(|id| csv.write_record([id.as_ref()]))?;
-        Self::parse(CsvFile::new("the list of ids".into(), csv.into_inner()?)?, id_column)
+        let list =
+            Self::new(Table::of_column("the list of ids", id_column, ids)?, id_column, false)?;
+        list.refuse_repeats().map(|()| list)
     }
 
     /// Each member's cell under a heading, if the list has that heading.
     pub fn column(&self, name: &str) -> Result<Option<Vec<String>>> {
-        let mut reader = self.file.reader();
-        let Some(at) = position(reader.byte_headers()?, name) else { return Ok(None) };
-        let cell =
-            |row: ByteRecord| String::from_utf8_lossy(row.get(at).unwrap_or_default()).into_owned();
-        Ok(Some(reader.byte_records().map(|row| row.map(cell)).collect::<Result<_, _>>()?))
+        let cells = |at| Vec::from_iter(self.table.rows().map(|row| row.cell(at).to_owned()));
+        Ok(self.table.position(name)?.map(cells))
     }
 
     /// The rows of each constituency, by its name, as positions in [`Self::members`]. Without a column, all are in
@@ -90,151 +95,151 @@ impl List {
         let Some(column) = column else {
             return Ok([(String::new(), Vec::from_iter(0..self.members.len()))].into());
         };
-        let Some(cells) = self.column(column)? else {
-            let (path, headings) =
-                (self.file.path.display(), list_headings(self.file.reader().byte_headers()?));
-            bail!("{path} has no column {column:?}, for the constituencies. {headings}");
-        };
-        let (mut rows, mut problems) = (BTreeMap::<String, Vec<usize>>::new(), Vec::new());
-        let mut spellings = HashMap::new();
-        for (row, (cell, Member { line, .. })) in cells.iter().zip(&self.members).enumerate() {
-            let name = cell.trim();
-            if let Some(known) = rows.get_mut(name) {
-                known.push(row);
-            } else if name.is_empty() {
-                problems.push(format!("line {line}: its {column} is empty"));
-            } else {
-                // A slip would make a constituency of one, with nobody to hide among.
-                if let Some(other) = spellings.insert(normalised(name.as_bytes()), name) {
-                    problems.push(format!("line {line}: {name:?} is spelled {other:?} above"));
-                }
-                rows.insert(name.to_owned(), vec![row]);
-            }
+        let at = self.table.column(column)?;
+        let mut by_cell = HashMap::<&str, Vec<usize>>::new();
+        for (position, row) in self.table.rows().enumerate() {
+            by_cell.entry(row.cell(at)).or_default().push(position);
         }
-        self.file.refuse(&problems).map(|()| rows)
+        let mut by_cell = Vec::from_iter(by_cell);
+        by_cell.sort_by_key(|(_, rows)| rows.first().copied());
+
+        let (mut by_name, mut problems) = (BTreeMap::<String, Vec<usize>>::new(), Vec::new());
+        let mut spellings = HashMap::new();
+        for (cell, rows) in by_cell {
+            let name = names::tidy(cell);
+            let place = |&row| self.table.place(row);
+            if name.is_empty() {
+                problems.extend(
+                    rows.iter().map(|row| format!("{}: its {column} is empty", place(row))),
+                );
+                continue;
+            }
+            // A slip would make a constituency of one, with nobody to hide among.
+            let other = spellings.entry(normalised(&name)).or_insert_with(|| name.clone());
+            if *other != name {
+                problems.extend(
+                    rows.first()
+                        .map(|row| format!("{}: {name:?} is spelled {other:?} above", place(row))),
+                );
+            }
+            by_name.entry(name).or_default().extend(rows);
+        }
+        self.table.refuse(&problems).map(|()| by_name)
     }
 
     pub fn members(&self) -> &[Member] {
         &self.members
     }
 
-    /// Its rows are in the order of [`Self::members`].
-    pub fn file(&self) -> &CsvFile {
-        &self.file
+    /// The id of the member at this position, as the list spells it.
+    pub fn given_id(&self, row: usize) -> &str {
+        self.table.row(row).map_or("", |row| row.cell(self.id_column).trim())
     }
 
-    fn parse(file: CsvFile, id_column: &str) -> Result<Self> {
-        let mut reader = file.reader();
-        let headings = reader.byte_headers()?.clone();
-        let column = find_column(&file.path, &headings, id_column)?;
-        let (mut members, mut problems) = (vec![], vec![]);
-        let (mut row, delimiter) = (ByteRecord::new(), file.delimiter());
-        if !is_text(&headings) {
-            problems.push((file.line_of(&headings), NOT_TEXT.to_owned()));
+    /// Its rows are in the order of [`Self::members`].
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// Ids that a person typed one by one are not `from_file`, and so hold no totals or footers.
+    fn new(table: Table, heading: &str, from_file: bool) -> Result<Self> {
+        let is_taken = |added: &&str| table.headings().iter().any(|it| names::same(it, added));
+        if let Some(taken) = ADDED_COLUMNS.into_iter().find(is_taken) {
+            bail!(
+                "{} has a column {taken:?}, which the letters need; remove or rename it",
+                table.name()
+            );
         }
-        let names = Vec::from_iter(headings.iter().map(normalised));
-        while reader.read_byte_record(&mut row)? {
-            let (line, id) = (file.line_of(&row), normalised(row.get(column).unwrap_or_default()));
-            if row.len() != headings.len() {
-                let (found, wanted) = (row.len(), headings.len());
-                problems.push((line, format!("it has {found} cells, under {wanted} headings")));
-            } else if !is_text(&row) {
-                problems.push((line, NOT_TEXT.to_owned()));
-            } else if repeats_headings(&row, &names, column) {
-                problems.push((line, "it repeats the headings; take it out".to_owned()));
-            } else if id.iter().any(|&byte| byte.is_ascii_control() || byte == b'"') {
-                let problem =
-                    format!("its {id_column} has several lines, a quote or a control character");
-                problems.push((line, problem));
-            } else if swallows_rows(&row, column, delimiter) {
-                let problem = "a quoted cell holds what looks like further rows; take out the stray quotes, or \
-                               else a separator from its lines";
-                problems.push((line, problem.to_owned()));
-            } else if id.is_empty() {
-                problems.push((line, format!("its {id_column} is empty")));
-            } else if let Some(at) = row.iter().position(|cell| could_run(cell, delimiter)) {
-                let problem = format!(
-                    "a spreadsheet would run cell {} as a formula, which could copy other members' codes",
-                    at + 1
-                );
-                problems.push((line, problem));
+        let id_column = table.column(heading)?;
+        let pattern = from_file.then(|| Pattern::of(&table, id_column));
+        let (mut members, mut problems) = (Vec::with_capacity(table.rows().len()), Vec::new());
+        for (at, row) in table.rows().enumerate() {
+            let id = normalised(row.cell(id_column));
+            let problem = if id.is_empty() {
+                Some(format!(
+                    "its {heading} is empty; give it one, or take the row out if it is no member"
+                ))
+            } else if ids::is_destroyed(&id) {
+                Some(format!(
+                    "a spreadsheet has turned its {heading} into {:?}; export the list again, with that column as text",
+                    row.cell(id_column)
+                ))
             } else {
-                members.push(Member { id, line });
-            }
+                pattern.as_ref().and_then(|it| it.objection(at, row, &id)).or_else(|| {
+                    id.contains(|it: char| it.is_ascii_control() || it == '"').then(|| {
+                        format!("its {heading} has several lines, a quote or a control character")
+                    })
+                })
+            };
+            problems.extend(problem.map(|problem| format!("{}: {problem}", table.place(at))));
+            members.push(Member { id: id.into_bytes() });
         }
-        let mut first_lines = HashMap::with_capacity(members.len());
-        for Member { id, line } in &members {
-            if let Some(first) = first_lines.get(id) {
-                problems.push((*line, format!("it has the same {id_column} as line {first}")));
-            } else {
-                first_lines.insert(id, line);
+        table.refuse(&problems)?;
+        ensure!(!members.is_empty(), "{} lists no members", table.name());
+        Ok(Self { table, id_column, members })
+    }
+
+    /// Refuses an id that comes twice, also as a spreadsheet may have spelled it.
+    fn refuse_repeats(&self) -> Result<()> {
+        let heading =
+            self.table.headings().get(self.id_column).map(|it| normalised(it)).unwrap_or_default();
+        let id = |row: usize| self.members.get(row).map_or(&[][..], |member| &member.id);
+        // Sorting hashes takes half the memory of a map, and uses every core.
+        let hasher = RandomState::new();
+        let hashed = |row| (hasher.hash_one(ids::bare(id(row))), row);
+        let mut rows: Vec<_> = (0..self.members.len()).into_par_iter().map(hashed).collect();
+        rows.par_sort_unstable();
+        let mut problems = Vec::new();
+        for alike in rows.chunk_by(|one, other| one.0 == other.0).filter(|alike| alike.len() > 1) {
+            let mut spellings = Vec::new();
+            for &(_, row) in alike {
+                let is_twin = |&&first: &&usize| {
+                    ids::bare(id(first)) == ids::bare(id(row)) && !self.are_two_people(first, row)
+                };
+                if let Some(&first) = spellings.iter().find(|&&first| id(first) == id(row)) {
+                    problems.push((
+                        row,
+                        format!("it has the same {heading} as {}", self.table.place(first)),
+                    ));
+                } else if let Some(&first) = spellings.iter().find(is_twin) {
+                    let [own, other] = [row, first].map(|row| self.given_id(row));
+                    problems.push((row, format!(
+                        "{own:?} is the same number as {other:?} on {}; take one out. If they are two people, \
+                         list them in one file, with their names",
+                        self.table.place(first)
+                    )));
+                } else {
+                    spellings.push(row);
+                }
             }
         }
         problems.sort();
-        let problems = problems.iter().map(|(line, problem)| format!("line {line}: {problem}"));
-        file.refuse(&Vec::from_iter(problems))?;
-        ensure!(!members.is_empty(), "{} lists no members", file.path.display());
-        Ok(Self { file, members })
+        let problems =
+            problems.iter().map(|(row, problem)| format!("{}: {problem}", self.table.place(*row)));
+        self.table.refuse(&Vec::from_iter(problems))
+    }
+
+    /// Whether two rows whose ids are the same number show that they are different members. One export spells all
+    /// its ids one way, so there `01` and `1` can be two.
+    fn are_two_people(&self, one: usize, other: usize) -> bool {
+        let (Some(own), Some(theirs)) = (self.table.row(one), self.table.row(other)) else {
+            return false;
+        };
+        let mut cells = own.cells().zip(theirs.cells()).enumerate();
+        self.table.file_of(one) == self.table.file_of(other)
+            && cells.any(|(at, (own, theirs))| at != self.id_column && !names::same(own, theirs))
     }
 }
 
-fn is_text(row: &ByteRecord) -> bool {
-    row.iter().all(|cell| str::from_utf8(cell).is_ok())
-}
-
-/// Whether this row is the first of a second list, which was joined to this one. `names` are the normalised headings.
-fn repeats_headings(row: &ByteRecord, names: &[Vec<u8>], id_column: usize) -> bool {
-    // After a byte order mark, the reader takes a cell's quotes for part of it.
-    let name_in =
-        |cell: &[u8]| Vec::from_iter(normalised(cell).into_iter().filter(|&it| it != b'"'));
-    let id = name_in(row.get(id_column).unwrap_or_default());
-    let repeated =
-        row.iter().zip(names).filter(|&(cell, name)| !name.is_empty() && name_in(cell) == *name);
-    let is_a_word = !id.iter().any(|&byte| byte.is_ascii_digit() || byte == b'@');
-    // The second list may call its id otherwise, or have its columns in another order.
-    names.get(id_column) == Some(&id)
-        || (is_a_word && 2 * repeated.count() >= names.len())
-        || (names.contains(&id) && row.iter().all(|cell| names.contains(&name_in(cell))))
-}
-
-/// Two stray quotes make one valid cell of the rows between them. Without the quotes, each of its lines would be a
-/// whole row, with an id of the same kind.
-fn swallows_rows(row: &ByteRecord, id_column: usize, delimiter: u8) -> bool {
-    let ends_line = |byte: &u8| b"\r\n".contains(byte);
-    if !row.as_slice().iter().any(ends_line) {
-        return false;
+/// `members.csv`, or the workbook of that name.
+fn usual_file() -> Result<PathBuf> {
+    let usual = Path::new(MEMBERS_FILE);
+    if !files::exists(usual)? {
+        let mut workbooks =
+            WORKBOOK_EXTENSIONS.iter().map(|it| usual.with_extension(it)).filter(|it| it.exists());
+        if let (Some(only), None) = (workbooks.next(), workbooks.next()) {
+            return Ok(only);
+        }
     }
-    let kind = |id: &[u8]| (id.trim_ascii().iter().all(u8::is_ascii_digit), id.contains(&b'@'));
-    let own_kind = row.get(id_column).map(kind);
-    let unquoted = Vec::from_iter(row).join(&delimiter);
-    unquoted.split(ends_line).filter(|line| !line.is_empty()).all(|line| {
-        let cells = Vec::from_iter(line.split(|&byte| byte == delimiter));
-        cells.len() == row.len() && cells.get(id_column).copied().map(kind) == own_kind
-    }) && unquoted.split(ends_line).filter(|line| !line.is_empty()).count() > 1
-}
-
-/// Members write their own names and addresses, which end up beside everyone's codes. A spreadsheet may also
-/// begin a cell after a semicolon, a tab or a line's end, or after a comma that we would not quote. A phone
-/// number can name no other cell, and passes.
-fn could_run(cell: &[u8], delimiter: u8) -> bool {
-    let ends_cell = |it: char| ";\t\n\r".contains(it) || (it == ',' && delimiter != b',');
-    String::from_utf8_lossy(cell).split(ends_cell).any(|part| {
-        let part = part.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
-        part.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
-            && !part.chars().all(|it| it.is_ascii_digit() || " +-()./".contains(it))
-    })
-}
-
-fn find_column(path: &Path, headings: &ByteRecord, name: &str) -> Result<usize> {
-    let path = path.display();
-    if let Some(taken) = ADDED_COLUMNS.iter().find(|added| position(headings, added).is_some()) {
-        bail!("{path} has a column {taken:?}, which the letters need; remove or rename it");
-    }
-    position(headings, name).with_context(|| {
-        format!(
-            "{path} has no column {name:?} on line 1; name the one that tells members apart, \
-                 such as a membership number, as id_column in round.toml. {}",
-            list_headings(headings)
-        )
-    })
+    Ok(usual.to_owned())
 }

@@ -1,11 +1,13 @@
 //! The commands of whoever issues credentials: the organiser, and perhaps a second body.
 
+mod address;
 mod changes;
 pub mod credentials;
 mod desk;
 pub mod earlier;
 pub mod forget;
 pub mod history;
+pub mod ids;
 pub mod letters;
 mod list;
 pub mod map;
@@ -15,6 +17,7 @@ pub mod old_boards;
 mod out;
 pub mod restore;
 pub mod roll;
+mod strays;
 
 use std::process::ExitCode;
 

@@ -35,7 +35,7 @@ impl Out {
             name.display()
         );
         files::must_be_new(name)?;
-        letters::warn_of_long_addresses(&desk.plan, &desk.list)?;
+        letters::check_addresses(&desk.plan, &desk.list)?;
         let first_cutoff_ms = desk.client.round().manifest().times.cutoff_ms;
         let cutoff_ms = match desk.client.overview().await {
             Ok(status) => status.cutoff_ms,

@@ -1,6 +1,9 @@
 //! Totals that were counted on paper or in a meeting. The record cannot prove them, but it does limit them.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_crypto::RoundId;
@@ -10,7 +13,7 @@ use parmix_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::{files, names};
 
 /// As many digits of a round's id as the commands show.
 const SHORTEST_ID: usize = 12;
@@ -89,7 +92,7 @@ pub fn read(path: Option<&Path>, round: RoundId) -> Result<Vec<Added>> {
         totals: Vec<Added>,
     }
     let Some(path) = path else { return Ok(Vec::new()) };
-    let file: File = toml::from_slice(&files::read(path)?).with_context(|| {
+    let file: File = toml::from_str(&files::read_text(path)?).with_context(|| {
         format!("{} is no file of totals; see `parmix report --help`", path.display())
     })?;
     let Some(named) = file.round.filter(|named| named.len() >= SHORTEST_ID) else {
@@ -122,8 +125,11 @@ impl Added {
         let (rankings, most_each) = match question.kind {
             Kind::One | Kind::UpTo { .. } => {
                 ensure!(self.rankings.is_empty(), "it is not ranked, so give votes");
+                let mut named = BTreeSet::new();
                 for (title, &votes) in &self.votes {
-                    count(option_called(question, title)?, votes);
+                    let option = option_called(question, title)?;
+                    ensure!(named.insert(option), "votes has {title:?} twice, in two spellings");
+                    count(option, votes);
                 }
                 (None, question.kind.max() as u64)
             }
@@ -174,9 +180,8 @@ impl Pile {
 
 fn option_called(question: &Question, title: &str) -> Result<u16> {
     let titles = Vec::from_iter(question.options.iter().map(|option| &*option.title));
-    let mut matches = (0..).zip(&titles).filter(|(_, it)| **it == title);
-    match (matches.next(), matches.next()) {
-        (Some((option, _)), None) => Ok(option),
-        _ => bail!("{title:?} must be exactly one of the options {titles:?}"),
-    }
+    let option = names::find(titles.iter().copied(), title);
+    Ok(option
+        .with_context(|| format!("{title:?} must be exactly one of the options {titles:?}"))?
+        .try_into()?)
 }

@@ -130,7 +130,7 @@ fn attach(round: &Round, items: &mut [Item<'_>], totals: &Added) -> Result<()> {
 
 pub fn constituency_called(round: &Round, name: &str) -> Result<ConstituencyId> {
     let all = (0..).zip(&round.manifest().form.constituencies);
-    let mut called = all.filter(|(_, constituency)| &*constituency.name == name);
+    let mut called = all.filter(|(_, constituency)| crate::names::same(&constituency.name, name));
     let (id, _) = called.next().with_context(|| {
         format!("no constituency is called {name:?}; give its title, as `parmix explain` shows it")
     })?;

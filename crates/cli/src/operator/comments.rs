@@ -6,14 +6,19 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use parmix_crypto::{Digest, RoundId};
-use parmix_record::{Record, export::COMMENTS_HEADING};
+use parmix_record::Record;
 use parmix_server::folder::{Moderation, RoundState};
 use serde_json::json;
 
 use super::place::NodeRound;
-use crate::{csv_file::CsvFile, output::Output, source, terms::Terms};
+use crate::{
+    output::Output,
+    source,
+    table::{Key, Table},
+    terms::Terms,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,16 +71,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
 /// A row that matches no comment is refused: the comment that was meant would stay in view.
 fn read_list(path: &Path, record: &Path, round: RoundId) -> Result<BTreeSet<Digest>> {
-    let file = CsvFile::read(path)?;
-    let (mut reader, heading) = (file.reader(), COMMENTS_HEADING.trim_end());
-    let has_heading = reader.byte_headers()?.get(0) == Some(heading.as_bytes());
-    ensure!(has_heading, "the first line of {} must be {heading:?}", path.display());
-    let mut unmatched = BTreeMap::new();
-    for row in reader.byte_records() {
-        let row = row?;
-        let comment = String::from_utf8_lossy(row.get(0).unwrap_or_default());
-        unmatched.insert(Moderation::fingerprint(&comment), file.line_of(&row));
-    }
+    let key =
+        Key { heading: "comment", advice: "keep the first line of `parmix result --comments`" };
+    let table = Table::read(path, key)?;
+    let column = table.column(key.heading)?;
+    let rows = table.rows().enumerate();
+    let mut unmatched =
+        BTreeMap::from_iter(rows.map(|(at, row)| (Moderation::fingerprint(row.cell(column)), at)));
     let hidden = unmatched.keys().copied().collect();
 
     let record = Record::open(record)?;
@@ -85,7 +87,8 @@ fn read_list(path: &Path, record: &Path, round: RoundId) -> Result<BTreeSet<Dige
             unmatched.remove(&Moderation::fingerprint(&ballot.comment));
         }
     }
-    let lines = BTreeSet::from_iter(unmatched.into_values());
-    let problem = |line| format!("line {line}: no comment in the record has exactly this text");
-    file.refuse(&Vec::from_iter(lines.into_iter().map(problem))).map(|()| hidden)
+    let rows = BTreeSet::from_iter(unmatched.into_values());
+    let problem =
+        |row| format!("{}: no comment in the record has exactly this text", table.place(row));
+    table.refuse(&Vec::from_iter(rows.into_iter().map(problem))).map(|()| hidden)
 }

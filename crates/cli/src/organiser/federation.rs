@@ -72,7 +72,7 @@ struct Plan {
 
 pub fn run(args: &Args) -> Result<ExitCode> {
     let cannot_use = || format!("cannot use {}", args.plan.display());
-    let plan: Plan = toml::from_slice(&files::read(&args.plan)?).with_context(cannot_use)?;
+    let plan: Plan = toml::from_str(&files::read_text(&args.plan)?).with_context(cannot_use)?;
     let dir = args.plan.parent().unwrap_or(Path::new("."));
     let listed =
         plan.servers.iter().map(|it| (it, false)).chain(plan.witnesses.iter().map(|it| (it, true)));
@@ -156,7 +156,7 @@ pub fn describe(federation: &Federation) -> String {
 
 fn public_file(path: &Path, is_witness: bool) -> Result<PublicFile> {
     let name = path.display();
-    let public: PublicFile = serde_json::from_slice(&files::read(path)?)
+    let public: PublicFile = serde_json::from_str(&files::read_text(path)?)
         .with_context(|| format!("{name} is not a public.json from `parmix init`"))?;
     let role = if is_witness { "server" } else { "witness" };
     ensure!(public.node.witness == is_witness, "{name} is that of a {role}; list it as one");

@@ -111,7 +111,7 @@ pub fn read_translations(plan: &Plan, round: &Round) -> Result<Translations> {
     for path in &plan.words {
         let cannot_use = || format!("cannot use {}", path.display());
         let language = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let words = serde_json::from_slice(&files::read(path)?).with_context(cannot_use)?;
+        let words = serde_json::from_str(&files::read_text(path)?).with_context(cannot_use)?;
         check_translation(round.manifest(), &language, &words).with_context(cannot_use)?;
         translations.insert(language, words);
     }
@@ -131,7 +131,7 @@ pub fn warnings(translations: &Translations, round: &Round) -> String {
 }
 
 fn read_listing(path: &Path, round: &Round) -> Result<Listing> {
-    let mut listing: Listing = serde_json::from_slice(&files::read(path)?)
+    let mut listing: Listing = serde_json::from_str(&files::read_text(path)?)
         .with_context(|| format!("{} is not from `parmix invite`", path.display()))?;
     ensure!(listing.round == round.id(), "the pages in {} are for another round", path.display());
     // The other pages link to it, so it must be where it belongs, and not on a node.

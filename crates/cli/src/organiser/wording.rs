@@ -9,8 +9,11 @@ use parmix_protocol::{
     ballot::{Comments, Kind, Question},
     constituency::Constituency,
     manifest::Manifest,
+    outcome::Decides,
     text::{Lines, Text},
 };
+
+use crate::plan::Role;
 
 /// A manifest's title, descriptions, questions and help contact, in every language.
 pub struct Wording<'a>(pub &'a Manifest);
@@ -69,6 +72,12 @@ fn write_question(f: &mut fmt::Formatter<'_>, name: &str, question: &Question) -
         write_titled(f, &label, &option.title, option.description.as_ref())?;
     }
     // The rule stands at the question's margin, where no title or description can imitate it.
+    if question.rule.is_some_and(|rule| matches!(rule.decides, Decides::Motion(_))) {
+        let roles = question.options.iter().zip(Role::ALL);
+        let roles = roles
+            .map(|(option, role)| format!("\"{}\" is {}", visible(&option.title), role.in_words()));
+        writeln!(f, "  Roles: {}.", Vec::from_iter(roles).join(", "))?;
+    }
     match &question.rule {
         Some(rule) => writeln!(f, "  Outcome: {}", visible(&rule.in_words(question))),
         None => writeln!(f, "  Outcome: none is declared. The result gives only the counts."),

@@ -16,7 +16,10 @@ use super::{
     questions::namesake,
     turnout::{Limits, Turnout},
 };
-use crate::{csv_file::normalised, output::some_of};
+use crate::{names, output::some_of};
+
+/// A name that is one letter from another is taken for a slip if it has this many times fewer members.
+const SLIP_RATIO: u32 = 20;
 
 /// A table `[constituency.NAME]`. What it leaves out is as for the round.
 #[derive(Default, Deserialize)]
@@ -53,6 +56,7 @@ impl Plan {
                 name.trim()
             );
         }
+        refuse_slips(&roll.parts, |at| overrides.contains_key(&at))?;
         let is_divided = self.constituency_column.is_some();
         ensure!(is_divided || !self.results_by_constituency, "set constituency_column too");
         ensure!(
@@ -124,11 +128,11 @@ impl Plan {
         if let Some(title) = namesake(constituencies.iter().map(|it| &it.name), &self.languages) {
             bail!("two constituencies have the title {title:?}; give each its own");
         }
-        let names = Vec::from_iter(roll.parts.iter().map(|part| normalised(part.name.as_bytes())));
+        let keys = Vec::from_iter(roll.parts.iter().map(|part| names::key(&part.name)));
         for (at, Constituency { name: title, .. }) in constituencies.iter().enumerate() {
-            let spelling = normalised(title.as_bytes());
+            let spelling = names::key(title);
             ensure!(
-                names.iter().position(|name| *name == spelling).is_none_or(|owner| owner == at),
+                keys.iter().position(|key| *key == spelling).is_none_or(|owner| owner == at),
                 "the title {:?} is another constituency's name in the list; choose another",
                 &**title
             );
@@ -141,9 +145,36 @@ impl Plan {
         let column = self.constituency_column.as_ref().context(
             "name the column of the members' list that has their constituencies, as constituency_column",
         )?;
-        roll.parts.iter().position(|part| part.name == name.trim()).with_context(|| {
+        names::find(roll.parts.iter().map(|part| &*part.name), name).with_context(|| {
             let names = Vec::from_iter(roll.parts.iter().map(|part| format!("{:?}", part.name)));
             format!("no member has {name:?} as their {column}; the list has {}", some_of(&names))
         })
     }
+}
+
+/// A second spelling makes a constituency of its own, whose members lose their local questions. Two that are alike
+/// must therefore both be `declared`, by a table of settings.
+fn refuse_slips(parts: &[Part], declared: impl Fn(usize) -> bool) -> Result<()> {
+    let skeletons = Vec::from_iter(parts.iter().map(|part| (part, names::skeleton(&part.name))));
+    let mut pairs = Vec::new();
+    for (at, (one, own)) in skeletons.iter().enumerate() {
+        for (earlier, (other, theirs)) in skeletons.iter().enumerate().take(at) {
+            let is_lopsided =
+                one.members.min(other.members) <= one.members.max(other.members) / SLIP_RATIO;
+            let is_alike = own == theirs || (is_lopsided && names::are_a_slip_apart(own, theirs));
+            if is_alike && !(declared(at) && declared(earlier)) {
+                pairs.push(format!(
+                    "\"{}\" ({}) beside \"{}\" ({})",
+                    one.name, one.members, other.name, other.members
+                ));
+            }
+        }
+    }
+    ensure!(
+        pairs.is_empty(),
+        "the members' list seems to spell one constituency in two ways: {}. Correct the list. If they are two, give \
+         each a table [constituency.\"NAME\"] at the end of this file, even an empty one",
+        some_of(&pairs)
+    );
+    Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod constituencies;
 mod questions;
+mod roles;
 mod times;
 mod turnout;
 
@@ -22,12 +23,12 @@ use parmix_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::times::LEAST_PERIODS;
 use self::{
     constituencies::{Division, Overrides},
     questions::Asked,
     turnout::{Limits, Turnout},
 };
+pub use self::{roles::Role, times::LEAST_PERIODS};
 use crate::files;
 
 pub const FILE: &str = "round.toml";
@@ -52,8 +53,9 @@ pub struct Plan {
 
     #[serde(default = "usual_federation")]
     pub federation: PathBuf,
-    #[serde(default = "usual_members")]
-    pub members: Members,
+    pub members: Option<Members>,
+    pub member_count: Option<usize>,
+    pub address_columns: Option<Vec<String>>,
     #[serde(default = "usual_id_column")]
     pub id_column: String,
     pub constituency_column: Option<String>,
@@ -126,9 +128,14 @@ pub struct Plan {
 }
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "expected the name of a CSV file, or a number of members")]
+#[serde(
+    untagged,
+    expecting = "expected the name of a file, a list of such names, or a number of members"
+)]
 pub enum Members {
     List(PathBuf),
+    /// Files with the same headings, which make one list together.
+    Lists(Vec<PathBuf>),
     /// So many members, whose ids count from 1.
     Numbered(u32),
 }
@@ -183,7 +190,7 @@ impl Plan {
             path.exists(),
             "there is no {FILE} here; go to the round's folder, or make one with `parmix new FOLDER`"
         );
-        toml::from_slice(&files::read(path)?).map_err(|error: toml::de::Error| {
+        toml::from_str(&files::read_text(path)?).map_err(|error: toml::de::Error| {
             // TOML gives a line at the end of the file to the last table, which surprises everyone once.
             let said = error.message();
             let is_in_question =
@@ -266,10 +273,6 @@ impl Plan {
 
 fn usual_federation() -> PathBuf {
     "../federation".into()
-}
-
-fn usual_members() -> Members {
-    Members::List(MEMBERS_FILE.into())
 }
 
 fn usual_id_column() -> String {

@@ -13,8 +13,14 @@ use parmix_protocol::{
 };
 use serde::Deserialize;
 
-use super::{Plan, RollSummary};
-use crate::csv_file::{CsvFile, normalised, position};
+use super::{
+    Plan, RollSummary,
+    roles::{self, Role},
+};
+use crate::{
+    names,
+    table::{Key, Table},
+};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,7 +29,7 @@ pub struct Asked {
     description: Option<Text>,
     #[serde(default)]
     options: Vec<Choice>,
-    /// A CSV file with each constituency's own options.
+    /// A table with each constituency's own options.
     options_from: Option<PathBuf>,
     only_in: Option<Vec<String>>,
     choose_up_to: Option<u16>,
@@ -35,6 +41,7 @@ pub struct Asked {
     random_order: bool,
     seats: Option<u16>,
     carried_by: Option<String>,
+    roles: Option<Vec<Role>>,
     quorum: Option<String>,
 }
 
@@ -88,37 +95,26 @@ impl Plan {
         asked: &Asked,
         roll: &RollSummary,
     ) -> Result<Vec<Vec<Choice>>> {
-        let file = CsvFile::read(path)?;
-        let mut reader = file.reader();
-        let headings = reader.byte_headers()?.clone();
         let column = self.constituency_column.as_deref().context("set constituency_column too")?;
-        let find = |name| {
-            position(&headings, name)
-                .with_context(|| format!("{} has no column {name:?}", path.display()))
-        };
-        let (place, title, description) =
-            (find(column)?, find("name")?, position(&headings, "description"));
+        let table = Table::read(
+            path,
+            Key { heading: "name", advice: "put that above the candidates' names" },
+        )?;
+        let (home, title, description) =
+            (table.column(column)?, table.column("name")?, table.position("description")?);
 
         let (mut options, mut problems) = (vec![Vec::new(); roll.parts.len()], Vec::new());
-        for row in reader.records() {
-            let row = row.with_context(|| format!("save {} as UTF-8", path.display()))?;
-            let line = file.line_of(row.as_byte_record());
-            let cell = |at: usize| row.get(at).map(str::trim).filter(|cell| !cell.is_empty());
-            let (Some(place), Some(title), true) =
-                (cell(place), cell(title), row.len() == headings.len())
-            else {
-                problems.push(format!(
-                    "line {line}: it needs a {column}, a name, and a cell for each heading"
-                ));
+        for (at, row) in table.rows().enumerate() {
+            let cell = |column| Some(row.cell(column).trim()).filter(|cell| !cell.is_empty());
+            let (Some(home), Some(title)) = (cell(home), cell(title)) else {
+                problems.push(format!("{}: it needs a {column} and a name", table.place(at)));
                 continue;
             };
-            let description =
-                description.and_then(cell).map(|text| text.replace("\r\n", "\n").into());
-            match self.find_constituency(roll, place).map(|part| options.get_mut(part)) {
+            let description = description.and_then(cell).map(Text::from);
+            match self.find_constituency(roll, home).map(|part| options.get_mut(part)) {
                 Ok(Some(own)) => own.push(Choice { title: title.into(), description }),
-                _ => {
-                    problems.push(format!("line {line}: no member has {place:?} as their {column}"))
-                }
+                _ => problems
+                    .push(format!("{}: no member has {home:?} as their {column}", table.place(at))),
             }
         }
         for (part, own) in roll.parts.iter().zip(&options) {
@@ -129,7 +125,7 @@ impl Plan {
                 ));
             }
         }
-        file.refuse(&problems)?;
+        table.refuse(&problems)?;
         ensure!(options.iter().any(|own| !own.is_empty()), "{} lists nobody", path.display());
         Ok(options)
     }
@@ -157,6 +153,11 @@ impl Asked {
                 "two options are called {title:?}, so neither a member nor the result could tell them apart; add \
                  something to each title, such as a place"
             );
+        }
+        if self.carried_by.is_some() {
+            options = roles::in_order(options, self.roles.as_deref())?;
+        } else {
+            ensure!(self.roles.is_none(), "roles goes with carried_by");
         }
         let description = self.description.as_ref().map(sort);
         let rule = self.rule()?;
@@ -192,8 +193,7 @@ pub fn namesake<'a>(
         // A title that is not translated has its one wording in every language.
         let wordings = title.wordings().into_iter().cycle().take(languages.len().max(1));
         for (language, (_, wording)) in wordings.enumerate() {
-            let spaced = Vec::from_iter(wording.split_whitespace()).join(" ");
-            if !seen.insert((language, normalised(spaced.as_bytes()))) {
+            if !seen.insert((language, names::key(wording))) {
                 return Some(wording);
             }
         }

@@ -18,6 +18,9 @@ use super::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Moderation {
+    // Lets the public read and search the comments on this node's page, without fetching the record. Off, since
+    // the operator answers for what they say. Turn it on, with `parmix comments --show`, once someone has read
+    // them. See journal/hiding-comments.md.
     /// Whether comments are shown at all.
     pub show: bool,
     /// The [`Moderation::fingerprint`] of each comment that is not shown even then.

@@ -1,0 +1,88 @@
+//! The columns of a list that make up the address on a printed letter.
+
+use anyhow::Result;
+
+use crate::{
+    names::{same, skeleton},
+    plan::Plan,
+    table::{Row, Table},
+};
+
+/// Headings of lines of an address, as [skeletons](skeleton) without a number at the end.
+const PARTS: [&str; 19] = [
+    "address",
+    "addressline",
+    "addr",
+    "postaladdress",
+    "mailingaddress",
+    "homeaddress",
+    "street",
+    "streetaddress",
+    "housenumber",
+    "pobox",
+    "town",
+    "posttown",
+    "city",
+    "towncity",
+    "postcode",
+    "postalcode",
+    "zip",
+    "zipcode",
+    "zippostalcode",
+];
+/// These are lines of an address only beside one of [`PARTS`].
+const WIDER_PARTS: [&str; 4] = ["county", "state", "province", "country"];
+
+pub struct Address {
+    columns: Vec<usize>,
+}
+
+impl Address {
+    /// The columns that the plan names, or else those with the usual headings, in the list's order. One that the
+    /// letter's `template` prints by itself is not printed a second time.
+    pub fn of(plan: &Plan, table: &Table, template: &str) -> Result<Self> {
+        // Bare ids, as typed at the help desk, have no address.
+        if let Some(named) = plan.address_columns.as_ref().filter(|_| table.headings().len() > 1) {
+            return Ok(Self {
+                columns: named.iter().map(|it| table.column(it)).collect::<Result<_>>()?,
+            });
+        }
+        let is_among = |parts: &[&str], heading: &str| {
+            parts.contains(&skeleton(heading).trim_end_matches(char::is_numeric))
+        };
+        let has_address = table.headings().iter().any(|heading| is_among(&PARTS, heading));
+        let mut columns = Vec::new();
+        for heading in table.headings() {
+            let is_part =
+                is_among(&PARTS, heading) || (has_address && is_among(&WIDER_PARTS, heading));
+            if is_part && (same(heading, "address") || !prints(template, heading)) {
+                columns.push(table.column(heading)?);
+            }
+        }
+        Ok(Self { columns })
+    }
+
+    pub fn has(&self, column: usize) -> bool {
+        self.columns.contains(&column)
+    }
+
+    /// One member's, with a line for each cell that is filled in.
+    pub fn lines(&self, row: Row<'_>) -> String {
+        let cells = self.columns.iter().map(|&column| row.cell(column).trim());
+        Vec::from_iter(cells.filter(|cell| !cell.is_empty())).join("\n")
+    }
+}
+
+/// What a template calls the column with this heading.
+pub fn variable(heading: &str) -> String {
+    crate::names::normalised(heading)
+}
+
+/// Whether a template uses the column with this heading.
+pub fn prints(template: &str, heading: &str) -> bool {
+    let name = variable(heading);
+    let is_whole = |rest: &str| !rest.starts_with(|it: char| it.is_alphanumeric() || it == '_');
+    let uses =
+        [format!("letter.{name}"), format!("letter[\"{name}\"]"), format!("letter['{name}']")];
+    !name.is_empty() && uses.iter().any(|it| template.split(it).skip(1).any(is_whole))
+}

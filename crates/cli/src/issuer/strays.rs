@@ -1,0 +1,143 @@
+//! Rows of a list that are no members: totals, footers, rules, and the headings of a list that was joined on.
+//!
+//! Each would get a code, and count towards every share of the roll. A member who is taken for one is refused with
+//! the way out, and never dropped.
+
+use crate::{
+    names::normalised,
+    table::{Row, Table},
+};
+
+/// How spreadsheets and reports begin a row of sums, in the languages that are most likely.
+const TOTALS: [&str; 20] = [
+    "total",
+    "totals",
+    "subtotal",
+    "grand total",
+    "sum",
+    "count",
+    "totaal",
+    "totale",
+    "totalt",
+    "totaux",
+    "sous-total",
+    "summe",
+    "summa",
+    "suma",
+    "gesamt",
+    "gesamtergebnis",
+    "ergebnis",
+    "anzahl",
+    "i alt",
+    "yhteensä",
+];
+const FIX: &str = "take the row out";
+
+/// What the rows of one file have in common.
+pub struct Pattern<'a> {
+    table: &'a Table,
+    id_column: usize,
+    headings: Vec<String>,
+    /// Whether most ids are numbers, codes or email addresses, as against words.
+    has_codes: bool,
+}
+
+impl<'a> Pattern<'a> {
+    pub fn of(table: &'a Table, id_column: usize) -> Self {
+        let codes = table.rows().filter(|row| is_code(row.cell(id_column))).count();
+        let headings = Vec::from_iter(table.headings().iter().map(|it| normalised(it)));
+        Self { table, id_column, headings, has_codes: 2 * codes > table.rows().len() }
+    }
+
+    /// Why the row at this position, which has this normalised id, is no member.
+    pub fn objection(&self, at: usize, row: Row<'_>, id: &str) -> Option<String> {
+        let (given, is_last) = (row.cell(self.id_column).trim(), at + 1 == self.table.rows().len());
+        let is_odd = self.has_codes && !is_code(id);
+        if self.repeats_headings(row, id) {
+            return Some(
+                "it repeats the headings; take it out, or name each list's file in members".into(),
+            );
+        }
+        if matches!(&self.headings[..], [heading] if id.ends_with(heading)) {
+            // A list that lacks its last line end makes one line of its last id and the next list's heading.
+            return Some(
+                "it ends with the heading, as if two lists were joined there. If it is a true id, give the list a \
+                 second column"
+                    .into(),
+            );
+        }
+        if !id.contains(char::is_alphanumeric) {
+            return Some(format!("{given:?} is no id; {FIX}"));
+        }
+        let is_labelled = || row.cells().any(|cell| is_total(&normalised(cell)));
+        if ((is_odd || !self.has_words(row)) && begins_with_total(id))
+            || (is_last && self.has_only_a_label(row) && is_labelled())
+        {
+            return Some(format!("{given:?} looks like a total, and not a member; {FIX}"));
+        }
+        let lacks_what_all_have = || {
+            at > 1
+                && !self.has_words(row)
+                && self.table.rows().take(at).all(|it| self.has_words(it))
+        };
+        if (is_odd && (is_phrase(id) || !self.has_words(row))) || (is_last && lacks_what_all_have())
+        {
+            return Some(format!(
+                "{given:?} looks like a note or a total, and not a member; {FIX}. If it is a member, give it an id \
+                 of one word, and a name in another column"
+            ));
+        }
+        None
+    }
+
+    /// The cells besides the id that have a letter, as a name or an address has.
+    fn words<'r>(&self, row: Row<'r>) -> impl Iterator<Item = &'r str> + use<'r> {
+        let id_column = self.id_column;
+        let others = row.cells().enumerate().filter(move |&(at, _)| at != id_column);
+        others.map(|(_, cell)| cell).filter(|cell| cell.contains(char::is_alphabetic))
+    }
+
+    fn has_words(&self, row: Row<'_>) -> bool {
+        self.words(row).next().is_some()
+    }
+
+    fn has_only_a_label(&self, row: Row<'_>) -> bool {
+        self.words(row).count() == 1
+    }
+
+    /// Whether this row is the first of a second list, which was joined to this one.
+    fn repeats_headings(&self, row: Row<'_>, id: &str) -> bool {
+        // After a byte order mark, the reader takes a cell's quotes for part of it.
+        let name_in = |cell: &str| normalised(cell).replace('"', "");
+        let id = id.trim_matches('"');
+        let is_heading = |name: &str| self.headings.iter().any(|it| it == name);
+        let is_a_word = !id.contains(|it: char| it.is_ascii_digit() || it == '@');
+        let repeated = row
+            .cells()
+            .zip(&self.headings)
+            .filter(|&(cell, name)| !name.is_empty() && name_in(cell) == *name);
+        // The second list may call its id otherwise, or have its columns in another order.
+        self.headings.get(self.id_column).is_some_and(|it| it == id)
+            || (is_a_word && 2 * repeated.count() >= self.headings.len())
+            || (is_heading(id) && row.cells().all(|cell| is_heading(&name_in(cell))))
+    }
+}
+
+fn is_code(id: &str) -> bool {
+    id.contains(|it: char| it.is_numeric() || it == '@') && !is_phrase(id) && !id.contains(':')
+}
+
+/// Whether it has several words, one of which is a word of a language.
+fn is_phrase(id: &str) -> bool {
+    let is_word = |part: &str| part.chars().filter(|it| it.is_alphabetic()).count() >= 3;
+    id.trim().contains(' ') && id.split(' ').any(is_word)
+}
+
+fn is_total(cell: &str) -> bool {
+    TOTALS.contains(&cell.trim_end_matches([':', ' ']))
+}
+
+fn begins_with_total(id: &str) -> bool {
+    !id.starts_with(|it: char| it.is_ascii_digit())
+        && (is_total(id) || id.split([' ', ':']).next().is_some_and(is_total))
+}

@@ -1,0 +1,129 @@
+//! What each option of a motion counts as. The manifest says so by their order: for, against, and abstaining.
+
+use anyhow::{Result, bail, ensure};
+use parmix_protocol::ballot::Choice;
+use serde::Deserialize;
+
+use crate::names::skeleton;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    For,
+    Against,
+    Abstain,
+}
+
+impl Role {
+    /// In the order of a motion's options.
+    pub const ALL: [Self; 3] = [Self::For, Self::Against, Self::Abstain];
+
+    pub fn in_words(self) -> &'static str {
+        match self {
+            Self::For => "a vote for",
+            Self::Against => "a vote against",
+            Self::Abstain => "an abstention",
+        }
+    }
+
+    /// The usual titles of such an option, as [skeletons](skeleton).
+    fn titles(self) -> &'static str {
+        match self {
+            Self::For => {
+                "yes for aye yea infavour infavor agree accept approve oui pour ja dafur voor si sim afavor \
+                 favorevole kylla tak za ano да"
+            }
+            Self::Against => {
+                "no against nay oppose opposed disagree reject non contre nein dagegen nee tegen nei nej mot imot \
+                 imod nao contra encontra contrario ei nie przeciw ne нет"
+            }
+            Self::Abstain => {
+                "abstain abstention abstentions abstaining blank neither neutral noopinion dontknow undecided blanc \
+                 abstiens enthaltung onthouding blanco avsta avstar avholdende abstencion abstencao astenuto \
+                 astensione tyhja"
+            }
+        }
+    }
+
+    /// The role that a title states, as "No" and "No, I reject it" do.
+    fn stated_by(title: &str) -> Option<Self> {
+        let opening = skeleton(title.split([',', ':', '(', '–', '—']).next()?.split(" - ").next()?);
+        let opening = [opening.as_str(), opening.strip_prefix('i').unwrap_or_default()];
+        Self::ALL.into_iter().find(|role| role.titles().split(' ').any(|it| opening.contains(&it)))
+    }
+}
+
+/// A motion's options in the manifest's order. Without `roles` they must be in that order already, and a title that
+/// leaves doubt of it is refused.
+pub fn in_order(options: Vec<Choice>, roles: Option<&[Role]>) -> Result<Vec<Choice>> {
+    const FIX: &str = "say what each option counts as, in their order, as in roles = [\"for\", \"abstain\", \"against\"]";
+    if let Some(roles) = roles {
+        ensure!(roles.len() == options.len(), "roles must give one role for each option");
+        let mut paired = Vec::from_iter(roles.iter().copied().zip(options));
+        paired.sort_by_key(|&(role, _)| role);
+        ensure!(
+            paired.iter().map(|&(role, _)| role).eq(Role::ALL.into_iter().take(roles.len())),
+            "roles must have \"for\" and \"against\" once each, and may have \"abstain\""
+        );
+        return Ok(Vec::from_iter(paired.into_iter().map(|(_, option)| option)));
+    }
+    let mut is_certain = options.len() != Role::ALL.len();
+    for (option, role) in options.iter().zip(Role::ALL) {
+        for (_, title) in option.title.wordings() {
+            match Role::stated_by(title) {
+                Some(stated) if stated != role => bail!(
+                    "in its place, {title:?} would count as {}. Put the options in the order for, against, \
+                     abstain, or {FIX}",
+                    role.in_words()
+                ),
+                stated => is_certain |= stated.is_some() && role != Role::For,
+            }
+        }
+    }
+    ensure!(is_certain, "it is not certain which option is the abstention; {FIX}");
+    Ok(options)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Role::*, *};
+
+    fn ordered(titles: &str, roles: Option<&[Role]>) -> Result<String> {
+        let options =
+            titles.split('/').map(|title| Choice { title: title.into(), description: None });
+        let options = in_order(options.collect(), roles)?;
+        Ok(Vec::from_iter(options.iter().map(|it| &*it.title)).join("/"))
+    }
+
+    #[test]
+    fn an_order_that_the_titles_contradict_or_leave_in_doubt_is_refused() {
+        for titles in [
+            "Yes/Abstain/No",
+            "No/Yes",
+            "Yes/I abstain",
+            "Merge/Wait/No, stay",
+            "Igen/Tartózkodom/Nem",
+        ] {
+            assert!(
+                ordered(titles, None).unwrap_err().to_string().contains("roles = "),
+                "{titles}"
+            );
+        }
+        for titles in
+            ["Yes/No/Abstain", "Oui/Non", "No confidence/Confidence", "Merge/Stay/Abstain"]
+        {
+            assert_eq!(ordered(titles, None).unwrap(), titles);
+        }
+    }
+
+    #[test]
+    fn roles_put_the_options_in_the_manifests_order() {
+        assert_eq!(
+            ordered("Yes/Abstain/No", Some(&[For, Abstain, Against])).unwrap(),
+            "Yes/No/Abstain"
+        );
+        for roles in [&[For, Abstain][..], &[For, For], &[For]] {
+            assert!(ordered("A/B", Some(roles)).is_err());
+        }
+    }
+}
