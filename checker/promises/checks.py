@@ -7,7 +7,7 @@ PROMISES = {
     "4": "faults cost only time",
     "5": "anonymity is measured",
     "6": "no copies, no links",
-    "7": "a ballot sent in time is counted",
+    "7": "a ballot cast by the close is counted",
     "8": "T servers cannot keep the round from opening",
     "9": "load does not stop intake",
     "T": "constituencies are mixed, pooled and withheld by the rules",

@@ -19,7 +19,7 @@ def reveal_ms(run):
     ahead = {spell.node for spell in run.outages.spells if spell.fault.get("by_ms", 0) > 0}
     if not run.round.get("reveal_s") or len(ahead | run.lies.keys()) >= quorum(run.nodes):
         return 0
-    return run.window_ms + round(1000 * run.round["reveal_s"])
+    return run.first_cutoff_ms + round(1000 * run.round["reveal_s"])
 
 
 def asked_too_soon(run):

@@ -19,7 +19,7 @@ def every_fault_struck(run):
     if len(reported) != len(planned):
         yield f"the summary has {len(reported)} of {len(planned)} faults"
     for plan, fault in zip(planned, reported):
-        anchor = {"open": 0, "close": run.faults_close_ms}.get(plan["after"])
+        anchor = run.faults_moments.get(plan["after"])
         if any(fault.get(name, value) != value for name, value in plan.items()):
             yield f"the {describe(plan)} was played with other settings"
         elif fault.get("applied_ms") is None:

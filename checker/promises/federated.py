@@ -62,7 +62,7 @@ def set_up(federation, plan, random):
 
 
 def strike(federation, rounds, random, faults):
-    """T nodes at a time fail, in each way in turn. The last wave spans the cutoff."""
+    """T nodes at a time fail, in each way in turn. The last wave spans the cutoff, and the one before it the close."""
     *lasting, early = rounds
     first_ms, last_ms = rounds[0].open_ms + 1000, rounds[0].cutoff_ms - random.randrange(1500)
     ways = ["empty", "kill", "pause", "restored"]
@@ -86,11 +86,13 @@ def strike(federation, rounds, random, faults):
 
 
 def hold(round, seed):
-    """Each member lives one story. One in 32 begins it within a second of the cutoff."""
+    """Each member lives one story. One in 32 begins it within a second of the cutoff, and one just before the close."""
     random, history, stories = Random(f"{round.name} {seed}"), [], MEETING_STORIES if round.regions else STORIES
     (round.folder / "receipts").mkdir()
     starts = [random.uniform(round.open_ms, round.cutoff_ms - 1000) for _ in range(round.members)]
     starts[: round.members // 32] = (round.cutoff_ms + random.uniform(-1000, 1000) for _ in range(round.members // 32))
+    for index in range(round.members // 32):
+        starts[-1 - index] = max(round.open_ms, round.manifest["times"]["close_ms"] - random.uniform(0, 250))
     with ThreadPoolExecutor(AT_ONCE) as pool:
         lives = []
         for index, at_ms in enumerate(sorted(starts)):

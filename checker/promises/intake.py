@@ -24,7 +24,7 @@ def every_request_was_sent_once_and_not_early(run):
     sent = Counter(line["id"] for line in run.history)
     yield from (f"request {id} has {sent[id]} lines of history" for id in run.requests if sent[id] != 1)
     for line in run.history:
-        if not run.requests[line["id"]]["at_ms"] - 1 <= line["sent_ms"] <= line["done_ms"]:
+        if not run.due_ms(line) - 1 <= line["sent_ms"] <= line["done_ms"]:
             yield f"request {line['id']} has impossible times"
         if line["outcome"] not in ("receipt", "refused", "unknown"):
             yield f"request {line['id']} has the outcome {line['outcome']}"
@@ -47,11 +47,13 @@ def the_round_is_the_workloads(run):
         manifest, times = run.record.manifest, run.record.manifest["times"]
         embargo_ms = round(1000 * run.round.get("reveal_s", 0))
         for name, found, wanted in (
+            ("version", manifest["version"], 4),
             ("servers", len(manifest["servers"]), run.round["servers"]),
             ("nodes", len(run.record.keys), run.nodes),
             ("tolerate", manifest["tolerate"], run.tolerate),
             ("members", manifest["members"], run.round["members"]),
-            ("window", times["cutoff_ms"] - times["open_ms"], round(run.window_ms)),
+            ("window", times["close_ms"] - times["open_ms"], run.window_ms),
+            ("closing period", times["cutoff_ms"] - times["close_ms"], run.closing_ms),
             ("auto_extend", times.get("auto_extend_ms", 0), round(1000 * run.round.get("auto_extend_s", 0))),
             ("embargo", times.get("reveal_ms", times["cutoff_ms"]) - times["cutoff_ms"], embargo_ms),
             ("strict_secrecy", manifest["strict_secrecy"], run.round.get("strict_secrecy", False)),

@@ -2,9 +2,9 @@
 
 from functools import partial
 
-from .deadlines import crowd_the_cutoff
+from .deadlines import crowd_the_period
 from .rehearsal import is_good, witnesses_of
-from .scenarios import SMALL, Scenario, fault, flood, liar, lost_blobs, neighbours, scenario
+from .scenarios import SMALL, Scenario, fault, flood, liar, lost_blobs, neighbours, scenario, twice
 
 MOTION, TWO_WAY = {"options": 3, "max": 1}, {"options": 2, "max": 1}
 DELEGATES, RANKED = {"options": 7, "max": 3}, {"options": 5, "max": 4, "ranked": True}
@@ -65,7 +65,7 @@ def nodes_of(settings):
 
 def draw_the_lines(settings, requests):
     """Sets each constituency's limits from the number of its members who will vote in time."""
-    in_time = (it for it in requests if is_good(it) and it["at_ms"] < 1000 * settings["window_s"])
+    in_time = (it for it in requests if is_good(it) and it["at_ms"] <= 1000 * settings["window_s"])
     voters, first = {request["member"] for request in in_time}, 0
     for constituency in settings["constituencies"]:
         count = sum(member in voters for member in range(first, first + constituency["members"]))
@@ -75,7 +75,7 @@ def draw_the_lines(settings, requests):
         constituency["assumed_known"] = constituency["min_inputs"] // 2
 
 
-@scenario
+@twice
 def regions_and_crashes(random):
     """Three nodes at a time fail through intake and the mix. All die during the embargo, and three over its end."""
     a, b, c, d, e, f, g, h, i = random.sample(range(9), 9)
@@ -84,12 +84,12 @@ def regions_and_crashes(random):
         fault("pause", b, "open", 3, 5),
         fault("kill", c, "open", 4, 2, disk="restored"),
         fault("kill", d, "close", -random.random(), 2),
-        fault("kill", e, "step:2", 0.1, 1, disk="old", snapshot="close"),
+        fault("kill", e, "step:2", 0.1, 1, disk="old", snapshot="cutoff"),
         fault("cut", f, "step:5", 0, 4),
-        *(fault("kill", node, "close", 32, random.uniform(0, 2)) for node in range(11)),
-        fault("kill", g, "close", 43, 2 + random.random(), disk="empty"),
-        fault("kill", h, "close", 44, 1 + random.random(), disk="restored"),
-        fault("pause", i, "close", 44.9),
+        *(fault("kill", node, "cutoff", 32, random.uniform(0, 2)) for node in range(11)),
+        fault("kill", g, "cutoff", 43, 2 + random.random(), disk="empty"),
+        fault("kill", h, "cutoff", 44, 1 + random.random(), disk="restored"),
+        fault("pause", i, "cutoff", 44.9),
     ]
     return Scenario(faults, {"window_s": 30, "comments": "apart", "reveal_s": 45}, 40_000, divide=divide)
 
@@ -101,7 +101,7 @@ def regions_and_liars(random):
     faults = liar(a, "censor", "forge", "equivocate", "tag@step:3", "false-attest")
     faults += liar(b, "false-refuse", "ration", "false-loss", "false-attest", "false-tally")
     faults += liar(c, "admit-late", "forge", "identity", "false-attest", "bad-share")
-    faults += [fault("skew", server, "close", 1, by_ms=MONTH_MS) for server in (a, b, c)]
+    faults += [fault("skew", server, "cutoff", 1, by_ms=MONTH_MS) for server in (a, b, c)]
     return Scenario(faults, {"window_s": 30, "reveal_s": 35}, 30_000, divide=divide)
 
 
@@ -112,21 +112,21 @@ def embargo_and_clocks(random):
     others = random.sample([node for node in range(11) if node not in (a, b)], 9)
     faults = liar(a, "forge", "false-tally", "false-attest") + liar(b, "forge", "slow-leader", "bad-share")
     ahead = {node: random.choice([60_000, MONTH_MS]) for node in (a, b, *others[:5])}
-    faults += [fault("skew", node, "close", 22, 20, by_ms=by_ms) for node, by_ms in ahead.items()]
-    faults += [fault("kill", others[0], "close", 26, 1), fault("kill", others[5], "close", 28, 1, disk="empty")]
-    faults += [fault("kill", node, "close", 32, random.random()) for node in others[6:]]
+    faults += [fault("skew", node, "cutoff", 22, 20, by_ms=by_ms) for node, by_ms in ahead.items()]
+    faults += [fault("kill", others[0], "cutoff", 26, 1), fault("kill", others[5], "cutoff", 28, 1, disk="empty")]
+    faults += [fault("kill", node, "cutoff", 32, random.random()) for node in others[6:]]
     settings = {"window_s": 10, "comments": "apart", "reveal_s": 48, "strict_secrecy": True}
     return Scenario(faults, settings, 4000, divide=partial(divide, by_constituency=False))
 
 
-@scenario
+@twice
 def regions_flooded(random):
-    """Browsers under every flood, with a liar, a pause over the cutoff and a lost disk, and then an embargo."""
+    """Browsers under every flood, with a liar, a pause and a lost disk, and then an embargo."""
     a, b, c = random.sample(range(9), 3)
-    faults = [flood("all", 20, 50), *liar(a, "censor", "false-key", "replace@step:4")]
+    faults = [flood("all", 20, 60), *liar(a, "censor", "false-key", "replace@step:4")]
     faults += [fault("pause", b, "close", -random.uniform(3, 6), 10), fault("kill", c, "step:3", 0, 1, disk="restored")]
     settings = {"window_s": 35, "clients": "browsers", "think_s": 10, "comments": "apart", "reveal_s": 25}
-    return Scenario(faults, settings, 3000, crowd_the_cutoff(35_000), divide=divide)
+    return Scenario(faults, settings, 3000, crowd_the_period(35_000), divide=divide)
 
 
 @scenario
@@ -186,7 +186,7 @@ def small_regions(_):
     """The second constituency is short, and is pooled with the first. Every node is restarted during the embargo."""
 
     def restart(operators):
-        operators.wait_until(7000)
+        operators.wait_until(11_000)
         operators.kill(range(5))
         operators.start(range(5))
 

@@ -1,17 +1,17 @@
 """Rounds that set browsers, floods, a quiet board, extensions and lost disks against each other. Nine cores carry them."""
 
 from .clients import KINDS
-from .deadlines import crowd_the_cutoff
-from .scenarios import Scenario, fault, flood, liar, neighbours, scenario
+from .deadlines import crowd_every_rung, crowd_the_period
+from .scenarios import Scenario, fault, flood, liar, neighbours, scenario, twice
 
 
-@scenario
-def flooded_at_cutoff(random):
-    """Browsers under every flood. One server hoards, one stands still over the cutoff, and one loses its machine."""
+@twice
+def flooded_at_close(random):
+    """Browsers under every flood. One server hoards, one stands still, and one loses its machine."""
     a, b, c = random.sample(range(9), 3)
     faults = [flood("all", 25, 30), *liar(a, "last-moment", "false-refuse", "false-key")]
     faults += [fault("pause", b, "close", -random.uniform(5, 8), 12), fault("kill", c, "close", -15, 2, disk="restored")]
-    return Scenario(faults, {"window_s": 45, "clients": "browsers", "think_s": 10}, 3000, crowd_the_cutoff(45_000))
+    return Scenario(faults, {"window_s": 45, "clients": "browsers", "think_s": 10}, 3000, crowd_the_period(45_000))
 
 
 @scenario
@@ -32,17 +32,17 @@ def quiet_losses(random):
         for at_ms in (42_000, 50_000, 58_000):
             clients.vote(at_ms + random.randrange(1000))
         clients.add(54_000, "resend", of=first[0]["id"])
-        # Nothing wakes the board for the cutoff but its own clocks and these.
-        last = [clients.vote(70_000 - random.randint(260, 400)) for _ in range(20)]
+        # Nothing wakes the board for the close but its own clocks and these.
+        last = [clients.vote(70_000 - random.randint(0, 140)) for _ in range(20)]
         for kind in KINDS:
             clients.mischief(kind, random.choice(last))
 
     return Scenario(faults, {"window_s": 70, "members": 1000}, 0, more)
 
 
-@scenario
+@twice
 def browsers_in_a_blackout(random):
-    """Every node dies over the cutoff, two lose disks, and a liar wants the seal. Members go on until the new cutoff."""
+    """Every node dies, two lose disks, and a liar wants the seal. Members go on until the new cutoff."""
     order, forger = random.sample(range(11), 11), random.randrange(9)
     lost = dict(zip([node for node in order if node != forger], ("empty", "restored")))
     faults = liar(forger, "forge", "admit-late", "false-refuse")
@@ -50,9 +50,8 @@ def browsers_in_a_blackout(random):
 
     def more(clients):
         for _ in range(1500):
-            clients.vote(random.uniform(15_000, 75_000))
-        for _ in range(200):
-            clients.vote(75_000 + random.randint(-1500, 1500))
+            clients.vote(random.uniform(15_000, 85_000))["exact"] = True
+        crowd_every_rung(clients)
 
     settings = {"window_s": 15, "auto_extend_s": 60, "clients": "browsers", "think_s": 10, "members": 4000}
     return Scenario(faults, settings, 1000, more)
@@ -68,7 +67,7 @@ def liars_and_lost_disks(random):
         fault("kill", d, "open", 8, 2, disk="restored"),
         fault("pause", e, "open", 20, 4),
         fault("kill", c, "step:2", 0.1, 1, disk="empty"),
-        fault("kill", c, "decrypt", 0, 1, disk="old", snapshot="close"),
+        fault("kill", c, "decrypt", 0, 1, disk="old", snapshot="cutoff"),
         fault("kill", c, "comments", 1, 1, disk="restored"),
     ]
     return Scenario(faults, {"window_s": 40, "comments": "apart"}, 50_000)
@@ -88,7 +87,7 @@ def rejoin_after_the_seal(random):
 
 @scenario
 def quiet_without_cause(random):
-    """Every node dies on an idle board, before the last minute. Neither that nor three liars may move the cutoff."""
+    """Every node dies on an idle board, before the closing period. Neither that nor three liars may move the cutoff."""
     faults = [line for server in neighbours(random) for line in liar(server, "slow-leader", "forge")]
     faults += [fault("kill", node, "open", 4, random.uniform(0, 3)) for node in range(11)]
 

@@ -1,7 +1,7 @@
 """Small rounds at the edges of what the documents allow, and rounds drawn at random."""
 
 from .meetings import remixed
-from .scenarios import SMALL, Scenario, fault, liar, scenario
+from .scenarios import SMALL, Scenario, fault, liar, scenario, twice
 
 LIES = (
     "bad-deal censor false-refuse false-key false-accuse drop duplicate replace tag identity equivocate withhold "
@@ -14,7 +14,7 @@ def nobody_votes(_):
     return Scenario([], {**SMALL, "window_s": 2}, 0)
 
 
-@scenario
+@twice
 def too_few(_):
     faults = liar(0, "forge", "false-accuse") + liar(1, "censor") + [fault("kill", 2, "close", -1)]
     return Scenario(faults, {"assumed_known": 300, "min_inputs": 320})
@@ -50,7 +50,7 @@ def fewest_servers(_):
     return Scenario([*faults, fault("kill", 1, "step:5", 0, 1, disk="empty")], shape)
 
 
-@scenario
+@twice
 def nine_alone(_):
     faults = [fault("kill", 0, "open", 3), fault("cut", 4, "close", -1), fault("kill", 8, "step:3", 0, 8, disk="empty")]
     return Scenario(faults, {"witnesses": 0, "batches": 3})
@@ -83,7 +83,7 @@ def three_restored(_):
     return Scenario(faults, {"window_s": 20, "batches": 9})
 
 
-@scenario
+@twice
 def killed_at_each_offer(random):
     """With one of three servers gone, nobody can take over from the one that keeps losing its disk."""
     disks = ["empty", "old", random.choice(["kept", "empty"])]
@@ -104,9 +104,9 @@ def three_wiped(random):
     return Scenario(faults, {"window_s": 20, "witnesses": random.randrange(2), "batches": 3})
 
 
-@scenario
+@twice
 def blackout_and_wiped(_):
-    """The power fails everywhere across the cutoff, and three come back without their disks."""
+    """The power fails everywhere, and three come back without their disks."""
     disks = ["empty", "restored", "old"] + 8 * ["kept"]
     return Scenario([fault("kill", node, "close", -1, 3, disk=disk) for node, disk in enumerate(disks)], {"batches": 3})
 
@@ -191,8 +191,8 @@ def clock_jumps_back(_):
     return Scenario(faults, {"window_s": 30})
 
 
-@scenario
-def split_at_cutoff(_):
+@twice
+def split_at_close(_):
     return Scenario([fault("cut", node, "close", -2, 6, peers=list(range(5, 11))) for node in range(5)])
 
 
@@ -234,15 +234,15 @@ def late_liars(_):
 
 def random_fault(random, node, nodes, steps):
     do = random.choice(["kill", "kill", "kill", "pause", "slow", "skew", "cut", "cut"])
-    after = random.choice(["open", "close", "decrypt", *(f"step:{random.randrange(steps)}" for _ in range(3))])
-    at_s = {"open": random.uniform(0, 8), "close": random.uniform(-2, 0)}.get(after, 0)
+    after = random.choice(["open", "close", "cutoff", "decrypt", *(f"step:{random.randrange(steps)}" for _ in range(3))])
+    at_s = {"open": random.uniform(0, 8), "close": random.uniform(-2, 0), "cutoff": random.uniform(-2, 0)}.get(after, 0)
     more = {
         "kill": {"disk": random.choice(["kept", "empty", "old", "restored"])},
         "skew": {"by_ms": random.choice([-1, 1]) * random.choice([500, 2000, 100_000])},
         "cut": {"one_way": random.random() < 0.5},
     }.get(do, {})
-    if more.get("disk") == "old" and after not in ("open", "close"):
-        more["snapshot"] = random.choice(["open", "close"])
+    if more.get("disk") == "old" and after not in ("open", "close", "cutoff"):
+        more["snapshot"] = random.choice(["open", "close", "cutoff"])
     if do == "cut" and random.random() < 0.5:
         more["peers"] = random.sample([peer for peer in range(nodes) if peer != node], random.randrange(1, nodes))
     return fault(do, node, after, at_s, random.choice([None, 0.05, 1, 4]), **more)
@@ -255,7 +255,7 @@ def anything(random):
     faults = []
     for node in random.sample(range(servers), tolerate):
         if random.random() < 0.5:
-            moments = ["", "", "@close", "@step:1", f"@step:{tolerate + 1}"]
+            moments = ["", "", "@close", "@cutoff", "@step:1", f"@step:{tolerate + 1}"]
             faults += liar(node, *(lie + random.choice(moments) for lie in random.sample(LIES, 3)))
         else:
             faults += [random_fault(random, node, servers + witnesses, 2 * tolerate + 2) for _ in range(2)]

@@ -33,7 +33,7 @@ class Outages:
         faulty += [Spell(liar, -inf, inf, {}) for liar in liars]
         spare = min(tolerate, nodes - quorum(nodes))
         self.faulty, self.most_absent = faulty, nodes - quorum(nodes)
-        self.storms = crowded(faulty, spare)
+        self.spare, self.storms = spare, crowded(faulty, spare)
 
         def lasting(*disks):
             return [spell for spell in faulty if spell.end == inf or spell.fault.get("disk") in disks]
@@ -61,6 +61,10 @@ class Outages:
     def tolerable(self, start, end):
         """Whether few enough nodes were faulty at every moment between these times."""
         return not any(first < end and (start < last or not self.can_recover) for first, last in self.storms)
+
+    def over_by(self, end, began_by):
+        """Whether each time of too many faults that began by then was over by `end`, but for catching up."""
+        return self.can_recover and all(last - RECOVERY_MS <= end for first, last in self.storms if first < began_by)
 
     def faulty_nodes(self, start, end):
         return {spell.node for spell in self.faulty if spell.start < end and start < spell.end}

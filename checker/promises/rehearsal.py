@@ -7,9 +7,10 @@ from functools import cached_property
 from math import inf
 
 from .board import Invalid, Record, quorum, read_receipt, tagged
+from .ladder import ladders
 from .outages import Outages
 
-DOCUMENTED_TOLERANCE_MS = 1000
+DOCUMENTED_TOLERANCE_MS, DOCUMENTED_CLOSING_S = 1000, 10
 
 
 def lines(path):
@@ -29,6 +30,12 @@ def is_good(request):
     return request["do"] in ("submit", "garbage")
 
 
+def moments_of(settings):
+    """The moments that a workload fixes beforehand, from the opening."""
+    close_ms = round(1000 * settings["window_s"])
+    return {"open": 0, "close": close_ms, "cutoff": close_ms + round(1000 * settings.get("closing_s", DOCUMENTED_CLOSING_S))}
+
+
 def keeps_witness_rule(settings, witnesses):
     nodes = settings["servers"] + witnesses
     return settings.get("strict_secrecy") or 2 * quorum(nodes) - nodes >= settings["tolerate"] + witnesses
@@ -45,7 +52,7 @@ class Rehearsal:
     def __init__(self, workload, out, beside=False):
         """With `beside`, this is the second round of that rehearsal. The faults and the logs are the first's."""
         self.plan, logs = optional_lines(workload / "faults.jsonl"), out / "logs"
-        self.faults_close_ms = 1000 * json.loads((workload / "round.json").read_bytes())["window_s"]
+        self.faults_moments = moments_of(json.loads((workload / "round.json").read_bytes()))
         other = out if beside else out / "beside"
         self.other_manifest = (other / "manifest.json").read_bytes() if other.exists() else None
         if beside:
@@ -73,10 +80,12 @@ class Rehearsal:
         self.has_browsers = self.round.get("clients") == "browsers"
         self.steps = 2 * (self.tolerate + 1)
         self.nodes = self.round["servers"] + witnesses_of(self.round)
-        # The manifest's cutoff and the one in force at the seal. Like all times here, they count from the opening.
-        self.window_ms = self.cutoff_ms = 1000 * self.round["window_s"]
-        if self.record and self.record.extensions:
-            self.cutoff_ms = self.record.cutoff_ms - self.record.manifest["times"]["open_ms"]
+        # The manifest's close and cutoff, and the cutoff at the seal. Like all times here, they count from the opening.
+        _, self.window_ms, self.first_cutoff_ms = moments_of(self.round).values()
+        self.closing_ms = self.first_cutoff_ms - self.window_ms
+        extensions = self.record.extensions if self.record else []
+        self.extended_to_ms = [it.cutoff_ms - self.record.manifest["times"]["open_ms"] for it in extensions]
+        self.cutoff_ms = max([self.first_cutoff_ms, *self.extended_to_ms])
         # How many servers must confirm a mix before it is decrypted.
         self.confirmers = (self.round["servers"] + self.tolerate) // 2 + 1 if self.round.get("strict_secrecy") else 0
 
@@ -103,6 +112,27 @@ class Rehearsal:
         while request["do"] == "resend":
             request = self.requests[request["of"]]
         return request
+
+    def due_ms(self, line):
+        """When the request of this line of the history was to be sent."""
+        request = self.requests[line["id"]]
+        is_put_off = request["at_ms"] > self.window_ms and not request.get("exact")
+        return request["at_ms"] + (self.closing_ms if is_put_off else 0)
+
+    @property
+    def close_ms(self):
+        """The close of the last period."""
+        return self.cutoff_ms - self.closing_ms
+
+    @property
+    def ladders(self):
+        allowance_ms = round(1000 * self.round.get("auto_extend_s", 0))
+        return ladders(self.first_cutoff_ms, self.extended_to_ms, self.closing_ms, allowance_ms)
+
+    @property
+    def top_ms(self):
+        """The latest that the servers could have made the cutoff by themselves."""
+        return max([self.cutoff_ms, *self.ladders[-1][1]])
 
     @property
     def published(self):

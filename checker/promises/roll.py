@@ -12,7 +12,6 @@ from nacl.signing import SigningKey
 from . import answers, outcomes, regions
 from .board import CHANGE, Invalid, Record, chained, fields, is_signed, read_receipt, tagged
 from .checks import FEDERATED, check
-from .cutoff import IN_TIME_MS
 from .intake import CLIENT_GIVES_UP_MS
 from .outages import Outages
 from .outputs import encoder, outputs_of
@@ -339,8 +338,8 @@ def every_command_gets_an_answer(run):
 def only_a_change_to_its_own_credential_beats_a_ballot(run):
     """The time counts from the start of the command, which must fetch the key before it can send."""
     for line, slot in run.lines("submit"):
-        in_time = line["sent_ms"] < run.cutoff_ms - 4 * IN_TIME_MS
-        if in_time and run.outages.tolerable(line["sent_ms"], run.cutoff_ms + DOCUMENTED_TOLERANCE_MS):
+        in_time = line["sent_ms"] <= run.manifest["times"]["close_ms"]
+        if in_time and run.outages.tolerable(line["sent_ms"], run.cutoff_ms):
             if not slot.input and not any(is_true(run, line, slot, why) for why in VOIDED):
                 yield f"{about(line)} began {run.cutoff_ms - line['sent_ms']} ms before the cutoff, and is no input"
 

@@ -1,10 +1,11 @@
 """Named rounds: their settings, faults and lies. Each is a function of a source of randomness."""
 
 from dataclasses import dataclass, field
+from functools import wraps
 
 SCENARIOS = {}
 QUESTIONS = [{"options": 3, "max": 1}, {"options": 12, "max": 4}, {"options": 4, "max": 3, "ranked": True}]
-SMALL = {"servers": 4, "tolerate": 1, "batches": 4, "comment_bytes": 27}
+SMALL = {"servers": 4, "tolerate": 1, "batches": 4, "comment_bytes": 27, "closing_s": 4}
 
 
 @dataclass
@@ -38,6 +39,19 @@ def scenario(function):
     return function
 
 
+def twice(function):
+    """Registers a scenario whose faults are timed from the close, and a twin that has them at the cutoff."""
+
+    @wraps(function)
+    def twin(random):
+        made = function(random)
+        made.faults = [line | {"after": "cutoff"} if line.get("after") == "close" else line for line in made.faults]
+        return made
+
+    SCENARIOS[function.__name__.removesuffix("_at_close").replace("_", "-") + "-at-cutoff"] = twin
+    return scenario(function)
+
+
 def fault(do, node, after, at_s=0, for_s=None, **more):
     lasts = {} if for_s is None else {"for_ms": int(1000 * for_s)}
     return {"after": after, "at_ms": int(1000 * at_s), "server": node, "do": do, **lasts, **more}
@@ -49,9 +63,9 @@ def liar(server, *lies):
     return [{"server": server, "do": "misbehave", "as": lie, **({"from": at} if at else {})} for lie, _, at in parts]
 
 
-@scenario
+@twice
 def crashes(random):
-    """Three nodes at a time, in every way, through both rushes, the cutoff, mixing and decryption."""
+    """Three nodes at a time, in every way, through both rushes, the close, mixing and decryption."""
     a, b, c, d, e, f, g, h, i = random.sample(range(9), 9)
     faults = [
         fault("kill", a, "open", 3, 4, disk="empty"),
@@ -66,7 +80,7 @@ def crashes(random):
         fault("kill", i, "close", -4),
         fault("pause", a, "close", -1, 3),
         fault("skew", 10, "close", -8, 9, by_ms=30_000),
-        fault("kill", d, "step:2", 0.1, 1, disk="old", snapshot="close"),
+        fault("kill", d, "step:2", 0.1, 1, disk="old", snapshot="cutoff"),
         fault("cut", e, "step:5", 0, 4),
         fault("kill", f, "decrypt"),
     ]
@@ -83,9 +97,9 @@ def liars(random):
     return Scenario(faults, {"window_s": 60}, 200_000)
 
 
-@scenario
+@twice
 def crashes_and_liars(random):
-    """Two liars attack the drain and the mix, while a third node at a time crashes or stands still."""
+    """Two liars attack the closing period and the mix, while a third node at a time crashes or stands still."""
     a, b, c, d, e, f = random.sample(range(9), 6)
     faults = liar(a, "bad-deal", "admit-late", "slow-leader") + liar(b, "last-moment", "censor", "tag@step:2")
     faults += [
@@ -98,7 +112,7 @@ def crashes_and_liars(random):
     return Scenario(faults, {"window_s": 60}, 200_000)
 
 
-@scenario
+@twice
 def two_rounds(random):
     """The faults and lies of `crashes-and-liars` strike two rounds. The second is still open while the first mixes."""
     both = crashes_and_liars(random)
@@ -160,13 +174,13 @@ def flood(kind, before_s, for_s):
 def browsers_flooded(random):
     """Members with browsers, under every flood through the last minute, with a server dead, one cut off and one lying."""
     a, b, c = random.sample(range(9), 3)
-    faults = [flood("all", 60, 90), fault("kill", a, "open", 10), fault("cut", b, "open", 20), *liar(c, "censor")]
+    faults = [flood("all", 60, 100), fault("kill", a, "open", 10), fault("cut", b, "open", 20), *liar(c, "censor")]
     return Scenario(faults, {"window_s": 90, "clients": "browsers"}, 15_000)
 
 
 @scenario
 def small_browsers(_):
-    """The flood is brief, and ends well before the cutoff, so that two cores can play it."""
+    """The flood is brief, and ends well before the close, so that two cores can play it."""
     return Scenario([flood("all", 9, 1)], SMALL | {"window_s": 10, "clients": "browsers", "think_s": 1})
 
 
@@ -197,10 +211,10 @@ def small_crashes(_):
         fault("kill", 0, "open", 1, 2, disk="empty"),
         fault("cut", 3, "open", 1, 3, one_way=True),
         fault("kill", 6, "open", 2),
-        fault("kill", 1, "step:1", 0, 1, disk="old", snapshot="close"),
+        fault("kill", 1, "step:1", 0, 1, disk="old", snapshot="cutoff"),
         fault("pause", 4, "step:4", 0, 2),
     ]
-    return Scenario(faults, {"window_s": 20, "batches": 5})
+    return Scenario(faults, {"window_s": 20, "closing_s": 5, "batches": 5})
 
 
 @scenario
@@ -212,7 +226,7 @@ def small_liars(_):
 @scenario
 def small_apart(_):
     faults = liar(0, "tag") + liar(5, "bad-share@comments") + [fault("kill", 3, "comments", 0, 1, disk="empty")]
-    return Scenario(faults, {"window_s": 8, "batches": 3, "comments": "apart"})
+    return Scenario(faults, {"window_s": 8, "closing_s": 4, "batches": 3, "comments": "apart"})
 
 
 @scenario

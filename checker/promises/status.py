@@ -63,7 +63,7 @@ def a_ballot_waited(run, start, end):
 
 @check("S", timed=True)
 def a_node_that_sees_no_blocks_is_not_ready(run):
-    """Unless none is due. A block is due once another node has it, while a ballot waits, and all through the drain."""
+    """Unless none is due. A block is due once another node has it, while a ballot waits, and from the cutoff on."""
     first_at = {}
     for line in sorted(statuses(run), key=lambda line: line["ms"]):
         first_at.setdefault(line["height"], line["ms"])

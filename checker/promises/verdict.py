@@ -29,7 +29,7 @@ def facts(run):
         f"{ends['unknown']} unknown; {len(run.outages.spells)} faults; blamed {summary['blamed']}"
     )
     times = {name: summary.get(f"close_to_{name}_s") for name in ("seal", "answers", "result", "verified")}
-    yield "from the manifest's cutoff: " + ", ".join(f"{name} {s:.1f} s" for name, s in times.items() if s is not None)
+    yield "from the manifest's close: " + ", ".join(f"{name} {s:.1f} s" for name, s in times.items() if s is not None)
     if receipts := summary.get("receipt_ms"):
         yield f"receipts: p99 {receipts['p99']:.0f} ms, slowest {receipts['max']:.0f} ms"
     for module in (regions, outcomes, embargo, answers):
@@ -38,8 +38,8 @@ def facts(run):
         yield f"{len(again)} shuffles were cut short by a crash, and begun again by the same server"
     for remix in run.record.result.get("remixes", []) if run.record else []:
         yield f"servers {remix['servers']} had the {remix['track']} mixed again, for a blob of {remix['task']}"
-    if run.cutoff_ms != run.window_ms:
-        yield f"the cutoff was extended by {run.cutoff_ms - run.window_ms:.0f} ms"
+    if run.cutoff_ms != run.first_cutoff_ms:
+        yield f"the cutoff was extended by {run.cutoff_ms - run.first_cutoff_ms:.0f} ms"
     if late := [ms for digest in run.ballots if (ms := run.first_sent_ms[digest] - run.cutoff_ms) > 0]:
         yield f"{len(late)} ballots sent after the cutoff were counted, the latest {max(late):.0f} ms after it"
     if loads := [line["load"] for line in run.statuses]:

@@ -56,6 +56,17 @@ def a_lower_threshold(run):
     run.record.manifest["tolerate"] -= 1
 
 
+@caught_by(intake.the_round_is_the_workloads)
+def an_earlier_close(run):
+    run.record.manifest["times"]["close_ms"] -= 1
+
+
+@caught_by(intake.every_request_was_sent_once_and_not_early)
+def a_late_request_sent_in_the_closing_period(run):
+    late = next(each for each in run.history if run.requests[each["id"]]["at_ms"] > run.window_ms)
+    late["sent_ms"] = run.requests[late["id"]]["at_ms"]
+
+
 @caught_by(intake.the_listed_inputs_are_the_boards)
 def an_input_missing_from_the_board(run):
     run.record.inputs.pop()
@@ -120,22 +131,29 @@ def a_first_ballot_called_a_second(run):
     request.update(outcome="refused", reason="already-submitted")
 
 
-@caught_by(cutoff.ballots_started_in_time_are_counted)
-@caught_by(cutoff.ballots_started_in_time_are_counted_on_a_crowded_host)
-def a_ballot_sealed_out_with_250_ms_to_spare(run):
+@caught_by(cutoff.ballots_cast_by_the_close_are_counted)
+def a_ballot_sealed_out_that_was_cast_at_the_very_close(run):
     request = line(run, "receipt")
     uncount(run, request)
-    request.update(outcome="refused", reason="closed", sent_ms=run.cutoff_ms - 250, done_ms=run.cutoff_ms + 100)
-    run.summary["crowded"] = [[0, run.cutoff_ms - 250], [run.cutoff_ms, run.cutoff_ms + 1000]]
+    run.requests[request["id"]]["at_ms"] = run.window_ms
+    request.update(outcome="refused", reason="closed", sent_ms=run.window_ms + 100, done_ms=run.cutoff_ms + 100)
+    run.summary["crowded"] = [[0, run.cutoff_ms + 1000]]
 
 
-@caught_by(cutoff.ballots_started_in_time_are_counted_on_a_crowded_host)
+@caught_by(cutoff.ballots_cast_by_the_close_are_counted)
 def a_ballot_sealed_out_behind_a_long_queue(run):
-    a_ballot_sealed_out_with_250_ms_to_spare(run)
+    a_ballot_sealed_out_that_was_cast_at_the_very_close(run)
     run.history += [line(run, "receipt") | {"done_ms": run.cutoff_ms + 500}] * 6000
 
 
-@caught_by(cutoff.a_flood_costs_no_ballot_begun_five_seconds_before_the_cutoff, "small-browsers")
+@caught_by(cutoff.ballots_cast_by_the_close_are_counted, "small-auto-extended")
+def a_ballot_lost_to_an_outage_that_ended_in_time(run):
+    during = (it for it in intake.ended(run, "receipt") if run.window_ms - 1000 < it["sent_ms"] < run.window_ms)
+    uncount(run, next(it for it in during if run.requests[it["id"]]["do"] == "submit"))
+    run.cutoff_ms = run.first_cutoff_ms
+
+
+@caught_by(cutoff.a_flood_costs_no_ballot_cast_by_the_close, "small-browsers")
 def a_ballot_kept_out_by_a_flood(run):
     uncount(run, line(run, "receipt"))
 
@@ -420,52 +438,67 @@ def an_extension_left_out_of_the_result(run):
 @caught_by(cutoff.a_majority_that_signs_in_time_moves_the_cutoff, "small-extended")
 def a_seal_in_spite_of_an_extension(run):
     cutoff.extend_commands(run)[0]["code"] = cutoff.CERTAIN
-    run.cutoff_ms = run.window_ms
+    run.cutoff_ms = run.first_cutoff_ms
 
 
 @caught_by(cutoff.only_a_majority_moves_the_cutoff_and_in_public, "small-auto-extended")
 def an_automatic_extension_past_the_total(run):
-    run.round["auto_extend_s"] -= 1
+    run.round["auto_extend_s"] = (run.cutoff_ms - run.first_cutoff_ms - 1) / 1000
 
 
 @caught_by(cutoff.only_a_majority_moves_the_cutoff_and_in_public, "small-auto-extended")
 def an_automatic_extension_without_cause(run):
-    run.summary["faults"], run.history = [], []
+    run.summary["faults"], run.statuses = [], []
 
 
 @caught_by(cutoff.only_a_majority_moves_the_cutoff_and_in_public, "small-auto-extended")
-def an_automatic_extension_for_one_slow_receipt(run):
-    run.summary["faults"], run.outages, run.has_browsers = [], Outages([], [], 5, 1), True
-    run.history = [run.history[0] | {"sent_ms": run.window_ms - 1000, "done_ms": run.window_ms - 400}]
+def an_automatic_extension_for_one_dead_server_and_slow_receipts(run):
+    dead = [{"do": "kill", "server": 0, "applied_ms": 0}]
+    run.summary["faults"], run.statuses, run.outages, run.has_browsers = dead, [], Outages(dead, [], 5, 1), True
+    run.history = [run.history[0] | {"sent_ms": run.window_ms - 1000, "done_ms": run.cutoff_ms}]
 
 
-@caught_by(cutoff.an_outage_at_the_cutoff_extends_it_if_the_manifest_says_so, "small-auto-extended")
+@caught_by(cutoff.servers_take_the_first_rung_that_leaves_a_whole_period, "small-auto-extended")
+def a_leap_to_the_top_of_a_long_ladder(run):
+    run.round["auto_extend_s"], run.statuses = 100, []
+    run.extended_to_ms[-1] = run.first_cutoff_ms + 99_999
+
+
+@caught_by(cutoff.an_outage_in_the_period_extends_the_cutoff_if_the_manifest_says_so, "small-auto-extended")
+@caught_by(cutoff.no_seal_comes_without_t_plus_1_servers_that_were_well, "small-auto-extended")
 def a_seal_in_spite_of_an_outage(run):
-    run.cutoff_ms = run.window_ms
+    run.cutoff_ms = run.first_cutoff_ms
 
 
-@caught_by(cutoff.last_trouble_of_t_plus_1_servers_extends_the_cutoff, "small-browsers")
-def a_seal_although_two_servers_stood_still(run):
+@caught_by(cutoff.an_outage_in_the_period_extends_the_cutoff_if_the_manifest_says_so, "small-extended")
+def no_allowance_after_an_extension_by_hand(run):
+    run.round["auto_extend_s"] = (run.cutoff_ms - run.first_cutoff_ms) / 1000 - 1
+    outage = {"do": "pause", "applied_ms": run.close_ms, "for_ms": run.closing_ms}
+    run.summary["faults"] += [outage | {"server": node} for node in range(5)]
+
+
+@caught_by(cutoff.no_seal_comes_without_t_plus_1_servers_that_were_well, "small-browsers")
+def a_seal_although_three_of_four_servers_stood_still_in_turn(run):
     run.round["auto_extend_s"] = 60
-    stall = {"do": "pause", "applied_ms": run.cutoff_ms - 400, "for_ms": 300}
-    run.summary["faults"] += [stall | {"server": server} for server in (0, 1)]
+    stall = {"do": "pause", "for_ms": 1000}
+    run.summary["faults"] += [stall | {"server": server, "applied_ms": run.close_ms + 1000 * server} for server in range(3)]
 
 
 @caught_by(cutoff.the_seal_follows_the_cutoff_soon, "small-aftermath")
 def a_slow_seal_when_all_is_well(run):
-    run.summary["close_to_seal_s"] = 1.001
+    run.summary["close_to_seal_s"] = run.closing_ms / 1000 + 1.001
 
 
 @caught_by(cutoff.the_seal_follows_the_cutoff_soon)
 def a_seal_that_liars_hold_back(run):
-    run.summary["close_to_seal_s"] = 15.001
+    run.summary["close_to_seal_s"] = run.closing_ms / 1000 + 15.001
 
 
 @caught_by(cutoff.the_seal_follows_the_cutoff_soon)
 def a_seal_that_signers_hold_back_although_the_board_kept_its_quorum(run):
     run.round["auto_extend_s"] = 60
-    run.summary["faults"].append({"do": "flood"})
-    run.summary["close_to_seal_s"] = 15.001
+    run.summary["faults"].append({"do": "flood", "applied_ms": 0})
+    a_seal_that_liars_hold_back(run)
 
 
 @caught_by(cutoff.receipts_come_soon)

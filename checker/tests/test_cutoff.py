@@ -1,103 +1,124 @@
-"""Who may consent to an extension for other servers' trouble, when that extension is owed, and what excuses a delay."""
+"""The ladder, which ballots are owed a place, when an extension is allowed or owed, and what excuses a delay."""
 
 import unittest
 from types import SimpleNamespace
 
-from promises.cutoff import (
-    last_trouble_of_t_plus_1_servers_extends_the_cutoff, receipts_come_soon, servers_that_share_the_trouble,
-    the_seal_follows_the_cutoff_soon,
-)
-from promises.outages import Outages
+from promises import cutoff
+from promises.ladder import ladder, ladders
+from promises.rehearsal import Rehearsal
 
-CUTOFF_MS = 100_000
+CLOSE_MS, CUTOFF_MS = 90_000, 100_000
 
 
-def faults(dead, paused, pause_ms=300):
-    kills = [{"do": "kill", "server": server, "applied_ms": CUTOFF_MS - 1000} for server in dead]
-    return kills + [{"do": "pause", "server": server, "applied_ms": CUTOFF_MS - 400, "for_ms": pause_ms} for server in paused]
+def fault(do, servers, from_ms, for_ms=None, **more):
+    return [{"do": do, "server": server, "applied_ms": from_ms, "for_ms": for_ms, **more} for server in servers]
 
 
-def may_all_sign(slow, ago_ms=1000, liars=(), dead=(), paused=(), struck=()):
-    """Each of the servers `slow` kept a browser waiting, so long before the cutoff."""
-    history = [{"id": server, "sent_ms": CUTOFF_MS - ago_ms, "done_ms": CUTOFF_MS - ago_ms + 600} for server in slow]
-    run = SimpleNamespace(
-        round={"servers": 9}, tolerate=3, lies=dict.fromkeys(liars), has_browsers=True, history=history,
-        requests={server: {"via": server} for server in slow}, commands=[],
-        outages=Outages([*faults(dead, paused), *struck], liars, 11, 3),
+def round_with(faults=(), liars=(), auto_extend_s=60, extended_to_ms=(), **more):
+    """Nine servers and two witnesses, in a round that opened in 1970."""
+    run = Rehearsal.__new__(Rehearsal)
+    vars(run).update(
+        round={"servers": 9, "tolerate": 3, "auto_extend_s": auto_extend_s}, tolerate=3, nodes=11, confirmers=0,
+        window_ms=CLOSE_MS, first_cutoff_ms=CUTOFF_MS, closing_ms=CUTOFF_MS - CLOSE_MS, has_browsers=True,
+        extended_to_ms=list(extended_to_ms), cutoff_ms=max([CUTOFF_MS, *extended_to_ms]), lies=dict.fromkeys(liars),
+        record=SimpleNamespace(manifest={"times": {"open_ms": 0}}, extensions=list(extended_to_ms)),
+        summary={"faults": list(faults)}, statuses=[], commands=[], history=[],
     )
-    return bool(servers_that_share_the_trouble(run, CUTOFF_MS))
+    vars(run).update(more)
+    return run
 
 
-def is_owed(busy=(), ago_ms=1000, dead=(), paused=(), pause_ms=300, auto_extend_s=60):
-    """Each of the servers `busy` says that it had no room for a ballot, so long before a cutoff that did not move."""
-    spell = {"until_ms": CUTOFF_MS - ago_ms, "ballots": 1, "connections": 0}
-    run = SimpleNamespace(
-        round={"servers": 9, "auto_extend_s": auto_extend_s}, tolerate=3, lies={}, window_ms=CUTOFF_MS, cutoff_ms=CUTOFF_MS,
-        record=SimpleNamespace(cutoff_ms=CUTOFF_MS), statuses=[{"node": server, "turned_away": [spell]} for server in busy],
-        outages=Outages(faults(dead, paused, pause_ms), (), 11, 3),
-    )
-    return any(last_trouble_of_t_plus_1_servers_extends_the_cutoff(run))
+def said_busy(servers, at_ms, overloaded=False):
+    spell = {"from_ms": at_ms, "until_ms": at_ms + 1, "ballots": 1, "connections": 0, "overloaded": overloaded}
+    return [{"node": server, "turned_away": [spell]} for server in servers]
 
 
-class SharedTrouble(unittest.TestCase):
-    def test_it_takes_t_plus_1_servers_that_lie_or_were_slow_in_the_last_two_seconds(self):
-        self.assertTrue(may_all_sign(range(4)))
-        self.assertTrue(may_all_sign([3], liars=range(3)))
-        self.assertFalse(may_all_sign(range(3)))
-        self.assertFalse(may_all_sign([0, 1, 9, 10]))
-        self.assertFalse(may_all_sign([], liars=range(3)))
-        self.assertFalse(may_all_sign(range(4), ago_ms=4900))
-        self.assertFalse(may_all_sign([3], dead=range(3)))
+class Ladder(unittest.TestCase):
+    def test_its_rungs_are_whole_periods_and_a_millisecond_and_then_the_top(self):
+        self.assertEqual(ladder(1000, 5000, 60_000), [11_001, 16_001, 21_001, 31_001, 41_001, 60_999])
+        self.assertEqual(ladder(1000, 5000, 3000), [3999])
+        self.assertEqual(ladder(1000, 5000, 0), [])
 
-    def test_a_dead_server_neither_adds_to_the_trouble_nor_hides_it(self):
-        self.assertTrue(may_all_sign(range(1, 5), dead=[0]))
-        self.assertTrue(may_all_sign(range(1, 4), paused=[0]))
-        self.assertFalse(may_all_sign(range(4), dead=[0]))
-
-    def test_only_a_fault_that_can_be_last_trouble_adds_to_it(self):
-        def adds(do, ago_ms, **fault):
-            three = [{"do": do, "server": server, "applied_ms": CUTOFF_MS - ago_ms, **fault} for server in range(3)]
-            return may_all_sign([3], struck=three)
-
-        self.assertTrue(adds("pause", 1900, for_ms=250))
-        self.assertTrue(adds("slow", 9000))
-        self.assertTrue(adds("cut", 9000, for_ms=10_000))
-        self.assertTrue(adds("cut", 9000, peers=[7, 8, 9, 10]))
-        self.assertFalse(adds("cut", 9000, peers=[10]))
-        self.assertFalse(adds("pause", 1900, for_ms=249))
-        self.assertFalse(adds("pause", 50_000, for_ms=100_000))
-        self.assertFalse(adds("skew", 9000, by_ms=5))
-
-    def test_plain_trouble_of_t_plus_1_servers_is_owed_an_extension(self):
-        self.assertTrue(is_owed(range(1, 5), dead=[0]))
-        self.assertTrue(is_owed(range(1, 4), paused=[0]))
-        self.assertTrue(is_owed(paused=range(4)))
-        self.assertFalse(is_owed(range(4), dead=[0]))
-        self.assertFalse(is_owed([0, 1, 9, 10]))
-        self.assertFalse(is_owed(range(4), ago_ms=2100))
-        self.assertFalse(is_owed(paused=range(4), pause_ms=200))
-        self.assertFalse(is_owed(range(4), auto_extend_s=0))
+    def test_only_an_extension_by_hand_starts_it_afresh(self):
+        bases = [base for base, _ in ladders(1000, [11_001, 70_000, 80_001], 5000, 60_000)]
+        self.assertEqual(bases, [1000, 1000, 70_000, 70_000])
 
 
-def with_a_slow_receipt(wait_ms, seal_s=0, dead=(), is_flooded=False):
-    """A round with browsers and an extension left, in which one receipt of 200 was slow."""
-    sent_ms = CUTOFF_MS - 30_000
-    history = [{"outcome": "receipt", "sent_ms": sent_ms, "done_ms": sent_ms + ms} for ms in [wait_ms, *[100] * 199]]
-    return SimpleNamespace(
-        round={"servers": 9, "auto_extend_s": 60}, window_ms=CUTOFF_MS, cutoff_ms=CUTOFF_MS, commands=[], history=history,
-        has_browsers=True, is_flooded=lambda *_: is_flooded, summary={"faults": [], "close_to_seal_s": seal_s},
-        outages=Outages(faults(dead, ()), (), 11, 3),
-    )
+class OwedBallots(unittest.TestCase):
+    def is_owed(self, at_ms, outcome="refused", done_ms=CUTOFF_MS, exact=True, **how):
+        run = round_with(requests={0: {"at_ms": at_ms, "exact": exact}}, **how)
+        return cutoff.is_owed(run, {"id": 0, "outcome": outcome, "done_ms": done_ms})
+
+    def test_there_is_no_margin_through_three_liars_and_a_flood(self):
+        flood = [{"do": "flood", "applied_ms": 0}]
+        self.assertTrue(self.is_owed(CLOSE_MS, liars=range(3), faults=flood, auto_extend_s=0))
+        self.assertFalse(self.is_owed(CLOSE_MS + 1))
+
+    def test_an_outage_excuses_nothing_if_it_ends_two_periods_before_the_allowance(self):
+        self.assertTrue(self.is_owed(CLOSE_MS, faults=fault("kill", range(11), 80_000, 59_999)))
+        self.assertFalse(self.is_owed(CLOSE_MS, faults=fault("kill", range(11), 80_000, 60_000)))
+
+    def test_the_allowance_and_the_close_follow_an_extension_by_hand(self):
+        outage = fault("pause", range(11), 285_000, 17_000)
+        self.assertTrue(self.is_owed(290_000, faults=outage, extended_to_ms=[300_000]))
+        self.assertFalse(self.is_owed(290_000, faults=outage, extended_to_ms=[300_000], exact=False))
+
+    def test_a_client_that_gave_up_in_an_outage_is_owed_nothing(self):
+        self.assertFalse(self.is_owed(0, "unknown", 60_000, faults=fault("kill", range(11), 0, 70_000)))
+        self.assertTrue(self.is_owed(0, "unknown", 60_000, faults=fault("kill", range(3), 0, 70_000)))
+
+
+class Extensions(unittest.TestCase):
+    def test_it_takes_more_than_t_faults_in_the_period_or_an_overload_to_allow_one(self):
+        def may(faults=(), **how):
+            return cutoff.may_lack_words(round_with(faults, **how), CUTOFF_MS, CUTOFF_MS)
+
+        self.assertFalse(may(liars=range(3)))
+        self.assertFalse(may(fault("kill", range(3), 0)))
+        self.assertTrue(may(fault("pause", [3], CLOSE_MS, 300), liars=range(3)))
+        self.assertFalse(may(fault("kill", range(11), CLOSE_MS - 6000, 1000)))
+        self.assertTrue(may(statuses=said_busy([0], CLOSE_MS)))
+        self.assertFalse(may(statuses=said_busy([0], CLOSE_MS - 1000)))
+        self.assertFalse(may(statuses=said_busy(range(3), CLOSE_MS), liars=range(3)))
+
+    def test_one_is_owed_if_no_more_than_t_servers_can_have_been_well(self):
+        def is_owed(faults=(), **how):
+            return any(cutoff.no_seal_comes_without_t_plus_1_servers_that_were_well(round_with(faults, **how)))
+
+        self.assertTrue(is_owed(fault("pause", range(6), CLOSE_MS, 1000)))
+        self.assertTrue(is_owed(fault("pause", range(6), CUTOFF_MS - 1000, 1000)))
+        self.assertFalse(is_owed(fault("pause", range(5), CLOSE_MS, 1000)))
+        self.assertFalse(is_owed(fault("pause", range(6), CLOSE_MS - 1000, 1000)))
+        self.assertFalse(is_owed(fault("pause", range(6), CLOSE_MS, 1000), auto_extend_s=0))
+        self.assertTrue(is_owed(fault("kill", [0], 0), statuses=said_busy(range(1, 6), CLOSE_MS + 4000)))
+        self.assertFalse(is_owed(statuses=said_busy([*range(5), 9, 10], CLOSE_MS + 4000)))
+        self.assertFalse(is_owed(statuses=said_busy(range(6), CLOSE_MS + 6000)))
+        self.assertTrue(is_owed(statuses=said_busy(range(6), CLOSE_MS + 6000, overloaded=True)))
+
+
+def with_a_slow_receipt(wait_ms, seal_s=0, faults=(), **more):
+    """One receipt of 200 was slow, and the seal came so long after the cutoff."""
+    history = [{"outcome": "receipt", "sent_ms": 70_000, "done_ms": 70_000 + ms} for ms in [wait_ms, *[100] * 199]]
+    return round_with(history=history, summary={"faults": list(faults), "close_to_seal_s": 10 + seal_s}, **more)
 
 
 class Delays(unittest.TestCase):
-    def test_a_slow_receipt_gives_the_seal_no_more_time(self):
-        def is_late(seal_s, dead=()):
-            return any(the_seal_follows_the_cutoff_soon(with_a_slow_receipt(1500, seal_s, dead)))
+    def is_late(self, seal_s, faults=(), **more):
+        return any(cutoff.the_seal_follows_the_cutoff_soon(with_a_slow_receipt(1500, seal_s, faults, **more)))
 
-        self.assertEqual([is_late(1), is_late(1.001)], [False, True])
-        self.assertEqual([is_late(15, dead=[0]), is_late(15.001, dead=[0])], [False, True])
+    def test_a_slow_receipt_gives_the_seal_no_more_time(self):
+        self.assertEqual([self.is_late(1), self.is_late(1.001)], [False, True])
+        dead = fault("kill", [0], CUTOFF_MS - 1000)
+        self.assertEqual([self.is_late(15, dead), self.is_late(15.001, dead)], [False, True])
+
+    def test_only_enough_operators_to_deny_a_quorum_hold_the_seal_for_a_minute(self):
+        def signed(count):
+            return [{"do": "extend", "server": server, "cutoff_ms": 900_000} for server in range(count)]
+
+        self.assertTrue(self.is_late(15.001, commands=signed(3)))
+        self.assertEqual([self.is_late(s, commands=signed(4)) for s in (75, 75.001)], [False, True])
 
     def test_a_flood_gives_a_receipt_no_more_time(self):
-        self.assertFalse(any(receipts_come_soon(with_a_slow_receipt(1999, is_flooded=True))))
-        self.assertTrue(any(receipts_come_soon(with_a_slow_receipt(2000, is_flooded=True))))
+        flood = [{"do": "flood", "applied_ms": 0}]
+        self.assertFalse(any(cutoff.receipts_come_soon(with_a_slow_receipt(1999, faults=flood))))
+        self.assertTrue(any(cutoff.receipts_come_soon(with_a_slow_receipt(2000, faults=flood))))
