@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use clap::ValueEnum;
+use clap::{Parser, ValueEnum};
 use parmix_lab::{
     generate::{Scenario, Shape},
     workload::{Action, Request},
@@ -44,13 +44,44 @@ fn requests_are_in_order_and_refer_only_to_earlier_ones() {
 }
 
 #[test]
-fn traffic_rushes_at_open_surges_at_the_cutoff_and_favours_a_few_servers() {
+fn traffic_rushes_at_open_surges_at_the_close_and_favours_a_few_servers() {
     let requests = large();
     let within = |from, to| requests.iter().filter(|r| (from..to).contains(&r.at_ms)).count();
     assert!(within(0, 4000) > 4 * within(48_000, 52_000));
     assert!(within(95_000, 99_000) > 5 * within(48_000, 52_000));
     let loads = (0..9).map(|server| requests.iter().filter(|r| r.via == server).count());
     assert!(loads.max().unwrap() > requests.len() / 3);
+}
+
+#[test]
+fn a_meeting_peaks_at_3300_a_second_or_more_up_to_the_very_close() {
+    let shape = Shape::parse_from(["shape", "--meeting", "--tidy"]);
+    assert!(shape.browsers && (shape.shared_addresses, shape.shared_share) == (1, 1.0));
+    let requests = requests(&shape);
+    let after = |from| requests.iter().filter(|r| r.at_ms >= from).count();
+    assert_eq!((after(0), after(20_001)), (15_000, 0));
+    assert!((3300..3500).contains(&after(19_000)) && after(19_990) > 0, "{}", after(19_000));
+}
+
+#[test]
+fn a_long_vote_ends_with_idle_time_and_then_a_surge_that_rises_to_the_close() {
+    let line = "shape -n 20000 --window-s 100 --idle-s 40 --surge-s 10 --last-ms 0 --tidy";
+    let requests = requests(&Shape::parse_from(line.split(' ')));
+    let within = |from, to| requests.iter().filter(|r| (from..to).contains(&r.at_ms)).count();
+    assert_eq!(within(50_000, 90_000), 0);
+    assert!((1040..1240).contains(&within(90_000, 100_000)));
+    assert!(within(95_000, 100_000) > 2 * within(90_000, 95_000));
+}
+
+#[test]
+fn only_a_request_past_the_window_is_put_off_by_the_closing_period() {
+    let dir = tempfile::tempdir().unwrap();
+    let round = Shape { submissions: 1, ..Shape::default() }.write(dir.path()).unwrap().round;
+    let sending_ms = |at_ms, exact| {
+        Request { id: 0, at_ms, exact, via: 0, action: Action::Resend { of: 0 } }.sending_ms(&round)
+    };
+    assert_eq!([sending_ms(10_000, false), sending_ms(10_001, false)], [10_000, 20_001]);
+    assert_eq!(sending_ms(10_001, true), 10_001);
 }
 
 #[test]

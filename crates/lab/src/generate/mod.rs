@@ -18,25 +18,34 @@ use crate::workload::{self, Clients, Constituency, FaultLine, Question, Round, W
 #[derive(Clone, Debug, Parser)]
 pub struct Shape {
     /// How many members submit within the window
-    #[arg(long, short = 'n', default_value_t = 2000)]
+    #[arg(long, short = 'n', default_value_t = 2000, default_value_if("meeting", "true", "15000"))]
     pub submissions: u32,
     /// The size of the roll [default: a quarter more than submit]
     #[arg(long)]
     pub members: Option<u32>,
     /// Seconds from open to close
-    #[arg(long, default_value_t = 10.0)]
+    #[arg(long, default_value_t = 10.0, default_value_if("meeting", "true", "20"))]
     pub window_s: f64,
     /// Seconds from the close to the cutoff
-    #[arg(long, default_value_t = workload::default_closing_s())]
+    #[arg(long, default_value_t = workload::default_closing_s(), default_value_if("meeting", "true", "5"))]
     pub closing_s: f64,
     /// The most by which servers may extend the cutoff by themselves, in seconds
-    #[arg(long, default_value_t = 0.0)]
+    #[arg(long, default_value_t = 0.0, default_value_if("meeting", "true", "120"))]
     pub auto_extend_s: f64,
     /// Spread submissions evenly, with no opening rush and no closing surge
     #[arg(long)]
     pub steady: bool,
+    /// A live vote on one motion: by default, 15,000 browsers behind one address in 20 s, 3,300 of them in the last
+    #[arg(long, conflicts_with_all = ["steady", "idle_s", "messages"])]
+    pub meeting: bool,
+    /// End as a long vote does: ballots come evenly, then none for so many seconds, and then the last 5.7%
+    #[arg(long, conflicts_with = "steady")]
+    pub idle_s: Option<f64>,
+    /// How long those last ballots take, as their rate rises to the close
+    #[arg(long, default_value_t = 15.0, requires = "idle_s")]
+    pub surge_s: f64,
     /// First ballots stop this many milliseconds before the close
-    #[arg(long, default_value_t = 500)]
+    #[arg(long, default_value_t = 500, default_value_if("meeting", "true", "0"))]
     pub last_ms: u64,
     /// Mix servers, M
     #[arg(long, default_value_t = 9)]
@@ -54,7 +63,7 @@ pub struct Shape {
     #[arg(long)]
     pub batches: Option<u16>,
     /// The longest comment
-    #[arg(long, default_value_t = 140)]
+    #[arg(long, default_value_t = 140, default_value_if("meeting", "true", "0"))]
     pub comment_bytes: u16,
     /// Mix the comments apart from the answers
     #[arg(long, conflicts_with = "messages")]
@@ -84,19 +93,19 @@ pub struct Shape {
     #[arg(long)]
     pub tidy: bool,
     /// Make each request a member's browser, with TLS connections and an address of its own
-    #[arg(long)]
+    #[arg(long, default_value_if("meeting", "true", "true"))]
     pub browsers: bool,
     /// The round trip between a browser and each server
     #[arg(long, default_value_t = workload::default_round_trip_ms())]
     pub round_trip_ms: f64,
     /// Some of the browsers share this many addresses; 0 for none
-    #[arg(long, default_value_t = workload::default_shared_addresses())]
+    #[arg(long, default_value_t = workload::default_shared_addresses(), default_value_if("meeting", "true", "1"))]
     pub shared_addresses: u32,
     /// The share of the browsers that use those addresses; 1 for a hall
-    #[arg(long, default_value_t = workload::default_shared_share())]
+    #[arg(long, default_value_t = workload::default_shared_share(), default_value_if("meeting", "true", "1"))]
     pub shared_share: f64,
     /// How long before it casts its ballot a browser opens the link
-    #[arg(long, default_value_t = workload::default_think_s())]
+    #[arg(long, default_value_t = workload::default_think_s(), default_value_if("meeting", "true", "10"))]
     pub think_s: f64,
     /// Faults to play; may be repeated
     #[arg(long = "faults", value_name = "SCENARIO")]
@@ -131,6 +140,14 @@ impl Shape {
         ensure!((0.0..=1.0).contains(&self.known), "--known is a share, from 0 to 1");
         ensure!(round.members >= self.submissions, "--members must be at least --submissions");
         ensure!(round.members > 0, "the roll needs at least one member");
+        if let Some(idle_s) = self.idle_s {
+            let fits =
+                idle_s >= 0.0 && self.surge_s >= 0.0 && idle_s + self.surge_s < self.window_s;
+            ensure!(
+                fits,
+                "--idle-s and --surge-s must leave some of --window-s for the other ballots"
+            );
+        }
         let traffic = Traffic::new(self, &round);
         faults.extend(self.scenarios.iter().flat_map(|s| s.faults(&round, traffic.busiest())));
         Workload::create(dir, &round, traffic, &faults)
@@ -163,6 +180,8 @@ impl Shape {
         let mut questions = Vec::new();
         if !self.messages {
             questions.push(Question { options: 3, max: 1, ranked: false });
+        }
+        if !self.messages && !self.meeting {
             questions.push(Question { options: 12, max: 4, ranked: false });
         }
         if self.ranked {

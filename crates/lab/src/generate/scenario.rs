@@ -11,6 +11,8 @@ use crate::workload::{
 pub enum Scenario {
     /// The busiest server dies for good in the closing surge
     KillBusiest,
+    /// The busiest server is cut off for good at the peak, for the last twentieth of the window
+    CutBusiest,
     /// One server dies for good in the middle of the mix
     KillOne,
     /// One server is paused for good in the middle of the mix
@@ -62,6 +64,7 @@ impl Scenario {
         let cut = Harm::Cut { peers: None, one_way: false };
         match self {
             Self::KillBusiest => strike(&one, surge, &[kill(Disk::Kept)], None),
+            Self::CutBusiest => strike(&one, (Moment::Close, -window_ms / 20), &[cut], None),
             Self::KillOne => strike(&one, mid_mix, &[kill(Disk::Kept)], None),
             Self::PauseOne => strike(&one, mid_mix, &[Harm::Pause], None),
             Self::KillMany => strike(&many, mid_mix, &[kill(Disk::Kept)], None),

@@ -15,6 +15,11 @@ use crate::workload::{Action, Copying, Mangling, Request, Round};
 /// like the last hour of Estonia's 2023 election.
 const RUSH: f64 = 0.2;
 const SURGE: f64 = 0.27;
+/// The same in a meeting, where most vote as the chair calls the vote or counts down to its end.
+const MEETING_RUSH: f64 = 0.35;
+const MEETING_SURGE: f64 = 0.4;
+/// The share that the surge of a day's vote brings in its last five minutes.
+const LAST_MINUTES: f64 = 0.057;
 /// The rush fades, and the surge builds, by a factor of e in this share of the window.
 const RAMP: f64 = 0.068;
 
@@ -53,7 +58,7 @@ impl Traffic {
         let abstainers = members.split_off(shape.submissions as usize);
         let span_ms = round.window_ms() - (round.window_ms() / 4).min(shape.last_ms);
         let mut first_ballots: Vec<_> = (members.into_iter())
-            .map(|member| ((arrival(&mut rng, shape.steady) * span_ms as f64) as u32, member))
+            .map(|member| ((arrival(&mut rng, shape) * span_ms as f64) as u32, member))
             .collect();
         first_ballots.sort_unstable_by(|a, b| b.cmp(a));
         Self {
@@ -162,13 +167,23 @@ impl Iterator for Traffic {
 }
 
 /// When a member votes, as a share of the window.
-fn arrival(rng: &mut ChaCha8Rng, steady: bool) -> f64 {
+fn arrival(rng: &mut ChaCha8Rng, shape: &Shape) -> f64 {
     let (kind, evenly): (f64, f64) = (rng.random(), rng.random());
     let ramp = (-RAMP * (1.0 - evenly).ln()).fract();
+    if let Some(idle_s) = shape.idle_s {
+        let (idle, last) = (idle_s / shape.window_s, shape.surge_s / shape.window_s);
+        let is_late = kind < LAST_MINUTES;
+        return if is_late {
+            1.0 - last + last * evenly.sqrt()
+        } else {
+            evenly * (1.0 - idle - last)
+        };
+    }
+    let (rush, surge) = if shape.meeting { (MEETING_RUSH, MEETING_SURGE) } else { (RUSH, SURGE) };
     match kind {
-        _ if steady => evenly,
-        ..RUSH => ramp,
-        _ if kind < RUSH + SURGE => 1.0 - ramp,
+        _ if shape.steady => evenly,
+        _ if kind < rush => ramp,
+        _ if kind < rush + surge => 1.0 - ramp,
         _ => evenly,
     }
 }

@@ -76,9 +76,11 @@ fn three_down_in_the_opening_rush_stop_neither_receipts_nor_the_result() {
 }
 
 #[test]
-fn three_down_across_the_cutoff_lose_no_receipt() {
-    let played = rehearse(&small(), three_down("close", -600)).published();
-    assert_taken_over(&played, &THREE, 0);
+fn three_down_across_the_close_or_the_cutoff_lose_no_receipt() {
+    for moment in ["close", "cutoff"] {
+        let played = rehearse(&small(), three_down(moment, -600)).published();
+        assert_taken_over(&played, &THREE, 0);
+    }
 }
 
 #[test]
@@ -124,7 +126,7 @@ fn nine_alone_with_three_down_say_whom_they_wait_for_and_finish_when_one_returns
     let mut faults = each(THREE, "step:2", 0, &json!({"do": "kill"}));
     faults[0]["for_ms"] = json!(15_000);
     let played = rehearse(&Shape { witnesses: Some(0), ..small() }, faults).published();
-    assert!(played.summary.close_to_result_s > Some(15.0));
+    assert!(played.summary.close_to_result_s > Some(small().closing_s + 15.0));
     assert_waited_for_the_three(&played);
 }
 
@@ -179,17 +181,20 @@ fn three_nodes_wiped_at_once_stop_none_of_the_three_boards() {
 #[test]
 fn servers_back_with_empty_old_and_restored_disks_in_intake_are_needed_and_able() {
     let disks = THREE.into_iter().zip(["empty", "old", "restored"]);
-    let mut faults: Vec<_> =
+    let restarts: Vec<_> =
         disks.map(|(server, disk)| fault(server, "open", 2000, restart(disk))).collect();
     // With three others gone, the board has a quorum only if all of these vote again.
-    faults.extend(each([0, 7, 8], "close", 0, &json!({"do": "kill"})));
-    assert_eq!(rehearse(&long(), faults).published().summary.mirrors_verified, 8);
+    for moment in ["close", "cutoff"] {
+        let faults =
+            [restarts.clone(), each([0, 7, 8], moment, 0, &json!({"do": "kill"}))].concat();
+        assert_eq!(rehearse(&long(), faults).published().summary.mirrors_verified, 8);
+    }
 }
 
 /// Each of three servers dies as it offers a shuffle, and comes back with another kind of disk.
 fn forget_at(offer: &str) -> Played {
     let mut old = restart("old");
-    old["snapshot"] = json!("close");
+    old["snapshot"] = json!("cutoff");
     let disks = THREE.into_iter().zip([restart("empty"), old, restart("restored")]);
     rehearse(&small(), disks.map(|(server, what)| fault(server, offer, 0, what)))
 }
@@ -230,13 +235,13 @@ fn three_slow_clocks_admit_nothing_late() {
 fn faults_that_outlast_the_round_or_come_after_it_do_not_hold_up_the_rehearsal() {
     let day_ms = 86_400_000;
     let faults = [
-        fault(0, "close", 0, json!({"do": "kill", "for_ms": day_ms, "disk": "old"})),
+        fault(0, "cutoff", 0, json!({"do": "kill", "for_ms": day_ms, "disk": "old"})),
         fault(1, "close", day_ms, json!({"do": "pause"})),
     ];
     let played = rehearse(&small(), faults);
     assert_eq!(played.summary.outcome, RoundOutcome::Published);
     let applied: Vec<_> = played.summary.faults.iter().map(|fault| fault.applied_ms).collect();
-    assert!(matches!(applied[..], [Some(4000..), None]), "{applied:?}");
+    assert!(matches!(applied[..], [Some(8000..), None]), "{applied:?}");
 }
 
 #[test]

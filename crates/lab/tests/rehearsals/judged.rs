@@ -17,6 +17,8 @@ use crate::harness::{cluster_permit, eventually, folder, passed, rehearsal, smal
 
 const BROKEN: i32 = 3;
 const VOID: i32 = 5;
+/// 3 s after the cutoff of a [`calm`] round.
+const LATE_MS: u64 = 17_000;
 
 /// Too few to fill any queue, and all due in the first eight of ten seconds.
 fn calm() -> Shape {
@@ -37,12 +39,12 @@ fn children(parent: u32, subcommand: &str) -> Vec<Pid> {
 
 /// Rehearses `shape`, with the processes of `subcommand` stopped from the opening until 3 s after the cutoff.
 fn with_stopped(subcommand: &str, shape: &Shape, dir: &Path) -> (Output, Summary) {
-    with_stopped_from(0, |lab| children(lab, subcommand), shape, dir)
+    with_stopped_between([0, LATE_MS], |lab| children(lab, subcommand), shape, dir)
 }
 
-/// The same from `from_ms` after the opening, for the processes that `choose` finds from the lab's own.
-fn with_stopped_from(
-    from_ms: u64,
+/// The same between these times after the opening, for the processes that `choose` finds from the lab's own.
+fn with_stopped_between(
+    [from_ms, until_ms]: [u64; 2],
     choose: impl Fn(u32) -> Vec<Pid>,
     shape: &Shape,
     dir: &Path,
@@ -54,15 +56,15 @@ fn with_stopped_from(
     eventually("the round began", || dir.join("out/history.jsonl").exists().then_some(()));
     let manifest = fs::read(dir.join("out/manifest.json")).unwrap();
     let manifest: Value = serde_json::from_slice(&manifest).unwrap();
-    let sleep_until = |moment: &str, after_ms: u64| {
-        let at_ms = manifest["times"][moment].as_u64().unwrap() + after_ms;
+    let sleep_until = |after_ms: u64| {
+        let at_ms = manifest["times"]["open_ms"].as_u64().unwrap() + after_ms;
         thread::sleep(Duration::from_millis(at_ms.saturating_sub(unix_ms())));
     };
-    sleep_until("open_ms", from_ms);
+    sleep_until(from_ms);
     let running = || Some(choose(lab.id())).filter(|all| !all.is_empty());
     let stopped = eventually("the processes were running", running);
     stopped.iter().for_each(|&process| kill_process(process, Signal::STOP).unwrap());
-    sleep_until("cutoff_ms", 3000);
+    sleep_until(until_ms);
     stopped.iter().for_each(|&process| kill_process(process, Signal::CONT).unwrap());
     let output = lab.wait_with_output().unwrap();
     let summary = fs::read(dir.join("out/summary.json")).unwrap();
@@ -88,6 +90,23 @@ fn a_round_that_loses_timely_ballots_breaks_promise_7_and_fails_its_test_whateve
 }
 
 #[test]
+fn a_cutoff_that_moves_or_a_seal_that_waits_with_no_fault_to_explain_it_breaks_promise_7() {
+    let breaks = |auto_extend_s, until_ms, what: &str| {
+        let (dir, shape) = (folder(), Shape { auto_extend_s, ..calm() });
+        let nodes = |lab| children(lab, "serve");
+        let (output, summary) = with_stopped_between([11_000, until_ms], nodes, &shape, dir.path());
+        assert_eq!(
+            (output.status.code(), summary.requests.left_out),
+            (Some(BROKEN), 0),
+            "{summary}"
+        );
+        assert!(summary.broken.iter().any(|breach| breach.what == what), "{summary}");
+    };
+    breaks(60.0, 14_000, "T faults moved the cutoff");
+    breaks(0.0, 20_500, "T faults held up the seal");
+}
+
+#[test]
 fn a_run_whose_browsers_stand_still_is_void_and_fails_its_test() {
     let dir = folder();
     let shape = Shape { browsers: true, think_s: 0.0, ..calm() };
@@ -97,11 +116,11 @@ fn a_run_whose_browsers_stand_still_is_void_and_fails_its_test() {
 }
 
 #[test]
-fn a_run_that_loses_a_few_ballots_while_some_thread_waits_is_void_and_fails_its_test() {
+fn a_run_that_sends_a_few_ballots_too_late_is_void_and_fails_its_test() {
     let dir = folder();
-    // To the lab, its own stop is a wait for a core. Five eighths of the ballots are due before it.
+    // Five eighths of the ballots are due before it.
     let itself = |lab: u32| Vec::from_iter(Pid::from_raw(lab.try_into().unwrap()));
-    let (output, summary) = with_stopped_from(5000, itself, &calm(), dir.path());
+    let (output, summary) = with_stopped_between([5000, LATE_MS], itself, &calm(), dir.path());
     assert_eq!(output.status.code(), Some(VOID), "{summary}");
     assert!(summary.requests.held_up > 0 && fails_a_test(dir.path(), &output));
 }

@@ -4,8 +4,8 @@
 
 mod attacks;
 mod browsers;
+mod closing;
 mod constituencies;
-mod cutoff;
 mod driver;
 mod faults;
 mod harness;

@@ -7,13 +7,13 @@ use serde_json::{Value, json};
 
 use crate::harness::{Played, cluster_permit, folder, parmix, play, rehearse, small};
 
-/// A round whose few ballots are all sent long before the cutoff, so that all count.
+/// A round whose few ballots are all sent long before the close, so that all count.
 fn exactly(inputs: u32, min_inputs: u32) -> Played {
     let submit = |member: u32| {
         json!({"id": member, "at_ms": 0, "via": member % 9, "do": "submit", "member": member,
                "choices": [[member % 3]], "comment": format!("from {member}")})
     };
-    let round = json!({"members": 100, "window_s": 5, "servers": 9, "tolerate": 3, "comment_bytes": 20,
+    let round = json!({"members": 100, "window_s": 5, "closing_s": 4, "servers": 9, "tolerate": 3, "comment_bytes": 20,
         "questions": [{"options": 3, "max": 1}], "min_inputs": min_inputs, "give_up_s": 180});
     by_hand(&round, &(0..inputs).map(submit).collect::<Vec<_>>())
 }
@@ -36,13 +36,13 @@ fn batches(played: &Played) -> usize {
 
 #[test]
 fn an_auditor_waits_out_an_embargo_and_then_verifies_the_result() {
-    let round = json!({"members": 10, "window_s": 4, "servers": 4, "tolerate": 1, "comment_bytes": 20,
+    let round = json!({"members": 10, "window_s": 4, "closing_s": 4, "servers": 4, "tolerate": 1, "comment_bytes": 20,
         "reveal_s": 6, "give_up_s": 180});
     let submit =
         json!({"id": 0, "at_ms": 0, "via": 0, "do": "submit", "member": 0, "comment": "a"});
     let played = by_hand(&round, &[submit]).published();
     // The nodes' clocks and the lab's may be a few milliseconds apart.
-    assert!(played.summary.close_to_result_s > Some(5.9) && played.summary.blamed.is_empty());
+    assert!(played.summary.close_to_result_s > Some(9.9) && played.summary.blamed.is_empty());
 }
 
 #[test]

@@ -214,6 +214,11 @@ impl Nodes {
         fs::rename(self.path("clock-draft"), self.path("clock")).unwrap();
     }
 
+    /// Sets every node's clock to this time, from which it runs on.
+    pub fn set_time(&self, at_ms: u64) {
+        self.set_clocks(at_ms - unix_ms());
+    }
+
     /// The submission of a member who has not made one yet.
     pub fn ballot(&self) -> Bytes {
         let (round, member) = (&self.stage.round, self.next_member.fetch_add(1, Ordering::Relaxed));

@@ -1,12 +1,13 @@
-//! Outages that span the cutoff.
+//! Outages that span the close or the cutoff.
 
-use std::fs;
-
+use parmix_api::Status;
+use parmix_client::Outcome;
 use parmix_crypto::{ServerId, sign::SigningKey};
 use parmix_protocol::{Consent, Signed, Stage};
 use serde_json::{Value, json};
+use tokio::task::JoinHandle;
 
-use super::nodes::{HOUR_MS, Nodes, WITNESS, eventually};
+use super::nodes::{HOUR_MS, Nodes, WITNESS};
 use crate::harness::parmix;
 
 /// Runs `parmix extend` for a server, and returns its exit code and its outlook.
@@ -17,6 +18,27 @@ fn extend(nodes: &Nodes, server: usize, cutoff_ms: u64) -> (i32, String) {
     let output = command.output().unwrap();
     let said: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     (output.status.code().unwrap(), said["outlook"].as_str().unwrap_or_default().to_owned())
+}
+
+/// A member who casts a ballot now, and keeps trying.
+fn cast(nodes: &Nodes) -> JoinHandle<Outcome> {
+    let (client, ballot) = (nodes.client.clone(), nodes.ballot());
+    nodes.runtime.spawn(async move { client.submit(ballot, ServerId(0)).await })
+}
+
+/// Requires the `member`'s receipt and a cutoff at `cutoff_ms`, and then a result with so many `extensions`.
+fn assert_outlasted(
+    mut nodes: Nodes,
+    member: JoinHandle<Outcome>,
+    cutoff_ms: u64,
+    extensions: usize,
+) {
+    nodes.keep(nodes.runtime.block_on(member).unwrap());
+    let has_moved = |it: &Status| it.cutoff_ms >= cutoff_ms || it.stage > Stage::Intake;
+    assert_eq!(nodes.until_status(WITNESS, has_moved).cutoff_ms, cutoff_ms);
+    nodes.set_clocks(4 * HOUR_MS);
+    nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
+    assert_eq!(nodes.finish(0).extensions.len(), extensions);
 }
 
 #[test]
@@ -51,27 +73,20 @@ fn operators_extend_the_cutoff_while_every_node_is_down_and_late_members_are_cou
 }
 
 #[test]
-fn a_ballot_accepted_while_the_board_stood_still_counts_after_every_node_is_down_across_the_cutoff()
-{
-    let mut nodes = Nodes::new();
+fn a_ballot_cast_while_the_board_stood_still_counts_after_every_node_is_down_across_the_cutoff() {
+    let mut nodes = Nodes::with(json!({"auto_extend_s": 300}));
     nodes.open();
     nodes.vote(8);
     (3..=WITNESS).for_each(|node| nodes.kill(node));
-    let (client, ballot) = (nodes.client.clone(), nodes.ballot());
-    let sent = ballot.clone();
-    let member = nodes.runtime.spawn(async move { client.submit(sent, ServerId(0)).await });
-    for node in 0..3 {
-        let file = nodes.in_round(node, "data/submissions");
-        let has_it = |saved: &Vec<u8>| saved.windows(ballot.len()).any(|bytes| bytes == ballot);
-        eventually("a node saved the ballot", || fs::read(&file).ok().filter(has_it));
-    }
-    member.abort();
+    let member = cast(&nodes);
+    nodes.until_status(0, |status| status.stalled.is_some());
     (0..3).for_each(|node| nodes.kill(node));
 
-    nodes.set_clocks(2 * HOUR_MS + 60_000);
+    // The outage ends two periods before the allowance does, which is the latest that the promise covers.
+    let top_ms = nodes.stage.round.manifest().times.cutoff_ms + 300_000 - 1;
+    nodes.set_time(top_ms - 20_000);
     (0..=WITNESS).for_each(|node| nodes.start(node));
-    nodes.keep(nodes.runtime.block_on(nodes.client.submit(ballot, ServerId(3))));
-    nodes.finish(0);
+    assert_outlasted(nodes, member, top_ms, 1);
 }
 
 #[test]
@@ -89,7 +104,7 @@ fn an_extension_signed_during_a_blackout_holds_when_the_last_signer_returns_afte
         folder.keep_consent(&Signed::new(round, ServerId(server as u16), &key, consent)).unwrap();
     }
 
-    // These are a quorum, with two of the three consents. A drain with one node silent takes a second.
+    // These are a quorum, with two of the three consents. A seal with one node silent takes a second.
     (1..=WITNESS).for_each(|node| nodes.start(node));
     let back = nodes.until_status(WITNESS, |_| true);
     let waited = nodes.until_status(WITNESS, |it| it.now_ms > back.now_ms + 4000);
@@ -108,19 +123,43 @@ fn after_a_blackout_the_servers_extend_by_themselves_and_a_client_that_kept_tryi
     let mut nodes = Nodes::with(json!({"auto_extend_s": 1800}));
     nodes.open();
     nodes.vote(8);
-    let (client, ballot) = (nodes.client.clone(), nodes.ballot());
     (0..=WITNESS).for_each(|node| nodes.kill(node));
-    let member = nodes.runtime.spawn(async move { client.submit(ballot, ServerId(0)).await });
-    nodes.set_clocks(2 * HOUR_MS + 15 * 60_000);
+    let member = cast(&nodes);
+    let cutoff_ms = nodes.stage.round.manifest().times.cutoff_ms;
+    nodes.set_time(cutoff_ms + 1_000_000);
     for node in (0..=WITNESS).rev() {
         nodes.start(node);
         nodes.until_listening([node as u16]);
     }
-    nodes.keep(nodes.runtime.block_on(member).unwrap());
-    let status = nodes.until_status(WITNESS, |status| status.extension.is_some());
-    assert_eq!(status.cutoff_ms, nodes.stage.round.manifest().times.cutoff_ms + HOUR_MS / 2);
+    // The rungs on either side are of 96 and of 128 periods.
+    assert_outlasted(nodes, member, cutoff_ms + 1_280_001, 1);
+}
 
-    nodes.set_clocks(3 * HOUR_MS);
-    nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
-    assert_eq!(nodes.finish(0).extensions.len(), 1);
+/// Operators extend further than the allowance reached. Every node then stands still from 5 s before the time that is
+/// `early_ms` before the new cutoff, until 2 s after that cutoff, and a member votes.
+fn stand_still_after_an_extension_by_hand(early_ms: u64) {
+    let mut nodes = Nodes::with(json!({"auto_extend_s": 1800}));
+    nodes.open();
+    nodes.vote(8);
+    let later_ms = nodes.stage.round.manifest().times.cutoff_ms + HOUR_MS;
+    (0..3).for_each(|server| drop(extend(&nodes, server, later_ms)));
+    nodes.until_status(WITNESS, |status| status.cutoff_ms == later_ms);
+
+    nodes.set_time(later_ms - 16_000);
+    nodes.until_status(WITNESS, |status| status.now_ms >= later_ms - early_ms - 5000);
+    (0..=WITNESS).for_each(|node| nodes.set_paused(node, true));
+    let member = cast(&nodes);
+    nodes.set_time(later_ms + 2000);
+    (0..=WITNESS).for_each(|node| nodes.set_paused(node, false));
+    assert_outlasted(nodes, member, later_ms + 20_001, 2);
+}
+
+#[test]
+fn after_an_extension_by_hand_an_outage_over_the_new_close_loses_no_ballot() {
+    stand_still_after_an_extension_by_hand(10_000);
+}
+
+#[test]
+fn after_an_extension_by_hand_an_outage_over_the_new_cutoff_moves_it_again() {
+    stand_still_after_an_extension_by_hand(0);
 }
