@@ -1,5 +1,16 @@
 //! The `parmix` command.
 
+/// Takes the place of the standard library's macro in every module below. That one panics if it cannot write, as on a
+/// full disk, and the command would lose its exit code.
+macro_rules! eprint {
+    ($($words:tt)*) => {{ _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($words)*)); }};
+}
+
+/// See [`eprint`].
+macro_rules! eprintln {
+    ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
+}
+
 mod csv_file;
 mod exit;
 mod files;

@@ -2,6 +2,9 @@
 
 #![allow(clippy::indexing_slicing, clippy::unwrap_used, reason = "this is a test")]
 
+#[path = "organiser/lists.rs"]
+mod lists;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -117,11 +120,14 @@ fn the_file_that_new_writes_lacks_only_the_turnout_and_is_never_overwritten() {
     let plan = plan.replacen("#lowest_turnout", "lowest_turnout", 1);
     assert!(desk.preview(&plan).unwrap_err().contains("as in fewest_ballots"));
 
-    // Every setting that it shows is one that exists, but these two need further files.
+    // Every setting that it shows is one that exists, but these three need further files or columns.
     desk.write("members.csv", &regional_list(&[("North", 60), ("South", 9)]));
     desk.write("candidates.csv", "region,name\nSouth,A\nSouth,B\n");
     let mut all = String::new();
-    for line in plan.lines().filter(|it| !it.starts_with("#second") && !it.starts_with("#words")) {
+    for line in plan
+        .lines()
+        .filter(|it| !["#second", "#words", "#address"].iter().any(|name| it.starts_with(name)))
+    {
         let is_setting = !line.starts_with("# ") && line != "#";
         all += if is_setting { line.trim_start_matches('#') } else { line };
         all.push('\n');
@@ -470,17 +476,17 @@ fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
     desk.write("round.toml", PLAN);
     let files = || fs::read_dir(&desk.0).unwrap().count();
     let files_before = files();
-    let list =
-        "\u{feff}Email,name\nada@a.example,\"Ada\nA.\"\n\n,\n ADA@a.example,Ada\nbo@a.example\n";
-    for line_end in ["\n", "\r\n", "\r"] {
-        desk.write("members.csv", &list.replace('\n', line_end));
-        let complaint = desk.propose(&format!("{PLAN}id_column = 'email'")).unwrap_err();
-        let expected = [
-            "line 5: its email is empty",
-            "line 6: it has the same email as line 2",
-            "line 7: it has 1 cells, under 2 headings",
-        ];
-        assert_eq!(Vec::from_iter(complaint.lines().skip(1).map(str::trim)), expected);
+    let start = "\u{feff}Email,name\nada@a.example,\"Ada\nA.\"\n\n,\n";
+    for (row, why) in [
+        (",Bo", "line 6: its email is empty"),
+        (" ADA@a.example,Ada", "line 6: it has the same email as line 2"),
+        ("bo@a.example", "line 6: it has 1 cells, under 2 headings"),
+    ] {
+        for line_end in ["\n", "\r\n", "\r"] {
+            desk.write("members.csv", &format!("{start}{row}\n").replace('\n', line_end));
+            let complaint = desk.propose(&format!("{PLAN}id_column = 'email'")).unwrap_err();
+            assert!(complaint.contains(why) && complaint.lines().count() == 2, "{complaint}");
+        }
     }
     assert!(desk.propose(PLAN).unwrap_err().contains("as id_column"));
     assert_eq!(files(), files_before, "something was written");
@@ -536,25 +542,14 @@ fn lists_of_one_column_that_are_joined_without_a_line_end_are_refused() {
     desk.preview(PLAN).unwrap();
 }
 
-/// The joined list is, byte for byte, a right list of three other members.
-#[test]
-#[should_panic(expected = "bug 67: a list that has lost two members is refused")]
-fn known_issue_67_a_list_without_a_heading_that_is_joined_without_a_line_end_is_refused() {
-    let desk = Desk::with_server_at("https://north.example");
-    desk.write("members.csv", &["id\n1\n2", "3\n4\n"].concat());
-    assert!(desk.preview(PLAN).is_err(), "bug 67: a list that has lost two members is refused");
-}
-
 #[test]
 fn a_members_name_can_run_neither_in_a_spreadsheet_nor_in_the_letters() {
     let desk = Desk::with_manifest();
-    for name in ["=C3", " +C3", "@SUM(C3)", "-3:3", "＝C3", "Bo;=C3", "Bo\t=C3", "\"Bo\n\"\"=A3\""]
-    {
-        let complaint = desk.letters(&LIST.replace("Bo", name)).unwrap_err();
-        assert!(complaint.contains("line 5: a spreadsheet would run"), "{name}: {complaint}");
-    }
-    let list = LIST.replace("Bo", "<script>").replace("Ada", "+47 (0) 22-33").replace("Chen", "-");
-    desk.letters(&list).unwrap();
+    let list =
+        LIST.replace("Bo", "<script>").replace("Ada", "+47 (0) 22-33").replace("Chen", "=C3");
+    let letters = desk.letters(&list).unwrap();
+    assert!(letters.contains_key("'=C3") && letters.contains_key("+47 (0) 22-33"));
+    assert!(desk.read("letters/letters-00001.html").contains("<address>=C3"));
     assert!(desk.read("letters/letters-00001.html").contains("&lt;script&gt;"));
 }
 
@@ -564,8 +559,8 @@ fn a_list_with_semicolons_is_read_and_the_mail_merge_file_keeps_them() {
     let list =
         "\u{feff}id;\"name, as printed\";name\r\n7;;Dara\r\n3;;Ada\r\n12;;Chen\r\n5;;Berg, Bo\r\n";
     desk.write("members.csv", &list.replace(", Bo", ",=C3"));
-    let complaint = desk.run(INVITE).unwrap_err();
-    assert!(complaint.contains("line 5: a spreadsheet would run"), "{complaint}");
+    desk.run(INVITE).unwrap();
+    assert!(desk.read("letters/credentials.csv").contains("5;;Berg,'=C3;"));
 
     desk.write("members.csv", list);
     desk.run(INVITE).unwrap();
@@ -889,6 +884,16 @@ fn a_letter_gives_the_close_as_it_was_written() {
 }
 
 #[test]
+fn a_command_that_cannot_write_its_error_keeps_its_exit_code() {
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut explain = Command::new(env!("CARGO_BIN_EXE_parmix"));
+    assert_eq!(
+        explain.args(["explain", "no-such-file"]).stderr(full).status().unwrap().code(),
+        Some(1)
+    );
+}
+
+#[test]
 fn a_letter_without_a_name_still_says_whose_it_is() {
     let desk = Desk::with_server_at("https://north.example");
     desk.write("members.csv", "Numéro;Nom\n0042;Zoé\n0043;Noël\n");
@@ -909,7 +914,7 @@ fn a_long_address_is_printed_whole_and_named() {
     desk.propose(PLAN).unwrap();
     let mut invite = Command::new(env!("CARGO_BIN_EXE_parmix"));
     let said = invite.current_dir(&desk.0).args(INVITE.split(' ')).output().unwrap().stderr;
-    assert!(String::from_utf8(said).unwrap().contains("these lines of the list: 7."));
+    assert!(String::from_utf8(said).unwrap().contains("See the list: line 7."));
     let letters = desk.read("letters/letters-00001.html");
     let style = letters.lines().find(|line| line.starts_with("address {")).unwrap();
     assert!(!style.contains("overflow") && !style.contains(" height"), "{style}");

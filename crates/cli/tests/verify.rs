@@ -63,6 +63,16 @@ fn a_right_record_gives_its_result_the_receipts_place_and_the_exact_anonymity() 
 }
 
 #[test]
+fn a_parent_folder_or_a_file_managers_litter_is_named_and_not_called_wrong() {
+    let desk = Desk::with_record(Play::new(Plan::SMALL).finish());
+    let (code, words) = desk.words(".");
+    assert!(code == 1 && words.contains("name ./record"), "{words}");
+    desk.write("record/.DS_Store", "");
+    let (code, words) = desk.words("record");
+    assert!(code == 1 && words.contains("a file manager has left \".DS_Store\""), "{words}");
+}
+
+#[test]
 fn a_false_proof_exits_with_3_and_names_its_signers() {
     let mut play = Play::new(Plan::SMALL);
     let lie = play.mix_until(4).shuffle(1, 4, 6).marked();

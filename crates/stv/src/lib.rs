@@ -17,7 +17,7 @@ use parmix_protocol::{
 };
 use serde::Serialize;
 
-pub use crate::stages::{Stage, Standing};
+pub use crate::stages::{Fate, Stage, Standing, Step, WonByLot};
 use crate::{meek::Meek, stages::Sheet};
 
 /// The count of one question.
@@ -34,6 +34,10 @@ pub struct Count {
     pub lot: Vec<u16>,
     /// Whether the lot was needed at any stage. It need not have changed the winners.
     pub tied: bool,
+    /// The ties in which it did decide a seat.
+    pub won_by_lot: Vec<WonByLot>,
+    /// Each election and exclusion, in the order of the count.
+    pub steps: Vec<Step>,
     /// The figures behind every stage.
     #[serde(skip)]
     pub standings: Vec<Standing>,
@@ -73,7 +77,9 @@ pub fn count(
     let count = Count { question: number, lot, standings, ..Count::default() };
     let winners = Vec::from_iter(count.stages().filter_map(Stage::winner));
     let tied = count.stages().any(Stage::used_the_lot);
-    Ok(Count { winners, tied, ..count })
+    let won_by_lot = WonByLot::all(&Vec::from_iter(count.stages()), &winners);
+    let steps = Vec::from_iter(count.stages().map(Stage::step));
+    Ok(Count { winners, tied, won_by_lot, steps, ..count })
 }
 
 impl Count {
@@ -85,6 +91,16 @@ impl Count {
     /// Every option's votes at every stage, for people to read.
     pub fn sheet(&self, question: &Question) -> String {
         Sheet(question, &self.standings).to_string()
+    }
+
+    /// What the lot did, if it was needed.
+    pub fn lot_in_words(&self, question: &Question) -> Option<String> {
+        if self.won_by_lot.is_empty() {
+            return self.tied.then(|| {
+                "At one stage of the count, a tie for last place was broken by lot.".into()
+            });
+        }
+        Some(Vec::from_iter(self.won_by_lot.iter().map(|tie| tie.in_words(question))).join(" "))
     }
 
     /// A sentence or two for each option that was elected or excluded, in the order of the count.

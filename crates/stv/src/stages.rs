@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use parmix_protocol::ballot::Question;
+use serde::Serialize;
 
 /// One vote. Votes, weights and keep factors are whole numbers of billionths.
 pub(crate) const ONE: u64 = 1_000_000_000;
@@ -19,6 +20,71 @@ pub enum Stage {
     Excluded { option: usize, votes: u64, tied_with: Vec<usize> },
     /// No more options were left than seats.
     Remaining { option: usize, votes: u64 },
+}
+
+/// A [`Stage`] in brief, for the pages.
+#[derive(Clone, Debug, PartialEq, Serialize, utoipa::ToSchema)]
+pub struct Step {
+    /// The option that was elected or excluded.
+    pub option: u16,
+    /// Its votes then, to two decimal places.
+    pub votes: f64,
+    /// What happened to it.
+    pub fate: Fate,
+}
+
+/// What happened to an option at a [`Step`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "camelCase")]
+pub enum Fate {
+    /// It won a seat.
+    Elected,
+    /// It had the fewest votes.
+    Excluded,
+    /// It was tied for the fewest, and the lot chose it.
+    ExcludedByLot,
+}
+
+/// A tie in which the lot gave seats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct WonByLot {
+    /// The options that were tied, in the ballot's order.
+    pub tied: Vec<u16>,
+    /// Those of them that the lot spared. Each has a seat.
+    pub winners: Vec<u16>,
+}
+
+impl WonByLot {
+    /// Every tie among `stages` whose survivors all have seats. Exclusions by lot that follow each other are one tie.
+    pub(crate) fn all(stages: &[&Stage], winners: &[u16]) -> Vec<Self> {
+        let (mut ties, mut tied) = (Vec::new(), BTreeSet::new());
+        for stage in stages {
+            let Stage::Excluded { option, tied_with, .. } = stage else {
+                tied.clear();
+                continue;
+            };
+            let spared = Vec::from_iter(tied_with.iter().map(|&it| it as u16));
+            let own = BTreeSet::from_iter(spared.iter().copied().chain([*option as u16]));
+            if spared.is_empty() || !own.is_subset(&tied) {
+                tied = own;
+            }
+            if !spared.is_empty() && spared.iter().all(|it| winners.contains(it)) {
+                ties.push(Self {
+                    tied: Vec::from_iter(std::mem::take(&mut tied)),
+                    winners: spared,
+                });
+            }
+        }
+        ties
+    }
+
+    /// "Ann and Bo tied, and Ann won by lot."
+    pub fn in_words(&self, question: &Question) -> String {
+        let [tied, winners] = [&self.tied, &self.winners].map(|options| {
+            Vec::from_iter(options.iter().map(|&it| title(question, it.into()))).join(" and ")
+        });
+        format!("{tied} tied, and {winners} won by lot.")
+    }
 }
 
 /// The figures at one point of the count, and what was decided from them.
@@ -68,6 +134,22 @@ impl Stage {
         match *self {
             Self::Elected { option, .. } | Self::Remaining { option, .. } => Some(option as u16),
             Self::Excluded { .. } => None,
+        }
+    }
+
+    pub(crate) fn step(&self) -> Step {
+        let (&Self::Elected { option, votes, .. }
+        | &Self::Excluded { option, votes, .. }
+        | &Self::Remaining { option, votes }) = self;
+        let fate = match self {
+            Self::Elected { .. } | Self::Remaining { .. } => Fate::Elected,
+            Self::Excluded { .. } if self.used_the_lot() => Fate::ExcludedByLot,
+            Self::Excluded { .. } => Fate::Excluded,
+        };
+        Step {
+            option: option as u16,
+            votes: (votes as f64 / (ONE / 100) as f64).round() / 100.0,
+            fate,
         }
     }
 

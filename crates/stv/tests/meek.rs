@@ -124,6 +124,28 @@ fn a_tie_is_reported_and_the_lot_favours_no_place_on_the_ballot() {
 }
 
 #[test]
+fn a_seat_that_the_lot_gave_is_told_as_such_and_no_other_is() {
+    let told = |options, piles: &[(u64, &[u16])], lot: &[u16]| {
+        let mut election = Election::new(options, 1, piles);
+        let question = &mut election.form.questions[0];
+        for (option, name) in question.options.iter_mut().zip(["Ann", "Bo", "Cy"]) {
+            option.title = name.into();
+        }
+        let count =
+            parmix_stv::count(0, question, &election.tally.questions[0], lot.into()).unwrap();
+        (count.lot_in_words(question).unwrap(), serde_json::to_string(&count.steps).unwrap())
+    };
+    let (words, steps) = told(2, &[(5, &[0]), (5, &[1])], &[1, 0]);
+    assert_eq!(words, "Ann and Bo tied, and Ann won by lot.");
+    let expected = r#"[{"option":1,"votes":5.0,"fate":"excludedByLot"},{"option":0,"votes":5.0,"fate":"elected"}]"#;
+    assert_eq!(steps, expected);
+    let three = told(3, &[(5, &[0]), (5, &[1]), (5, &[2])], &[2, 0, 1]).0;
+    assert_eq!(three, "Ann and Bo and Cy tied, and Bo won by lot.");
+    let losers = told(3, &[(5, &[0]), (3, &[1]), (3, &[2])], &[2, 0, 1]).0;
+    assert!(losers.contains("a tie for last place"), "{losers}");
+}
+
+#[test]
 fn an_exact_tie_for_the_last_seat_goes_to_the_lot() {
     let election = Election::tied_for_the_last_seat();
     let (question, tally) = (&election.form.questions[0], &election.tally.questions[0]);

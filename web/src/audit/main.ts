@@ -11,12 +11,13 @@ import { words } from "../ui/wording.ts";
 import { size, time } from "./amounts.ts";
 import type { Order, SavedFiles } from "./messages.ts";
 import { run } from "./running.ts";
-import { claimsOf, fromArchive, fromFolder } from "./saved.ts";
+import { type Mischoice, claimsOf, fromArchive, fromFolder, withoutStrays } from "./saved.ts";
 import { survey, unfinished } from "./survey.ts";
 import { type Needs, Workers, builtInVerifier } from "./workers.ts";
 
 /** The connection for which a download's time is given, since the reader's own is not known yet. */
 const MEGABITS = 50;
+const MOST_NAMES_SHOWN = 5;
 const MEMORY_WORTH_SAYING = 500e6;
 
 const round = builtInRound();
@@ -89,9 +90,9 @@ function needsList({ bytes, memoryBytes, workMs }: Needs, isDownload: boolean): 
 }
 
 function savedCard(module: WebAssembly.Module): HTMLElement {
-  const take = async (files: SavedFiles | Promise<SavedFiles | undefined>) => {
+  const take = async (files: SavedFiles | Mischoice | Promise<SavedFiles | undefined>) => {
     showWaiting(() => t("audit.reading"));
-    await showSaved(module, await files);
+    await showSaved(module, withoutStrays(await files));
   };
   const archive = h("input", {
     id: "archive",
@@ -115,11 +116,12 @@ function savedCard(module: WebAssembly.Module): HTMLElement {
   );
 }
 
-async function showSaved(module: WebAssembly.Module, files: SavedFiles | undefined): Promise<void> {
+async function showSaved(module: WebAssembly.Module, files: SavedFiles | Mischoice): Promise<void> {
   const back = () => showStart(module);
   const backButton = () => button("plain", t("back"), back);
-  if (!files) {
-    const body = () => [note("warn", t("audit.notARecord")), actions(backButton())];
+  if (!Array.isArray(files)) {
+    const names = files.names.slice(0, MOST_NAMES_SHOWN).join(", ");
+    const body = () => [note("warn", t(`audit.${files.cause}`, { names })), actions(backButton())];
     return show(() => ({ title: t("audit.saved"), back, body: body() }));
   }
   const { inputs, answersOnly, bytes } = await claimsOf(files);

@@ -7,6 +7,10 @@ const SECTOR = 512;
 const NEWLINE = 0x0a;
 const MOST_NAME_BYTES = 8192;
 const MOST_READ_BYTES = 1 << 20;
+const BOARD = "board.log";
+const RECORD_FILE = /^(manifest\.json|roll\.bin|board\.log|result\.json|blobs\/[^/]+)$/;
+/** What file managers leave in a folder by themselves. Nobody reads a result from those. */
+const LITTER = /(^|\/)(\.DS_Store|\._[^/]*|Thumbs\.db|desktop\.ini|\.directory)$/i;
 const HARMLESS_KEYS =
   /^(path|[acm]time|[ug](id|name)|LIBARCHIVE\..+|SCHILY\.(xattr\..+|dev|ino|nlink))$/;
 
@@ -20,13 +24,36 @@ const untilZero = (bytes: Uint8Array) =>
 const textOf = async (blob: Blob | undefined, length: number) =>
   (await blob?.slice(0, length).text()) ?? "";
 
-export function fromFolder(chosen: FileList): SavedFiles {
-  return [...chosen].map((file) => [file.webkitRelativePath.replace(/^[^/]*\//, ""), file]);
+/** Why the chosen files cannot be checked. That says nothing against the record. */
+export interface Mischoice {
+  cause: "notARecord" | "noRecordHere" | "severalRecords" | "strayFiles";
+  names: string[];
+}
+
+/** The record in the chosen folder, or in one below it. */
+export function fromFolder(chosen: Iterable<File>): SavedFiles | Mischoice {
+  const files = [...chosen].filter((file) => !LITTER.test(file.webkitRelativePath));
+  const paths = files.map((file) => file.webkitRelativePath);
+  const logs = paths.filter((path) => path.endsWith(`/${BOARD}`));
+  const roots = logs.map((path) => path.slice(0, -BOARD.length));
+  if (roots.length > 1) return { cause: "severalRecords", names: roots };
+  const [root] = roots;
+  if (root === undefined) return { cause: "noRecordHere", names: [] };
+  const own = files.filter((file) => file.webkitRelativePath.startsWith(root));
+  return own.map((file) => [file.webkitRelativePath.slice(root.length), file]);
+}
+
+/** The files, if a record could have each of them. */
+export function withoutStrays(files: SavedFiles | Mischoice | undefined): SavedFiles | Mischoice {
+  if (!Array.isArray(files)) return files ?? { cause: "notARecord", names: [] };
+  const names = files.map(([name]) => name).filter((name) => !RECORD_FILE.test(name));
+  return names.length > 0 ? { cause: "strayFiles", names } : files;
 }
 
 /** `undefined` unless it is a tar file that has files, and that unpacks to exactly those. */
 export async function fromArchive(archive: Blob): Promise<SavedFiles | undefined> {
   const files = await filesIn(archive).catch(() => new Map<string, Blob>());
+  for (const name of files.keys()) if (LITTER.test(name)) files.delete(name);
   const names = [...files.keys()];
   if (names.length === 0) return;
   // The record's folder is the deepest that holds every file.

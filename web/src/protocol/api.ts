@@ -260,6 +260,8 @@ export interface Count {
   question: number;
   winners: number[];
   tied: boolean;
+  won_by_lot: { tied: number[]; winners: number[] }[];
+  steps: { option: number; votes: number; fate: "elected" | "excluded" | "excludedByLot" }[];
 }
 
 export type Finding =

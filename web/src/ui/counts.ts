@@ -59,7 +59,13 @@ export function charts(
         ? [
             h("p", { class: "outcome" }, outcome.headline),
             outcome.reason && h("p", { class: "hint" }, outcome.reason),
-            h("details", { class: "counts" }, h("summary", {}, t("result.counts")), counts),
+            h(
+              "details",
+              { class: "counts" },
+              h("summary", {}, t("result.counts")),
+              counts,
+              stages(outcome),
+            ),
           ]
         : counts,
     );
@@ -70,6 +76,15 @@ export function charts(
     h("p", { class: "hint" }, t("result.totals", { ballots, spoiled })),
   ];
 }
+
+/** First preferences alone can show a winner far behind a loser. */
+const stages = ({ stages }: Outcome) =>
+  stages &&
+  h(
+    "ol",
+    { class: "hint" },
+    stages.map((stage) => h("li", {}, stage)),
+  );
 
 /** Every bar starts at zero. Its number is always written beside it. */
 export const bar = (fraction: number) =>

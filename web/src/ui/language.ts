@@ -103,6 +103,9 @@ export function number(value: number, decimals = 0): string {
   return value.toLocaleString(locale(), digits);
 }
 
+/** "Ann, Bo and Cy". */
+export const listed = (names: string[]) => new Intl.ListFormat(locale()).format(names);
+
 export const share = (part: number, whole: number) => (whole > 0 ? part / whole : 0);
 
 export function percent(fraction: number, decimals = 1): string {

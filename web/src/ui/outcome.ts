@@ -6,11 +6,12 @@ import {
   type Fraction,
   type Motion,
   type Question,
+  partsOf,
   seatsOf,
 } from "../protocol/api.ts";
 import { type Child, h } from "./dom.ts";
-import { number, percent } from "./language.ts";
-import { optionTitle } from "./wording.ts";
+import { listed, number, percent } from "./language.ts";
+import { optionTitle, words } from "./wording.ts";
 
 export type OutcomeKey = `result.${
   | "carried"
@@ -27,7 +28,9 @@ export type OutcomeKey = `result.${
   | "tieRule"
   | "counting"
   | "transferable"
-  | "tied"}`;
+  | "tied"
+  | "wonByLot"
+  | `step.${Count["steps"][number]["fate"]}`}`;
 
 type Translate = (key: OutcomeKey, values?: Record<string, string | number>) => string;
 
@@ -35,6 +38,8 @@ type Translate = (key: OutcomeKey, values?: Record<string, string | number>) => 
 export interface Outcome {
   headline: Child;
   reason?: string;
+  /** How a ranked count went, a sentence for each stage. */
+  stages?: string[];
 }
 
 /** `count` has the winners of a ranked question, once the node has counted them. */
@@ -73,8 +78,22 @@ export function outcomeOf(
     }
     case "transferable": {
       if (!count) return { headline: t("result.counting") };
-      const reason = [t("result.transferable"), count.tied ? t("result.tied") : ""].join(" ");
-      return { headline: winners(count.winners), reason };
+      const name = (option: number) => words(partsOf(question.options[option]!).title);
+      const lots = count.won_by_lot.map(({ tied, winners }) =>
+        t("result.wonByLot", { tied: listed(tied.map(name)), winners: listed(winners.map(name)) }),
+      );
+      const stages = count.steps.map(({ option, votes, fate }) =>
+        t(`result.step.${fate}`, {
+          name: name(option),
+          votes: number(votes, Number.isInteger(votes) ? 0 : 2),
+        }),
+      );
+      const tie = count.tied && lots.length === 0 ? t("result.tied") : "";
+      return {
+        headline: [winners(count.winners), lots.map((lot) => [h("br"), lot])],
+        reason: [t("result.transferable"), tie].join(" "),
+        stages,
+      };
     }
   }
 }

@@ -130,3 +130,27 @@ test("a slow phone gets the result of two hundred constituencies", async (t) => 
   assert.match(await page.innerText(".news [role=status] .note"), /the result is out/);
   assert.equal(await page.locator(".outcome").first().innerText(), "Carried online");
 });
+
+test("a seat that was won by lot is told as such, and the stages are shown", async (t) => {
+  const { manifest, summary } = meeting(1);
+  const status = { caught_up: true, phase: "published", mirror: { state: "verified" } };
+  const steps = [
+    { option: 2, votes: 15, fate: "elected" },
+    { option: 1, votes: 7.5, fate: "excludedByLot" },
+    { option: 0, votes: 7.5, fate: "elected" },
+  ];
+  const won_by_lot = [{ tied: [0, 1], winners: [0] }];
+  const winners = [{ question: 1, winners: [2, 0], tied: true, won_by_lot, steps }];
+  const page = await visit(t, manifest, (path) => ({ summary, winners })[path] ?? status);
+  await press(page, "Look for the result");
+  const card = page.locator(".card", { hasText: "won by lot" }).last();
+  assert.match(
+    await card.locator(".outcome").innerText(),
+    /\n(.+) and .+ tied, and \1 won by lot\./,
+  );
+  await card.getByText("The counts").click();
+  assert.match(
+    await card.locator("ol").innerText(),
+    /is elected\. Votes: 15\.\n.+by lot.+7\.50\.\n/,
+  );
+});

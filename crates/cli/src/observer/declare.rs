@@ -278,8 +278,9 @@ impl Item<'_> {
             }
             Finding::Transferable => match &decided.transfers {
                 None => ("Not counted".into(), "Give its BLT file to another program.".into()),
-                Some(count) if count.tied => (elected(&count.winners), LOT.into()),
-                Some(count) => (elected(&count.winners), String::new()),
+                Some(count) => {
+                    (elected(&count.winners), count.lot_in_words(self.question).unwrap_or_default())
+                }
             },
         };
         Some(Sentence { headline, reason })
@@ -287,4 +288,3 @@ impl Item<'_> {
 }
 
 const TIE: &str = "The organisation's own rules must settle the tie.";
-const LOT: &str = "At one stage of the count, a tie for last place was broken by lot.";

@@ -15,7 +15,9 @@ use parmix_crypto::RoundId;
 use parmix_protocol::{
     Receipt, Round, Stage, anonymity::Figures, chain::Extent, result::RoundResult,
 };
-use parmix_record::{Error, Flaw, Known, Mixed, NotMixed, Part, TrackAnonymity, Verified};
+use parmix_record::{
+    Error, Flaw, Known, Mixed, NotMixed, Part, TrackAnonymity, Verified, folder::BOARD,
+};
 use parmix_server::memory::Budget;
 use parmix_stv::Count;
 use serde::Serialize;
@@ -166,9 +168,39 @@ pub fn check(args: &Args) -> Result<Verdict> {
     ensure!(args.follow || !is_online, "--manifest, --url and --cache go with --follow");
     limit_memory();
     match &args.record {
-        Some(dir) if !args.follow => conclude(args, verify_offline(dir, args.round)?),
+        Some(dir) if !args.follow => {
+            refuse_parent(dir)?;
+            match verify_offline(dir, args.round)? {
+                Err(Flaw::Added(name)) if is_litter(&name) => bail!(
+                    "a file manager has left {name:?} in {}, which says nothing against the record; remove it, and \
+                     run this again",
+                    dir.display()
+                ),
+                verdict => conclude(args, verdict),
+            }
+        }
         _ => block_on(follow(args)),
     }
+}
+
+/// A folder that only holds a record is no wrong record.
+fn refuse_parent(dir: &Path) -> Result<()> {
+    let is_record = |dir: &Path| dir.join(BOARD).exists();
+    let mut below =
+        std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    match below.find(|path| is_record(path)).filter(|_| !is_record(dir)) {
+        Some(record) => {
+            bail!("{} is no record, but holds one; name {}", dir.display(), record.display())
+        }
+        None => Ok(()),
+    }
+}
+
+/// Whether macOS, Windows or KDE makes such a file by itself, in a folder that someone has looked at.
+fn is_litter(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or_default().to_lowercase();
+    name.starts_with("._")
+        || [".ds_store", "thumbs.db", "desktop.ini", ".directory"].contains(&&*name)
 }
 
 fn conclude(args: &Args, verdict: Result<Verified, Flaw>) -> Result<Verdict> {

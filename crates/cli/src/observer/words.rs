@@ -109,8 +109,11 @@ impl Words<'_> {
             let Some(Sentence { headline, .. }) = item.outcome() else { continue };
             heading.take().map(|heading| writeln!(f, "{heading}")).transpose()?;
             let place = item.constituency.map(|id| names(round, &[id]) + ": ").unwrap_or_default();
-            let line = format!("{place}{}  {headline}.", &*item.question.title);
-            writeln!(f, "  {}", printable(&line))?;
+            let transfers = item.last().and_then(|last| last.transfers.as_ref());
+            let lot =
+                transfers.and_then(|count| count.lot_in_words(item.question)).unwrap_or_default();
+            let line = format!("{place}{}  {headline}. {lot}", &*item.question.title);
+            writeln!(f, "  {}", printable(line.trim_end()))?;
         }
         if items.iter().any(Item::awaits_paper) {
             let marked = count(result.changes.as_ref().map_or(0, |it| it.on_paper), "member");

@@ -47,7 +47,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let filter = EnvFilter::try_new(&args.log).context("--log takes a filter, such as info")?;
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A log line that cannot be written would otherwise be reported to the same place, with a panic.
+    let logs = tracing_subscriber::fmt()
+        .log_internal_errors(false)
+        .with_env_filter(filter)
+        .with_writer(io::stderr);
     if args.json {
         logs.json().flatten_event(true).init();
     } else {

@@ -1,0 +1,230 @@
+//! Lists as people save them. Each gives what the clean list gives, or a message that names the cause.
+
+use super::*;
+
+const CLEAN: &str =
+    "id,name,address\n1041,Åse Müller,1 High St\n0315,Bo Berg,2 High St\n7,Chen,3 High St\n";
+/// `CLEAN` under a title, with an empty row, two ids as numbers, a sheet of notes, and a hidden sheet of former members.
+const WORKBOOK: &[u8] = include_bytes!("members.xlsx");
+/// Two visible sheets, North and South, each with a column `id`.
+const TWO_SHEETS: &[u8] = include_bytes!("two-sheets.xlsx");
+const MOTION: &str = "[[question]]\ntitle = 'Merge?'\ncarried_by = 'more than half of the votes'\n";
+
+fn desk() -> Desk {
+    Desk::with_server_at("https://north.example")
+}
+
+fn utf16(text: &str) -> Vec<u8> {
+    Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes))
+}
+
+fn save(desk: &Desk, file: &str, bytes: &[u8]) {
+    fs::write(desk.0.path().join(file), bytes).unwrap();
+}
+
+fn refusal_of(desk: &Desk, list: &str) -> String {
+    desk.write("members.csv", list);
+    desk.preview(PLAN).expect_err(list)
+}
+
+#[test]
+fn a_list_gives_the_same_letters_however_it_was_saved() {
+    let desk = desk();
+    desk.write("members.csv", CLEAN);
+    desk.propose(PLAN).unwrap();
+    let letters = || desk.run(INVITE).map(|_| desk.read("letters/letters-00001.html")).unwrap();
+    let clean = letters();
+    assert!(clean.contains("<address>Åse Müller\n1 High St</address>"));
+    let saved = [
+        utf16(&CLEAN.replace(',', "\t").replace('\n', "\r\n")),
+        CLEAN.replace(',', "|").into(),
+        format!("sep=;\n{}", CLEAN.replace(',', ";")).into(),
+        format!("Members at 1 January,,\n,,\n{CLEAN},,\n \n").into(),
+        CLEAN.replace("St\n", "St,\n").into(),
+        CLEAN.replace("id,name", " ID ,Name\u{a0}").into(),
+    ];
+    for bytes in saved {
+        save(&desk, "members.csv", &bytes);
+        assert!(letters() == clean, "{}", String::from_utf8_lossy(&bytes));
+    }
+    fs::remove_file(desk.0.path().join("members.csv")).unwrap();
+    save(&desk, "members.xlsx", WORKBOOK);
+    assert!(letters() == clean);
+    assert!(desk.read("letters/credentials.csv").starts_with("\u{feff}id,name,address,link,"));
+
+    save(&desk, "members.xlsx", TWO_SHEETS);
+    assert!(desk.run(INVITE).unwrap_err().contains("the sheets \"North\" and \"South\""));
+}
+
+#[test]
+fn a_total_a_footer_or_a_rule_is_refused_at_its_line() {
+    let desk = desk();
+    for stray in [
+        "Total,3,",
+        "3,Total,",
+        "3,,",
+        ",Total,3",
+        "---,---,---",
+        "3 rows,,",
+        "Page 1 of 1",
+        "Made by Ann, 1 May,",
+        "Summe:,,",
+    ] {
+        let complaint = refusal_of(&desk, &format!("{CLEAN}{stray}\n"));
+        assert!(complaint.contains("line 5: "), "{stray}: {complaint}");
+    }
+    for (list, line) in [
+        ("id\n1\n2\n(2 rows)\n", 4),
+        ("id,name\n1,Ada\nNorth,\n2,Bo\n", 3),
+        ("id,name\nada,Ada\nTotal,1\nbo,Bo\n", 3),
+        ("id,name\n--,----\n1,Ada\n", 2),
+        ("1,Ada\nid,name\n2,Bo\n", 1),
+        ("1,\nid,name\n2,Bo\n", 1),
+    ] {
+        let complaint = refusal_of(&desk, list);
+        assert!(complaint.contains(&format!("line {line}: ")), "{complaint}");
+    }
+    desk.write("members.csv", &format!("{CLEAN}chair,Dara Moss,\n8,Total,4 High St\n"));
+    assert!(desk.preview(PLAN).unwrap().contains("Members         5,"));
+}
+
+#[test]
+fn an_id_that_a_spreadsheet_has_changed_gives_no_second_vote() {
+    let desk = desk();
+    for twin in ["1041.0", "01041", "\"1,041\""] {
+        let complaint = refusal_of(&desk, &format!("{CLEAN}{twin},Åse Müller,1 High St\n"));
+        assert!(complaint.contains("is the same number as \"1041\" on line 2"), "{complaint}");
+    }
+    for lost in ["1.04E+15", "#N/A"] {
+        assert!(
+            refusal_of(&desk, &format!("{CLEAN}{lost},Dara,\n"))
+                .contains("line 5: a spreadsheet has turned")
+        );
+    }
+    desk.write("members.csv", &format!("{CLEAN}07,Dara,\n"));
+    assert!(desk.preview(PLAN).unwrap().contains("Members         4,"));
+}
+
+#[test]
+fn several_files_make_one_list_whose_size_can_be_pinned() {
+    let desk = desk();
+    let plan = format!("{PLAN}members = ['north.csv', 'south.csv']\nmember_count = 4");
+    desk.write("north.csv", "id,name\n1,Ada\n2,Bo");
+    for (south, why) in [
+        (
+            "id,name\n3,Chen\n02,B. Berg\n",
+            "line 3 of south.csv: \"02\" is the same number as \"2\" on line 3 of north.csv",
+        ),
+        ("id,town\n3,Oslo\n4,Oslo\n", "give them the same"),
+        ("id,name\n3,Chen\n", "has 3 members, and member_count says 4"),
+    ] {
+        desk.write("south.csv", south);
+        let complaint = desk.preview(&plan).unwrap_err();
+        assert!(complaint.contains(why), "{complaint}");
+    }
+    desk.write("south.csv", "Name;ID\nChen;3\nDara;4\n");
+    desk.propose(&plan).unwrap();
+    desk.run(INVITE).unwrap();
+    assert!(desk.read("letters/credentials.csv").contains("\n4,Dara,https://"));
+}
+
+/// The joined list is, byte for byte, a right list of three other members. Only their number shows it.
+#[test]
+fn a_list_that_lost_members_in_a_join_fails_its_count() {
+    let desk = desk();
+    desk.write("members.csv", &["id\n1\n2", "3\n4\n"].concat());
+    assert!(
+        desk.preview(&format!("{PLAN}member_count = 4")).unwrap_err().contains("has 3 members")
+    );
+}
+
+#[test]
+fn a_letter_has_the_whole_address_and_never_one_of_two() {
+    let desk = desk();
+    desk.write("members.csv", "id,name,Address 1,Address 2,Town,Post code,email,Ort\n1,Ada,1 High St,,Ely,ZZ1 1ZZ,a@b.example,Bonn\n");
+    desk.propose(PLAN).unwrap();
+    let address = |settings: &str| {
+        desk.write("round.toml", &format!("{PLAN}{settings}"));
+        desk.run(INVITE)?;
+        let letters = desk.read("letters/letters-00001.html");
+        Ok::<_, String>(letters.split("address>").nth(1).unwrap().trim_end_matches("</").to_owned())
+    };
+    assert_eq!(address("").unwrap(), "Ada\n1 High St\nEly\nZZ1 1ZZ");
+    assert_eq!(address("address_columns = ['address 1', 'ort']").unwrap(), "Ada\n1 High St\nBonn");
+
+    for headings in ["name,address,name,phone", "name,address,firm,Address"] {
+        desk.write("members.csv", &format!("id,{headings}\n1,Ada,1 High St,Acme,9 Works Rd\n"));
+        assert!(address("").unwrap_err().contains("twice, over columns"), "{headings}");
+    }
+    desk.write("members.csv", "id,name,phone,phone\n1,Ada,+47 22 33 ext. 12,\n");
+    assert_eq!(address("").unwrap(), "Ada\n");
+}
+
+#[test]
+fn a_constituency_in_two_spellings_is_refused_unless_both_are_declared() {
+    let desk = desk();
+    let plan = format!("{PLAN}constituency_column = 'region'\n");
+    for (usual, slip) in [
+        ("St Ives", "St. Ives"),
+        ("King’s Lynn", "King's Lynn"),
+        ("Håbo", "Habo"),
+        ("Northwich", "Northwhich"),
+    ] {
+        desk.write("members.csv", &regional_list(&[(usual, 40), (slip, 1)]));
+        let complaint = desk.preview(&plan).unwrap_err();
+        assert!(
+            complaint.contains(&format!("\"{usual}\" (40)"))
+                && complaint.contains(&format!("\"{slip}\" (1)")),
+            "{complaint}"
+        );
+    }
+    let declared = format!("{plan}[constituency.Northwich]\n[constituency.Northwhich]");
+    assert!(desk.preview(&declared).unwrap().contains("The 2 constituencies"));
+}
+
+#[test]
+fn names_that_look_alike_match_across_files() {
+    let desk = desk();
+    desk.write(
+        "members.csv",
+        &regional_list(&[("Malmö", 2), ("Malmo\u{308}", 2), ("Old Town", 2)]),
+    );
+    let candidates = "Candidates\t\nregion\tname\nMalmo\u{308}\tGita\nMALMÖ\tHugo\n\t\nOld\u{a0}Town\tInes\nOld  Town\tJon\n";
+    save(&desk, "candidates.csv", &utf16(candidates));
+    let shown = desk.preview(&format!("{PLAN}{REGIONS}[constituency.'old town']\n")).unwrap();
+    for part in ["The 2 constituencies", "1  Gita\n      2  Hugo", "1  Ines\n      2  Jon"] {
+        assert!(shown.contains(part), "{shown}");
+    }
+}
+
+#[test]
+fn each_option_of_a_motion_has_a_certain_role() {
+    let desk = desk();
+    let plan = format!("{PLAN}{MOTION}options = ['Yes', 'Abstain', 'No']\n");
+    assert!(desk.preview(&plan).unwrap_err().contains("\"Abstain\" would count as a vote against"));
+    let shown = desk.preview(&format!("{plan}roles = ['for', 'abstain', 'against']")).unwrap();
+    assert!(
+        shown.contains(
+            "\"Yes\" is a vote for, \"No\" is a vote against, \"Abstain\" is an abstention"
+        ),
+        "{shown}"
+    );
+}
+
+#[test]
+fn a_plan_saved_on_windows_is_the_same_plan() {
+    let desk = desk();
+    let plan = format!("{PLAN}description = '''\nAssemblée.\n\nIn May.'''\n");
+    desk.propose(&plan).unwrap();
+    let windows = plan.replace('\n', "\r\n");
+    for bytes in [format!("\u{feff}{windows}").into(), utf16(&windows)] {
+        save(&desk, "round.toml", &bytes);
+        assert!(desk.run("propose").unwrap().contains("unchanged"));
+    }
+    save(&desk, "round.toml", b"\ntitle = 'Assembl\xe9e'");
+    assert!(
+        desk.run("propose")
+            .unwrap_err()
+            .contains("line 2: it cannot be read as text; save the file as UTF-8")
+    );
+}
