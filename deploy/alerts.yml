@@ -76,6 +76,12 @@ groups:
         labels: {severity: warn}
         annotations: {summary: "The clock of {{ $labels.instance }} differs from the other nodes', or from that of Prometheus."}
 
+      - alert: SecretOverdue
+        expr: parmix_secret_overdue == 1
+        for: 10m
+        labels: {severity: warn}
+        annotations: {summary: "{{ $labels.instance }} still has the secret of round {{ $labels.round }}. See to the record, and run parmix retire."}
+
       - alert: CertificateNotRenewed
         expr: time() - parmix_certificate_renewal_seconds > 86400
         for: 10m

@@ -24,7 +24,7 @@ Remix = namedtuple("Remix", "position consents")
 Receipt = namedtuple("Receipt", "digest header finality")
 
 HEADER = struct.Struct("<QQ32sQI32s")
-DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX = range(11)
+DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX, ARCHIVED = range(12)
 CHANGE = 3
 
 
@@ -181,6 +181,7 @@ class Record:
         self.keys = [VerifyKey(bytes.fromhex(node["key"])) for node in nodes]
         self.headers, self.inputs, self.offers, self.coin_times = [], [], [], []
         self.deals, self.announcements, self.confirmations, self.extensions = [], [], [], []
+        self.archived = []
         # Offers that their author signed and another server posted; and submissions and changes, in the board's order.
         self.exposures, self.members_entries, self.remixes = [], [], []
         self._offers, self._accepted, self._position = {}, set(), 0
@@ -270,6 +271,8 @@ class Record:
         if tag in (DEAL, KEY, CONFIRM):
             statements = {DEAL: self.deals, KEY: self.announcements, CONFIRM: self.confirmations}[tag]
             statements.append(Statement(server, self._position, time_ms, reader.rest()))
+        elif tag == ARCHIVED:
+            self.archived.append(Statement(server, self._position, time_ms, reader.rest()))
         elif tag == EXTEND:
             cutoff_ms = reader.number(8)
             consents = [(reader.number(2), reader.take(64)) for _ in range(reader.number(4))]

@@ -130,10 +130,12 @@ def look_around(round, patient):
         deadline_ms = now_ms() + 120_000 * patient
         while not (result := onlooker.get(node, "result")) and now_ms() < deadline_ms:
             sleep_until(now_ms() + 100)
-        seen = {path: onlooker.get(node, path) for path in ("status", "winners")}
-        return seen | {"result": result, "has_secret": (round.on(node) / "secrets/round.secret").exists()}
+        has_secret = (round.on(node) / "secrets/round.secret").exists()
+        return {"winners": onlooker.get(node, "winners"), "result": result, "has_secret": has_secret}
 
-    return each(at, round.federation.nodes)
+    # The statuses come last, so that they show whatever a secret was destroyed for.
+    seen = each(at, round.federation.nodes)
+    return [one | {"status": onlooker.get(node, "status")} for node, one in zip(round.federation.nodes, seen)]
 
 
 def run(parmix, folder, plan, seed):

@@ -1,5 +1,8 @@
 """When a track may be mixed again, and what the record must then say (docs/spec.md, 3.17)."""
 
+from collections.abc import Iterator
+from typing import Any
+
 from .checks import check
 from .mixing import offers
 from .tracks import attempts
@@ -33,6 +36,16 @@ def a_remix_has_a_majority_for_one_recorded_blob(run):
         blobs = {(offer.task.batch, blob) for offer in recorded for blob in offer.blobs}
         if len(losses := {(one.batch, one.blob) for one in consents}) > 1 or not losses <= blobs:
             yield "a remix is not for one blob of the record"
+
+
+@check("4")
+def no_remix_comes_after_the_key_is_retired(run: Any) -> Iterator[str]:
+    since = 0
+    for position, _ in remixes(run):
+        servers = {one.server for one in run.record.archived if since < one.position < position}
+        if len(servers) >= run.round["servers"] - run.tolerate:
+            yield f"a remix came after servers {sorted(servers)} had archived the record"
+        since = position
 
 
 @check("4")

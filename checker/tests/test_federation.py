@@ -142,6 +142,7 @@ def a_host_that_ended(run):
 def the_wrong_secret_destroyed(run):
     for seen in run.seen:
         seen["has_secret"] = run.name == "early"
+        seen["status"] = (seen["status"] or {}) | {"mirror": {"state": "partial"}}
 
 
 @caught_by(hosts.every_node_serves_each_rounds_own_result)

@@ -193,6 +193,7 @@ _STATEMENTS = [
     ("Extend", [Reader.u64, _consents]),
     ("Expose", [Reader.u16, _offer, _signature, _offer, _signature]),
     ("Remix", [_remix_consents]),
+    ("Archived", [Reader.u64]),
 ]
 
 

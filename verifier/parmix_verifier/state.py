@@ -1,4 +1,4 @@
-"""The state machine (3.9, 3.17). The rules for offers are in `mix.py`, and those for slots in `roll.py`."""
+"""The state machine (3.9, 3.17, 3.18). The rules for offers are in `mix.py`, and those for slots in `roll.py`."""
 
 from array import array
 from collections import defaultdict
@@ -62,7 +62,7 @@ class State:
         self.mixes, self.remixes = [], []  # `mixes` has the latest attempt at each track, once there is a coin
         self.confirmed, self.mixed, self.answered = defaultdict(set), False, False
         self.blamed, self.requests = {}, {}
-        self.ending = None
+        self.ending, self.archived = None, set()
         self.answers = None  # the outcome of the latest answers' record (4.1)
 
     def start_block(self, header):
@@ -107,6 +107,9 @@ class State:
         require(member not in self.members, f"member {member} has already submitted")
 
     def apply(self, statement):
+        if statement.kind == "Archived":
+            self._archived(statement.server, *statement.fields)
+            return
         require(self.ending is None or statement.kind == "Remix", "the round has ended")
         were_published = self._questions_are_published()
         rules = {
@@ -211,11 +214,23 @@ class State:
                 for mix in group:
                     mix.is_released = True
 
+    def _check_may_follow_the_ending(self) -> None:
+        require(self.ending.ending == "published", "the round is aborted")
+        require(self.ending.height < self.height, "the round has ended in this block")
+        require(len(self.archived) < self.manifest.servers - self.manifest.tolerate, "the key is retired")
+
+    def _archived(self, s: int, height: int) -> None:
+        require(self.manifest.version >= 4, "version 3 has no such statement")
+        require(self.ending is not None, "the round has not ended")
+        self._check_may_follow_the_ending()
+        require(height == self.ending.height, "it names a record that is not the latest")
+        require(s not in self.archived, "the server has said so already")
+        self.archived.add(s)
+
     def _remix(self, _server, consents):
         m, servers, times = self.manifest, [one.server for one in consents], [one.time for one in consents]
         if self.ending:
-            require(self.ending.ending == "published", "the round is aborted")
-            require(self.ending.height < self.height, "the round has ended in this block")
+            self._check_may_follow_the_ending()
         require(2 * len(servers) > m.servers, "no more than half of the servers consent")
         require(servers == sorted(set(servers)), "its servers are not strictly ascending")
         require(len({(one.batch, one.blob) for one in consents}) == 1, "its consents are for different losses")
@@ -229,6 +244,7 @@ class State:
         new = Mix(m, old.track, first_batch, self.keys, old.coin, self.blamed, (*old.earlier, old))
         require(new.batches[-1] < 2**32 - 1, "there are no more batch numbers")
         self.mixes[self.mixes.index(old)], self.ending = new, None
+        self.archived.clear()
         self.remixes.append(
             {
                 "track": new.track.kind,

@@ -148,10 +148,6 @@ pub struct TurnedAway {
     pub overloaded: bool,
 }
 
-/// What it means that a node's clock has jumped ahead, and what its operator should do.
-pub const CLOCK_JUMP: &str = "the clock has jumped ahead, so the seal and the end of any embargo wait for the old time; mend \
-                              NTP, or if the new time is right, delete clock-anchor.json in the node's folder";
-
 /// One node's view of the round.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Status {
@@ -191,9 +187,6 @@ pub struct Status {
     /// How far its clock is ahead of most other nodes' (behind, if negative), if that is more than
     /// half the manifest's tolerance.
     pub clock_error_ms: Option<i64>,
-    /// How far its time of day has jumped ahead of its monotonic clock, if nobody has confirmed the new time. It puts
-    /// off its vote for the seal, and for the end of an embargo, by that much.
-    pub clock_jump_ms: Option<u64>,
     /// Whether it found no NTP daemon, when it started, that takes the time only from authenticated sources.
     #[serde(default)]
     pub time_unauthenticated: bool,
@@ -205,6 +198,15 @@ pub struct Status {
     pub lost_blobs: Option<LostBlobs>,
     /// Whether it is a server without its round secret. It then votes, but cannot mix or decrypt.
     pub lost_secret: bool,
+    /// Whether it still has its round secret a day after the round should have ended.
+    #[serde(default)]
+    pub secret_overdue: bool,
+    /// The servers that have said on the board that they hold the latest record, and have verified it.
+    #[serde(default)]
+    pub archived_by: Vec<ServerId>,
+    /// Whether the board has retired the round's key. No remix can follow, and servers destroy their round secrets.
+    #[serde(default)]
+    pub key_retired: bool,
     /// The nodes that it has not heard from lately.
     pub absent: Vec<NodeId>,
     /// Each batch, once the coin is open.
@@ -299,6 +301,10 @@ pub struct LostBlobs {
 /// What is wrong with a server that has [lost its secret](Status::lost_secret), and what to do.
 pub const LOST_SECRET: &str = "this server lacks the round's secret, so it cannot mix or decrypt; \
     restore that round's backup with `parmix restore`, or `parmix retire` the round if it has ended";
+
+/// What is wrong with a server whose [secret is overdue](Status::secret_overdue), and what to do.
+pub const SECRET_OVERDUE: &str = "this server still has the round's secret, long after the round should have ended; \
+    once the record is safe, or if there will be none, destroy it with `parmix retire`";
 
 /// How far one batch has come.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]

@@ -55,6 +55,8 @@ pub struct Plan {
     pub local_rule: Option<Rule>,
     /// Whether the form has questions, or only a comment.
     pub questions: bool,
+    /// The protocol version.
+    pub version: u32,
     /// Whether the manifest has two languages, descriptions and a help contact.
     pub translated: bool,
     pub comment_bytes: u16,
@@ -96,6 +98,7 @@ impl Plan {
         rules: [None; 3],
         local_rule: None,
         questions: true,
+        version: VERSION,
         translated: false,
         comment_bytes: 140,
         comments: Comments::Together,
@@ -260,7 +263,7 @@ impl Parties {
             url: format!("https://node{node}.example"),
         };
         let mut manifest = Manifest {
-            version: VERSION,
+            version: plan.version,
             languages: vec![],
             title: plan.title.into(),
             description: None,
@@ -279,6 +282,7 @@ impl Parties {
                 paper: plan.paper,
             },
             times: Times {
+                close_ms: if plan.version == 3 { 0 } else { TIMES.close_ms },
                 auto_extend_ms: plan.auto_extend_ms,
                 reveal_ms: plan.reveal_ms,
                 ..TIMES

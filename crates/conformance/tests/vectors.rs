@@ -363,6 +363,7 @@ fn a_round() {
         ("Vouch for that output", output.vouch(4)),
         ("Accuse that share", share.accusation()),
         ("Abort", Statement::Abort("Été".into())),
+        ("Archived", Statement::Archived { end_height: 258 }),
     ]
     .map(|(name, statement)| json!({"name": name, "server": 4, "entry": hex(play.says(4, statement))}));
 

@@ -70,6 +70,12 @@ pub enum Statement {
     /// A majority of the servers lacks a blob of the record, so its track is mixed again. Any server may bring
     /// that to the board, even after the result.
     Remix(Remix),
+    /// It holds the whole record durably, and has verified it. See
+    /// [`Progress::is_key_retired`](crate::Progress::is_key_retired).
+    Archived {
+        /// The record's last block.
+        end_height: u64,
+    },
 }
 
 impl Statement {

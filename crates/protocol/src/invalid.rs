@@ -56,6 +56,12 @@ pub enum Invalid {
     Lapsed,
     #[error("the blob that it calls lost is not in the record of that batch's latest attempt")]
     NotRecorded,
+    #[error("it names a record that is not the latest")]
+    OtherRecord,
+    #[error("the round's key is retired")]
+    KeyRetired,
+    #[error("a round of protocol version 3 has no such statement")]
+    NotInVersion3,
     /// No verdict on the entry: this machine could not tell.
     #[error(transparent)]
     Store(#[from] StoreError),

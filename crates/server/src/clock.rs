@@ -11,9 +11,8 @@ use std::{
 
 use parking_lot::Mutex;
 use parmix_core::Now;
-use parmix_crypto::RoundId;
 
-use crate::{Error, anchor::Anchors, time_source::is_time_authenticated};
+use crate::{Error, time_source::is_time_authenticated};
 
 /// A longer gap between readings means that the node itself was stopped.
 const LONGEST_GAP: Duration = Duration::from_millis(250);
@@ -22,7 +21,6 @@ const OFFSET_POLL: Duration = Duration::from_millis(50);
 pub(crate) struct Clock {
     /// What a rehearsal adds to the time of day. The board reads it too.
     pub(crate) offset_ms: Arc<AtomicI64>,
-    pub(crate) anchors: Arc<Anchors>,
     /// As of the node's start.
     pub(crate) is_authenticated: bool,
     steady: Mutex<(Instant, Duration)>,
@@ -34,7 +32,6 @@ impl Clock {
         let started = Instant::now();
         Self {
             offset_ms: Arc::default(),
-            anchors: Arc::default(),
             is_authenticated: is_time_authenticated(),
             steady: Mutex::new((started, Duration::ZERO)),
             started,
@@ -88,48 +85,11 @@ pub(crate) struct RoundClock {
     host: Arc<Clock>,
     /// The core's timeouts count from the start of the round, which may be long after the host's.
     started_ms: u64,
-    /// The name of its anchor.
-    round: String,
-    /// How much of a rehearsal's offset is no jump.
-    accepted_offset_ms: Arc<Mutex<i64>>,
 }
 
 impl RoundClock {
-    pub(crate) fn start(host: Arc<Clock>, round: RoundId) -> Self {
-        let accepted_offset_ms = Arc::new(Mutex::new(host.offset_ms.load(Ordering::Relaxed)));
-        Self { started_ms: host.steady_ms(), host, round: round.to_string(), accepted_offset_ms }
-    }
-
-    /// Since when the time of day is known not to have been stepped, also in earlier runs.
-    pub(crate) fn steady_since_ms(&self) -> u64 {
-        self.host.anchors.steady_since_ms(&self.round, self.host.offset_ms.load(Ordering::Relaxed))
-    }
-
-    /// How far the machine's time of day has jumped ahead while the node ran, and nobody has accepted.
-    pub(crate) fn jump_ms(&self) -> u64 {
-        let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
-        self.host.anchors.jump_ms(&self.round, offset_ms).max(0).unsigned_abs()
-    }
-
-    /// The same of a rehearsal's offset.
-    pub(crate) fn offsets_jump_ms(&self) -> u64 {
-        let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
-        (offset_ms - *self.accepted_offset_ms.lock()).max(0).unsigned_abs()
-    }
-
-    /// A count of time that no step of the machine's clock moves. A rehearsal's offset does, since it lets time pass.
-    pub(crate) fn running_ms(&self) -> i64 {
-        self.host.offset_ms.load(Ordering::Relaxed).saturating_add_unsigned(self.host.uptime_ms())
-    }
-
-    /// Takes a jump ahead to be a true correction, as far as it leads up to `vouched_ms`.
-    pub(crate) fn accept_up_to(&self, vouched_ms: u64) {
-        let (mut accepted_ms, vouched_ms) =
-            (self.accepted_offset_ms.lock(), vouched_ms.min(self.now_ms()) as i64);
-        self.host.anchors.accept_up_to(&self.round, vouched_ms - *accepted_ms);
-        let offset_ms = self.host.offset_ms.load(Ordering::Relaxed);
-        self.host.anchors.accept_lasting_up_to(&self.round, vouched_ms, offset_ms);
-        *accepted_ms = offset_ms.min(vouched_ms - unix_ms() as i64).max(*accepted_ms);
+    pub(crate) fn start(host: Arc<Clock>) -> Self {
+        Self { started_ms: host.steady_ms(), host }
     }
 
     /// The time of day as this node believes it.

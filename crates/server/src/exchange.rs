@@ -297,14 +297,6 @@ impl Exchange {
         agreeing.count() >= self.enough_peers()
     }
 
-    /// A time that T+1 other servers' clocks have reached, so that an honest one has. It is 0 if fewer have been heard.
-    pub(crate) fn peers_reached_ms(&self) -> u64 {
-        let Some(others) = self.enough_peers().checked_sub(1) else { return u64::MAX };
-        let mut clocks_ms = self.servers_clocks_ms();
-        clocks_ms.sort_unstable();
-        clocks_ms.into_iter().nth_back(others).unwrap_or(0)
-    }
-
     /// The clocks that can confirm a date. The witnesses may lie beside T servers, so theirs count only for a server
     /// that has nobody else to ask.
     fn servers_clocks_ms(&self) -> Vec<u64> {

@@ -20,7 +20,6 @@ pub mod folder;
 pub mod text;
 pub mod tls;
 
-mod anchor;
 mod clock;
 mod error;
 mod exchange;

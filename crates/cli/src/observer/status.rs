@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, process::ExitCode, time::Duration};
 
 use anyhow::Result;
-use parmix_api::{CLOCK_JUMP, LOST_SECRET, Mirror, NOT_RUNNING, Status, TaskStatus};
+use parmix_api::{LOST_SECRET, Mirror, NOT_RUNNING, SECRET_OVERDUE, Status, TaskStatus};
 use parmix_client::{Client, Error, NodeError, excerpt, printable};
 use parmix_protocol::{
     Round, Stage,
@@ -149,14 +149,14 @@ async fn show(args: Args) -> Result<ExitCode> {
     }
 }
 
-/// What a node says that it has lost, or that its clock has jumped. Only that node knows it, so the overview would not show it.
+/// What a node says that it has lost, or has kept too long. Only that node knows it, so the overview would not show it.
 fn losses(status: &Status) -> impl Iterator<Item = String> {
     let secret = status.lost_secret.then(|| LOST_SECRET.to_owned());
-    let jump = status.clock_jump_ms.map(|ms| format!("{CLOCK_JUMP} (it jumped {} s)", ms / 1000));
+    let overdue = status.secret_overdue.then(|| SECRET_OVERDUE.to_owned());
     secret
         .into_iter()
         .chain(status.lost_blobs.as_ref().map(|lost| excerpt(&lost.message)))
-        .chain(jump)
+        .chain(overdue)
 }
 
 fn report_fork(round: &Round, node: NodeId, fork: &Fork, output: Output) -> Result<()> {

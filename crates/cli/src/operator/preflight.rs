@@ -347,11 +347,10 @@ async fn space(host: &Folder, folder: &RoundFolder) -> Result<Finding> {
         let is_replaced = replaced.iter().flatten().any(|old| old.id() == other.id());
         if other.id() != folder.id() && other.state() == RoundState::Approved && !is_replaced {
             // A round that cannot be read fails its own check.
-            beside += still_needed(&other).await.unwrap_or(0);
+            beside += still_needed(&other).await.map_or(0, |(bytes, _)| bytes);
         }
     }
-    let (free, needed) = (free_bytes(folder.path())?, still_needed(folder).await?);
-    let what = if folder.ending()?.is_some() { "the rest of the record" } else { "a full turnout" };
+    let (free, (needed, what)) = (free_bytes(folder.path())?, still_needed(folder).await?);
     let mut fact = format!("{} free; {what} needs {}", HumanBytes(free), HumanBytes(needed));
     if beside > 0 {
         fact += &format!(", and the other rounds {}", HumanBytes(beside));
@@ -359,20 +358,17 @@ async fn space(host: &Folder, folder: &RoundFolder) -> Result<Finding> {
     Ok(grade(free >= needed + beside, Grade::Fail, fact, "make room"))
 }
 
-/// What a round may yet add to the disk.
-async fn still_needed(folder: &RoundFolder) -> Result<u64> {
+/// What a round may yet add to the disk, and for what.
+async fn still_needed(folder: &RoundFolder) -> Result<(u64, &'static str)> {
     let round = Arc::new(folder.manifest()?);
-    let all = match folder.ending()? {
+    let client = Client::new(round.clone(), vec![], Options::default())?;
+    let status = timeout(WAIT, client.overview()).await.ok().and_then(Result::ok);
+    let (all, what) = match status.filter(|status| status.stage >= Stage::Published) {
         // The node may still be copying the record.
-        Some(_) => {
-            let status = Client::new(round.clone(), vec![], Options::default())?.overview().await;
-            let ended = status.ok().filter(|status| status.stage >= Stage::Published);
-            let inputs = ended.map_or(round.manifest().members, |status| status.inputs);
-            Size::of(&round, inputs, false).record
-        }
-        None => disk_needed(&round),
+        Some(ended) => (Size::of(&round, ended.inputs, false).record, "the rest of the record"),
+        None => (disk_needed(&round), "a full turnout"),
     };
-    Ok(all.saturating_sub(bytes_in(&folder.data_dir())))
+    Ok((all.saturating_sub(bytes_in(&folder.data_dir())), what))
 }
 
 /// A file that goes while a running node's folder is read counts as empty.

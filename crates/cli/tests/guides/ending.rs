@@ -12,6 +12,10 @@ fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_
     let mut organiser = federation.new_round("apart");
     write_plan(&organiser, toml::toml! { comments = "apart" });
     propose_from(&mut organiser);
+    // Too few servers verify the record for the board to retire the key.
+    for body in &federation.bodies[1..3] {
+        body.expect(0, "sed -i 's/verify = true/verify = false/' node/node.toml");
+    }
     federation.approve(&organiser, 0..5);
     federation.members(&organiser, 0..5)[0].follow("vote");
     federation.skip_an_hour();
@@ -43,6 +47,8 @@ fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_
     let fetch = r#"parmix fetch --url "$URL" --round "$ROUND""#;
     body.expect(0, &format!("{fetch} answers --answers && {fetch} record && cp -r record part"));
     body.expect(0, "rm $(ls part/blobs/* | head -1)");
+    body.wait_for("parmix rounds node | grep 'approved, ended'");
+    assert!(body.expect(1, "parmix retire node").contains("show that the round has ended"));
     assert!(body.expect(1, "parmix retire node --record answers").contains("the answers alone"));
     assert!(body.expect(1, "parmix retire node --record part").contains("is missing"));
     body.expect(0, "test -e node/rounds/$ROUND/secrets/round.secret");

@@ -107,12 +107,11 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
         body.follow("verify");
     }
     hide_a_comment(&bodies[1]);
-    bodies[0].wait_for("parmix rounds node | grep 'approved, ended'");
     bodies[0].wait_for(r#"curl -f "$URL/" | grep '</a> ended'"#);
     for body in bodies.iter() {
-        assert!(body.expect(1, "parmix retire node").contains("show that the round has ended"));
+        body.wait_for("parmix rounds node | grep retired");
+        body.wait_for(r#"test -z $(find node -name round.secret -o -name "$ROUND.backup")"#);
         body.follow("retire");
-        body.expect(0, r#"test -z $(find node -name round.secret -o -name "$ROUND.backup")"#);
     }
     bodies[0].wait_for(r#"curl -f "$AT/v1/result""#);
     organiser.expect(0, "parmix fetch again --manifest manifest.json && parmix verify again");

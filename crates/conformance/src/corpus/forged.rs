@@ -32,6 +32,7 @@ pub fn cases() -> Vec<Case> {
         .chain(super::changed::forged())
         .chain(super::declared::forged())
         .chain(super::remixed::forged())
+        .chain(super::archived::forged())
         .chain(super::divided::forged())
         .collect()
 }

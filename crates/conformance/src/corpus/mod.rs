@@ -1,5 +1,6 @@
 //! Records that every verifier must accept, and records that it must refuse for the stated reason.
 
+mod archived;
 mod changed;
 mod declared;
 mod divided;

@@ -278,6 +278,22 @@ impl Play {
         self.post(shares).assign()
     }
 
+    /// Has these servers say, in one block, that they hold the record which ends in block `end_height`.
+    pub fn archive(
+        &mut self,
+        servers: impl IntoIterator<Item = u16>,
+        end_height: u64,
+    ) -> &mut Self {
+        let say = |server| self.says(server, Statement::Archived { end_height });
+        let entries = Vec::from_iter(servers.into_iter().map(say));
+        self.post(entries)
+    }
+
+    /// The height of the last block.
+    pub fn height(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
     /// Posts a request to abort from each of these servers.
     pub fn abort(&mut self, servers: impl IntoIterator<Item = u16>) -> &mut Self {
         for server in servers {

@@ -11,6 +11,7 @@ mod keygen;
 mod manifest;
 mod mixing;
 mod remix;
+mod retiring;
 mod tracks;
 
 use parmix_conformance::{Plan, Play};

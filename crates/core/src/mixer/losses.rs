@@ -182,7 +182,7 @@ impl Losses {
     fn appeal(&self, progress: &Progress, contact: &Contact, plan: &mut Plan) {
         let mut consents = Vec::new();
         for (&loss, missing) in &self.missing {
-            if missing.tried_ms >= self.patience_ms {
+            if missing.tried_ms >= self.patience_ms && !progress.is_key_retired() {
                 let consent = RemixConsent { loss, at_ms: contact.clock_ms };
                 consents.push(Signed::new(progress.round().id(), self.me, &self.key, consent));
             }

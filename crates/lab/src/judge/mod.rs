@@ -77,6 +77,8 @@ pub struct Judge {
     /// The cutoffs, on the observer's clock, that people had set and that the servers then moved by themselves.
     moved_ms: Vec<f64>,
     abort_requests: BTreeSet<ServerId>,
+    /// The servers that have said that they hold the record, since the last remix.
+    archived_by: BTreeSet<ServerId>,
     /// Servers that signed two shuffles for one slot.
     equivocators: BTreeSet<ServerId>,
     found: Findings,
@@ -96,6 +98,7 @@ impl Judge {
             by_hand_ms: 0,
             moved_ms: Vec::new(),
             abort_requests: BTreeSet::new(),
+            archived_by: BTreeSet::new(),
             equivocators: BTreeSet::new(),
             found: Findings::default(),
         }
@@ -204,6 +207,9 @@ impl Judge {
         let signers: BTreeSet<_> = signed.map(|consent| consent.server).collect();
         let has_majority = 2 * signers.len() > self.terms.servers;
         self.found.note_if(!has_majority, 4, "a remix lacks a majority", signers.len());
+        let archived = std::mem::take(&mut self.archived_by).len();
+        let is_retired = archived + usize::from(round.manifest().tolerate) >= self.terms.servers;
+        self.found.note_if(is_retired, 4, "a remix came after the key was retired", archived);
         if let Some(consent) = consents.first() {
             self.shuffles.remix(consent.body.loss.batch.0, &mut self.found);
         }
@@ -257,6 +263,10 @@ impl Judge {
                 let what = "a request to abort came after the last shuffle";
                 self.found.note_if(self.shuffles.questions_were_mixed(), 2, what, case);
                 self.abort_requests.insert(server);
+                return;
+            }
+            Statement::Archived { .. } => {
+                self.archived_by.insert(server);
                 return;
             }
             _ => return,

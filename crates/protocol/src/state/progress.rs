@@ -1,6 +1,9 @@
 //! The course of a round, from key generation to its ending.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parmix_crypto::{
     Digest, PublicKey, ServerId,
@@ -97,6 +100,8 @@ pub struct Progress {
     answers: Option<Arc<Progress>>,
     /// The round as it last ended, before a remix took it up again.
     reopened: Option<Arc<Progress>>,
+    /// The servers that hold the record of the present ending.
+    archived_by: BTreeSet<ServerId>,
 }
 
 impl Progress {
@@ -119,6 +124,7 @@ impl Progress {
             ending: None,
             answers: None,
             reopened: None,
+            archived_by: BTreeSet::new(),
         }
     }
 
@@ -252,6 +258,21 @@ impl Progress {
         if self.ending.is_some() { Some(self) } else { self.reopened.as_deref() }
     }
 
+    /// The servers that have said that they hold the latest record, and have verified it.
+    pub fn archived_by(&self) -> &BTreeSet<ServerId> {
+        &self.archived_by
+    }
+
+    /// Whether nothing will ever be mixed or decrypted again, so that every round secret may go (spec 3.18).
+    ///
+    /// That follows an abort, or the word of M − T servers that they hold the record. T servers that never give theirs
+    /// cannot prevent it, and T that give it falsely leave M − 2T true copies.
+    pub fn is_key_retired(&self) -> bool {
+        let manifest = self.round.manifest();
+        let enough = manifest.servers.len() - usize::from(manifest.tolerate);
+        self.stage() == Stage::Aborted || self.archived_by.len() >= enough
+    }
+
     /// With comments apart, the round as it stood when the answers were last published.
     ///
     /// It looks like a round that ended there, so it has a result and a record of its own. Both are final,
@@ -358,7 +379,9 @@ impl Progress {
     }
 
     pub(super) fn apply(&mut self, signed: &Signed<Statement>, at: Place) -> Result<(), Invalid> {
-        if self.ending.is_some() && !matches!(signed.body, Statement::Remix(_)) {
+        let may_follow_a_result =
+            matches!(signed.body, Statement::Remix(_) | Statement::Archived { .. });
+        if self.ending.is_some() && !may_follow_a_result {
             return Err(Invalid::Ended);
         }
         let had_answers = self.mix.as_ref().is_some_and(Mix::answers_are_published);
@@ -380,6 +403,8 @@ impl Progress {
             Statement::Confirm(digest) => mix?.confirm(server, digest),
             Statement::Expose(evidence) => mix?.expose(evidence, blamed),
             Statement::Remix(remix) => self.remix(remix, at),
+            // The record must go on ending where it did.
+            Statement::Archived { end_height } => return self.archive(server, *end_height, at),
         }?;
         self.keygen.advance(&self.round, self.passed_ms);
         self.ending = self.reached_ending().map(|ending| (ending, at.height));
@@ -412,18 +437,35 @@ impl Progress {
         }
     }
 
+    /// The block of the present result, if there is one and an entry at `at` may follow it.
+    fn result_before(&self, at: Place) -> Result<Option<u64>, Invalid> {
+        match self.ending {
+            None => Ok(None),
+            Some((Ending::Published, _)) if self.is_key_retired() => Err(Invalid::KeyRetired),
+            // The block of a result is the last of its record, so it must hold nothing that comes after the result.
+            Some((Ending::Published, height)) if height < at.height => Ok(Some(height)),
+            Some(_) => Err(Invalid::Ended),
+        }
+    }
+
     fn remix(&mut self, remix: &Remix, at: Place) -> Result<(), Invalid> {
-        let ended = match self.ending {
-            None => None,
-            // The block of a result is the last of its record, so it must not take the result back.
-            Some((Ending::Published, height)) if height < at.height => {
-                Some(Arc::new(Self { reopened: None, ..self.clone() }))
-            }
-            Some(_) => return Err(Invalid::Ended),
-        };
+        let ended =
+            self.result_before(at)?.map(|_| Arc::new(Self { reopened: None, ..self.clone() }));
         self.mix.as_mut().ok_or(Invalid::OutOfTurn)?.remix(remix, &self.blamed, at.height)?;
         self.reopened = ended.or(self.reopened.take());
+        self.archived_by.clear();
         Ok(())
+    }
+
+    fn archive(&mut self, server: ServerId, end_height: u64, at: Place) -> Result<(), Invalid> {
+        if self.round.manifest().version == 3 {
+            return Err(Invalid::NotInVersion3);
+        }
+        let latest = self.result_before(at)?.ok_or(Invalid::OutOfTurn)?;
+        if end_height != latest {
+            return Err(Invalid::OtherRecord);
+        }
+        if self.archived_by.insert(server) { Ok(()) } else { Err(Invalid::Repeated) }
     }
 
     fn keys(&self) -> Result<Arc<RoundKeys>, Invalid> {

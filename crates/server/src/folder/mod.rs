@@ -9,7 +9,6 @@
 //! | `peers-keys.json` | the one-time keys that other nodes offer | fetched again |
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |
-//! | `clock-anchor.json` | what the time of day is watched against | the time is taken to be right |
 //! | `rounds/ID/` | a [`RoundFolder`] | see there |
 
 mod backup;
@@ -47,7 +46,7 @@ use parmix_protocol::{
 };
 pub use proposals::KEPT_AFTER_CUTOFF_MS;
 pub(crate) use proposals::is_over;
-pub use round::{Ended, Joined, Opened, RoundFolder};
+pub use round::{Joined, Opened, RoundFolder};
 use serde::{Deserialize, Serialize};
 pub use settings::{LETS_ENCRYPT, Listen, Peer, Settings, Tls};
 

@@ -9,7 +9,8 @@ use std::{
 use parmix_api::RoundState;
 use parmix_crypto::{RoundId, RoundSecret, sign::SigningKey};
 use parmix_protocol::{
-    Consent, Roll, Round, Signed, chain::NodeId, federation::RoundProposal, store::StoreError,
+    Consent, Roll, Round, Signed, chain::NodeId, federation::RoundProposal, manifest::Times,
+    store::StoreError,
 };
 use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
@@ -31,9 +32,11 @@ pub(super) const REMOVED: &str = "removed";
 const SUPERSEDED: &str = "superseded";
 pub(super) const ROLL_CHANGES: &str = "roll-changes";
 const SHELVED: &str = "shelved";
-const ENDED: &str = "ended.json";
+const KEY_RETIRED: &str = "key-retired";
 const CONSENT: &str = "consent-";
 const LOST_JOURNAL: &str = "lost-journal";
+/// Time enough to mix, copy and verify the largest round. It is only for a warning.
+const OVERDUE_AFTER_MS: u64 = 24 * 3_600_000;
 
 /// Where a node keeps one round.
 ///
@@ -45,6 +48,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `data/inputs/` | the inputs' indexes and ciphertexts | built anew at every start |
 /// | `proposal.json`, `manifest.json`, `roll.bin` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
+/// | `key-retired` | marks that the board has retired the round's key | a node that was away asks the others |
 /// | `shelved` | marks a corrected proposal whose roll has made room, and is fetched only if it is approved | marked again |
 /// | `superseded` | marks that a correction removed the round before it opened | an absent node asks the others |
 /// | `roll-changes` | what a removed round's board held of revocations, paper marks and additions | a correction's issuers ask the other nodes |
@@ -56,18 +60,6 @@ pub struct RoundFolder {
     pub(super) node: Folder,
     id: RoundId,
     dir: PathBuf,
-}
-
-/// When a node first saw a round end.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Ended {
-    /// The block that ended it.
-    pub height: u64,
-    /// The node's clock.
-    pub at_ms: u64,
-    /// How far that may have been ahead: of most nodes' clocks, or else by a jump that nobody had accepted.
-    #[serde(default)]
-    pub doubt_ms: u64,
 }
 
 /// A node's place in a round.
@@ -290,23 +282,33 @@ impl RoundFolder {
         Ok(consents)
     }
 
-    /// Keeps `seen`, unless this node has seen the round end in that block before. Returns what is kept.
-    pub(crate) fn note_ending(&self, seen: Ended) -> Result<Ended, FolderError> {
-        if let Some(noted) = self.ending()?.filter(|noted| noted.height == seen.height) {
-            return Ok(noted);
+    /// Retires the round because its board has retired the key, and keeps a mark of that to tell peers.
+    pub(crate) fn follow_retired_key(&self) -> Result<(), FolderError> {
+        if self.retire()? {
+            tracing::info!(
+                "round {:.12} is retired: its secret is destroyed; now destroy the paper with its backup's key",
+                self.id
+            );
         }
-        write_json(&self.dir.join(ENDED), &seen).map(|()| seen)
+        let _lock = self.node.lock_rounds()?;
+        self.mark(KEY_RETIRED)
     }
 
-    /// Dates the ending anew, for a node whose clock was fast when it saw it.
-    pub(crate) fn redate_ending(&self, ended: Ended) -> Result<(), FolderError> {
-        write_json(&self.dir.join(ENDED), &ended)
+    /// Whether this node knows that the board has retired the key. An operator may retire a round sooner.
+    pub fn is_key_retired(&self) -> bool {
+        self.has(KEY_RETIRED)
     }
 
-    /// The last ending that was noted.
-    pub fn ending(&self) -> Result<Option<Ended>, FolderError> {
-        let bytes = read_if_there(&self.dir.join(ENDED))?;
-        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    /// Whether the round secret is still here a day after the round should have ended. `ended_cutoff_ms` is the cutoff
+    /// of a round that has.
+    pub fn is_secret_overdue(
+        &self,
+        times: Times,
+        ended_cutoff_ms: Option<u64>,
+        now_ms: u64,
+    ) -> bool {
+        let end_ms = ended_cutoff_ms.unwrap_or(times.latest_cutoff_ms).max(times.reveal_ms);
+        now_ms > end_ms + OVERDUE_AFTER_MS && self.has_secret()
     }
 
     /// Destroys the round secret, and with it the key share and every permutation. A running node starts the
@@ -382,7 +384,7 @@ impl RoundFolder {
         if let Err(error) = self.keep_changes() {
             tracing::warn!(%error, "cannot keep a removed round's changes to the roll");
         }
-        let kept = [PROPOSAL, APPROVED, REMOVED, SUPERSEDED, ROLL_CHANGES];
+        let kept = [PROPOSAL, APPROVED, REMOVED, KEY_RETIRED, SUPERSEDED, ROLL_CHANGES];
         for path in list(&self.dir)? {
             if path.is_dir() {
                 fs::remove_dir_all(&path).at(&path)?;

@@ -4,7 +4,7 @@
 //! [`Resources`], and serves the routes that it gets back.
 
 mod board_app;
-mod calendar;
+mod retiring;
 mod round;
 mod runner;
 mod supervisor;
@@ -26,7 +26,6 @@ pub use wiring::Wiring;
 
 use crate::{
     Error,
-    anchor::ANCHOR_FILE,
     clock::Clock,
     exchange::Exchange,
     folder::{Folder, Joined, Settings},
@@ -117,7 +116,6 @@ async fn run(
     if let Some(file) = options.clock_offset_file.clone() {
         tasks.spawn(resources.clock.follow_offset(file));
     }
-    tasks.spawn(resources.clock.anchors.clone().keep(folder.path().join(ANCHOR_FILE)));
     let certificate = resources.site.certificate.clone();
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::Start)?;
 

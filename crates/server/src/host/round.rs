@@ -1,6 +1,9 @@
 //! Starting one round from its folder, on what the host lends it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use parmix_board::{Config, Port, Timeouts};
 use parmix_core::{Core, Event, Now, Setup, job::JobError, worker::Honest};
@@ -12,14 +15,12 @@ use tokio::{
     task::{JoinSet, spawn_blocking},
 };
 
-use super::calendar::Calendar;
-use super::{board_app::BoardApp, wiring::Wiring};
+use super::{board_app::BoardApp, retiring, wiring::Wiring};
 use crate::{
     Error,
     clock::{Clock, RoundClock},
     disk::Files,
-    exchange::Exchange,
-    folder::{Ended, Joined, RoundFolder},
+    folder::{Joined, RoundFolder},
     http::{self, Served, Site},
     memory::Budget,
     node::{Driver, Events, Inboxes, Meters, Mirror, Mixing, Node, Results, WatchedLedger},
@@ -27,9 +28,6 @@ use crate::{
     threads::Threads,
     transfer::{self, Arriving, Fetcher},
 };
-
-const CALM_BEFORE_RETIRING_S: u32 = 3;
-const RETIRE_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 type Wire = dyn Fn(&Joined) -> Box<dyn Wiring> + Send + Sync;
 
@@ -62,6 +60,7 @@ impl RunningRound {
         alarm: Alarm,
         resources: &Resources,
         wiring: &dyn Wiring,
+        has_shed_secret: Arc<AtomicBool>,
     ) -> Result<Self, Error> {
         let Joined { round, me, key_seed, round_secret, settings } = joined;
         let addresses = settings.addresses(&round);
@@ -85,7 +84,7 @@ impl RunningRound {
             let honest = Honest::new(me, secret, core.ledger(), files.clone());
             wiring.worker(honest, core.clone(), files.clone())
         });
-        let clock = RoundClock::start(resources.clock.clone(), round.id());
+        let clock = RoundClock::start(resources.clock.clone());
         for consent in folder.kept_consents()? {
             take_consent(&core, consent, clock.now());
         }
@@ -180,7 +179,6 @@ impl RunningRound {
         node.driver.start(unread, &mut tasks);
         tasks.spawn(watch_stores(alarm));
         tasks.spawn(watch_consent(folder.clone(), node.clone()));
-        tasks.spawn(retire_in_time(folder.clone(), node.clone(), resources.site.exchange.clone()));
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
         let may_extend = server.is_some() && round.manifest().times.auto_extend_ms > 0;
@@ -189,15 +187,19 @@ impl RunningRound {
         }
         tasks.spawn(node.fetcher.clone().run());
         tasks.spawn(node.results.clone().run(settings.mirror, settings.verify));
-        if let Some(worker) = worker {
-            let mixing = Arc::new(Mixing {
+        let mixing = worker.map(|worker| {
+            Arc::new(Mixing {
                 driver: node.driver.clone(),
                 ledger: node.ledger.clone(),
-                worker,
+                worker: Some(worker).into(),
                 fetcher: node.fetcher.clone(),
                 threads: threads.clone(),
                 events,
-            });
+            })
+        });
+        tasks.spawn(retiring::say_archived(node.clone()));
+        tasks.spawn(retiring::destroy_secret(node.clone(), mixing.clone(), has_shed_secret));
+        if let Some(mixing) = mixing {
             tasks.spawn(mixing.clone().prepare());
             tasks.spawn(mixing.run());
         }
@@ -238,81 +240,6 @@ impl Drop for RunningRound {
     fn drop(&mut self) {
         self.tasks.abort_all();
         self.node.board.stop();
-    }
-}
-
-/// Destroys the secret of a round that has ended, a week after its latest cutoff or its last publication,
-/// whichever is later. Until then the secret may be needed to compute a lost part of the record again, or for a remix.
-async fn retire_in_time(
-    folder: RoundFolder,
-    node: Arc<Node>,
-    exchange: Arc<Exchange>,
-) -> Result<(), Error> {
-    let times = node.round().manifest().times;
-    let (clock, mut noted, mut seen_at_ms) = (&node.driver.clock, None::<Ended>, 0);
-    // A node that has just started needs a moment to hear of a remix, or of a blob that others lack.
-    let mut calm_s = 0;
-    while calm_s < CALM_BEFORE_RETIRING_S {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        // The time is read first, so that a jump cannot fall between the two readings unseen.
-        let (now_ms, jump_ms, health) = (clock.now_ms(), clock.jump_ms(), node.health());
-        let is_calm = node.results.published.get().is_some() && health.may_retire;
-        let Some(height) = node.ledger.snapshot().progress.end_height() else {
-            calm_s = 0;
-            continue;
-        };
-        // The node's own clock dates a publication, since a block's time is only its leader's word. If that
-        // cannot be saved, a restart merely begins the week again.
-        let folder = folder.clone();
-        let ended = match noted.filter(|noted| noted.height == height) {
-            None => {
-                seen_at_ms = clock.running_ms();
-                // Part of a jump may be true, so the other nodes' clocks come first if they differ.
-                let doubt_ms = match health.clock_lead_ms {
-                    0 => jump_ms + clock.offsets_jump_ms(),
-                    lead_ms => lead_ms,
-                };
-                let seen = Ended { height, at_ms: now_ms, doubt_ms };
-                spawn_blocking(move || folder.note_ending(seen)).await?.unwrap_or(seen)
-            }
-            // The clock was fast then, or is slow now. A slow one must not shorten the week, so the peers decide.
-            Some(Ended { at_ms, doubt_ms, .. })
-                if now_ms.max(times.reveal_ms) < at_ms && exchange.peers_agree_with(now_ms) =>
-            {
-                let at_ms = now_ms.min(at_ms.saturating_sub(doubt_ms)).max(times.reveal_ms);
-                let redated = Ended { height, at_ms, doubt_ms: 0 };
-                _ = spawn_blocking(move || folder.redate_ending(redated)).await?;
-                redated
-            }
-            Some(ended) => ended,
-        };
-        noted = Some(ended);
-        let calendar = Calendar {
-            now_ms: now_ms.saturating_sub(health.clock_lead_ms),
-            older_ms: now_ms.saturating_sub(jump_ms),
-            peers_ms: exchange.peers_reached_ms(),
-            waited_ms: clock.running_ms().saturating_sub(seen_at_ms).max(0).unsigned_abs(),
-        };
-        let is_due = calendar.is_week_over(times.latest_cutoff_ms, ended);
-        calm_s = if is_calm && is_due { calm_s + 1 } else { 0 };
-    }
-    // The record is served whether or not the secret can be destroyed.
-    loop {
-        let folder = folder.clone();
-        match spawn_blocking(move || folder.retire()).await? {
-            Ok(was_there) => {
-                if was_there {
-                    tracing::info!(
-                        "retired: the round secret is destroyed; now destroy the key of its backup"
-                    );
-                }
-                return Ok(());
-            }
-            Err(error) => {
-                tracing::error!(%error, "cannot destroy the round secret or its backup; trying again in a minute")
-            }
-        }
-        tokio::time::sleep(RETIRE_AGAIN_AFTER).await;
     }
 }
 

@@ -6,7 +6,10 @@
 use std::{
     cell::Cell,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread,
 };
 
@@ -32,6 +35,7 @@ thread_local! {
 pub(super) struct Runner {
     stop: Option<oneshot::Sender<()>>,
     thread: thread::JoinHandle<()>,
+    has_shed_secret: Arc<AtomicBool>,
 }
 
 impl Runner {
@@ -42,18 +46,25 @@ impl Runner {
         failed: impl Fn(Error) + Send + 'static,
     ) -> Result<Self, Error> {
         let (stop, stopped) = oneshot::channel();
+        let has_shed_secret = Arc::new(AtomicBool::new(false));
+        let shed = has_shed_secret.clone();
         let thread = thread::Builder::new().name("round".into()).spawn(move || {
             let span = tracing::error_span!("round", id = %format_args!("{:.12}", folder.id()));
-            let run = || span.in_scope(|| run(&folder, &resources, stopped, &failed));
+            let run = || span.in_scope(|| run(&folder, &resources, stopped, shed, &failed));
             catch_unwind(AssertUnwindSafe(run))
                 .unwrap_or(Err(Error::Panic))
                 .unwrap_or_else(&failed);
         });
-        Ok(Self { stop: Some(stop), thread: thread.map_err(Error::Start)? })
+        Ok(Self { stop: Some(stop), thread: thread.map_err(Error::Start)?, has_shed_secret })
     }
 
     pub(super) fn stop(&mut self) {
         self.stop = None;
+    }
+
+    /// Whether the run has let go of the round secret by itself, and so need not start again without it.
+    pub(super) fn has_shed_secret(&self) -> bool {
+        self.has_shed_secret.load(SeqCst)
     }
 
     pub(super) fn has_ended(&self) -> bool {
@@ -65,6 +76,7 @@ fn run(
     folder: &RoundFolder,
     resources: &Resources,
     stopped: oneshot::Receiver<()>,
+    has_shed_secret: Arc<AtomicBool>,
     failed: &dyn Fn(Error),
 ) -> Result<(), Error> {
     let Opened { joined, roll, alarm, lock: _lock } = folder.open()?;
@@ -75,7 +87,8 @@ fn run(
     // Dropping the runtime waits for the jobs that have begun.
     let runtime = builder.on_thread_stop(|| SPAN.set(None)).build().map_err(Error::Start)?;
     runtime.block_on(async {
-        let mut round = RunningRound::start(folder, joined, roll, alarm, resources, &*wiring)?;
+        let mut round =
+            RunningRound::start(folder, joined, roll, alarm, resources, &*wiring, has_shed_secret)?;
         let _listed = resources.site.list(round.routes(&*wiring, &resources.site));
         tokio::select! {
             error = round.failed() => failed(error),

@@ -98,7 +98,8 @@ impl Supervisor {
             // The failure that ended it must be noted first, or it would start again at once.
             Some((runner, _)) if runner.has_ended() && self.failures.is_empty() => round.run = None,
             Some((runner, had_secret))
-                if state == RoundState::Removed || *had_secret != has_secret =>
+                if state == RoundState::Removed
+                    || (*had_secret != has_secret && !runner.has_shed_secret()) =>
             {
                 runner.stop();
             }

@@ -142,6 +142,12 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
             "1 if its copy does not",
             flag(matches!(status.mirror, Mirror::Refuted(_))),
         ),
+        ("key_retired", "1 once the board has retired the round's key", flag(status.key_retired)),
+        (
+            "secret_overdue",
+            "1 while it has its secret a day after the round should have ended",
+            flag(status.secret_overdue),
+        ),
         ("clock_seconds", "This node's clock", status.now_ms as f64 / 1e3),
         ("cutoff_seconds", "The round's cutoff", status.cutoff_ms as f64 / 1e3),
         (

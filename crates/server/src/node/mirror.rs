@@ -13,7 +13,7 @@ use parmix_record::{
 use parmix_store::DiskInputs;
 use tokio::{
     runtime::Handle,
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, mpsc, watch},
     task::spawn_blocking,
     time::{Instant, timeout},
 };
@@ -47,6 +47,7 @@ pub(crate) struct Mirror {
     budget: Budget,
     fetches: Turns,
     status: Mutex<Status>,
+    verified_to: watch::Sender<Option<u64>>,
 }
 
 /// Why a verification stopped short.
@@ -73,7 +74,25 @@ impl Mirror {
     ) -> Self {
         let (fetches, status) =
             (Turns::new(FETCHES_AT_ONCE, remix_after_ms), Mutex::new(Status::Partial));
-        Self { ledger, board, files, fetcher, threads, peers, scratch, budget, fetches, status }
+        let verified_to = watch::Sender::new(None);
+        Self {
+            ledger,
+            board,
+            files,
+            fetcher,
+            threads,
+            peers,
+            scratch,
+            budget,
+            fetches,
+            status,
+            verified_to,
+        }
+    }
+
+    /// The last block of the latest whole record that this node has verified.
+    pub fn verified_to(&self) -> watch::Receiver<Option<u64>> {
+        self.verified_to.subscribe()
     }
 
     pub fn status(&self) -> Status {
@@ -145,9 +164,13 @@ impl Mirror {
     pub async fn give_verdict(&self) -> Result<(), Error> {
         loop {
             match self.verify().await {
-                Ok(()) => {
+                Ok(end_height) => {
                     tracing::info!("the record verifies");
                     self.set_status(Status::Verified);
+                    // A refutation of an earlier record stands, and the secrets may be needed to settle it.
+                    if self.status() == Status::Verified {
+                        self.verified_to.send_replace(end_height);
+                    }
                     return Ok(());
                 }
                 Err(Stop::Record(RecordError::Flaw(flaw))) => {
@@ -168,7 +191,8 @@ impl Mirror {
         }
     }
 
-    async fn verify(&self) -> Result<(), Stop> {
+    /// Returns the last block of the record that it has verified.
+    async fn verify(&self) -> Result<Option<u64>, Stop> {
         let roll = Clone::clone(self.ledger.roll().as_ref());
         let round = self.ledger.round();
         let inputs = DiskInputs::scratch(&self.scratch, round, self.budget.indexes())?;
@@ -187,7 +211,8 @@ impl Mirror {
         let ended = ended.map(|now| now.progress.clone()).map_err(|_| Stop::Record(damaged()))?;
         let (verifier, more) = self.check(verifier, &ended).await?;
         checked.extend(more);
-        verifier.conclude(&checked).map_err(|flaw| Stop::Record(flaw.into()))
+        verifier.conclude(&checked).map_err(|flaw| Stop::Record(flaw.into()))?;
+        Ok(ended.end_height())
     }
 
     /// Checks the blocks up to the one in which `ended` ends, and then the blobs that they call for.

@@ -23,7 +23,8 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 pub(crate) struct Mixing {
     pub(crate) driver: Arc<Driver>,
     pub(crate) ledger: Arc<WatchedLedger>,
-    pub(crate) worker: Arc<dyn Worker>,
+    /// It holds the round secret, and goes with it.
+    pub(crate) worker: parking_lot::Mutex<Option<Arc<dyn Worker>>>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) events: Arc<Events>,
@@ -58,13 +59,19 @@ impl Mixing {
         }
     }
 
+    /// Wipes the round secret from memory, once the jobs that have begun are done. Lost blobs are still fetched.
+    pub(crate) fn drop_worker(&self) {
+        *self.worker.lock() = None;
+    }
+
     fn do_job(
         &self,
         job: &Job,
         queue: Option<Queue>,
         progress: &Progress,
     ) -> Result<Outcome, JobError> {
-        let run = || self.worker.run(job, progress);
+        let Some(worker) = self.worker.lock().clone() else { return Ok(Outcome::default()) };
+        let run = || worker.run(job, progress);
         let (task, checking) = match job.duty() {
             None => return run(),
             Some(Duty::Do(task)) => (task, None),

@@ -116,12 +116,14 @@ impl Node {
             waiting,
             stalled: self.stalled(&health),
             clock_error_ms: health.clock_error_ms,
-            clock_jump_ms: None,
             time_unauthenticated: !self.clock.is_authenticated,
             kept_waiting_ms: self.turned_away.kept_waiting_ms(),
             turned_away: self.turned_away.all(),
             lost_blobs: self.lost_blobs(&health),
             lost_secret,
+            secret_overdue: self.is_secret_overdue(progress),
+            archived_by: progress.archived_by().iter().copied().collect(),
+            key_retired: progress.is_key_retired(),
             absent: missing.absent,
             batches: batches.unwrap_or_default(),
             blamed: Blame::all(progress.blamed()),
@@ -181,6 +183,15 @@ impl Node {
         self.wait
             .lock()
             .note(waiting.map(|(need, _)| (progress.stage(), need)), self.clock.steady_ms());
+    }
+
+    fn is_secret_overdue(&self, progress: &Progress) -> bool {
+        let ended_cutoff_ms = progress.ended().map(Progress::cutoff_ms);
+        self.folder.is_secret_overdue(
+            self.round().manifest().times,
+            ended_cutoff_ms,
+            self.clock.now_ms(),
+        )
     }
 
     /// A retired round has no secret by design.

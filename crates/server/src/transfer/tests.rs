@@ -71,7 +71,7 @@ impl Three {
         let (me, [own, ..]) = (NodeId(0), files.clone());
         let peers = Arc::new(SharedPeers::new(
             core_of(&play, me, &own),
-            RoundClock::start(Arc::new(Clock::new()), round.id()),
+            RoundClock::start(Arc::new(Clock::new())),
         ));
         let fetcher = Fetcher::new(
             &round,

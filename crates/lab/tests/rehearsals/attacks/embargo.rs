@@ -2,7 +2,6 @@
 
 use parmix_api::Happened;
 use parmix_protocol::{Stage, Task};
-use parmix_server::folder::KEPT_AFTER_CUTOFF_MS;
 use serde_json::json;
 
 use super::nodes::{HOUR_MS, Nodes, SERVERS, WITNESS, eventually};
@@ -12,7 +11,7 @@ const DAY_MS: u64 = 24 * HOUR_MS;
 const REVEAL_MS: u64 = 2 * HOUR_MS + 20 * DAY_MS;
 
 #[test]
-fn nodes_decrypt_nothing_under_embargo_and_keep_their_secrets_for_a_week_after_the_result() {
+fn nodes_decrypt_nothing_under_embargo_and_keep_their_secrets_until_the_record_is_archived() {
     let mut nodes = Nodes::with(json!({"reveal_s": 20 * DAY_MS / 1000}));
     nodes.open();
     nodes.vote(8);
@@ -31,24 +30,12 @@ fn nodes_decrypt_nothing_under_embargo_and_keep_their_secrets_for_a_week_after_t
     };
     assert!(!nodes.events.lock().unwrap().iter().any(|event| decrypts(&event.what)));
 
-    nodes.set_clocks(REVEAL_MS);
-    for node in 0..SERVERS {
-        eventually("the ending was noted", || nodes.round_folder(node).ending().unwrap());
-    }
-    assert!(nodes.events.lock().unwrap().iter().any(|event| decrypts(&event.what)));
-
-    // The latest cutoff is more than a week ago, and a restart must not begin the week again.
-    nodes.set_clocks(REVEAL_MS + KEPT_AFTER_CUTOFF_MS - HOUR_MS);
-    nodes.kill(1);
-    nodes.start(1);
-    let restarted = nodes.until_status(1, |status| status.stage == Stage::Published);
-    // Retiring waits for the peers' news, which come every ten seconds.
-    let later = nodes.until_status(1, |status| status.now_ms > restarted.now_ms + 16_000);
-    assert_eq!(later.blamed, []);
+    // The latest cutoff is weeks ago.
     assert!((0..SERVERS).all(|node| nodes.round_folder(node).has_secret()), "retired too soon");
-    nodes.set_clocks(REVEAL_MS + KEPT_AFTER_CUTOFF_MS + HOUR_MS);
-    for node in 0..SERVERS {
-        let is_gone = || (!nodes.round_folder(node).has_secret()).then_some(());
-        eventually("the secret was destroyed", is_gone);
-    }
+    assert!(!later.secret_overdue);
+
+    nodes.set_clocks(REVEAL_MS);
+    (0..SERVERS).for_each(|node| nodes.until_retired(node));
+    assert!(nodes.events.lock().unwrap().iter().any(|event| decrypts(&event.what)));
+    assert_eq!(nodes.until_status(1, |status| status.stage == Stage::Published).blamed, []);
 }

@@ -8,7 +8,7 @@ use parmix_crypto::{MemberId, ServerId, sign::SigningKey};
 use parmix_lab::NodeOptions;
 use parmix_protocol::{Round, Stage, chain::NodeId, federation::upload_digest};
 use parmix_server::{
-    folder::{Folder, KEPT_AFTER_CUTOFF_MS, RoundState},
+    folder::{Folder, RoundState},
     unix_ms,
 };
 use reqwest::StatusCode;
@@ -106,17 +106,13 @@ fn a_round_that_fails_leaves_the_other_alone_and_starts_again_once_mended() {
 }
 
 #[test]
-fn a_week_after_its_latest_cutoff_an_ended_round_loses_its_secret_and_no_other_does() {
+fn an_archived_round_loses_its_secret_and_no_other_does() {
     let (mut nodes, second, issuer) = with_two_rounds();
     nodes.vote(8);
-    nodes.finish(0);
     let secret_of =
         |round: &Round, node| Folder::new(nodes.path(node)).round(round.id()).has_secret();
     assert!((0..SERVERS).all(|node| secret_of(&nodes.stage.round, node)));
-    for node in 0..SERVERS {
-        eventually("the ending was noted", || nodes.round_folder(node).ending().unwrap());
-    }
-    nodes.set_clocks(27 * HOUR_MS + KEPT_AFTER_CUTOFF_MS);
+    nodes.close();
     for node in 0..SERVERS {
         eventually("the secret was destroyed", || {
             (!secret_of(&nodes.stage.round, node)).then_some(())

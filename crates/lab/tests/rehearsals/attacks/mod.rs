@@ -13,6 +13,7 @@ mod overload;
 mod peers;
 mod public;
 mod readers;
+mod retiring;
 mod secrets;
 mod status;
 mod stores;

@@ -184,6 +184,14 @@ impl Nodes {
         })
     }
 
+    /// Waits until a node has retired the round, and has no copy of its secret.
+    #[track_caller]
+    pub fn until_retired(&self, node: usize) {
+        let round = self.round_folder(node);
+        let is_done = || round.is_key_retired() && round.is_retired() && round.is_secret_gone();
+        eventually("the secret was destroyed", || is_done().then_some(()));
+    }
+
     /// Waits until these nodes answer, ready or not.
     pub fn until_listening(&self, nodes: impl IntoIterator<Item = u16>) {
         for node in nodes.into_iter().map(NodeId) {

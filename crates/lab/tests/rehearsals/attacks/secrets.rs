@@ -11,7 +11,7 @@ use parmix_crypto::{MemberId, RoundSecret, ServerId, hazmat, keygen::KeyShare};
 use parmix_protocol::{Progress, Receipt, chain::NodeId};
 use parmix_record::Record;
 
-use super::nodes::{Nodes, WITNESS, eventually};
+use super::nodes::{Nodes, SERVERS, WITNESS, eventually};
 use crate::harness::parmix;
 
 const MEMBERS_ADDRESS: &str = "127.77.77.77";
@@ -39,16 +39,14 @@ fn key_share(progress: &Progress, server: ServerId, round_secret: &[u8]) -> Vec<
 }
 
 /// Every node's signing key, and every server's round secret and key share.
-fn secrets(nodes: &Nodes) -> Vec<(String, Vec<u8>)> {
+fn secrets(nodes: &Nodes, round_secrets: Vec<Vec<u8>>) -> Vec<(String, Vec<u8>)> {
     let dir = nodes.path("record");
     nodes.runtime.block_on(nodes.client.fetch_record(NodeId(0), &dir, |_| ())).unwrap();
     let record = Record::open(&dir).unwrap();
     let read = |node| fs::read(nodes.path(format!("{node}/secrets/signing.key"))).unwrap();
     let signing = |node| (format!("node {node}'s signing key"), read(node));
     let mut secrets = Vec::from_iter((0..=WITNESS).map(signing));
-    for server in record.round().servers() {
-        let round_secret =
-            fs::read(nodes.in_round(server.index(), "secrets/round.secret")).unwrap();
+    for (server, round_secret) in record.round().servers().zip(round_secrets) {
         for share in key_share(record.progress(), server, &round_secret) {
             secrets.push((format!("server {server}'s key share"), share.to_vec()));
         }
@@ -95,9 +93,12 @@ fn the_most_verbose_logs_and_events_of_a_round_hold_no_secret_and_no_members_add
     vote_from_own_address(&nodes, &url);
     nodes.kill(1);
     nodes.start(1);
+    let read = |server| fs::read(nodes.in_round(server, "secrets/round.secret")).unwrap();
+    let round_secrets = (0..SERVERS).map(read).collect();
     nodes.finish(0);
+    (0..SERVERS).for_each(|server| nodes.until_retired(server));
 
-    let secrets = secrets(&nodes);
+    let secrets = secrets(&nodes, round_secrets);
     for node in 0..=WITNESS {
         nodes.kill(node);
         let all = fs::read_to_string(nodes.path(format!("{node}.all"))).unwrap();

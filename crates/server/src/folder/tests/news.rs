@@ -11,7 +11,7 @@ async fn is_confirmed_by(answer: impl Fn(&Bodies, u16, u64) -> Vec<u8>) -> bool 
         let answer = answer(&bodies, peer, forged_ms);
         let _ = exchange.read_news(NodeId(peer), NONCE, &answer[..]).await;
     }
-    exchange.peers_reached_ms() > bodies.now_ms + DAY_MS || exchange.peers_agree_with(forged_ms)
+    exchange.peers_agree_with(forged_ms)
 }
 
 fn news_of(bodies: &Bodies, author: u16, now_ms: u64, asker: u16, nonce: Digest) -> Vec<u8> {
@@ -67,10 +67,7 @@ async fn a_witness_and_too_few_servers_confirm_no_date() {
     for liar in [1, WITNESS as u16] {
         bodies.tell_time(&exchange, liar, forged_ms).await;
     }
-    assert!(
-        exchange.peers_reached_ms() == 0 && !exchange.peers_agree_with(forged_ms),
-        "a witness counted as the honest one"
-    );
+    assert!(!exchange.peers_agree_with(forged_ms), "a witness counted as the honest one");
 }
 
 /// Node 1 has the same wrong date as node 0, node 2 lies, and the rest are cut off.
