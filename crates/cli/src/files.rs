@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use parmix_protocol::Round;
 use parmix_server::durable::{remove_durably, write_durably, write_secret};
 use parmix_store::{Alarm, DiskRoll};
+use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 pub const MANIFEST: &str = "manifest.json";
@@ -24,7 +25,12 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Reads a file that a person has saved, such as `round.toml`.
+/// Reads a file of settings, such as `round.toml`. The outer error is that it cannot be read at all.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<Result<T>> {
+    Ok(parmix_server::text::from_toml(&read(path)?).map_err(anyhow::Error::msg))
+}
+
+/// Reads a file that a person has saved.
 pub fn read_text(path: &Path) -> Result<String> {
     parmix_server::text::decode(&read(path)?)
         .with_context(|| format!("cannot read {}", path.display()))

@@ -1,5 +1,7 @@
 //! The text of a file that a person has saved.
 
+use serde::de::DeserializeOwned;
+
 /// A file is in no encoding that can be told for certain.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -24,6 +26,34 @@ pub fn decode(bytes: &[u8]) -> Result<String, NotText> {
         }
         None => Ok(text),
     }
+}
+
+/// Reads a file of settings. The error says where it is wrong, and why.
+pub fn from_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    let text = decode(bytes).map_err(|error| error.to_string())?;
+    toml::from_str(&text).map_err(|error: toml::de::Error| {
+        // A word processor or a web page puts these in, and they look like what TOML wants.
+        let mut at_fault = error.span().and_then(|span| text.get(span)).unwrap_or_default().chars();
+        let hint = match at_fault
+            .find(|it| matches!(it, '\u{a0}' | '\u{202f}' | '“' | '”' | '‘' | '’' | '„'))
+        {
+            _ if text.parse::<toml::Table>().is_ok() => "",
+            Some(space) if space.is_whitespace() => {
+                "It has a no-break space there; type a plain one."
+            }
+            Some(_) => "It has curly quotes there; type straight ones.",
+            None => "",
+        };
+        format!("{error}{hint}")
+    })
+}
+
+#[test]
+fn a_word_processors_characters_are_named() {
+    let complaint = |text: &str| from_toml::<toml::Table>(text.as_bytes()).unwrap_err();
+    assert!(complaint("a = 1\nb = “Yes”").contains("curly quotes"));
+    assert!(complaint("a =\u{a0}\"Yes\"").contains("no-break space"));
+    assert!(complaint("a\u{a0}= 1").contains("no-break space"));
 }
 
 #[test]

@@ -279,7 +279,7 @@ impl Printer<'_> {
             ("other_issuer", other),
             ("replaces", (credential.version() > is_late.into()).into()),
         ];
-        let given = variables.iter().map(String::as_str).zip(row.cells());
+        let given = variables.iter().map(String::as_str).zip(row.cells().map(str::trim));
         let merged = ADDED_COLUMNS.into_iter().zip(merged.iter().map(|cell| cell.as_str()));
         let cells = given.chain(merged).map(|(name, cell)| (name, Value::from(cell)));
         Ok(cells.chain(added).map(|(name, value)| (name.to_owned(), value)).collect())

@@ -92,7 +92,7 @@ pub fn read(path: Option<&Path>, round: RoundId) -> Result<Vec<Added>> {
         totals: Vec<Added>,
     }
     let Some(path) = path else { return Ok(Vec::new()) };
-    let file: File = toml::from_str(&files::read_text(path)?).with_context(|| {
+    let file: File = files::read_toml(path)?.with_context(|| {
         format!("{} is no file of totals; see `parmix report --help`", path.display())
     })?;
     let Some(named) = file.round.filter(|named| named.len() >= SHORTEST_ID) else {

@@ -72,7 +72,7 @@ struct Plan {
 
 pub fn run(args: &Args) -> Result<ExitCode> {
     let cannot_use = || format!("cannot use {}", args.plan.display());
-    let plan: Plan = toml::from_str(&files::read_text(&args.plan)?).with_context(cannot_use)?;
+    let plan: Plan = files::read_toml(&args.plan)?.with_context(cannot_use)?;
     let dir = args.plan.parent().unwrap_or(Path::new("."));
     let listed =
         plan.servers.iter().map(|it| (it, false)).chain(plan.witnesses.iter().map(|it| (it, true)));

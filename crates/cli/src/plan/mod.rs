@@ -190,17 +190,16 @@ impl Plan {
             path.exists(),
             "there is no {FILE} here; go to the round's folder, or make one with `parmix new FOLDER`"
         );
-        toml::from_str(&files::read_text(path)?).map_err(|error: toml::de::Error| {
+        files::read_toml(path)?.map_err(|error| {
             // TOML gives a line at the end of the file to the last table, which surprises everyone once.
-            let said = error.message();
-            let is_in_question =
-                said.starts_with("unknown field") && said.contains("`options_from`");
+            let said = error.to_string();
+            let is_in_question = said.contains("unknown field") && said.contains("`options_from`");
             let hint = if is_in_question {
                 " (a setting for the whole vote must stand above the first [[question]])"
             } else {
                 ""
             };
-            anyhow::Error::new(error).context(cannot_use() + hint)
+            error.context(cannot_use() + hint)
         })
     }
 

@@ -207,9 +207,8 @@ impl Folder {
     /// The local settings.
     pub fn settings(&self) -> Result<Settings, FolderError> {
         let path = self.settings_file();
-        let text = crate::text::decode(&fs::read(&path).at(&path)?)
-            .map_err(|error| self.bad_settings(error))?;
-        toml::from_str(&text).map_err(|error| self.bad_settings(error))
+        crate::text::from_toml(&fs::read(&path).at(&path)?)
+            .map_err(|error| self.bad_settings(error))
     }
 
     /// They take effect at the node's next start.
