@@ -1,6 +1,6 @@
 # Bug 124: one liar had a fast device sign before the opening
 
-2027-01-06. In force. Fixed, but for a fast device whose look-ups nobody answers, or that shows the last minute.
+2027-01-06. Replaced by [what-a-page-knows](what-a-page-knows.md). Fixed: the page now signs nothing without the proof, whatever its clock shows.
 
 **How it showed.** A device was an hour fast, 20 minutes before the opening. Its first server said "open", with that same time. The page signed, and the liar kept the ballot and cast it after the
 opening. The answers were the member's own, but could no longer be changed. A tester of the clients found it, beside [bug 114](bug-114-signing-before-the-opening.md).
@@ -17,7 +17,7 @@ opening. The answers were the member's own, but could no longer be changed. A te
 or its clock shows the last minute. The ballot then follows on the connection that answered. "a fast device that reaches one honest server signs nothing before the opening" failed before that.
 A liar can so cost its members one more round trip in an overload. Until an honest server answers, the page shows only that it is asking, and has no ballot to send again on a later visit.
 
-**What stays open.** A fast device signs early if no server has answered a look-up, or if its clock shows the vote's last minute or later. `known_issue_124` in the same file shows it.
+**What stays open.** A fast device signs early if no server has answered a look-up, or if its clock shows the vote's last minute or later. The three tests of "a fast device that shows a time…" in the same file now require that it does not.
 
 We tried the same wait for a page that has had no answer. It then signs nothing early, but every member whom an overload keeps out waits too. In Chromium the one connection that got through carried
 a look-up before the ballot, and a further one was opened, so "in an overload, both make a new connection for the ballot" in `generator.test.ts` failed. That round trip falls on those who are nearest to

@@ -7,4 +7,6 @@
 **What was tried.** Laying out the words by language, and moving the checker's styles out of the ballot page, saved about a kilobyte, which later fixes took. The ballot page has 173 KB: 43 are words,
 and about 60 are the libraries for the curve, the hashes and the QR code. It would just fit without French, which is 23 KB. Packing the words would need a newer browser than the pages ask for, and nobody could read them in the file.
 
+A smaller QR encoder has since paid for [more words](what-a-page-knows.md), and left the ballot page at 167 KB.
+
 **Test.** `known_issue_153` in `web/test/unit/build.test.ts` keeps the old limit, beside the limits in force.

@@ -1,6 +1,6 @@
 # The page on the network
 
-2027-01-05. In force. For the ballot page, it replaces the timing of [slowest-receipts](slowest-receipts.md), which `parmix-client` keeps. The rules are in
+2027-01-05. Replaced by [what-a-page-knows](what-a-page-knows.md). For the ballot page, it replaces the timing of [slowest-receipts](slowest-receipts.md), which `parmix-client` keeps. The rules are in
 [the specification](../docs/spec.md#the-ballot-page-on-the-network). [the-end-of-a-backlog](the-end-of-a-backlog.md) replaces its pauses.
 
 ## The problem

@@ -18,7 +18,7 @@ const FOR_MEMBERS = {
 <meta name="parmix-key" content="%KEY%">
 <meta name="parmix-audit-url" content="%AUDIT%">
 <meta name="parmix-translations" content="%TRANSLATIONS%">
-<!-- It includes @noble/curves, @noble/hashes and qr (MIT, Paul Miller). -->
+<!-- It includes @noble/curves, @noble/hashes and qr (MIT, Paul Miller), and lean-qr (MIT, David Evans). -->
 `,
 };
 

@@ -1,7 +1,7 @@
 // Finding one member's ballot in a record that has passed.
 
 import { attempt } from "../crypto/bytes.ts";
-import { entryForm } from "../member/entry.ts";
+import { numberForm } from "../member/entry.ts";
 import { working } from "../member/screen.ts";
 import { codeCard, numberCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
@@ -31,13 +31,12 @@ export function receiptCard(workers: Workers): HTMLElement {
   };
   const change = () => file.files?.[0] && void tell(ofFile(workers, file.files[0]));
   const file = h("input", { id: "receipt", type: "file", change });
-  const labels = { label: t("number.label"), hint: t("number.hint"), action: t("number.action") };
-  const lookUp = (text: string) => void tell(ofNumber(workers, Number(text)));
+  const lookUp = (member: number) => void tell(ofNumber(workers, member));
   return h(
     "section",
     { class: "card" },
     h("h2", {}, t("audit.mine")),
-    entryForm({ id: "number", numeric: true, ...labels }, lookUp),
+    numberForm(lookUp),
     h("p", { class: "hint" }, h("label", { for: "receipt" }, t("saved.hint"))),
     file,
     answer,
@@ -53,9 +52,10 @@ async function ofNumber(workers: Workers, member: number): Promise<Child> {
   const { members, issuing } = workers.round.manifest;
   if (!(member < members + issuing.late_members)) return note("warn", t("audit.notOnRoll"));
   if (!(await workers.hasBallotOf(member))) return note("warn", t("audit.absent"));
-  const { found } = await new Servers(workers.round, member).lookUp(member, "full");
-  if (typeof found === "string") return note("calm", t("audit.present"));
-  return ofReceipt(workers, found.bytes);
+  const servers = new Servers(workers.round, member);
+  const known = await servers.lookUp(member, "full", { withinMs: servers.timing.lookUpMs });
+  if (known.is !== "voted") return note("calm", t("audit.present"));
+  return ofReceipt(workers, known.receipt.bytes);
 }
 
 /** The number matters: a cheating ballot page could have saved the receipt of someone else. */

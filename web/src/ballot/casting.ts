@@ -14,20 +14,31 @@ import type { Reason } from "../protocol/refusal.ts";
 import { ballotCode, readSubmission, versionsOf } from "../protocol/submission.ts";
 import { button, h, note } from "../ui/dom.ts";
 import { showChanged } from "./changed.ts";
-import type { Deadline } from "./deadline.ts";
+import type { Knowledge } from "./knowledge.ts";
+import type { Notices } from "./notices.ts";
 import { type Source, showReceipt } from "./receipt.ts";
 import { forgetDraft, memberStorage } from "./storage.ts";
 import { startAfresh } from "./whose.ts";
 
 export class Casting {
   readonly #stored;
+  private readonly servers: Servers;
+  /** Set once a ballot is on its way, or none can be. No look-up then changes the screen. */
+  isOutOfHand = false;
 
   constructor(
-    private readonly servers: Servers,
+    private readonly knowledge: Knowledge,
     private readonly credential: Credential,
-    private readonly deadline: Deadline,
+    private readonly notices: Notices,
   ) {
     this.#stored = memberStorage(credential);
+    this.servers = knowledge.servers;
+  }
+
+  /** Call this with the visit's last screen. */
+  end(): void {
+    this.isOutOfHand = true;
+    this.knowledge.stop();
   }
 
   /** Shows the receipt that this browser keeps, and returns whether there is one. */
@@ -46,6 +57,7 @@ export class Casting {
 
   /** A member who has just pressed Cast would take a green bar for that of the answers on the screen. */
   refuseAsSecond(): void {
+    this.end();
     forgetDraft();
     showRefusal("already-submitted");
   }
@@ -63,6 +75,7 @@ export class Casting {
 
   /** Shows a receipt that a server held for this member. */
   showFound(receipt: Receipt): void {
+    this.end();
     const sent = this.#stored.submission.read();
     const { round } = this.servers;
     const changed = changeTo(this.credential, versionsOf(round, receipt.entry));
@@ -103,13 +116,14 @@ export class Casting {
 
   /** Keeps trying until the servers give a receipt or a final refusal. */
   async send(submission: Uint8Array): Promise<void> {
+    this.isOutOfHand = true;
     forgetDraft();
     const stored = this.#stored.submission.write(submission);
     const trouble = new TroubleNotice(this.servers);
     show(() => ({
       standing: "unconfirmed",
       isSending: true,
-      aside: this.deadline.timer(),
+      aside: this.notices.timer(),
       title: t("send.title"),
       body: [
         working(t("send.text")),
@@ -119,6 +133,7 @@ export class Casting {
     }));
     const outcome = await this.servers.submit(submission, trouble.failed);
     trouble.stop();
+    this.end();
 
     if (outcome.kind === "receipt") return this.#confirm(outcome.receipt, "now");
     await this.#explain(submission, outcome.reason);
@@ -128,13 +143,14 @@ export class Casting {
   /** The servers' word on the member's slot can say more than their refusal does. */
   async #explain(submission: Uint8Array, reason: Reason): Promise<void> {
     const { round } = this.servers;
-    const hasTwo = this.credential.second !== undefined;
-    const found = hasTwo
-      ? (await this.servers.lookUp(this.credential.member, "full", this.credential)).found
-      : "unknown";
-    if (typeof found !== "string" && this.#isFor(submission, found)) this.#confirm(found, "now");
+    const { credential } = this;
+    const options = { credential, withinMs: this.servers.timing.lookUpMs };
+    const known =
+      credential.second && (await this.servers.lookUp(credential.member, "full", options));
+    if (known?.is === "voted" && this.#isFor(submission, known.receipt))
+      this.#confirm(known.receipt, "now");
     else if (!isChanged(reason)) showRefusal(reason);
-    else showChanged(round, typeof found === "string" && isChanged(found) ? found : reason);
+    else showChanged(round, known?.is === "void" ? known.changed : reason);
   }
 
   /** One of two issuers can sign a member's ballot afresh. That changes its bytes, but not the ballot. */
@@ -149,6 +165,7 @@ export class Casting {
   }
 
   #showReceipt(receipt: Receipt, from: Source): void {
+    this.end();
     forgetDraft();
     showReceipt(this.servers, receipt, from, () => {
       Object.values(this.#stored).forEach((value) => value.clear());

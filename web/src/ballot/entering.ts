@@ -9,13 +9,14 @@ import {
   type Credential,
   type Half,
   codeLetters,
+  findLink,
   linkOfCode,
   readCredential,
 } from "../protocol/credential.ts";
 import type { Round } from "../protocol/round.ts";
 import { h, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
-import { keepLinks, keptLinks, takeLink, waitingLink, withoutPunctuation } from "./storage.ts";
+import { keepLinks, keptLinks, takeLink, waitingLink } from "./storage.ts";
 import { confirmOwner, showOwner } from "./whose.ts";
 
 /** Anything longer is taken for what follows the # of a link, which has 72 characters. */
@@ -67,9 +68,7 @@ function readLink(round: Round, link: string): Entered | Problem {
 
 function readTyped(round: Round, text: string): Entered | Problem {
   const typed = codeLetters(text).length;
-  if (text.includes("#") || typed > LONGEST_CODE) {
-    return readLink(round, withoutPunctuation(text.replace(/^.*#/, "")));
-  }
+  if (text.includes("#") || typed > LONGEST_CODE) return readLink(round, findLink(text) ?? "");
   if (typed !== CODE_LEN) return () => t("start.length", { typed, wanted: CODE_LEN });
   const link = attempt(() => linkOfCode(round.id, text));
   return link ? readLink(round, link) : () => t("start.mistyped");

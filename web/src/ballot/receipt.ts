@@ -23,8 +23,9 @@ export function showReceipt(servers: Servers, receipt: Receipt, from: Source, fo
     standing: from === "elsewhere" ? "used" : "cast",
     title: t(from === "elsewhere" ? "used.title" : "receipt.cast"),
     body: [
-      from === "elsewhere" && note("warn", t("used.text")),
       h("p", { class: "lead" }, receiptFacts(round, receipt)),
+      // Browsers drop what they store, so a ballot that this one does not know is usually the member's own.
+      from === "elsewhere" && note("calm", t("used.text")),
       from === "earlier" && note("calm", t("receipt.firstStands")),
       codeCard(
         ballotCode(round, receipt),

@@ -2,7 +2,7 @@
 
 import { attempt, concat, fromBase64Url, toBase64Url, toHex } from "../crypto/bytes.ts";
 import { hash } from "../crypto/hash.ts";
-import { type Half, readCredential } from "../protocol/credential.ts";
+import { type Half, findLink, readCredential } from "../protocol/credential.ts";
 import type { Ballot } from "../protocol/form.ts";
 import { eraseTab, keepInTab, keptInTab } from "./tab.ts";
 
@@ -69,17 +69,12 @@ export function forgetLastVisit(): void {
  * sharing or bookmarking the page does not give the vote away.
  */
 export function takeLink(): string {
-  const given = withoutPunctuation(location.hash.slice(1));
+  const given = findLink(location.hash) ?? location.hash.slice(1);
   if (!given) return "";
   if (keepLinks([given])) {
     attempt(() => history.replaceState(null, "", location.pathname + location.search));
   }
   return given;
-}
-
-/** A mail program may take the full stop or the bracket after a link for a part of it. */
-export function withoutPunctuation(fragment: string): string {
-  return (attempt(() => decodeURIComponent(fragment)) ?? fragment).replace(/[^\w-]+$/, "");
 }
 
 /** Returns whether they were kept. */

@@ -2,49 +2,61 @@
 
 import type { PublicKey } from "../crypto/encryption.ts";
 import { newsCard } from "../member/news.ts";
-import { actions, obtainKey, show, showWaiting } from "../member/screen.ts";
+import {
+  type Screen,
+  actions,
+  obtainKey,
+  restate,
+  show,
+  showWaiting,
+  working,
+} from "../member/screen.ts";
 import { answers, codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
-import { type Manner, Servers } from "../net/servers.ts";
-import { type Voting, allQuestions } from "../protocol/api.ts";
-import { type Credential, isChanged } from "../protocol/credential.ts";
+import { TroubleNotice } from "../member/trouble.ts";
+import type { Manner } from "../net/lookup.ts";
+import { Servers } from "../net/servers.ts";
+import { allQuestions } from "../protocol/api.ts";
+import type { Credential } from "../protocol/credential.ts";
 import { blankBallot, constituencyOf } from "../protocol/form.ts";
 import type { Round } from "../protocol/round.ts";
 import { SealedBallot } from "../protocol/sealed.ts";
-import { type Child, button, h, note } from "../ui/dom.ts";
+import { button, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
 import { prose, words } from "../ui/wording.ts";
 import { Casting } from "./casting.ts";
 import { showChanged } from "./changed.ts";
-import { Deadline } from "./deadline.ts";
+import { Knowledge } from "./knowledge.ts";
+import { Notices } from "./notices.ts";
 import { offerTest } from "./opening.ts";
 import { newOrderSeed } from "./order.ts";
 import { ballotForm } from "./questions.ts";
 import { type Draft, forgetDraft, keepDraft, keptDraft } from "./storage.ts";
 
-const MINUTE_MS = 60_000;
-
 export const vote = (round: Round, credential: Credential) => new Visit(round, credential).begin();
 
 class Visit {
   readonly #servers: Servers;
+  readonly #knowledge: Knowledge;
+  readonly #notices: Notices;
   readonly #casting: Casting;
-  readonly #deadline: Deadline;
   readonly #constituency: number;
   #draft: Draft;
-  /** What T+1 servers last agreed on, or one server and the page's clock. */
-  #voting: Voting | "unknown" = "unknown";
-  /** Whether T+1 servers have said that the member has no ballot. */
-  #isSurelyUnused = false;
   #connectedAtMs = -Infinity;
+  #hasReviewed = false;
+  /** A part of the banner that is on the screen only with an uncast ballot. */
+  #uncast: HTMLElement | undefined;
+  /** Called when the page learns something, by a screen that waits for that. */
+  #learnt = () => {};
 
   constructor(
     private readonly round: Round,
     private readonly credential: Credential,
   ) {
     this.#servers = new Servers(round, credential.member);
-    this.#deadline = new Deadline(this.#servers, credential.member);
-    this.#casting = new Casting(this.#servers, credential, this.#deadline);
+    this.#knowledge = new Knowledge(this.#servers, credential, () => this.#follow());
+    this.#notices = new Notices(this.#knowledge);
+    this.#casting = new Casting(this.#knowledge, credential, this.#notices);
     this.#constituency = constituencyOf(round.manifest, credential.member);
     this.#draft = keptDraft(credential) ?? this.#blankDraft(newOrderSeed());
   }
@@ -57,73 +69,93 @@ class Visit {
     if (this.#casting.showStoredReceipt()) return;
     const fetching = this.#servers.key();
     // One liar's "no ballot" must not make the page say that a ballot in the box is unconfirmed.
-    if (!(await this.#mayStillVote(this.#casting.hasSent ? "full" : "quick"))) return;
+    await this.#consult(this.#casting.hasSent ? "full" : "quick");
+    if (!this.#casting.hasSent) await this.#admitIgnorance();
+    if (this.#casting.isOutOfHand) return;
     const choose = async () => this.#choose(await obtainKey(this.#servers, fetching));
-    if (!this.#casting.showUnconfirmed(choose)) await choose();
+    if (!this.#casting.showUnconfirmed(() => void choose())) await choose();
   }
 
-  /** Asks the servers about this member. If they have voted, or cannot, it says so. */
-  async #mayStillVote(manner: Manner, isCasting = false): Promise<boolean> {
+  /** Waits a little for the servers' word on this member. The look-up goes on after that. */
+  async #consult(manner: Manner): Promise<void> {
     showWaiting(() => t("loading.member"));
-    const { found, isCertain } = await this.#lookUp(manner);
-    if (typeof found !== "string") {
-      if (isCasting) this.#casting.refuseAsSecond();
-      else this.#casting.showFound(found);
-      return false;
+    const waited = new Promise((over) => setTimeout(over, this.#servers.timing.lookUpMs));
+    await Promise.race([this.#knowledge.ask(manner), waited]);
+  }
+
+  /** After the close, a blank ballot would itself say that voting is open. So it waits for an answer, or a press. */
+  async #admitIgnorance(): Promise<void> {
+    const isIgnorant = () => this.#knowledge.outlook === "unknownLate";
+    if (this.#casting.isOutOfHand || !isIgnorant()) return;
+    await new Promise<void>((goOn) => {
+      this.#learnt = () => isIgnorant() || goOn();
+      show(() => ({
+        title: t("over.title"),
+        body: [
+          h(
+            "p",
+            { class: "lead" },
+            t("over.lead", { cutoff: moment(this.#servers.cutoff.closeMs) }),
+          ),
+          h("p", {}, t("over.text")),
+          actions(button("plain", t("over.try"), goOn)),
+        ],
+      }));
+    });
+  }
+
+  /** Brings the screen into line with what is known, whenever that may have changed. */
+  #follow(): void {
+    this.#notices.update();
+    this.#learnt();
+    if (this.#casting.isOutOfHand) return;
+    const [{ known }, { member }] = [this.#knowledge, this.credential];
+    if (known.is === "voted") {
+      // Whoever has reviewed answers would take a receipt to be for those.
+      if (this.#hasReviewed) this.#casting.refuseAsSecond();
+      else this.#casting.showFound(known.receipt);
+    } else if (known.is === "void") {
+      this.#casting.end();
+      showChanged(this.round, known.changed, false, () => newsCard(this.#servers, false, member));
+    } else if (known.is === "closed") {
+      this.#casting.end();
+      show(() => ({
+        standing: "unused",
+        title: t("refused.closed.title"),
+        body: [h("p", {}, t("closed.text")), newsCard(this.#servers, true, member)],
+      }));
+    } else if (this.#uncast?.isConnected) {
+      restate(this.#notices.standing);
     }
-    if (isChanged(found)) {
-      showChanged(this.round, found, false, () =>
-        newsCard(this.#servers, false, this.credential.member),
-      );
-      return false;
-    }
-    [this.#voting, this.#isSurelyUnused] = [found, isCertain];
-    if (found !== "closed") return true;
+  }
+
+  /** Shows a screen of the uncast ballot, whose banner follows what is known. */
+  #show = (draw: () => Screen): void => {
+    if (this.#casting.isOutOfHand) return;
     show(() => ({
-      standing: "unused",
-      title: t("refused.closed.title"),
-      body: [h("p", {}, t("closed.text")), newsCard(this.#servers, true, this.credential.member)],
+      ...draw(),
+      standing: this.#notices.standing,
+      aside: (this.#uncast = this.#notices.timer()),
     }));
-    return false;
-  }
-
-  #lookUp = (manner: Manner) =>
-    this.#servers.lookUp(this.credential.member, manner, this.credential);
-
-  /** One server's "no ballot" may be a lie, so the member can ask for more. */
-  #unusedNote(key: PublicKey): Child {
-    const ask = async () => (await this.#mayStillVote("full")) && this.#choose(key);
-    if (this.#isSurelyUnused) {
-      return h("p", { class: "hint" }, t("unused.many", { threshold: this.round.threshold }));
-    }
-    const said = this.#voting !== "unknown" && `${t("unused.one")} `;
-    return h(
-      "p",
-      { class: "hint aside" },
-      said,
-      button("plain", t("unused.ask"), () => void ask()),
-    );
-  }
+  };
 
   #choose(key: PublicKey): void {
     const { title, description, form } = this.round.manifest;
     const keep = () => keepDraft(this.credential, this.#draft);
+    const askMore = () => void this.#consult("full").then(() => this.#choose(key));
     // The order must survive a reload even before there is an answer.
     if (allQuestions(form).some((question) => question.random_order)) keep();
-    show(() => ({
-      standing: "uncast",
-      aside: this.#timeLeft(),
+    this.#show(() => ({
       title: words(title),
       body: [
         prose(description),
-        this.#deadline.notice(),
-        this.#deadline.warning(),
-        this.#isEarly() && this.#earlyNote(),
-        this.#voting === "unknown" && note("warn", t("choose.unchecked")),
+        this.#notices.close(),
+        this.#notices.warning(),
         allQuestions(form).length === 0 && senderNote(this.round),
         ballotForm(form, this.#constituency, this.#draft, keep, () => this.#review(key)),
-        this.#unusedNote(key),
-        limits(this.#servers),
+        this.#notices.unused(() => button("plain", t("unused.ask"), askMore)),
+        this.#notices.smallPrint(),
+        limits(this.round),
       ],
     }));
   }
@@ -138,21 +170,21 @@ class Visit {
       forgetDraft();
       change();
     };
-    const test = () => offerTest(sealed, { change, restart });
+    const test = () => offerTest(sealed, { show: this.#show, change, restart });
+    this.#hasReviewed = true;
     this.#connect();
-    show(() => ({
-      standing: "uncast",
-      aside: this.#timeLeft(),
+    this.#show(() => ({
       title: t("review.title"),
       back: change,
       body: [
         h("p", { class: "lead" }, t("review.lead")),
-        this.#deadline.warning(),
         answers(form, this.#constituency, this.#draft),
         actions(
           button("primary", t("review.cast"), () => void this.#cast(sealed, change)),
           button("plain", t("review.change"), change),
         ),
+        // Above the buttons, a warning that comes or goes would move them under a finger.
+        this.#notices.warning(),
         codeCard(
           sealed.code,
           t("review.codeHint"),
@@ -166,80 +198,52 @@ class Visit {
   #connect(): void {
     if (performance.now() - this.#connectedAtMs < this.#servers.timing.keepMs) return;
     this.#connectedAtMs = performance.now();
-    void this.#lookUp("keep");
+    void this.#knowledge.ask("keep");
   }
 
-  /** Nothing is signed before the opening: a server could keep it, and cast it later. */
+  /** Nothing is signed without the proof of the opening: a server could keep it, and cast it later. */
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {
-    if (this.#mayBeEarly() && !(await this.#mayStillVote("full", true))) return;
-    if (this.#isUnproved() && !this.#isEarly() && !this.#servers.clock.isAgreed) {
-      showWaiting(() => t("loading.member"));
-      if (await this.#servers.isBeforeOpening(this.credential.member, this.#hasTime)) {
-        this.#voting = "not-open";
-        this.#servers.clock.forget();
-      }
-    }
-    if (this.#isEarly() && this.#voting === "unknown") {
-      return show(() => ({
-        standing: "uncast",
-        title: t("early.unasked"),
-        back: change,
-        body: [
-          note("warn", t("early.byDevice")),
-          actions(
-            button("primary", t("retry"), () => void this.#cast(sealed, change)),
-            button("plain", t("early.back"), change),
-          ),
-        ],
-      }));
-    }
-    if (this.#isEarly()) {
-      return show(() => ({
-        standing: "uncast",
-        title: t("early.title"),
-        back: change,
-        body: [
-          this.#earlyNote(),
-          h("p", {}, t("early.text")),
-          actions(button("primary", t("early.back"), change)),
-        ],
-      }));
-    }
+    if (!this.#servers.hasOpened && !(await this.#awaitOpening(change))) return;
+    if (!this.#servers.hasOpened) return this.#showEarly(change);
     // Another tab may have sent a ballot meanwhile, and only the first counts.
     if (this.#casting.refuseIfCast() || this.#casting.showUnconfirmed(change)) return;
     await this.#casting.send(sealed.cast());
   }
 
-  /**
-   * A liar can bear out a fast clock, so without a proof of the opening it takes T+1 servers. That wait could cost
-   * the ballot if no server answers, or the cutoff is near.
-   */
-  #mayBeEarly(): boolean {
-    const [nowMs, { open_ms }] = [this.#servers.clock.nowMs(), this.round.manifest.times];
-    if (this.#voting === "not-open" && nowMs < open_ms + MINUTE_MS) return true;
-    return this.#isEarly() || this.#isUnproved();
+  /** Returns once the opening is proved, or T+1 servers deny it. It is false if the ballot is no longer to be cast. */
+  async #awaitOpening(change: () => void): Promise<boolean> {
+    const trouble = new TroubleNotice(this.#servers);
+    let isWanted = true;
+    const back = () => {
+      isWanted = false;
+      // That ends the look-up below, which hurries for the close.
+      void this.#knowledge.ask("quick");
+      change();
+    };
+    this.#show(() => ({
+      title: t("held.title"),
+      back,
+      body: [
+        working(t("held.text")),
+        actions(button("plain", t("held.back"), back)),
+        trouble.draw(),
+      ],
+    }));
+    await this.#knowledge.ask("cast", trouble.failed);
+    trouble.stop();
+    return isWanted && !this.#casting.isOutOfHand;
   }
 
-  /** Whether servers have answered and left the opening in doubt, while there is time to ask more. */
-  #isUnproved(): boolean {
-    const isAgreed = this.#voting === "open" && this.#isSurelyUnused;
-    return this.#servers.hasOpened === false && !isAgreed && this.#hasTime();
-  }
-
-  #hasTime = () => this.#servers.clock.nowMs() < this.#servers.cutoff.atMs - MINUTE_MS;
-
-  #isEarly(): boolean {
-    if (this.#voting === "open") return false;
-    const { clock } = this.#servers;
-    // A clock that no server has borne out cannot overrule the servers.
-    if (this.#voting === "not-open" && !clock.isChecked) return true;
-    return clock.nowMs() < this.round.manifest.times.open_ms;
-  }
-
-  #timeLeft = () => !this.#isEarly() && this.#deadline.timer();
-
-  #earlyNote() {
-    return note("warn", t("early.note", { open: moment(this.round.manifest.times.open_ms) }));
+  #showEarly(change: () => void): void {
+    this.#show(() => ({
+      title: t("early.title"),
+      back: change,
+      body: [
+        this.#notices.warning(),
+        h("p", {}, t("early.text")),
+        actions(button("primary", t("early.back"), change)),
+      ],
+    }));
   }
 }
 
@@ -249,19 +253,14 @@ function senderNote({ manifest }: Round): HTMLElement {
   return note("warn", t("choose.senders", { issuer }));
 }
 
-function limits({ round: { manifest }, cutoff }: Servers): HTMLElement {
+function limits({ manifest }: Round): HTMLElement {
   const issuer = manifest.issuing.issuers.length === 1 ? "issuer" : "issuers";
   const points = ["secret", "public", "device", "proof", issuer] as const;
   const list = points.map((point) => h("li", {}, t(`limits.${point}`)));
-  const times = {
-    close: moment(cutoff.closeMs, "2-digit"),
-    cutoff: moment(cutoff.atMs, "2-digit"),
-  };
   return h(
     "details",
     {},
     h("summary", {}, t("limits.title")),
     h("ul", {}, list, h("li", {}, t("start.history"))),
-    h("p", { class: "hint" }, t("limits.times", times)),
   );
 }

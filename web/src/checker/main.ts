@@ -2,7 +2,7 @@
 //
 // It never takes a credential, so its host cannot vote for anyone.
 
-import { entryForm } from "../member/entry.ts";
+import { entryForm, numberForm } from "../member/entry.ts";
 import { newsCard } from "../member/news.ts";
 import { builtInRound } from "../member/round.ts";
 import { actions, show } from "../member/screen.ts";
@@ -49,15 +49,14 @@ function testCard(): HTMLElement {
 }
 
 function receiptCard(): HTMLElement {
-  const check = (text: string) => void report(checkNumber(servers, Number(text)));
-  const labels = { label: t("number.label"), hint: t("number.hint"), action: t("number.action") };
+  const check = (member: number) => void report(checkNumber(servers, member));
   const change = () => file.files?.[0] && void report(checkFile(servers, file.files[0]));
   const file = h("input", { id: "receipt", type: "file", change });
   return h(
     "section",
     { class: "card" },
     h("h2", {}, t("checker.receipt")),
-    entryForm({ id: "number", numeric: true, ...labels }, check),
+    numberForm(check),
     h("p", { class: "hint" }, h("label", { for: "receipt" }, t("saved.hint"))),
     file,
   );

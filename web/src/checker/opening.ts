@@ -5,7 +5,7 @@ import { obtainKey } from "../member/screen.ts";
 import { answers, codeCard, numberCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import type { Servers } from "../net/servers.ts";
-import { linkOfCode, readCredential } from "../protocol/credential.ts";
+import { findLink, linkOfCode } from "../protocol/credential.ts";
 import { constituencyOf } from "../protocol/form.ts";
 import { openedBallot, readOpening } from "../protocol/sealed.ts";
 import { ballotCode } from "../protocol/submission.ts";
@@ -14,8 +14,7 @@ import { type Verdict, problem } from "./verdict.ts";
 
 export async function checkOpening(servers: Servers, text: string): Promise<Verdict> {
   const { round } = servers;
-  const link = attempt(() => linkOfCode(round.id, text)) ?? text.replace(/^.*#/, "");
-  if (attempt(() => readCredential(link))) return problem("credential");
+  if (attempt(() => linkOfCode(round.id, text)) ?? findLink(text)) return problem("credential");
   const opening = attempt(() => readOpening(text));
   if (!opening) return problem("notATest");
   if (!equalBytes(opening.round, round.id)) return problem("otherRound");

@@ -15,11 +15,11 @@ export async function checkNumber(servers: Servers, member: number): Promise<Ver
   const { members, issuing } = servers.round.manifest;
   if (!(member < members + issuing.late_members)) return problem("notOnRoll");
   showWaiting(() => t("news.asking"));
-  const { found } = await servers.lookUp(member, "full");
-  if (typeof found !== "string") return genuine(servers, found);
-  if (found === "unknown") return problem("noAnswer");
+  const known = await servers.lookUp(member, "full", { withinMs: servers.timing.patienceMs });
+  if (known.is === "voted") return genuine(servers, known.receipt);
+  if (known.is === "unknown") return problem("noAnswer");
   // Before the seal, the one honest server among those that agree may be cut off from the board.
-  return problem(found === "closed" ? "noBallot" : "noBallotYet");
+  return problem(known.is === "closed" ? "noBallot" : "noBallotYet");
 }
 
 export async function checkFile(servers: Servers, file: File): Promise<Verdict> {

@@ -1,7 +1,9 @@
 // A form of one text field.
 
+import { readVoterNumber } from "../protocol/credential.ts";
 import { h } from "../ui/dom.ts";
 import { actions } from "./screen.ts";
+import { t } from "./text.ts";
 
 export interface Entry {
   id: string;
@@ -13,6 +15,14 @@ export interface Entry {
   value?: string;
 }
 
+/** `entered` gets NaN for anything but a number. */
+export function numberForm(entered: (member: number) => void): HTMLElement {
+  const labels = { label: t("number.label"), hint: t("number.hint"), action: t("number.action") };
+  return entryForm({ id: "number", numeric: true, ...labels }, (_, typed) =>
+    entered(readVoterNumber(typed)),
+  );
+}
+
 /** `entered` gets the text without its spaces, which mail programs add to long lines, and as typed. */
 export function entryForm(
   entry: Entry,
@@ -20,7 +30,7 @@ export function entryForm(
 ): HTMLElement {
   const { id, label, hint, action, numeric } = entry;
   const verbatim = { autocomplete: "off", autocapitalize: "none", spellcheck: "false" };
-  const digits = numeric ? { inputmode: "numeric", pattern: "[0-9 ]+" } : {};
+  const digits = numeric ? { inputmode: "numeric" } : {};
   const input = h("input", { id, type: "text", required: true, ...verbatim, ...digits });
   input.value = entry.value ?? "";
   const submit = (event: Event) => {

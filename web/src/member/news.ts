@@ -40,7 +40,8 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
   const [answer, counts] = [h("div", { role: "status" }), h("div")];
   const { reveal_ms } = round.manifest.times;
   const when = reveal_ms ? t("news.due", { reveal: moment(reveal_ms) }) : t("news.hint");
-  const hint = h("p", { class: "hint" }, when);
+  const isAhead = servers.clock.nowMs() < (reveal_ms || servers.cutoff.atMs);
+  const hint = h("p", { class: "hint" }, isAhead && when);
   const ask = async () => {
     fill(answer, working(t("news.asking")));
     fill(counts);

@@ -7,10 +7,12 @@ import type { Text } from "../protocol/api.ts";
 import { type Child, type Tone, button, fill, h } from "../ui/dom.ts";
 import { masthead } from "../ui/masthead.ts";
 import { prose } from "../ui/wording.ts";
+import { settle } from "./settling.ts";
 import { t } from "./text.ts";
 
 const TONES = {
   uncast: "warn",
+  unknown: "warn",
   unconfirmed: "warn",
   cast: "good",
   used: "calm",
@@ -19,9 +21,11 @@ const TONES = {
   void: "bad",
 } satisfies Record<string, Tone>;
 
+export type Standing = keyof typeof TONES;
+
 export interface Screen {
   /** Absent where the page is not handling the member's own ballot. */
-  standing?: keyof typeof TONES;
+  standing?: Standing;
   title: string;
   body: Child;
   /** Shown in the banner, beside the standing. */
@@ -82,20 +86,27 @@ export function reloadQuietly(): void {
 export function show(draw: () => Screen): void {
   const render = () => {
     const { standing, title, body, aside, isSending = false, back } = draw();
-    const said = standing ? t(`standing.${standing}`) : "";
-    document.title = said ? `${said} – ${title}` : title;
     fill(top, masthead(t("brand"), t("language"), render));
-    banner.className = standing ? `standing ${TONES[standing]}` : "";
-    if (status.textContent !== said) fill(status, said);
     fill(beside, aside);
     const heading = h("h1", { tabindex: -1, dir: "auto" }, title);
     fill(main, owner?.(isSending), heading, body, helpCard());
+    restate(standing);
     goBack = back;
     if (back && history.state !== FURTHER) attempt(() => history.pushState(FURTHER, ""));
   };
   render();
   main.querySelector("h1")?.focus({ preventScroll: true });
   scrollTo(0, 0);
+  settle(main);
+}
+
+/** Changes the banner, and leaves the rest of the screen as it is. */
+export function restate(standing: Standing | undefined): void {
+  const said = standing ? t(`standing.${standing}`) : "";
+  const title = main.querySelector("h1")?.textContent ?? "";
+  document.title = said ? `${said} – ${title}` : title;
+  banner.className = standing ? `standing ${TONES[standing]}` : "";
+  if (status.textContent !== said) fill(status, said);
 }
 
 const helpCard = () =>

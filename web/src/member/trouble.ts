@@ -3,9 +3,9 @@
 // It says what became of the page's own requests. It asks the servers only when the member does,
 // since every waiting page would otherwise add to an overload.
 
+import type { Reply } from "../net/delivery.ts";
 import type { Servers } from "../net/servers.ts";
 import { givenUp } from "../net/standstill.ts";
-import type { Reply } from "../net/walk.ts";
 import { nodesOf } from "../protocol/api.ts";
 import { type Trouble, troubleIn } from "../protocol/reports.ts";
 import { type Child, button, fill, h, note } from "../ui/dom.ts";

@@ -1,18 +1,29 @@
 // The time by which the page acts and counts down, since a device's own may be wrong by days.
 
-/** Clocks this close are the same for a countdown, and these for hurrying at the cutoff. */
+/** Clocks this close are the same for a countdown, and these in its last minute. */
 export const [ROUGHLY_MS, CLOSELY_MS] = [10_000, 1_000];
 
 export class Clock {
   /** How far the servers are ahead of this device, once that is known. */
   #aheadMs: number | undefined;
   #isAgreed = false;
+  #furthestAheadMs = 0;
 
   constructor(private readonly threshold: number) {}
 
   /** The servers' time if T+1 have agreed on it, and otherwise the device's. */
   nowMs(): number {
     return Date.now() + (this.#aheadMs ?? 0);
+  }
+
+  /** The time by whichever clock is furthest ahead. A ballot hurries by this, so no liar can make it late. */
+  latestMs(): number {
+    return Date.now() + this.#furthestAheadMs;
+  }
+
+  /** Notes how far one server is ahead of this device. */
+  hear(aheadMs: number): void {
+    this.#furthestAheadMs = Math.max(this.#furthestAheadMs, aheadMs);
   }
 
   /** Whether a server has borne the time out. */
@@ -40,7 +51,7 @@ export class Clock {
     for (let first = 0; first + this.threshold <= latestFirst.length; first++) {
       const group = latestFirst.slice(first, first + this.threshold);
       if (group[0]! - group.at(-1)! > withinMs) continue;
-      // The second latest, so that no one server can make the page hurry.
+      // The second latest, so that no one server can shorten the countdown.
       this.#aheadMs = group[1] ?? group[0];
       this.#isAgreed = true;
       return true;
@@ -49,6 +60,6 @@ export class Clock {
   }
 
   forget(): void {
-    [this.#aheadMs, this.#isAgreed] = [undefined, false];
+    [this.#aheadMs, this.#isAgreed, this.#furthestAheadMs] = [undefined, false, 0];
   }
 }

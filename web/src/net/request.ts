@@ -7,8 +7,8 @@ export interface Request {
   body?: Uint8Array;
   /** The longest answer that is read. */
   mostBytes: number;
-  /** Hears that the answer from `url` was longer than `mostBytes`. */
-  onTooLong?: (url: string, mostBytes: number) => void;
+  /** Hears that the answer was longer than `mostBytes`. */
+  onTooLong?: () => void;
 }
 
 export interface Answer {
@@ -81,7 +81,7 @@ export async function request(
       length += part.length;
       if (length > mostBytes) {
         drop();
-        onTooLong?.(url, mostBytes);
+        onTooLong?.();
       }
       ensure(length <= mostBytes, "the answer is too long");
     }

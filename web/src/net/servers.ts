@@ -1,20 +1,20 @@
-// What a member asks of the servers, by section 3.6 of the specification.
+// What a member asks of the servers, by docs/spec-clients.md.
 
 import { attempt, ensure, equalBytes, toHex } from "../crypto/bytes.ts";
 import type { PublicKey } from "../crypto/encryption.ts";
-import type { NoBallot, Status } from "../protocol/api.ts";
+import type { Status } from "../protocol/api.ts";
 import type { Credential } from "../protocol/credential.ts";
-import { type Receipt, checkKey, checkReceipt, provesOpening } from "../protocol/receipt.ts";
+import { type Receipt, checkKey, checkReceipt } from "../protocol/receipt.ts";
 import { type Reason, checkRefusal } from "../protocol/refusal.ts";
-import type { Round } from "../protocol/round.ts";
+import { type Round, closeOf } from "../protocol/round.ts";
 import { Clock } from "./clock.ts";
 import { Cutoff } from "./cutoff.ts";
-import { Delivery, type Errand } from "./delivery.ts";
-import { Inquiry, type Lookup } from "./lookup.ts";
-import { type Answer, OK, type Unfinished, json, request } from "./request.ts";
+import { type Errand, deliver } from "./delivery.ts";
+import { Inquiry, type Known, type Manner, UNKNOWN } from "./lookup.ts";
+import { OK, type Unfinished, json, request } from "./request.ts";
+import { Schedule, orderOf } from "./schedule.ts";
 import { TIMING } from "./timing.ts";
 import { rememberedUnfinished } from "./unfinished.ts";
-import { type Reply, Walk, orderOf } from "./walk.ts";
 
 /** A receipt grows by 130 kB for each hour in which liars let no block become final. */
 const FIRST_RECEIPT_BYTES = 1 << 20;
@@ -24,122 +24,132 @@ export const MOST_RECEIPT_BYTES = 1 << 28;
 const MOST_SUMMARY_BYTES = 4 << 20;
 const MOST_STATUS_BYTES = 4 << 20;
 const REFUSED = 422;
+/** For a manifest that has no closing period. */
+const DEFAULT_CLOSING_MS = 10_000;
 
 export type Outcome = { kind: "receipt"; receipt: Receipt } | { kind: "refused"; reason: Reason };
 
-/** A `quick` look-up may rest on one server. So may `keep`, which leaves its connection open for a ballot. */
-export type Manner = "quick" | "keep" | "full";
+export interface LookUpOptions {
+  /** With this, it also finds out whether that has been replaced or revoked. */
+  credential?: Credential;
+  /** Without this, it goes on until it knows, or the next look-up or a ballot takes its place. */
+  withinMs?: number;
+  failed?: Errand<Known>["failed"];
+}
 
 export class Servers {
   readonly clock: Clock;
   readonly cutoff: Cutoff;
-  hasOpened?: boolean;
-  /** The servers in this member's order, with the one to ask next first. */
-  #order: number[];
-  /** How long the last look-up's answer took, if it got one. */
-  #answerMs: number | undefined;
-  #failedLookUps = 0;
+  hasOpened = false;
+  /** The server to ask first. */
+  #first: number;
+  /** How long the last look-up's last answer took. */
+  #answerMs = Infinity;
+  #looking: AbortController | undefined;
   readonly unfinished: Unfinished[];
   /** The longest receipt that is read. It grows once T+1 servers have exceeded it, since one of them is honest. */
   #receiptBytes = FIRST_RECEIPT_BYTES;
-  readonly #exceeders = new Set<string>();
+  readonly #exceeders = new Set<number>();
 
   constructor(
     readonly round: Round,
-    member: number,
+    private readonly member: number,
     readonly timing = TIMING,
   ) {
     this.clock = new Clock(round.threshold);
     this.cutoff = new Cutoff(round);
     this.unfinished = rememberedUnfinished(round);
-    this.#order = orderOf(member, round.manifest.servers.length);
+    this.#first = member;
   }
 
   /** The key that the page was built with, or else one from the servers. */
   async key(): Promise<PublicKey | undefined> {
     const { round, timing } = this;
     if (round.keyReceipt) return checkKey(round, round.keyReceipt);
-    const errand = { ...this.#errand(), judge: (answer: Answer) => checkKey(round, answer.bytes) };
-    const walk = this.#walk("/v1/key");
-    const timer = setTimeout(() => walk.end(), timing.keyMs);
-    const key = await new Delivery(walk, errand, timing).run();
+    const errand: Errand<PublicKey> = {
+      send: this.#sender("/v1/key"),
+      judge: ({ answer }) => checkKey(round, answer.bytes),
+      closeInMs: () => Infinity,
+    };
+    const over = new AbortController();
+    const timer = setTimeout(() => over.abort(), timing.patienceMs);
+    const key = await deliver(this.#schedule(timing.silenceMs), errand, over.signal);
     clearTimeout(timer);
     return key;
   }
 
   /** Keeps trying until there is a receipt, or T+1 servers refuse for one reason. */
-  async submit(body: Uint8Array, failed = (_: Reply) => {}): Promise<Outcome> {
-    const { round } = this;
-    const refusers = new Map<Reason, Set<number>>();
-    const judge = ({ status, bytes }: Answer): Outcome => {
-      if (status !== REFUSED) {
-        const receipt = checkReceipt(round, bytes);
+  async submit(body: Uint8Array, failed?: Errand<Outcome>["failed"]): Promise<Outcome> {
+    const { round, timing } = this;
+    this.stopLooking();
+    const judge: Errand<Outcome>["judge"] = ({ server, answer }, refuse) => {
+      if (answer.status !== REFUSED) {
+        const receipt = checkReceipt(round, answer.bytes);
         ensure(equalBytes(receipt.entry, body), "the receipt is for another submission");
         return { kind: "receipt", receipt };
       }
-      const { server, reason } = checkRefusal(round, body, bytes);
-      const agreed = (refusers.get(reason) ?? new Set<number>()).add(server);
-      refusers.set(reason, agreed);
-      ensure(agreed.size >= round.threshold, "those who refuse may all be lying");
-      return { kind: "refused", reason };
+      const { server: signer, reason } = checkRefusal(round, body, answer.bytes);
+      ensure(signer === server, "the refusal is another server's");
+      return refuse(reason) ? { kind: "refused", reason } : undefined;
     };
-    // An extension may yet lose to the seal, so the manifest's cutoff stays one to hurry for.
-    const cutoffsMs = () => [round.manifest.times.cutoff_ms, this.cutoff.atMs];
-    const errand = {
-      ...this.#errand(),
+    // An answer on a new connection takes three round trips, and a receipt on an open one takes one.
+    const hedgeMs = Math.min(timing.hedgeMs + Math.floor(this.#answerMs / 2), timing.latestHedgeMs);
+    const send = this.#sender("/v1/submissions", body);
+    // Nothing stops it, so there is an outcome.
+    return (await deliver(this.#schedule(hedgeMs), {
+      send,
       judge,
       failed,
-      cutoffsInMs: () => cutoffsMs().map((ms) => ms - this.clock.nowMs()),
-      needsAll: () => [...refusers.values()].some((agreed) => agreed.size > 1),
-      refusals: () => new Set([...refusers.values()].flatMap((agreed) => [...agreed])).size,
+      closeInMs: this.#closeInMs,
+    }))!;
+  }
+
+  get isLooking(): boolean {
+    return this.#looking !== undefined;
+  }
+
+  stopLooking(): void {
+    this.#looking?.abort();
+  }
+
+  async lookUp(member: number, manner: Manner, options: LookUpOptions = {}): Promise<Known> {
+    const { timing } = this;
+    const { credential, withinMs, failed } = options;
+    this.stopLooking();
+    const looking = (this.#looking = new AbortController());
+    const inquiry = new Inquiry(this, member, manner, credential);
+    const schedule = this.#schedule(timing.silenceMs);
+    const stopIn = (ms: number) => setTimeout(() => looking.abort(), ms);
+    const limit = withinMs && stopIn(withinMs);
+    let settling: ReturnType<typeof stopIn> | undefined;
+    let endedBy: number | undefined;
+    this.#answerMs = Infinity;
+    // The next question goes to a server that has just answered, or else to one that has not just failed.
+    looking.signal.onabort = () => {
+      [this.#first, this.#looking] = [endedBy ?? schedule.next, undefined];
     };
-    const delivery = new Delivery(this.#walk("/v1/submissions", body), errand, this.timing);
-    // Nothing else ends this walk, so there is an outcome.
-    return (await delivery.run())!;
-  }
-
-  /** With a `credential`, it also finds out whether that has been replaced or revoked. */
-  async lookUp(member: number, manner: Manner, credential?: Credential): Promise<Lookup> {
-    const walk = this.#walk(`/v1/members/${member}${manner === "keep" ? "?keep" : ""}`);
-    const isFull = manner === "full" || this.clock.nowMs() >= this.cutoff.atMs;
-    const receiptBytes = this.#receiptBytes;
-    const lookup = await new Inquiry(this, walk, member, credential).run(isFull);
-    const hasMoreRoom = lookup.found === "unknown" && this.#receiptBytes > receiptBytes;
-    if (hasMoreRoom) return this.lookUp(member, manner, credential);
-    // The ballot goes to a server that has just answered, or else to one that has not just failed.
-    this.#beginAt(lookup.last?.server ?? walk.nextInTurn);
-    this.#answerMs = lookup.last?.tookMs;
-    this.#failedLookUps = lookup.last ? 0 : this.#failedLookUps + 1;
-    return lookup;
-  }
-
-  /**
-   * Asks as patiently as a ballot is sent, until a server proves the opening, T+1 say the same, or there is no
-   * time left. Returns whether T+1 said that voting has not opened.
-   */
-  async isBeforeOpening(member: number, hasTime: () => boolean): Promise<boolean> {
-    const walk = this.#walk(`/v1/members/${member}?keep`);
-    const said: unknown[] = [];
-    let isBefore = false;
-    const hear = ({ server, answer }: Reply) => {
-      const { voting, opened } = attempt(() => ({ ...json<NoBallot>(answer!) })) ?? {};
-      const word = (said[server] = answer?.status === OK ? "receipt" : (voting ?? said[server]));
-      const isAgreed =
-        word && said.filter((other) => other === word).length >= this.round.threshold;
-      this.hasOpened ||= !!attempt(() => provesOpening(this.round, opened!));
-      if (!this.hasOpened && !isAgreed && hasTime()) return;
-      isBefore = !!isAgreed && word === "not-open";
-      this.#beginAt(server);
-      walk.end();
+    const errand: Errand<Known> = {
+      send: this.#sender(
+        `/v1/members/${member}${manner === "keep" || manner === "cast" ? "?keep" : ""}`,
+      ),
+      judge: (reply, refuse) => {
+        const known = inquiry.judge(reply, refuse);
+        this.#answerMs = reply.tookMs;
+        if (known) endedBy = reply.server;
+        // A liar among the T+1 must not hide the time or an extension, nor make the look-up endless.
+        if (inquiry.agreed) settling ??= stopIn(timing.lookUpMs);
+        return known;
+      },
+      closeInMs: manner === "cast" ? this.#closeInMs : () => Infinity,
+      failed,
     };
-    await new Delivery(walk, { ...this.#errand(), judge() {}, failed: hear }, this.timing).run();
-    return isBefore;
+    const known = await deliver(schedule, errand, looking.signal);
+    [limit, settling].forEach((timer) => clearTimeout(timer));
+    looking.abort();
+    return known ?? inquiry.agreed ?? UNKNOWN;
   }
 
-  #beginAt(server: number): void {
-    const first = this.#order.indexOf(server);
-    this.#order = [...this.#order.slice(first), ...this.#order.slice(0, first)];
-  }
+  #closeInMs = () => this.cutoff.closeMs - this.clock.latestMs();
 
   /** Each server's status, if it gives one. These are only its word, and may be malformed. */
   async statuses(
@@ -164,65 +174,69 @@ export class Servers {
    */
   async survey<T>(path: string, gist: (answer: T) => string, withinMs = this.timing.lookUpMs) {
     const { round, timing } = this;
-    const question = { mostBytes: MOST_SUMMARY_BYTES };
-    const walk = new Walk(
-      this.#order,
-      this.#urlsOf(path),
-      question,
-      timing.timeoutMs,
-      this.unfinished,
-    );
+    const [unasked, over] = [this.#order(), new AbortController()];
     const heard: { answer: T; gist: string }[] = [];
-    const endMs = performance.now() + withinMs;
-    let agreed: T | undefined;
-    walk.askNew(round.threshold);
-    while (agreed === undefined && walk.open > 0 && performance.now() < endMs) {
-      const reply = await walk.next(timing.silenceMs);
-      const read = attempt(() => {
-        ensure(reply?.answer?.status === OK, "no answer");
-        const answer = json<T>(reply.answer);
-        return { answer, gist: gist(answer) };
-      });
-      if (read?.gist) heard.push(read);
-      const alike = heard.filter((other) => other.gist === read?.gist).length;
-      if (alike >= round.threshold) agreed = read!.answer;
-      else if (alike === 0 || alike < heard.length) walk.askNew(Infinity);
-    }
-    walk.end();
+    const read = async (server: number) => {
+      const limit = { mostBytes: MOST_SUMMARY_BYTES };
+      const url = this.#urlOf(server, path);
+      const reply = await request(
+        url,
+        limit,
+        timing.timeoutMs,
+        over.signal,
+        this.unfinished[server],
+      );
+      ensure(reply.status === OK, "no answer");
+      const answer = json<T>(reply);
+      return { answer, gist: gist(answer) };
+    };
+    const timers: ReturnType<typeof setTimeout>[] = [];
+    const agreed = await new Promise<T | undefined>((end) => {
+      let left = unasked.length;
+      const askNew = (count = Infinity) =>
+        unasked.splice(0, count).forEach((server) => void ask(server));
+      const ask = async (server: number) => {
+        const said = await read(server).catch(() => undefined);
+        if (over.signal.aborted) return;
+        if (said?.gist) heard.push(said);
+        const alike = heard.filter((other) => other.gist === said?.gist).length;
+        if (alike >= round.threshold) end(said!.answer);
+        else if (--left === 0) end(undefined);
+        else if (alike === 0 || alike < heard.length) askNew();
+      };
+      timers.push(
+        setTimeout(() => askNew(), timing.silenceMs),
+        setTimeout(() => end(undefined), withinMs),
+      );
+      askNew(round.threshold);
+    });
+    timers.forEach((timer) => clearTimeout(timer));
+    over.abort();
     return { agreed, said: heard.map(({ answer }) => answer) };
   }
 
-  #urlsOf = (path: string) => (server: number) => this.round.manifest.servers[server]!.url + path;
+  #urlOf = (server: number, path: string) => this.round.manifest.servers[server]!.url + path;
 
-  #walk(path: string, body?: Uint8Array): Walk {
-    const servers = this;
-    const question = {
-      ...(body && { body }),
-      get mostBytes() {
-        return servers.#receiptBytes;
-      },
-      onTooLong: (url: string, mostBytes: number) => {
-        if (mostBytes < this.#receiptBytes) return;
-        if (this.#exceeders.add(url.slice(0, -path.length)).size < this.round.threshold) return;
-        this.#exceeders.clear();
-        this.#receiptBytes *= 4;
-      },
-    };
-    const { timeoutMs } = this.timing;
-    return new Walk(this.#order, this.#urlsOf(path), question, timeoutMs, this.unfinished);
+  #order = () => orderOf(this.member, this.round.manifest.servers.length, this.#first);
+
+  #schedule(hedgeMs: number): Schedule {
+    const { manifest, threshold } = this.round;
+    const closingMs = manifest.times.cutoff_ms - closeOf(manifest) || DEFAULT_CLOSING_MS;
+    return new Schedule({ order: this.#order(), threshold, closingMs, hedgeMs }, this.timing);
   }
 
-  #errand(): Omit<Errand<unknown>, "judge"> {
-    const { hedgeMs, latestHedgeMs } = this.timing;
-    return {
-      threshold: this.round.threshold,
-      // An answer on a new connection takes three round trips, and a receipt on an open one takes one.
-      hedgeMs: Math.min(hedgeMs + (this.#answerMs ?? Infinity) / 2, latestHedgeMs),
-      isCrowdedOut: this.#failedLookUps >= 2,
-      cutoffsInMs: () => [],
-      needsAll: () => false,
-      refusals: () => 0,
-      failed: () => {},
+  #sender(path: string, body?: Uint8Array): Errand<unknown>["send"] {
+    return (server, cancelled) => {
+      const mostBytes = this.#receiptBytes;
+      const onTooLong = () => {
+        if (mostBytes < this.#receiptBytes) return;
+        if (this.#exceeders.add(server).size < this.round.threshold) return;
+        this.#exceeders.clear();
+        this.#receiptBytes *= 4;
+      };
+      const question = { ...(body && { body }), mostBytes, onTooLong };
+      const url = this.#urlOf(server, path);
+      return request(url, question, this.timing.timeoutMs, cancelled, this.unfinished[server]);
     };
   }
 }

@@ -1,6 +1,16 @@
 // What an issuer sends a member: a link, and a code to type. Section 3.3 of the specification.
 
-import { Reader, concat, ensure, equalBytes, fromBase64Url, toBase64Url } from "../crypto/bytes.ts";
+import {
+  Reader,
+  attempt,
+  concat,
+  ensure,
+  equalBytes,
+  fromBase64Url,
+  fromHex,
+  toBase64Url,
+  utf8,
+} from "../crypto/bytes.ts";
 import { tagged } from "../crypto/hash.ts";
 import type { HalfState } from "./api.ts";
 
@@ -9,6 +19,9 @@ const [CODE_CHECK_LEN, LINK_CHECK_LEN] = [3, 5];
 /** Crockford's, which has no letters that are mistaken for digits. */
 export const ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 export const CODE_LEN = 32;
+const LINK_LEN = 72;
+/** The longest text that is searched for a link. */
+const MOST_TEXT_BYTES = 8192;
 
 /** What one issuer sent. */
 export interface Half {
@@ -59,9 +72,29 @@ export function readCredential(text: string): Half {
   return { round, member, issuer: half >> 7, version: half & 127, signingSeed };
 }
 
+/** What follows the # of the one link in a text, among whatever a mail program or a keyboard has added. */
+export function findLink(text: string): string | undefined {
+  if (utf8(text).length > MOST_TEXT_BYTES) return;
+  const unescape = (run: string) =>
+    new TextDecoder().decode(fromHex(run.replaceAll("%", "").toLowerCase()));
+  const letters = text
+    .replace(/(%[\da-f]{2})+/gi, unescape)
+    .normalize("NFKD")
+    .replace(/\u2014/g, "--")
+    .replace(/[\u2010-\u2013\u2212]/g, "-")
+    .replace(/[^\w-]/g, "");
+  const found = new Set<string>();
+  for (let start = 0; start + LINK_LEN <= letters.length; start++) {
+    const link = letters.slice(start, start + LINK_LEN);
+    if (attempt(() => readCredential(link))) found.add(link);
+  }
+  return found.size === 1 ? [...found][0] : undefined;
+}
+
 /** The letters and digits of a typed code, with look-alikes read as what they resemble. */
 export const codeLetters = (typed: string): string =>
   typed
+    .normalize("NFKD")
     .replace(/[^\p{L}\p{N}]/gu, "")
     .toUpperCase()
     .replace(/O/g, "0")
@@ -76,4 +109,10 @@ export function linkOfCode(round: Uint8Array, typed: string): string {
   const [body, found] = [bytes.subarray(0, BODY_LEN), bytes.subarray(BODY_LEN)];
   ensure(equalBytes(found, check(round, body, CODE_CHECK_LEN)), "it is mistyped");
   return toBase64Url(concat(round, body, check(round, body, LINK_CHECK_LEN)));
+}
+
+/** A typed voter number, or NaN. `Number` alone would read a space as 0, and "1e3" as a thousand. */
+export function readVoterNumber(typed: string): number {
+  const digits = typed.normalize("NFKC").trim();
+  return /^(\d+|\d{1,3}( \d{3})+)$/.test(digits) ? Number(digits.replaceAll(" ", "")) : NaN;
 }

@@ -23,10 +23,8 @@ export function fill(element: Element, ...children: Child[]): void {
 /** Text that someone else wrote, whose direction must not spill into ours. */
 export const foreign = (text: string) => h("bdi", {}, text);
 
-/** The second half of a double click is ignored: it may land on a button of the next screen. */
 export function button(look: "primary" | "plain", label: string, act: () => void) {
-  const click = (event: Event) => (event as MouseEvent).detail < 2 && act();
-  return h("button", { type: "button", class: look, click }, label);
+  return h("button", { type: "button", class: look, click: () => act() }, label);
 }
 
 export type Tone = "calm" | "good" | "warn" | "bad";

@@ -56,7 +56,7 @@ test("Cast before the opening sends nothing, then or on a later visit", async (t
   await page.goto(link);
   await review(page, BALLOT);
   await press(page, "Cast my ballot");
-  await heading(page, "Voting has not opened");
+  await heading(page, "it was too early");
   await inspect(page, "early");
   await press(page, "Back to my answers");
   assert.ok(await page.getByLabel("Reject").isChecked());
@@ -192,14 +192,19 @@ test("the owner of a stolen link learns of it, though their first server denies 
   const { page } = await fresh(t);
   const halves = [{ version: 0, revoked: false }];
   const now_ms = cluster.round.manifest.times.open_ms + 1;
+  const opened = await cluster.proofOfOpening(0);
   await page.clock.setFixedTime(now_ms);
   await page.route(`${cluster.urls[memberOf(link) % 4]}/v1/members/*`, (route) =>
-    route.fulfill({ status: 404, headers: ANY_ORIGIN, json: { voting: "open", now_ms, halves } }),
+    route.fulfill({
+      status: 404,
+      headers: ANY_ORIGIN,
+      json: { voting: "open", now_ms, halves, opened },
+    }),
   );
   await page.goto(link);
   await page.getByText("One server says that your code has not been used").waitFor();
   await press(page, "Ask more servers");
-  await heading(page, "Your link has already been used");
+  await heading(page, "Your ballot is in");
   assert.equal(await code(page), await code(thief.page));
   await inspect(page, "used");
 });

@@ -348,7 +348,8 @@ test("both pages follow an extension, and a ballot is cast after the first cutof
   for (const node of [0, 1, 2, 3])
     await cluster.reach(node, ({ cutoff_ms }) => cutoff_ms === +later);
   cluster.close();
-  const time = later.toLocaleTimeString("en-GB", {
+  const { close_ms, cutoff_ms } = cluster.round.manifest.times;
+  const time = new Date(+later - (cutoff_ms - close_ms!)).toLocaleTimeString("en-GB", {
     timeZone: "Europe/London",
     hour: "numeric",
     minute: "2-digit",
@@ -371,10 +372,22 @@ test("a page that is still trying at the cutoff learns of an extension, and gets
   // The nodes' clocks are past the manifest's cutoff, which the test above has extended.
   const { page } = await fresh(t);
   await page.clock.install();
+  // One server proves the opening and hides the extension. Then none can be reached.
+  const json = {
+    voting: "open",
+    now_ms: Date.now(),
+    halves: [],
+    opened: await cluster.proofOfOpening(0),
+  };
+  const headers = { "access-control-allow-origin": "*" };
   await page.context().route("**/v1/**", (route) => route.abort());
+  await page.route("**/v1/members/*", (route) => route.fulfill({ status: 404, headers, json }), {
+    times: 1,
+  });
   await page.goto(link());
   await review(page, BALLOT);
   await press(page, "Cast my ballot");
+  await heading(page, "Casting your ballot");
   await page.clock.fastForward(cluster.round.manifest.times.cutoff_ms - Date.now() + 1_000);
   await page.getByText("cannot open a connection").waitFor();
 

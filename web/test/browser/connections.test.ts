@@ -106,12 +106,12 @@ test("a page that can open no connection says so, asks for no status, and gets i
   shedding = [...SERVERS.keys()];
   await page.clock.resume();
   await open();
-  await page.getByText("Too few servers answered").waitFor();
+  await page.getByText("Too few servers have answered").waitFor();
   await fillIn(page, BALLOT);
   await press(page, "Review my ballot");
   await press(page, "Cast my ballot");
   await page.getByText("cannot open a connection").waitFor();
-  assert.equal(await standing(page), "Not confirmed yet");
+  assert.equal(await standing(page), "These answers are not cast");
   await inspect(page, "no-connection");
   shedding = [];
   await heading(page, "Your ballot is cast");

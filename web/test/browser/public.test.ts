@@ -98,7 +98,7 @@ test("voting is called open only before the close, and while the node answers", 
   await page.clock.setFixedTime(close_ms! - 1);
   await lead(/^Voting is open until 9 October 2096 at 06:46 BST/);
   await unfold(page);
-  await page.getByText(/The close: .*06:46:30.*The cutoff.*06:46:40/).waitFor();
+  await page.getByText(/The close: .*6:46:30.*The cutoff.*6:46:40/).waitFor();
   await page.clock.setFixedTime(close_ms!);
   await lead(/^The closing time, .* has passed/);
   says.status = { ...STATUS, phase: "intake", cutoff_ms: cutoff_ms + 85_000 };

@@ -219,7 +219,7 @@ test("after the result, a second device says that the member has voted", async (
   const { page } = await device(t, browser, hosts, PHONE);
   await page.clock.setFixedTime(cluster.round.manifest.times.cutoff_ms + 1);
   await page.goto(receipts[0]!.url);
-  await heading(page, "Your link has already been used");
+  await heading(page, "Your ballot is in");
   await page.getByText("At least 4 servers report that the result is out").waitFor();
 });
 

@@ -5,7 +5,13 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import type { TestContext } from "node:test";
 import axe from "axe-core";
-import { type Browser, type BrowserContextOptions, type Page, chromium } from "playwright-core";
+import {
+  type Browser,
+  type BrowserContextOptions,
+  type Locator,
+  type Page,
+  chromium,
+} from "playwright-core";
 import { PATIENCE_MS } from "./cluster.ts";
 
 export const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
@@ -84,7 +90,7 @@ export async function inspect(page: Page, state: string): Promise<void> {
     if (SCREENSHOTS) {
       const path = join(SCREENSHOTS, `${state}-${colorScheme}.png`);
       await page.evaluate("scrollTo(0, 0)");
-      await page.screenshot({ path, fullPage: true, caret: "initial" });
+      await page.screenshot({ path, fullPage: true, caret: "initial", animations: "disabled" });
     }
     const options = {
       preload: false,
@@ -102,7 +108,17 @@ export async function inspect(page: Page, state: string): Promise<void> {
 
 export const heading = (page: Page, name: string) => page.getByRole("heading", { name }).waitFor();
 
-export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
+/** Skips the moment in which a new screen takes no tap, as a member does by reading it. */
+export async function read(page: Page, target: Locator): Promise<Locator> {
+  await target.waitFor();
+  await page.evaluate(
+    `document.getAnimations().forEach((it) => it.id === "settling" && it.finish())`,
+  );
+  return target;
+}
+
+export const press = async (page: Page, name: string) =>
+  (await read(page, page.getByRole("button", { name }))).click();
 
 /** Opens every section of the public page that is folded away. */
 export async function unfold(page: Page): Promise<void> {

@@ -173,6 +173,11 @@ export class Cluster {
     });
   }
 
+  proofOfOpening(node: number): Promise<string> {
+    const ask = async () => (await fetch(`${this.urls[node]}/v1/members/9999`)).json();
+    return until("a node has a proof of the opening", async () => (await ask()).opened);
+  }
+
   /** Returns once the node says that the board has stopped, for want of so many nodes. */
   async stalled(node: number, missing: number): Promise<void> {
     await until(`node ${node} is stalled`, async () => {

@@ -2,7 +2,7 @@
 
 import type { Page } from "playwright-core";
 import type { Ballot } from "../../src/protocol/form.ts";
-import { type Sent, heading, press } from "./browser.ts";
+import { type Sent, heading, press, read } from "./browser.ts";
 import { FORM } from "./pretend.ts";
 
 /** Words that a round with no questions must never use, in English and in French. */
@@ -10,6 +10,7 @@ export const OF_VOTES =
   /ballot|\bvot(?!re\b)|\bcast|\banswers|\bcomment|counted|scrutin|bulletin|\burne|électeur|dépos|dépouill|réponses/i;
 
 export async function fillIn(page: Page, { choices, comment }: Ballot): Promise<void> {
+  await read(page, page.getByRole("button", { name: "Review my ballot" }));
   for (const [question, chosen] of choices.entries()) {
     const { options } = FORM.questions[question]!;
     for (const option of chosen) await page.getByText(options[option]!, { exact: true }).click();

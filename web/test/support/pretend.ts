@@ -126,3 +126,20 @@ export function extension(cutoff_ms: number, signers: number[]) {
     signatures: signers.map((server) => ({ server, signature: signature(server) })),
   };
 }
+
+/** A final block that is dated at the opening, as a server shows it in a look-up. */
+export const opened = (() => {
+  const header = concat(
+    u64(1),
+    u64(1),
+    new Uint8Array(32),
+    u64(manifest.times.open_ms),
+    u32(0),
+    new Uint8Array(32),
+  );
+  const message = voteMessage(round.id, 1n, 0n, tagged("parmix v3 header", header));
+  const votes = Array.from({ length: round.quorum }, (_, n) =>
+    concat(u16(n), sign(seed(n), message)),
+  );
+  return toHex(concat(header, u32(0), u64(1), u64(0), u32(votes.length), ...votes));
+})();

@@ -2,6 +2,7 @@
 
 import { setMaxListeners } from "node:events";
 import type { TestContext } from "node:test";
+import type { Known } from "../../src/net/lookup.ts";
 
 // Node.js would take one listener for each request for a leak.
 setMaxListeners(1000);
@@ -11,6 +12,9 @@ export type Reply = Response | "down" | "silent";
 export const ok = (bytes: Uint8Array) => new Response(bytes.slice());
 export const busy = () => new Response("{}", { status: 503 });
 export const no = (body: unknown) => Response.json(body, { status: 422 });
+
+/** What a look-up found, in one word. */
+export const wordOf = (known: Known) => (known.is === "void" ? known.changed : known.is);
 
 /** Returns the numbers of the servers that were asked, in order. */
 export function serve(

@@ -18,7 +18,7 @@ const read = (...path: string[]) => readFileSync(join(WEB, ...path), "utf8");
 test("a build in another folder gives exactly the committed pages", (t) => {
   const elsewhere = mkdtempSync(join(tmpdir(), "parmix-web-"));
   t.after(() => rmSync(elsewhere, { recursive: true }));
-  const libraries = ["node_modules/@noble", "node_modules/qr"];
+  const libraries = ["node_modules/@noble", "node_modules/qr", "node_modules/lean-qr"];
   for (const part of ["src", "tsconfig.json", "package.json", ...libraries]) {
     cpSync(join(WEB, part), join(elsewhere, part), { recursive: true });
   }

@@ -29,7 +29,7 @@ test("a hidden page that no server answers makes no chain of timers", async (t) 
   const submission = new SealedBallot(round, key, credential, blankBallot(FORM)).cast();
   const receipt = certify(submission);
   serve(t, (server) => (server < 8 ? "silent" : ok(receipt)));
-  const timing = { ...TIMING, hedgeMs: 20, latestHedgeMs: 20, waitingPauseMs: 40 };
+  const timing = { ...TIMING, hedgeMs: 20, latestHedgeMs: 20, longestPauseMs: 40 };
   await new Servers(round, 0, timing).submit(submission);
   assert.ok(deepest < SLOWED_FROM, `a chain had ${deepest} timers`);
 });

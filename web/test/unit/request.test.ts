@@ -49,7 +49,7 @@ test("in a long outage, a server whose answers never end is asked five times, an
       signal!.addEventListener("abort", () => body.error());
     return new Response(new ReadableStream({ start }), { status: [200, 416, 503][server]! });
   });
-  const pauses = { shortestPauseMs: 1, longestPauseMs: 1, waitingPauseMs: 1 };
+  const pauses = { shortestPauseMs: 1, longestPauseMs: 1 };
   const timing = { ...TIMING, ...pauses, hedgeMs: 1, latestHedgeMs: 1, timeoutMs: 1 };
   const servers = new Servers(round, 0, { ...timing, lookUpMs: 1 });
   assert.equal((await servers.submit(submission)).kind, "receipt");

@@ -9,16 +9,17 @@ import { blankBallot } from "../../src/protocol/form.ts";
 import { newsIn, troubleIn } from "../../src/protocol/reports.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
 import * as pretend from "../support/pretend.ts";
-import { type Reply, no, busy, ok, serve } from "../support/serve.ts";
+import { type Reply, no, busy, ok, serve, wordOf } from "../support/serve.ts";
 
-const { FORM, certify, credential, key, keyBytes, manifest, refusal, round, statement } = pretend;
+const { FORM, certify, credential, key, keyBytes, manifest, opened, refusal, round, statement } =
+  pretend;
 
 const NEVER_MS = 120_000;
 /** Nothing times out, and nothing waits. */
 const TIMING = {
   ...REAL_TIMING,
   ...{ hedgeMs: 1, latestHedgeMs: 1, silenceMs: 1, shortestPauseMs: 1, longestPauseMs: 1 },
-  ...{ waitingPauseMs: 1, lookUpMs: NEVER_MS, keyMs: NEVER_MS, timeoutMs: NEVER_MS },
+  ...{ lookUpMs: NEVER_MS, patienceMs: NEVER_MS, timeoutMs: NEVER_MS },
 };
 const UNHEDGED = { ...TIMING, hedgeMs: NEVER_MS, latestHedgeMs: NEVER_MS, silenceMs: NEVER_MS };
 
@@ -104,20 +105,23 @@ test("a page that was built with the key asks for none, and checks it all the sa
 });
 
 test("a member has not voted only if T+1 servers say so, and has if one proves it", async (t) => {
-  const unused = (voting: string) => Response.json({ voting, now_ms: 0 }, { status: 404 });
+  const unused = (voting: string) => Response.json({ voting, now_ms: 0, opened }, { status: 404 });
   const anothers = { ...credential, member: credential.member + 1 };
   const foreign = certify(new SealedBallot(round, key, anothers, blankBallot(FORM)).cast());
   let [liar, honest]: (() => Reply)[] = [];
   const asked = serve(t, (server) => (server < 3 ? liar!() : honest!()));
-  const lookUp = async (timing = TIMING) =>
-    (await new Servers(round, 0, timing).lookUp(credential.member, "full")).found;
+  const find = (timing = TIMING, withinMs = NEVER_MS) =>
+    new Servers(round, 0, timing).lookUp(credential.member, "full", { withinMs });
+  const lookUp = async (timing = TIMING) => wordOf(await find(timing));
 
   liar = honest = () => unused("open");
   assert.deepEqual([await lookUp(UNHEDGED), asked], ["open", [0, 1, 2, 3]]);
   honest = () => ok(receipt);
-  assert.deepEqual(Object(await lookUp()).bytes, receipt);
+  assert.deepEqual(Object(await find()).receipt.bytes, receipt);
   honest = () => "down";
-  assert.equal(await lookUp(), "unknown");
+  const earlier = asked.length;
+  assert.equal(wordOf(await find(TIMING, 500)), "unknown");
+  assert.equal(new Set(asked.slice(earlier)).size, 9);
   honest = () => unused("open");
   for (liar of [() => unused("closed"), () => ok(foreign), () => "silent" as const]) {
     assert.equal(await lookUp(), "open");
@@ -128,11 +132,12 @@ test("a credential is replaced or revoked only if T+1 servers say so", async (t)
   let [sayers, half] = [3, { version: 1, revoked: false }];
   serve(t, (server) => {
     const halves = [server < sayers ? half : { version: 0, revoked: false }];
-    return Response.json({ voting: "open", now_ms: 0, halves }, { status: 404 });
+    return Response.json({ voting: "open", now_ms: 0, halves, opened }, { status: 404 });
   });
   const lookUp = async (version = 0) => {
     const servers = new Servers(round, 0, TIMING);
-    return (await servers.lookUp(credential.member, "quick", { ...credential, version })).found;
+    const options = { credential: { ...credential, version } };
+    return wordOf(await servers.lookUp(credential.member, "quick", options));
   };
   assert.equal(await lookUp(), "open");
   sayers = 4;
@@ -213,12 +218,12 @@ test("T servers can neither announce an extension that they alone hold, nor hide
   const extension = pretend.extension(later, [0, 1, 2, 3, 4]);
   let holds = (server: number) => server < 3;
   serve(t, (server) => {
-    const answer = { round: toHex(round.id), voting: "open", now_ms: 0 };
+    const answer = { round: toHex(round.id), voting: "open", now_ms: 0, opened };
     return Response.json({ ...answer, ...(holds(server) && { extension }) }, { status: 404 });
   });
   const shown = async () => {
-    const servers = new Servers(round, 0, UNHEDGED);
-    assert.equal((await servers.lookUp(credential.member, "quick")).found, "open");
+    const servers = new Servers(round, 0, TIMING);
+    assert.equal(wordOf(await servers.lookUp(credential.member, "quick")), "open");
     return servers.cutoff.extendedToMs;
   };
   assert.equal(await shown(), undefined);
@@ -264,6 +269,6 @@ test("T servers cannot make the page read a long answer", async (t) => {
 test("a look-up finds a long receipt", async (t) => {
   const long = certify(submission, round.quorum, 60_000);
   serve(t, () => ok(long));
-  const { found } = await new Servers(round, 0, TIMING).lookUp(credential.member, "full");
-  assert.equal(typeof found !== "string" && found.bytes.length, long.length);
+  const known = await new Servers(round, 0, TIMING).lookUp(credential.member, "full");
+  assert.equal(known.is === "voted" && known.receipt.bytes.length, long.length);
 });

@@ -1,29 +1,33 @@
-// When the page asks which server, in simulated time. Section 3.6 of the specification gives the rules.
+// When the page asks which server, in simulated time. docs/spec-clients.md gives the rules.
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import type { Manner } from "../../src/net/lookup.ts";
 import { Servers } from "../../src/net/servers.ts";
-import { orderOf } from "../../src/net/walk.ts";
+import { orderOf } from "../../src/net/schedule.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
-import { knownIssue } from "../support/known.ts";
 import * as pretend from "../support/pretend.ts";
-import { type Reply, busy, no, ok, serve } from "../support/serve.ts";
+import { type Reply, busy, no, ok, serve, wordOf } from "../support/serve.ts";
 
-const { FORM, certify, credential, key, manifest, refusal, round } = pretend;
+const { FORM, certify, credential, key, manifest, opened, refusal, round } = pretend;
 
 const [TICK_MS, HOUR_MS] = [25, 3_600_000];
-const CUTOFF_MS = manifest.times.cutoff_ms;
+const [CLOSE_MS, CUTOFF_MS] = [manifest.times.close_ms!, manifest.times.cutoff_ms];
+const PERIOD_MS = CUTOFF_MS - CLOSE_MS;
 
 const submission = new SealedBallot(round, key, credential, blankBallot(FORM)).cast();
 const receipt = certify(submission);
 
 const unused = (more = {}) => {
   const halves = [{ version: 0, revoked: false }];
-  return Response.json({ voting: "open", now_ms: Date.now(), halves, ...more }, { status: 404 });
+  return Response.json(
+    { voting: "open", now_ms: Date.now(), halves, opened, ...more },
+    { status: 404 },
+  );
 };
 
-/** A member whose first server is number 0, and whose device shows `leftMs` before the cutoff. */
+/** A member whose first server is number 0, and whose device shows `leftMs` before the close. */
 class Visit {
   readonly servers = new Servers(round, 0);
   reply: (server: number) => Reply | Promise<Reply> = () => unused();
@@ -35,17 +39,17 @@ class Visit {
     leftMs = HOUR_MS,
   ) {
     t.mock.timers.reset();
-    t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: CUTOFF_MS - leftMs });
+    t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: CLOSE_MS - leftMs });
     t.mock.method(performance, "now", () => this.#nowMs);
-    t.mock.method(Math, "random", () => 1);
+    t.mock.method(Math, "random", () => 0.9999);
     serve(t, (server) => (this.#requests.push([this.#nowMs, server]), this.reply(server)));
   }
 
-  async lookUp() {
-    const { outcome, asked } = await this.#runFor(Infinity, () =>
-      this.servers.lookUp(7, "quick", credential),
+  async lookUp(manner: Manner = "quick", forMs = Infinity) {
+    const { outcome, asked } = await this.#runFor(forMs, () =>
+      this.servers.lookUp(7, manner, { credential }),
     );
-    return { found: outcome!.found, isCertain: outcome!.isCertain, asked };
+    return { found: outcome && wordOf(outcome), isCertain: Object(outcome).isAgreed, asked };
   }
 
   /** What a ballot has done after `forMs`, or by its outcome. */
@@ -77,7 +81,7 @@ const after = (ms: number, reply: () => Reply) => () =>
 test("in a healthy round, a member asks one server, and its word is not taken as certain", async (t) => {
   const visit = new Visit(t);
   assert.deepEqual(await visit.lookUp(), { found: "open", isCertain: false, asked: [0] });
-  assert.deepEqual((await visit.cast(after(450, () => ok(receipt)))).asked, [0]);
+  assert.deepEqual((await visit.cast(after(275, () => ok(receipt)))).asked, [0]);
 });
 
 test("every member asks every server, and a failed server's members spread over six others", () => {
@@ -94,15 +98,16 @@ test("the ballot goes to the server that last answered", async (t) => {
   for (const fault of [down, silent, busy]) {
     const visit = new Visit(t);
     visit.reply = (server) => (server === 0 ? fault() : unused());
-    assert.deepEqual((await visit.lookUp()).asked, [0, 1]);
+    assert.deepEqual((await visit.lookUp()).asked, fault === silent ? [0, 1, 2, 3] : [0, 1]);
     assert.deepEqual((await visit.cast(() => ok(receipt))).asked, [1]);
   }
 });
 
-test("no one server can turn a member away, or set their clock, or make them ask four", async (t) => {
+test("no one server can turn a member away, or set the clock that they see, or make them ask four", async (t) => {
   const lies = [
     { voting: "closed" },
     { voting: "not-open" },
+    { opened: undefined },
     { halves: [{ version: 0, revoked: true }] },
     { halves: [{ version: 1, revoked: false }] },
     { now_ms: CUTOFF_MS - 250 },
@@ -112,8 +117,8 @@ test("no one server can turn a member away, or set their clock, or make them ask
     const visit = new Visit(t);
     visit.reply = (server) => unused(server === 0 ? lie : {});
     assert.deepEqual(await visit.lookUp(), { found: "open", isCertain: false, asked: [0, 1] });
-    assert.equal(visit.servers.cutoff.atMs - visit.servers.clock.nowMs(), HOUR_MS);
-    assert.deepEqual((await visit.cast(silent, 450)).asked, [1]);
+    assert.equal(visit.servers.cutoff.closeMs - visit.servers.clock.nowMs(), HOUR_MS);
+    assert.deepEqual((await visit.cast(silent, 275)).asked, [1]);
   }
 });
 
@@ -130,8 +135,8 @@ test("T servers cannot turn a member away, and T+1 can", async (t) => {
 
 test("T servers cannot say that voting is open against the device's clock", async (t) => {
   for (const [leftMs, truth] of [
-    [CUTOFF_MS - manifest.times.open_ms + 5_000, "not-open"],
-    [-5_000, "closed"],
+    [CLOSE_MS - manifest.times.open_ms + 5_000, "not-open"],
+    [-PERIOD_MS - 5_000, "closed"],
   ] as const) {
     const visit = new Visit(t, leftMs);
     visit.reply = (server) => unused(server < 3 ? {} : { voting: truth });
@@ -141,8 +146,8 @@ test("T servers cannot say that voting is open against the device's clock", asyn
 
 test("silence brings in T more servers by the measured time, and always within a second", async (t) => {
   for (const [answerMs, hedgeMs] of [
-    [150, 575],
-    [600, 800],
+    [150, 375],
+    [600, 600],
     [3_000, 1_000],
   ] as const) {
     const visit = new Visit(t);
@@ -158,56 +163,75 @@ test("T servers that are down, busy or refuse do not delay a ballot", async (t) 
   assert.deepEqual(cast.times, [0, 0, 0, 0]);
 });
 
-test("a ballot started 250 ms before the cutoff goes to T+1 servers at once", async (t) => {
-  assert.deepEqual((await new Visit(t, 250).cast(silent, 750)).times, [0, 0, 0, 0]);
+/** The longest that any server went unasked, from `fromMs` to `untilMs` after Cast. */
+function longestGap(
+  { times, asked }: { times: number[]; asked: number[] },
+  fromMs: number,
+  untilMs: number,
+) {
+  const gaps = manifest.servers.flatMap((_, server) => {
+    const own = times.filter((ms, n) => asked[n] === server && ms >= fromMs);
+    return [...own, untilMs].map((ms, n) => ms - (own[n - 1] ?? fromMs));
+  });
+  return Math.max(...gaps);
+}
+
+/** Two fifths of the period, and what this simulation's timers add. */
+const PASS_MS = 0.4 * PERIOD_MS + TICK_MS;
+
+test("from the close on, every server is asked in each half period, however old the ballot is", async (t) => {
+  for (const fault of [silent, down, busy]) {
+    for (const leftMs of [0, 250, 1_600, 5_000, 60_000]) {
+      const forMs = leftMs + 3 * PERIOD_MS;
+      const gapMs = longestGap(await new Visit(t, leftMs).cast(fault, forMs), leftMs, forMs);
+      assert.ok(gapMs <= PASS_MS, `${fault.name}, ${leftMs} ms before the close: ${gapMs} ms`);
+    }
+  }
 });
 
-test("a ballot that is waiting 1.5 s before the cutoff goes to T more servers then", async (t) => {
-  assert.deepEqual((await new Visit(t, 1_600).cast(silent, 750)).times, [0, 100, 100, 100]);
+test("a ballot cast at the close gets in through the one server that is not busy or silent", async (t) => {
+  for (const fault of [silent, busy]) {
+    const cast = await new Visit(t, 0).cast(
+      (server) => (server < 8 ? fault() : ok(receipt)),
+      PASS_MS,
+    );
+    assert.equal(cast.outcome?.kind, "receipt");
+  }
 });
 
-test("near the cutoff, busy servers are replaced at once, however many they are", async (t) => {
-  const cast = await new Visit(t, 250).cast((server) => (server < 8 ? busy() : ok(receipt)));
-  assert.deepEqual(cast.times, Array(9).fill(0));
+test("neither a slow device nor T slow servers keep a ballot from every server after the close", async (t) => {
+  for (const slowMs of [0, 1_001, 9_000, HOUR_MS]) {
+    // The device's clock is right, or so slow that the page must take the servers' time.
+    for (const deviceSlowMs of [0, slowMs + 2_000, 2 * HOUR_MS]) {
+      const visit = new Visit(t, deviceSlowMs + 500);
+      visit.reply = (server) =>
+        unused({ now_ms: Date.now() + deviceSlowMs - (server < 3 ? slowMs : 0) });
+      await visit.lookUp();
+      const leftMs = Math.max(CLOSE_MS - deviceSlowMs - Date.now(), 0);
+      const gapMs = longestGap(await visit.cast(silent, PERIOD_MS), leftMs, PERIOD_MS);
+      assert.ok(gapMs <= PASS_MS, `liars ${slowMs} ms slow, device ${deviceSlowMs}: ${gapMs} ms`);
+    }
+  }
 });
 
-test("after two refusals alike, every other server is asked at once", async (t) => {
+test("a slow device that a liar bears out still asks T+1 servers in every period", async (t) => {
+  const visit = new Visit(t, HOUR_MS);
+  await visit.lookUp();
+  const { times } = await visit.cast(silent, 6 * PERIOD_MS);
+  assert.ok(times.slice(4).every((ms, n) => ms - times[n]! <= PERIOD_MS));
+});
+
+test("silent servers do not delay a refusal that two have signed", async (t) => {
   const reply = (server: number) =>
-    server < 2 ? no(refusal(server, submission, "closed")) : "silent";
-  assert.deepEqual((await new Visit(t).cast(reply, 250)).times, Array(9).fill(0));
+    [0, 1, 7, 8].includes(server) ? no(refusal(server, submission, "closed")) : "silent";
+  assert.equal((await new Visit(t).cast(reply, 1_000)).outcome?.kind, "refused");
 });
 
-test("a device whose clock is slow learns from T+1 servers that the cutoff is near", async (t) => {
-  for (const slowMs of [2_000, HOUR_MS]) {
-    const visit = new Visit(t, slowMs + 250);
-    visit.reply = () => unused({ now_ms: CUTOFF_MS - 250 });
-    assert.deepEqual((await visit.lookUp()).asked, [0, 1, 2, 3]);
-    assert.deepEqual((await visit.cast(silent, 250)).times, [0, 0, 0, 0]);
-  }
-});
-
-test("a reset counts as busy, and after T+1 the pauses double up to 4 s", async (t) => {
+test("a reset counts as busy, and after T+1 the pauses grow to a (T+1)th of the period", async (t) => {
   for (const fault of [down, busy]) {
-    const seconds = (await new Visit(t).cast(fault, 20_000)).times.map((ms) => ms / 1_000);
-    assert.deepEqual(seconds, [0, 0, 0, 0, 1, 2, 4, 8, 12, 16, 20]);
+    const seconds = (await new Visit(t).cast(fault, 12_000)).times.map((ms) => ms / 1_000);
+    assert.deepEqual(seconds, [0, 0, 0, 0, 1, 2, 4, 6.5, 9, 11.5]);
   }
-});
-
-test("a member who is crowded out from the start sends one request at a time", async (t) => {
-  const visit = new Visit(t);
-  visit.reply = down;
-  const [opening, review] = [await visit.lookUp(), await visit.lookUp()];
-  assert.deepEqual([opening.found, opening.asked, review.asked], ["unknown", [0, 1], [2, 3]]);
-  const { times } = await visit.cast(down, 16_000);
-  assert.deepEqual(times, [0, 1_000, 2_000, 4_000, 8_000, 12_000, 16_000]);
-});
-
-test("a ballot that an overload kept out gets its T+1 refusals together", async (t) => {
-  const isOver = () => Date.now() > CUTOFF_MS + 10_000;
-  const reply = (server: number) => (isOver() ? no(refusal(server, submission, "closed")) : "down");
-  const { outcome, times } = await new Visit(t, 30_000).cast(reply);
-  assert.equal(outcome?.kind, "refused");
-  assert.equal(times.at(-4), times.at(-1));
 });
 
 test("a server that refuses again and again does not hurry a page that the others turn away", async (t) => {
@@ -216,13 +240,12 @@ test("a server that refuses again and again does not hurry a page that the other
   assert.ok(asked.length <= (await new Visit(t).cast(down, 200_000)).asked.length + 1);
 });
 
-test("a ballot begun 5 s before the cutoff has twenty tries, and one that is old has ten", async (t) => {
-  const triesInLastCall = async (leftMs: number) => {
-    const { times } = await new Visit(t, leftMs).cast(down, leftMs);
-    return times.filter((ms) => ms >= leftMs - 5_000).length;
-  };
-  assert.ok((await triesInLastCall(5_000)) >= 20);
-  assert.equal(await triesInLastCall(60_000), 10);
+test("a ballot that an overload kept out gets its T+1 refusals within half a period", async (t) => {
+  const overMs = CUTOFF_MS + 10_000;
+  const reply = (server: number) =>
+    Date.now() > overMs ? no(refusal(server, submission, "closed")) : "down";
+  assert.equal((await new Visit(t, 30_000).cast(reply)).outcome?.kind, "refused");
+  assert.ok(Date.now() < overMs + PERIOD_MS / 2);
 });
 
 test("a ballot is tried past the cutoff, and gets in during an extension that it never heard of", async (t) => {
@@ -231,45 +254,49 @@ test("a ballot is tried past the cutoff, and gets in during an extension that it
   assert.equal(outcome?.kind, "receipt");
 });
 
-test("the page hurries for an extended cutoff too, and not long before it", async (t) => {
+test("the page hurries from an extended close too, and not before it", async (t) => {
   const extension = pretend.extension(CUTOFF_MS + 60_000, [0, 1, 2, 3, 4]);
-  for (const [leftMs, atOnce] of [
-    [-30_000, 1],
-    [-59_750, 4],
-  ] as const) {
-    const visit = new Visit(t, leftMs);
-    visit.reply = () => unused({ extension });
-    assert.deepEqual(await visit.lookUp(), { found: "open", isCertain: true, asked: [0, 1, 2, 3] });
-    assert.equal((await visit.cast(silent, 200)).asked.length, atOnce);
-  }
+  const visit = new Visit(t, -30_000);
+  visit.reply = () => unused({ extension });
+  assert.deepEqual(await visit.lookUp(), { found: "open", isCertain: true, asked: [0, 1, 2, 3] });
+  const cast = await visit.cast(silent, 30_000 + PERIOD_MS);
+  assert.ok(longestGap(cast, 0, 30_000) > PERIOD_MS);
+  assert.ok(longestGap(cast, 30_000, 30_000 + PERIOD_MS) <= PASS_MS);
 });
 
-test("with no answer there is no outcome, and silence brings in every server in turn", async (t) => {
+test("with no answer there is no outcome, and a fifth server is asked within 1.5 s", async (t) => {
   const visit = new Visit(t);
   await visit.lookUp();
   const { outcome, times, asked } = await visit.cast(silent, 120_000);
   assert.equal(outcome, undefined);
   assert.deepEqual(asked.slice(0, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
-  assert.deepEqual(times.slice(0, 9), [0, 500, 500, 500, 16_500, 30_500, 34_500, 38_500, 46_500]);
-  assert.ok(times.at(-1)! >= 120_000 - 16_000, "the page gave up");
+  assert.deepEqual(times.slice(0, 5), [0, 300, 300, 300, 1_300]);
+  assert.ok(times.at(-1)! >= 120_000 - 2_500, "the page gave up");
 });
 
-test("known_issue_152: past T+1 silent servers, the next is asked only after 16 s", async (t) => {
-  const visit = new Visit(t);
-  await visit.lookUp();
-  const { times } = await visit.cast(silent, 120_000);
-  knownIssue(152, "a fifth server is asked within 1.5 s", times[4]! <= 1_500);
-});
-
-test("T servers whose clocks are slow cannot keep a ballot cast half a second before the cutoff from T+1", async (t) => {
-  for (const slowMs of [1_000, 1_001, 9_000, HOUR_MS]) {
-    // The device's clock is right, or so slow that the page must take the servers' time.
-    for (const deviceSlowMs of [0, 2 * HOUR_MS]) {
-      const visit = new Visit(t, deviceSlowMs + 500);
-      visit.reply = (server) => unused({ now_ms: CUTOFF_MS - 500 - (server < 3 ? slowMs : 0) });
-      await visit.lookUp();
-      const { times } = await visit.cast(silent, 250);
-      assert.deepEqual(times, [0, 0, 0, 0], `liars ${slowMs} ms slow, device ${deviceSlowMs}`);
+test("a look-up goes past any number of failed servers", async (t) => {
+  for (const fault of [down, silent]) {
+    for (const failed of [2, 3, 8]) {
+      const visit = new Visit(t);
+      visit.reply = (server) => (server < failed ? fault() : ok(receipt));
+      assert.equal((await visit.lookUp("quick", failed > 3 ? 15_000 : 1_000)).found, "voted");
     }
   }
+});
+
+test("no number of servers opens the vote without a proof, and one does with it", async (t) => {
+  const visit = new Visit(t);
+  const forged = opened.replace(/.$/, (last) => (last === "0" ? "1" : "0"));
+  visit.reply = (server) => unused({ opened: [undefined, "00", forged][server % 3] });
+  assert.equal((await visit.lookUp("cast", 20_000)).found, undefined);
+  assert.equal(visit.servers.hasOpened, false);
+  visit.reply = (server) => (server === 8 ? unused() : "down");
+  await visit.lookUp("cast");
+  assert.equal(visit.servers.hasOpened, true);
+});
+
+test("a ballot that waits for the proof of the opening reaches every server in each half period", async (t) => {
+  const visit = new Visit(t, 0);
+  visit.reply = silent;
+  assert.equal(new Set((await visit.lookUp("cast", PASS_MS)).asked).size, 9);
 });

@@ -1,0 +1,112 @@
+// The words that follow from what the page knows: whether the member can vote, and for how long.
+//
+// They only inform. Whether a ballot is too late is for the servers to say.
+
+import type { Standing } from "../member/screen.ts";
+import { t } from "../member/text.ts";
+import { closeOf } from "../protocol/round.ts";
+import { type Child, fill, h, note } from "../ui/dom.ts";
+import { duration, moment } from "../ui/language.ts";
+import type { Knowledge } from "./knowledge.ts";
+
+const MINUTE_MS = 60_000;
+/** With less time left than this, the page says to cast now. */
+const HURRY_MS = 10 * MINUTE_MS;
+
+export class Notices {
+  readonly #live = new Map<HTMLElement, () => Child>();
+
+  constructor(private readonly knowledge: Knowledge) {}
+
+  /** "Not cast yet" would tell a member who has voted that they have not, so it takes a server's word. */
+  get standing(): Standing {
+    return this.knowledge.known.is === "unknown" ? "unknown" : "uncast";
+  }
+
+  /** The close, and whether it was extended. */
+  close(): HTMLElement {
+    return this.#follow(h("div"), () => {
+      const { cutoff, clock, round } = this.knowledge.servers;
+      const plannedMs = closeOf(round.manifest);
+      const allowedMs = round.manifest.times.auto_extend_ms ?? 0;
+      const lead = clock.nowMs() < cutoff.closeMs ? "choose.lead" : "choose.passed";
+      const further =
+        cutoff.closeMs > plannedMs
+          ? note("calm", t("choose.extended", { cutoff: moment(plannedMs) }))
+          : allowedMs > 0 &&
+            h("p", {}, t("choose.mayExtend", { cutoff: moment(plannedMs + allowedMs) }));
+      return [h("p", { class: "lead" }, t(lead, { cutoff: moment(cutoff.closeMs) })), further];
+    });
+  }
+
+  /** Whatever stands between the member and a counted ballot. */
+  warning(): HTMLElement {
+    return this.#follow(h("div", { role: "status" }), () => {
+      const { outlook, servers } = this.knowledge;
+      const open = moment(servers.round.manifest.times.open_ms);
+      const isShort = servers.clock.isChecked && this.#leftMs() < HURRY_MS;
+      return {
+        unknown: note("warn", t("choose.unchecked")),
+        unknownLate: note("warn", t("choose.unchecked")),
+        early: note("warn", t("early.note", { open })),
+        due: note("warn", t("early.due", { open })),
+        open: isShort && note("bad", t("left.hurry")),
+        late: note("bad", t("left.late")),
+      }[outlook];
+    });
+  }
+
+  /** The time left. It is empty unless a server has borne out the time, and names the clock unless T+1 have. */
+  timer(): HTMLElement {
+    return this.#follow(h("p", { role: "timer", class: "timer" }), () => {
+      const { outlook, servers } = this.knowledge;
+      const { isChecked, isAgreed } = servers.clock;
+      if (!isChecked || (outlook !== "open" && outlook !== "late")) return;
+      return [h("span", {}, inWords(this.#leftMs())), !isAgreed && ` ${t("left.byDevice")}`];
+    });
+  }
+
+  /** Who says that the code is unused. One server may lie, so the member can then ask for `more`. */
+  unused(more: () => Child): HTMLElement {
+    return this.#follow(h("p", { class: "hint aside" }), () => {
+      const { known, servers } = this.knowledge;
+      if (!("isAgreed" in known)) return;
+      if (!known.isAgreed) return [t("unused.one"), " ", more()];
+      return t("unused.many", { threshold: servers.round.threshold });
+    });
+  }
+
+  /** Both times, to the second. */
+  smallPrint(): HTMLElement {
+    return this.#follow(h("p", { class: "hint" }), () => {
+      const { closeMs, atMs } = this.knowledge.servers.cutoff;
+      const times = { close: moment(closeMs, "2-digit"), cutoff: moment(atMs, "2-digit") };
+      return closeMs < atMs && t("choose.times", times);
+    });
+  }
+
+  /** Redraws those on the screen whose words have changed. A screen reader reads out every change. */
+  update(): void {
+    for (const [element, draw] of this.#live) {
+      const drawn = h("div", {}, draw());
+      if (!element.isConnected) this.#live.delete(element);
+      else if (drawn.textContent !== element.textContent) fill(element, [...drawn.childNodes]);
+    }
+  }
+
+  #follow(element: HTMLElement, draw: () => Child): HTMLElement {
+    this.#live.set(element, draw);
+    fill(element, draw());
+    return element;
+  }
+
+  #leftMs(): number {
+    const { cutoff, clock } = this.knowledge.servers;
+    return cutoff.closeMs - clock.nowMs();
+  }
+}
+
+function inWords(leftMs: number): string {
+  if (leftMs >= MINUTE_MS) return t("left.time", { time: duration(leftMs) });
+  return t(leftMs > 0 ? "left.seconds" : "left.none");
+}

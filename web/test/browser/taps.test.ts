@@ -1,0 +1,107 @@
+// No tap, click or key that was meant for one screen acts on the next.
+
+import assert from "node:assert/strict";
+import { type TestContext, after, before, test } from "node:test";
+import { setTimeout as pause } from "node:timers/promises";
+import type { Browser, BrowserContextOptions, Page } from "playwright-core";
+import { DESKTOP, PHONE, device, heading, launch, read } from "../support/browser.ts";
+import { Cluster } from "../support/cluster.ts";
+import { submissions } from "../support/member.ts";
+
+const WORDING = `title = "Annual meeting"
+  [[question]]
+  title = "Shall we merge?"
+  options = ["For", "Against"]`;
+
+const cluster = new Cluster();
+let browser: Browser;
+
+before(async () => {
+  const round = { servers: ["North", "South", "East", "West"], witnesses: [], tolerate: 1 };
+  await cluster.start({ ...round, members: 12, comments: "apart", wording: WORDING });
+  browser = await launch();
+});
+after(() => Promise.all([cluster.stop(), browser?.close()]));
+
+const named = (page: Page, name: string) => page.getByRole("button", { name });
+
+/** A ballot that is scrolled so that Review is where Cast will be. Returns the middle of both. */
+async function aligned(t: TestContext, options: BrowserContextOptions) {
+  const { page, sent } = await device(t, browser, cluster.origins, options);
+  await page.goto(cluster.link());
+  await (await read(page, named(page, "Review my ballot"))).click();
+  const cast = (await (await read(page, named(page, "Cast my ballot"))).boundingBox())!;
+  await named(page, "Change my answers").click();
+  const review = await read(page, named(page, "Review my ballot"));
+  await page.evaluate(`document.body.style.paddingBottom = "100vh"`);
+  await page.evaluate(`scrollBy(0, ${(await review.boundingBox())!.y - cast.y})`);
+  assert.ok(Math.abs((await review.boundingBox())!.y - cast.y) < 2);
+  return { page, sent, x: cast.x + cast.width / 2, y: cast.y + cast.height / 2 };
+}
+
+/** Notes when each press begins, so that a test can tell if this host was too slow for it. */
+const WATCH = `presses = [], addEventListener("pointerdown", () => presses.push(performance.now()), true)`;
+
+async function assertUnread(page: Page, presses: number) {
+  const times = await page.evaluate<number[]>("presses");
+  assert.equal(times.length, presses);
+  const gaps = times.slice(1).map((ms, n) => Math.round(ms - times[n]!));
+  assert.equal(await page.innerText("h1"), "Review your ballot", `the gaps were ${gaps} ms`);
+}
+
+const hasSettled = (page: Page) =>
+  page.waitForFunction(() => document.getAnimations().length === 0);
+
+for (const gapsMs of [[450], [100, 400, 400, 400, 400]]) {
+  test(`taps ${gapsMs} ms after one on Review cast nothing, and a later one does`, async (t) => {
+    const { page, sent, x, y } = await aligned(t, PHONE);
+    await page.evaluate(WATCH);
+    let tapped = page.touchscreen.tap(x, y);
+    for (const gapMs of gapsMs) {
+      await Promise.all([tapped, pause(gapMs)]);
+      tapped = page.touchscreen.tap(x, y);
+    }
+    await tapped;
+    await hasSettled(page);
+    await assertUnread(page, gapsMs.length + 1);
+    assert.deepEqual(submissions(sent), []);
+    await page.touchscreen.tap(x, y);
+    await heading(page, "Your ballot is cast");
+  });
+}
+
+test("neither a double click nor a second click that is held down casts", async (t) => {
+  const { page, sent, x, y } = await aligned(t, DESKTOP);
+  await page.evaluate(WATCH);
+  await page.mouse.dblclick(x, y);
+  await page.mouse.down();
+  await hasSettled(page);
+  await page.mouse.up();
+  await assertUnread(page, 3);
+  assert.deepEqual(submissions(sent), []);
+  await page.mouse.click(x, y);
+  await heading(page, "Your ballot is cast");
+});
+
+test("a key that is held down on Review casts nothing", async (t) => {
+  const { page, sent } = await aligned(t, DESKTOP);
+  await named(page, "Review my ballot").focus();
+  for (let repeat = 0; repeat < 5; repeat++) await page.keyboard.down("Enter");
+  await hasSettled(page);
+  await page.keyboard.down("Enter");
+  assert.deepEqual([await page.innerText("h1"), submissions(sent)], ["Review your ballot", []]);
+});
+
+test("a second tap on Change my answers changes no answer", async (t) => {
+  const { page } = await aligned(t, PHONE);
+  const option = page.getByLabel("Against");
+  await page.evaluate("scrollTo(0, 0)");
+  const { x, y } = (await option.boundingBox())!;
+  await named(page, "Review my ballot").tap();
+  await (await read(page, named(page, "Change my answers"))).tap();
+  await page.touchscreen.tap(x + 5, y + 5);
+  await hasSettled(page);
+  assert.equal(await option.isChecked(), false);
+  await page.touchscreen.tap(x + 5, y + 5);
+  assert.equal(await option.isChecked(), true);
+});
