@@ -20,7 +20,7 @@ from .tracks import tracks
 
 check = partial(check, among=FEDERATED)
 DONE, REFUSED = 0, 3
-ISSUE, REVOKE, MARK = range(3)
+ISSUE, REVOKE, MARK = 0, 1, 3
 VOIDED = ("replaced", "revoked", "on-paper")
 CROCKFORD = str.maketrans("0123456789ABCDEFGHJKMNPQRSTVWXYZ", "0123456789abcdefghijklmnopqrstuv", "-")
 # A look-up believes T+1 servers, which may not have the newest block yet.
@@ -127,6 +127,7 @@ class Held:
             member = int.from_bytes(entry[1:5], "little")
             slot = self.slots[member]
             fresh = not slot.input and not slot.marked and time_ms < self.cutoff_ms
+            fresh &= entry[0] != CHANGE or time_ms >= self.manifest["times"]["deal_by_ms"]
             if not (self._change if entry[0] == CHANGE else self._submit)(slot, entry) or not fresh:
                 self.flaws.append(f"{'a change' if entry[0] == CHANGE else 'the input'} of member {member} is invalid")
         allowance = max(self.manifest["issuing"]["reissues"], min((members + 9) // 10, 1000))
@@ -141,6 +142,7 @@ class Held:
         issuer, version, action = entry[5:8]
         half, key = slot.halves[issuer], bytes.fromhex(self.manifest["issuing"]["issuers"][issuer]["key"])
         valid = version == half.version and not half.revoked and (action != MARK or slot.is_issued)
+        valid &= action in (ISSUE, REVOKE, MARK)
         half.revoked |= action == REVOKE
         half.marked |= action == MARK
         half.keys += [entry[8:40]] if action == ISSUE else []

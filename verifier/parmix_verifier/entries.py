@@ -77,8 +77,12 @@ def read_change(manifest, entry):
     reader = Reader(entry)
     require(reader.u8() == 3, "it is not a change")
     member, issuer, version = reader.u32(), reader.u8(), reader.u8()
-    action = reader.choice(["issue", "revoke", "mark"])
+    action = reader.choice(["issue", "revoke", "mark without a stub", "mark"])
     key = reader.take(32) if action == "issue" else None
+    if action == "mark":
+        reader.take(24 + 4)  # the desk and the stub, which are not checked
+    if action.startswith("mark"):
+        require((action == "mark") == (manifest.version >= 4), "this version of the protocol has no such mark")
     signature = reader.take(64)
     reader.finish()
     require(issuer < len(manifest.issuers), f"there is no issuer {issuer}")

@@ -99,6 +99,8 @@ class State:
 
     def change(self, change):
         self._check_open_to(change.member)
+        is_due = self.manifest.version < 4 or self.manifest.deal_by <= self.time
+        require(is_due, "no block has passed deal_by_ms, so the board takes no change yet")
         self.roll.apply(change)
 
     def _check_open_to(self, member):

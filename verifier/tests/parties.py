@@ -94,7 +94,7 @@ class Parties:
         return self.change(member, version, issuer, b"\x01")
 
     def mark(self, member, version, issuer=0):
-        return self.change(member, version, issuer, b"\x02")
+        return self.change(member, version, issuer, b"\x03" + b"hall".ljust(24, b"\0") + u32(member))
 
     def extend(self, server, cutoff, signers):
         consents = [u16(s) + server_signature(self.round, "parmix v3 extension", s, u64(cutoff)) for s in signers]

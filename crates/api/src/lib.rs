@@ -52,12 +52,6 @@ pub struct ListedRound {
     pub title: String,
     /// Its address on this node.
     pub url: String,
-    /// The rounds that it replaces, once it has its key and unless it is aborted.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub replaces: Vec<RoundId>,
-    /// Only for a correction: those of the rounds before it that this node still runs, and has not seen closed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub rivals: Option<Vec<RoundId>>,
 }
 
 /// How far a round has come on this node.
@@ -101,6 +95,16 @@ pub struct HalfState {
     pub revoked: bool,
     /// Whether it has marked the member as voting on paper.
     pub paper: bool,
+    /// The desk and the stub that its mark names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stub: Option<parmix_protocol::Stub>,
+}
+
+impl From<parmix_protocol::Half<'_>> for HalfState {
+    fn from(half: parmix_protocol::Half<'_>) -> Self {
+        let (version, stub) = (half.version(), half.stub());
+        Self { version, revoked: half.is_revoked(), paper: half.is_marked(), stub }
+    }
 }
 
 /// Servers' consents to a later cutoff, as an operator sends them to a node.

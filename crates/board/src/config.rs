@@ -34,9 +34,9 @@ pub struct Config {
     pub journal_dir: PathBuf,
     /// The folder for blocks, which can be fetched again.
     pub data_dir: PathBuf,
-    /// No ballot gets a receipt before this Unix time. Until then a board on which no node knows of a
-    /// certificate may start even if most journals are missing, as they are after a restore from backup.
-    pub opens_ms: u64,
+    /// No ballot and no change to the roll gets a receipt before this Unix time. Until then a board on which no node
+    /// knows of a certificate may start even if most journals are missing, as they are after a restore from backup.
+    pub blank_until_ms: u64,
     /// Added to the clock readings that the app is given.
     pub clock_offset_ms: Arc<AtomicI64>,
     /// The pace of the board.

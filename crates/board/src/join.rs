@@ -43,8 +43,8 @@ pub(crate) struct Joiner {
     pub certificates: Arc<Certificates>,
     pub follower: Arc<BlockFollower>,
     pub mark: Arc<Mark>,
-    /// [`Config::opens_ms`](crate::Config::opens_ms).
-    pub opens: SystemTime,
+    /// [`Config::blank_until_ms`](crate::Config::blank_until_ms).
+    pub blank_until: SystemTime,
     /// See [`fewest_peers`](crate::guard::fewest_peers).
     pub fewest_peers: usize,
     /// Set once the node knows up to which view it must be silent.
@@ -247,7 +247,7 @@ enum Grounds {
     Sealed,
     /// Only that many remember, but all the others say that they have lost their journals.
     AllOthersForgot,
-    /// Every node has answered before the opening, and none shows a certificate.
+    /// Every node has answered while the board must be blank, and none shows a certificate.
     NotStarted,
 }
 
@@ -287,11 +287,12 @@ impl<E: Environment, S: Storage> Survey<'_, E, S> {
     /// Whether nodes may begin a board although too few of them remember that none has begun.
     ///
     /// Every node must have answered, since one that is away may hold blocks. Even then, every node that held
-    /// blocks may have lost them. So the board is taken for unstarted only before the opening, when no ballot is at stake.
+    /// blocks may have lost them. So the board is taken for unstarted only while it can hold no ballot
+    /// and no change to the roll.
     fn board_has_not_started(&self, nodes: usize) -> bool {
-        let Joiner { certificates, tasks, opens, .. } = self.joiner;
+        let Joiner { certificates, tasks, blank_until, .. } = self.joiner;
         let has_heard_all = self.answered.len() + 1 == nodes;
-        let is_harmless = tasks.now() < *opens;
+        let is_harmless = tasks.now() < *blank_until;
         certificates.view() == 0 && !self.has_voted && has_heard_all && is_harmless
     }
 

@@ -97,4 +97,3 @@ pub use links::MAX_GOSSIP_BYTES;
 pub use mesh::can_be_called;
 pub use names::resolve;
 pub use port::{Listening, Port};
-pub use store::scan_blocks;

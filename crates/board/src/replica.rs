@@ -113,7 +113,7 @@ impl Replica {
             certificates: certificates.clone(),
             follower: follower.clone(),
             mark: Arc::new(mark),
-            opens: UNIX_EPOCH + Duration::from_millis(config.opens_ms),
+            blank_until: UNIX_EPOCH + Duration::from_millis(config.blank_until_ms),
             fewest_peers: fewest_peers(nodes, config.tolerate),
             guard: Default::default(),
             state: Default::default(),

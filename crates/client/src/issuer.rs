@@ -1,7 +1,7 @@
 //! How an issuer makes millions of credentials from one seed, and changes some of them later.
 
 use parmix_crypto::{Digest, MemberId, RoundId, sign::SigningKey};
-use parmix_protocol::{Action, Change, IssuerId, SignedChange};
+use parmix_protocol::{Action, Change, IssuerId, SignedChange, Stub};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
@@ -82,16 +82,10 @@ impl Issuer {
 
     /// The change that marks a member as voting on paper, if this issuer's half is at `version`.
     ///
-    /// Let `noise` be random. A receipt then proves that this very mark was the member's first.
-    pub fn mark(
-        &self,
-        round: RoundId,
-        member: MemberId,
-        version: u8,
-        noise: &[u8; 32],
-    ) -> SignedChange {
-        let mark = Change { member, issuer: self.id, version, action: Action::Paper };
-        mark.sign_hedged(round, &self.key(), noise)
+    /// The same arguments give the same bytes, and so the same receipt. A mark with any other `stub` is then refused.
+    pub fn mark(&self, round: RoundId, member: MemberId, version: u8, stub: Stub) -> SignedChange {
+        Change { member, issuer: self.id, version, action: Action::Mark(stub) }
+            .sign(round, &self.key())
     }
 
     fn derive(&self, round: RoundId, member: MemberId, version: u8, salt: &[u8]) -> Credential {

@@ -55,5 +55,5 @@ pub use federation::FederationClient;
 pub use given_up::GivenUp;
 pub use issuer::Issuer;
 pub use options::Options;
-pub use slots::{Earlier, Slot};
+pub use slots::Slot;
 pub use submit::Outcome;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parmix_crypto::{Digest, MemberId, RoundSecret, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Action, Change, Consent, Extension, IssuerId, Loss, Remix, RemixConsent, Roll, Round,
-    ServerSignature, Signed, Statement,
+    ServerSignature, Signed, Statement, Stub,
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::{Certificate, Finality, Header, NodeId},
     constituency::Constituency,
@@ -348,7 +348,8 @@ impl Parties {
 
     /// The entry that marks a member as voting on paper, valid or not.
     pub fn mark(&self, member: u32, issuer: u8, version: u8) -> Bytes {
-        self.change(member, issuer, version, Action::Paper, issuer)
+        let stub = Stub { desk: *b"the desk in the hall\0\0\0\0", number: member };
+        self.change(member, issuer, version, Action::Mark(stub), issuer)
     }
 
     /// Any change in `issuer`'s name, signed by the issuer `signer`.

@@ -7,6 +7,7 @@ use parmix_crypto::{
     Digest, MemberId, RoundId,
     sign::{Signature, SigningKey, VerifyingKey},
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{Reason, Round, encode::encode};
 
@@ -34,8 +35,54 @@ pub enum Action {
     Issue(VerifyingKey),
     /// Revokes it. The slot is revoked once every issuer has done so.
     Revoke,
+    /// Version 3's mark, which names no stub. It is valid only in a round of that version.
+    MarkWithoutStub,
     /// Marks the whole slot as voting on paper. That voids its credential, and ends all changes to it.
-    Paper,
+    Mark(Stub),
+}
+
+impl Action {
+    /// Whether it marks the slot as voting on paper, in either version.
+    pub fn is_mark(self) -> bool {
+        matches!(self, Self::MarkWithoutStub | Self::Mark(_))
+    }
+}
+
+/// The place on a desk's own list against which it hands out one paper ballot. The ballot itself bears no number.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct Stub {
+    /// The desk's name in UTF-8, filled up with zeros. Nothing checks that it is text.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub desk: [u8; 24],
+    /// The stub's number at that desk.
+    pub number: u32,
+}
+
+impl Stub {
+    /// `None` if the desk's name is longer than 24 bytes.
+    pub fn new(desk: &str, number: u32) -> Option<Self> {
+        let mut stub = Self { desk: Default::default(), number };
+        stub.desk.get_mut(..desk.len())?.copy_from_slice(desk.as_bytes());
+        Some(stub)
+    }
+
+    /// The desk's name, which its issuer chose.
+    pub fn desk_name(&self) -> String {
+        String::from_utf8_lossy(&self.desk).trim_end_matches('\0').to_owned()
+    }
 }
 
 /// A change, as its issuer signs it.
@@ -59,24 +106,6 @@ pub struct SignedChange {
     signature: Signature,
 }
 
-/// The revocations, paper marks and additions that a node has stored in a round which another replaces.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RoundChanges {
-    /// The replaced round.
-    pub round: RoundId,
-    /// The digest of its roll.
-    pub roll: Digest,
-    /// Not all of them need have become final.
-    pub changes: Vec<SignedChange>,
-}
-
-impl RoundChanges {
-    /// A node keeps no list of a round that has more.
-    pub const MAX_CHANGES: usize = 1 << 18;
-    /// A reader need take no more for all the replaced rounds together. One full list fits.
-    pub const MAX_BYTES: usize = 32 << 20;
-}
-
 impl Change {
     /// Whether it replaces a key, on a roll of so many `members`. Any other change adds, revokes or marks.
     pub fn is_reissue(&self, members: u32) -> bool {
@@ -86,11 +115,6 @@ impl Change {
     /// Signs it for one round.
     pub fn sign(self, round: RoundId, key: &SigningKey) -> SignedChange {
         SignedChange { signature: key.sign(&self.signed_digest(round).0), body: self }
-    }
-
-    /// The same, in bytes that differ with `noise`. A receipt is for those bytes, so it is for no other attempt's.
-    pub fn sign_hedged(self, round: RoundId, key: &SigningKey, noise: &[u8; 32]) -> SignedChange {
-        SignedChange { signature: key.sign_hedged(&self.signed_digest(round).0, noise), body: self }
     }
 
     fn signed_digest(&self, round: RoundId) -> Digest {
@@ -118,12 +142,8 @@ impl SignedChange {
     /// Checks the signature against the manifest.
     pub fn check(&self, round: &Round) -> Result<(), Reason> {
         let issuer = round.manifest().issuing.issuers.get(self.body.issuer.index());
-        let is_signed = issuer.is_some_and(|issuer| self.is_by(issuer.key, round.id()));
+        let digest = self.body.signed_digest(round.id());
+        let is_signed = issuer.is_some_and(|it| it.key.verify(&digest.0, &self.signature).is_ok());
         if is_signed { Ok(()) } else { Err(Reason::BadSignature) }
-    }
-
-    /// Whether `key` signed it for `round`.
-    pub fn is_by(&self, key: VerifyingKey, round: RoundId) -> bool {
-        key.verify(&self.body.signed_digest(round).0, &self.signature).is_ok()
     }
 }

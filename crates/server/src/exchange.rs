@@ -83,8 +83,8 @@ pub(crate) struct Exchange {
     peers_clocks: parking_lot::Mutex<BTreeMap<NodeId, u64>>,
     /// The node's uptime when they last agreed with its own.
     agreed_at_ms: AtomicU64,
-    /// For rounds that this node still has, the peers that have signed that they superseded them.
-    superseded_by: parking_lot::Mutex<BTreeMap<RoundId, BTreeSet<NodeId>>>,
+    /// Why each proposal that the log has told of was refused. Peers offer it again with every news.
+    refusals: parking_lot::Mutex<BTreeMap<RoundId, String>>,
 }
 
 /// What a node tells a peer that asks.
@@ -95,9 +95,6 @@ struct News {
     /// Its time of day.
     #[serde(default)]
     now_ms: u64,
-    /// The rounds that a correction has removed there before they opened.
-    #[serde(default)]
-    superseded: BTreeMap<RoundId, Signature>,
 }
 
 /// Why a proposal was not stored.
@@ -116,7 +113,7 @@ impl Exchange {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
         let (serving, peers_clocks) = (Quota::new(usize::MAX, 3), Default::default());
-        let (agreed_at_ms, superseded_by) = (AtomicU64::new(0), Default::default());
+        let (agreed_at_ms, refusals) = (AtomicU64::new(0), Default::default());
         Self {
             folder,
             membership,
@@ -126,7 +123,7 @@ impl Exchange {
             serving,
             peers_clocks,
             agreed_at_ms,
-            superseded_by,
+            refusals,
         }
     }
 
@@ -164,6 +161,41 @@ impl Exchange {
         id: RoundId,
         source: &mut (impl AsyncRead + Unpin),
     ) -> Result<RoundState, NotStored> {
+        let outcome = self.store(id, source).await;
+        // Anyone can break a transfer or forge a proposal, and must not be able to fill the log that way.
+        if let Err(
+            error @ (NotStored::DiskFull
+            | NotStored::Refused(
+                FolderError::TooMany | FolderError::KeyTaken(..) | FolderError::AddressTaken(_),
+            )),
+        ) = &outcome
+        {
+            self.log_refusal(id, error.to_string());
+        }
+        outcome
+    }
+
+    fn log_refusal(&self, id: RoundId, why: String) {
+        let mut refusals = self.refusals.lock();
+        if refusals.get(&id) != Some(&why) {
+            tracing::warn!("the proposal of round {id:.12} is refused: {why}");
+            if refusals.len() >= MOST_AT_A_TIME {
+                refusals.clear();
+            }
+            refusals.insert(id, why);
+        }
+    }
+
+    /// How many proposals wait for the operator.
+    pub(crate) async fn waiting_proposals(self: &Arc<Self>) -> Option<usize> {
+        self.blocking(|it| it.folder.waiting_proposals(it.clock.now_ms())).await.ok()?.ok()
+    }
+
+    async fn store(
+        self: &Arc<Self>,
+        id: RoundId,
+        source: &mut (impl AsyncRead + Unpin),
+    ) -> Result<RoundState, NotStored> {
         let len = timeout(PATIENCE, source.read_u32_le()).await.map_err(io::Error::from)??;
         let json = read(source, (len as usize).min(MAX_PROPOSAL_BYTES) as u64).await?;
         let proposal: RoundProposal = serde_json::from_slice(&json).map_err(io::Error::from)?;
@@ -179,10 +211,7 @@ impl Exchange {
                 proposal.check(&it.membership.federation)?;
                 return Err(FolderError::Stale);
             }
-            // A replaced round is kept if a peer's clock says that it may have opened.
-            let latest_ms = it.peers_clocks.lock().values().copied().fold(now_ms, u64::max);
-            let today = it.today(now_ms).no_later_than(latest_ms);
-            let stored = it.folder.store_proposal_on(&proposal, today)?;
+            let stored = it.folder.store_proposal_on(&proposal, it.today(now_ms))?;
             it.offer_keys().map(|()| stored)
         };
         let (folder, _turn) =
@@ -229,48 +258,14 @@ impl Exchange {
     }
 
     pub(crate) fn tidy(&self) -> Result<(), FolderError> {
-        let followed = self.follow_peers();
-        self.folder.tidy_on(self.today(self.clock.now_ms())).and(self.offer_keys()).and(followed)
-    }
-
-    /// Removes the rounds that the others replaced while this node was away.
-    fn follow_peers(&self) -> Result<(), FolderError> {
-        let superseded_by = self.superseded_by.lock().clone();
-        for (id, peers) in superseded_by {
-            if self.folder.round(id).is_retired() {
-                self.superseded_by.lock().remove(&id);
-            } else if self.folder.follow_peers(id, peers.len())? {
-                tracing::warn!(
-                    "round {id:.12} is removed, since the other nodes replaced it before it opened; destroy any paper with its key"
-                );
-            }
-        }
-        Ok(())
-    }
-
-    /// Notes which of this node's rounds a peer has superseded.
-    fn note_superseded(&self, peer: NodeId, signed: &BTreeMap<RoundId, Signature>) {
-        let Some(node) = self.membership.federation.nodes.get(peer.index()) else { return };
-        // A listing that fails is made again with the next news.
-        for round in self.folder.rounds().unwrap_or_default() {
-            if let Some(signature) = signed.get(&round.id())
-                && !round.is_retired()
-                && node.key.verify(&superseded_digest(round.id()).0, signature).is_ok()
-            {
-                self.superseded_by.lock().entry(round.id()).or_default().insert(peer);
-            }
-        }
+        self.folder.tidy_on(self.today(self.clock.now_ms())).and(self.offer_keys())
     }
 
     /// What this node tells a peer that asks: its signature, and then the JSON.
     pub(crate) fn news(&self, asker: NodeId, nonce: Digest) -> Result<Vec<u8>, FolderError> {
         let now_ms = self.clock.now_ms();
         let proposals = self.folder.recent_proposals(now_ms)?;
-        let mut superseded = BTreeMap::new();
-        for &id in proposals.iter().filter(|&&id| self.folder.round(id).is_superseded()) {
-            superseded.insert(id, self.membership.key.sign(&superseded_digest(id).0));
-        }
-        let news = News { box_keys: self.folder.unused_keys()?, proposals, now_ms, superseded };
+        let news = News { box_keys: self.folder.unused_keys()?, proposals, now_ms };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
         Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
@@ -380,14 +375,13 @@ impl Exchange {
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
-        let News { box_keys, proposals, now_ms, superseded } = serde_json::from_slice(json)?;
+        let News { box_keys, proposals, now_ms } = serde_json::from_slice(json)?;
         self.peers_clocks.lock().insert(peer, now_ms);
         self.blocking(move |it| {
             if let Some(node) = it.membership.federation.nodes.get(peer.index()) {
                 // They are only a copy, and are tried again with the next news.
                 let _ = it.folder.keep_peers_keys(node.key, box_keys);
             }
-            it.note_superseded(peer, &superseded);
             let lacks = |id: &RoundId| {
                 let round = it.folder.round(*id);
                 round.state() == RoundState::Fetching || round.proposal().is_none()
@@ -432,10 +426,6 @@ impl Exchange {
         let exchange = self.clone();
         Ok(spawn_blocking(move || work(&exchange)).await?)
     }
-}
-
-fn superseded_digest(round: RoundId) -> Digest {
-    Digest::tagged("parmix v3 superseded", &[&round.0.0])
 }
 
 async fn news(

@@ -196,7 +196,7 @@ fn nodes_that_fail_just_as_the_round_opens_do_not_cost_the_long_timeout() {
         simulate(0, 11, async |world| {
             let opening = Duration::from_secs(10);
             let opens_ms = world.unix_ms() + opening.as_millis() as u64;
-            world.machines.iter_mut().for_each(|machine| machine.config.opens_ms = opens_ms);
+            world.machines.iter_mut().for_each(|machine| machine.config.blank_until_ms = opens_ms);
             world.network.delay = Duration::from_millis(20);
             world.start_all();
             world.pass(opening).await;

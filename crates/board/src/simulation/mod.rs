@@ -317,7 +317,7 @@ fn restore(world: &mut World, nodes: Range<usize>) {
 }
 
 fn open_much_later(world: &mut World) {
-    world.machines.iter_mut().for_each(|machine| machine.config.opens_ms = 1 << 50);
+    world.machines.iter_mut().for_each(|machine| machine.config.blank_until_ms = 1 << 50);
 }
 
 #[test]

@@ -52,15 +52,6 @@ impl OsFile {
         };
         open().map_err(Error::disk(path))
     }
-
-    /// Opens `path` for reading alone, if it is there.
-    pub fn open_to_read(path: &Path) -> Result<Option<Self>, Error> {
-        match fs::File::open(path) {
-            Ok(file) => Ok(Some(Self { file, path: path.into() })),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(Error::disk(path)(error)),
-        }
-    }
 }
 
 impl File for OsFile {

@@ -155,7 +155,7 @@ pub fn config(me: usize, peers: Vec<String>, home: &Path) -> Config {
         peers,
         journal_dir: home.join(format!("{me}/journal")),
         data_dir: home.join(format!("{me}/data")),
-        opens_ms: 0,
+        blank_until_ms: 0,
         clock_offset_ms: Arc::default(),
         timeouts: Timeouts::default(),
     }

@@ -9,27 +9,31 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use parmix_api::{HalfState, Voting};
-use parmix_client::{Client, Credential, Earlier, Options, Outcome, Slot, printable};
+use parmix_client::{Client, Credential, Options, Outcome, Slot, printable};
 use parmix_crypto::{Digest, MemberId};
-use parmix_protocol::{Action, Reason, SignedChange};
+use parmix_protocol::{Action, Change, Reason, SignedChange, constituency::ConstituencyId};
+use parmix_server::unix_ms;
 use tokio::sync::OnceCell;
 
 use super::{
-    earlier,
-    history::{Change, Event, Owed, spellings},
     list::List,
     map::{Map, Pseudonym},
-    old_boards::{self, Unnoted},
-    restore, roll,
+    report::Setback,
 };
-use crate::{files, output::Output, plan::Plan, terms::Terms};
+use crate::{
+    files,
+    output::{Output, utc},
+    plan::Plan,
+    terms::Terms,
+};
 
-/// The checks that come before a command's own work get one part in so many of its patience.
-const CHECKS_SHARE: u32 = 4;
-const LOOK_UPS_AT_ONCE: usize = 64;
+/// How many members are worked on at once. A server takes 256 changes from one address.
+const AT_ONCE: usize = 64;
+/// The salt of a key whose credential is never shown.
+pub const NOBODY: &[u8] = b"nobody";
 
 #[derive(clap::Args)]
 #[group(id = "desk")]
@@ -47,170 +51,16 @@ pub struct Args {
     pub output: Output,
 }
 
-impl Args {
-    fn for_checks(&self) -> Duration {
-        Duration::from_secs(self.patience.into()) / CHECKS_SHARE
-    }
-}
-
-/// Why nothing was done for a member, or why it is not known whether it was.
-pub enum Setback {
-    Stranger,
-    OnRoll,
-    Voted,
-    OnPaper,
-    /// As [`Self::OnPaper`], where an earlier run in this folder tried to make the mark and noted no answer.
-    OnPaperUnanswered,
-    Closed,
-    /// The round has closed, and left the member's slot with these halves. An earlier run may have changed them.
-    Sealed(MemberId, Vec<HalfState>),
-    /// An earlier run made this change to the slot, and the round has closed since. That is no failure.
-    MadeEarlier(MemberId, &'static str),
-    Full,
-    /// The places that are left are for members whom `revoke --to` is moving.
-    Kept,
-    Number,
-    Early,
-    Overtaken,
-    /// The member has this place, as [`Desk::place`] gives it, and another was asked for.
-    Elsewhere(String),
-    /// An addition to this place had no certain answer.
-    Unfinished(String),
-    /// The member is revoked here by this issuer alone.
-    HalfRevoked(String),
-    /// This issuer alone has filled the member's place, and has no reissue left with which to void it.
-    HalfAdded(String),
-    NothingOwed,
-    /// An earlier run for the same list gave this slot its new code. That is no failure.
-    DoneBefore(MemberId),
-    /// The other issuer may have voided this late slot.
-    Voided,
-    /// The round still lacks this change of one that it replaces.
-    Owed(String),
-    /// It would undo this change of another round, which itself undid an earlier one.
-    Undoes(String),
-    /// The addition of one id is owed, and the round has another that differs only by leading zeros.
-    Namesake {
-        owed: String,
-        listed: String,
-    },
-    /// This id has a vote, and differs only by leading zeros from the one to add.
-    OtherSpelling(String),
-    Unwritten,
-    Refused(Reason),
-    Unknown(String),
-}
-
-impl Setback {
-    pub fn in_words(&self, Terms { ballot, cast, number, .. }: Terms) -> String {
-        match self {
-            Self::Stranger => {
-                "there is no such member; check the id, or use `parmix issuer add`".into()
-            }
-            Self::OnRoll => {
-                "this member is on the roll already; use `parmix issuer reissue`".into()
-            }
-            Self::Voted => format!(
-                "a {ballot} was {cast} with this member's credential, so it can no longer be changed"
-            ),
-            Self::OnPaper => "this member is marked as voting on paper already, and can get no new code. \
-                              Hand out a paper ballot only if you are sure that no desk has given them one"
-                .into(),
-            Self::OnPaperUnanswered => "this member is marked as voting on paper already, and may have no paper yet: an \
-                                        earlier run for them in this folder was cut short or had no certain answer. \
-                                        Ask every desk, this one too. Give them a paper ballot only if none has, in \
-                                        this round or in one that it replaces"
-                .into(),
-            Self::Closed | Self::Sealed(..) => "the round has closed".into(),
-            Self::MadeEarlier(slot, change) => format!(
-                "has your earlier {change} on the board ({number} {slot}). The round has closed since, so no code is given"
-            ),
-            Self::Full => "there is no place left for a late member here".into(),
-            Self::Kept => "too few places are left here, beside those kept for members whom you revoked with --to. \
-                           To give up such a place, revoke its member again without --to"
-                .into(),
-            Self::Number => format!(
-                "ask the first issuer to add this member, to the same constituency if there are any, and give the {number} that it tells you"
-            ),
-            Self::Early => format!(
-                "the servers show nobody under that {number} yet; ask the first issuer to add this member, and run this again"
-            ),
-            Self::Overtaken => {
-                "another change to this member got there first; run this again".into()
-            }
-            Self::Elsewhere(place) => format!(
-                "this member was added as {place}, which is not what you ask for now. If that was a slip, revoke \
-                 them and add them again. With two issuers, each must revoke whoever it gave that {number}"
-            ),
-            Self::Unfinished(place) => format!(
-                "an earlier `parmix issuer add` of this member, as {place}, may yet take effect; first run that \
-                 again as it was"
-            ),
-            Self::HalfRevoked(place) => format!(
-                "you have revoked this member, and the other issuer has not revoked {place}. It must do so first"
-            ),
-            Self::HalfAdded(place) => format!(
-                "this member cannot vote as yet, since the other issuer has not added them. You have no reissue \
-                 left with which to void their code, so it must add them as {place}, and then you both revoke"
-            ),
-            Self::NothingOwed => {
-                "this round lacks no change of this member's; check the id".into()
-            }
-            Self::DoneBefore(_) => {
-                "got a new code from an earlier run for this list, and keeps that one. To replace it, name this \
-                 member apart"
-                    .into()
-            }
-            Self::Voided => "the other issuer has revoked this member; do the same".into(),
-            Self::Owed(change) => format!(
-                "in a round that this one replaces, {change}. First make that again, or give it up with \
-                 `parmix issuer drop`"
-            ),
-            Self::Undoes(change) => format!(
-                "this would undo the member's last change in another round of this vote: {change}. Any list that \
-                 asks for it is out of date, and `parmix invite` gives the current one. If you do mean to undo \
-                 it, first run `parmix issuer drop` for that id"
-            ),
-            Self::Namesake { owed, listed } => format!(
-                "this round has a member {listed}, who may be the same person, and would have two votes. Run \
-                 `parmix issuer drop {owed}`, and add them after that, with --other-person, only if they are two people"
-            ),
-            Self::OtherSpelling(other) => format!(
-                "this round has a member {other}, who may be the same person, and would have two votes. If so, use \
-                 that id. Only if they are two people, add this one with --other-person"
-            ),
-            Self::Unwritten => {
-                "the new code is kept, but is in no letter, and any old one is void; run this again".into()
-            }
-            Self::Refused(reason) => reason.to_string(),
-            Self::Unknown(failures) => format!(
-                "the servers gave no certain answer, and a change may yet be made; run this again{failures}"
-            ),
-        }
-    }
-}
-
 /// An issuer at work on some members.
 pub struct Desk {
     pub client: Client,
     pub map: Map,
     pub list: List,
     pub plan: Plan,
-    /// Names this command in the notes.
-    run: Digest,
-    /// The rows of the list for which [`Self::announce`] has noted a change.
-    announced: Vec<usize>,
     /// The changes that this command has found on the board, or put there.
     confirmed: RefCell<Vec<SignedChange>>,
-    /// See [`Self::unnoted_slots`]. A failure is kept in words.
-    unnoted: OnceCell<Result<Vec<(MemberId, Slot)>, String>>,
-    /// Why it is not known whether another round of this vote is running. Nobody is found then, so nothing is changed.
-    doubt: Option<String>,
-    /// Whether this command could look for changes that the board has lost.
-    check: restore::Check,
-    is_correction: bool,
-    /// Whether a replaced round has revocations or marks whose members cannot be named here.
-    pub has_strange_changes: bool,
+    /// See [`Self::unnoted_slots`].
+    unnoted: OnceCell<Result<Vec<(MemberId, Slot)>, Setback>>,
 }
 
 /// Where a person stands on the board.
@@ -222,122 +72,60 @@ pub struct Found {
 }
 
 impl Desk {
-    /// Opens the desk, and puts back any confirmed change that the board has lost.
-    pub async fn open(args: &Args) -> Result<Self> {
-        let mut desk = Self::open_offline(args)?;
-        if let Some(owed) = earlier::owed_after_letters(&desk.map, desk.client.round(), &desk.plan)
-        {
-            eprintln!("WARNING: {owed}");
-        }
-        desk.check =
-            restore::lost_changes(desk.client.round(), &mut desk.map, args.for_checks()).await?;
-        Ok(desk)
-    }
-
-    /// As [`Self::open`], for a command that changes the roll. A round that had opened goes on beside its correction,
-    /// and the bodies may keep either. A change is on one board only, so neither takes any until one is left.
-    pub async fn open_to_change(args: &Args) -> Result<Self> {
-        let mut desk = Self::open(args).await?;
-        let earlier = match desk.client.replacement().await {
-            Ok(Some(new)) => bail!(
-                "round {new:.12} has started, and replaces this one; make the change in its folder. If this round \
-                 still runs too, first have the bodies abort one of the two, and use the folder of the other"
-            ),
-            Ok(None) => desk.client.earlier_rounds().await,
-            Err(error) => Err(error),
-        };
-        match earlier {
-            Ok(Earlier::Running(old)) => bail!(
-                "round {old:.12}, which this one replaces, is still running, and would lack this change; nothing \
-                 was changed. First have the bodies abort it. If its board has stopped, each must remove it with \
-                 `parmix retire --round {old:.12} --unfinished --remove`"
-            ),
-            Ok(Earlier::Gone) => {
-                desk.is_correction = true;
-                earlier::leave_address(desk.client.round().id(), &desk.map);
-            }
-            Ok(Earlier::None) => {}
-            Err(error) => desk.doubt = Some(format!(" ({error})")),
-        }
-        Ok(desk)
-    }
-
-    /// As [`Self::open_to_change`], for a command that hands out codes. It must also know what other copies of the
-    /// folder did in a replaced round.
-    pub async fn open_to_hand_out(args: &Args) -> Result<Self> {
-        let desk = Self::open_to_change(args).await?;
-        if desk.doubt.is_some() || desk.map.history().is_matched(desk.client.round().id()) {
-            return Ok(desk);
-        }
-        let check = desk.check;
-        match desk.read_old_boards(args).await? {
-            Ok(unnoted) => unnoted.take_over()?.iter().for_each(|it| eprintln!("Warning: {it}")),
-            Err(error) => eprintln!("Warning: {error:#}"),
-        }
-        Ok(Self { check, ..Self::open_offline(args)? })
-    }
-
-    /// As [`Self::open_to_hand_out`]. A paper ballot cannot be made void, so this goes on only if the nodes show which
-    /// were given, by either issuer.
-    pub async fn open_for_paper(args: &Args) -> Result<Self> {
-        let desk = Self::open_to_change(args).await?;
-        // That `invite` has passed does not show that it could name every change, or even read them.
-        if !desk.is_correction {
-            return Ok(desk);
-        }
-        let (check, mut doubt, mut has_strange_changes) = (desk.check, None, false);
-        match desk.read_old_boards(args).await? {
-            Ok(unnoted) => {
-                has_strange_changes = unnoted.has_strange_changes;
-                unnoted.take_over()?.iter().for_each(|it| eprintln!("Warning: {it}"));
-            }
-            Err(error) => doubt = Some(format!(" ({error:#})")),
-        }
-        Ok(Self { doubt, check, has_strange_changes, ..Self::open_offline(args)? })
-    }
-
-    /// Closes the desk, and asks the nodes for the replaced rounds' changes. The inner error is theirs.
-    async fn read_old_boards(self, args: &Args) -> Result<Result<Unnoted>> {
-        let Self { client, plan, mut map, .. } = self;
-        map.save()?;
-        drop(map);
-        Ok(old_boards::unnoted(client.round(), &plan, args.for_checks()).await)
-    }
-
-    pub fn open_offline(args: &Args) -> Result<Self> {
-        let (plan, round) = (Plan::read()?, Arc::new(files::own_round()?));
+    pub fn open(args: &Args) -> Result<Self> {
+        let plan = Plan::read()?;
         let list = match &args.list {
             Some(path) => List::read(path, &plan.id_column)?,
             None => List::of_ids(&args.ids, &plan.id_column)?,
         };
-        let options =
-            Options { patience: Duration::from_secs(args.patience.into()), ..<_>::default() };
-        let earlier_changes = earlier::read_again(roll::has_given_letters()?)?;
-        let mut map = Map::open(&round)?;
-        map.take_over(earlier_changes);
+        Self::with(plan, list, args.patience)
+    }
+
+    pub fn with(plan: Plan, list: List, patience_s: u16) -> Result<Self> {
+        let round = Arc::new(files::own_round()?);
+        let map = Map::open(&round)?;
         ensure!(
             files::own_round()?.id() == round.id(),
             "the round was corrected while this command waited for its turn; run it again"
         );
-        let (client, run) = (Client::new(round, vec![], options)?, Digest(*files::random_seed()?));
-        let (announced, confirmed, unnoted) = Default::default();
+        let options =
+            Options { patience: Duration::from_secs(patience_s.into()), ..<_>::default() };
+        let client = Client::new(round, vec![], options)?;
         Ok(Self {
             client,
             map,
             list,
             plan,
-            run,
-            announced,
-            confirmed,
-            unnoted,
-            doubt: None,
-            check: restore::Check::Done,
-            is_correction: false,
-            has_strange_changes: false,
+            confirmed: RefCell::default(),
+            unnoted: OnceCell::new(),
         })
     }
 
-    /// Keeps a change that the board has, so that it can be put back if the board loses it.
+    /// As [`Self::open`], for a command that changes the roll.
+    pub async fn open_to_change(args: &Args) -> Result<Self> {
+        let desk = Self::open(args)?;
+        // A round can be corrected until it has letters, and its correction would lack the change.
+        ensure!(
+            desk.map.has_letters(),
+            "this folder has made no letters for this round, so nothing was changed. Until there are letters, edit \
+             the list of members and run `parmix propose`. If another copy of the folder made them, run `parmix \
+             invite` here too"
+        );
+        let from_ms = desk.client.round().manifest().times.deal_by_ms;
+        let is_far = |now_ms: u64| now_ms + u64::from(args.patience) * 1000 / 2 < from_ms;
+        // This machine's clock may be slow, so the servers have the last word.
+        if is_far(unix_ms()) {
+            ensure!(
+                desk.client.overview().await.is_ok_and(|status| !is_far(status.now_ms)),
+                "the roll can change from {}, the round's approve_by; nothing was changed. Until then nodes that were \
+                 restored may begin the board again, which would lose the change. Run this again then",
+                utc(from_ms)
+            );
+        }
+        Ok(desk)
+    }
+
+    /// Keeps a change that the board has, so that no later look-up goes by what was before it.
     pub fn confirm(&self, change: SignedChange) {
         self.confirmed.borrow_mut().push(change);
     }
@@ -348,52 +136,11 @@ impl Desk {
         self.map.save()
     }
 
-    /// Notes each member's slot and change, if any, and saves all notes. No change may be sent before this has succeeded.
-    pub fn announce(&mut self, changes: Vec<Option<(Option<MemberId>, Change)>>) -> Result<()> {
-        let (round, run) = (self.client.round().id(), self.run);
-        for (row, (member, change)) in self.list.members().iter().zip(changes).enumerate() {
-            if let Some((slot, change)) = change {
-                let (column, id) = (self.plan.id_column.clone(), member.id.clone());
-                self.map.take_over([Event::Asked { round, run, column, id, slot, change }]);
-                self.announced.push(row);
-                for other in spellings(&member.id).filter(|other| *other != member.id) {
-                    if self.has_slot(&other) {
-                        let mut ids = [member.id.clone(), other];
-                        ids.sort();
-                        self.map.take_over([Event::Namesakes { round, ids }]);
-                    }
-                }
-            }
-        }
+    /// Saves all notes. No change may be sent before this has succeeded.
+    pub fn announce(&mut self) -> Result<()> {
         // An earlier command may have failed to sync the names of the secret and the manifest.
         files::sync_folder(Path::new("."))?;
         self.map.save()
-    }
-
-    /// Gives up changes of earlier rounds. That takes no word from the board.
-    pub fn give_up(&mut self, changes: &[Owed]) -> Result<()> {
-        let (round, run) = (self.client.round().id(), self.run);
-        for Owed { id, other_column, change } in changes {
-            let change = if *change == Change::Paper { Change::DropPaper } else { Change::Drop };
-            let column = other_column.as_ref().unwrap_or(&self.plan.id_column).clone();
-            self.map.take_over([
-                Event::Asked { round, run, column, id: id.clone(), slot: None, change },
-                Event::Answered { run, id: id.clone(), is_made: true },
-            ]);
-        }
-        self.map.save()
-    }
-
-    /// Notes what became of the announced changes, where that is certain.
-    pub fn note_answers<T>(&mut self, outcomes: &[Result<T, Setback>]) {
-        for &row in &self.announced {
-            if let (Some(member), Some(outcome)) = (self.list.members().get(row), outcomes.get(row))
-                && !matches!(outcome, Err(Setback::Unknown(_)))
-            {
-                let (run, id, is_made) = (self.run, member.id.clone(), outcome.is_ok());
-                self.map.take_over([Event::Answered { run, id, is_made }]);
-            }
-        }
     }
 
     /// Whether this very id is on the roll, or has had a late slot set aside.
@@ -430,15 +177,42 @@ impl Desk {
 
     /// What the board says of a slot. It is never older than a change that was confirmed to this folder.
     pub async fn look_up(&self, slot: MemberId) -> Result<Slot, Setback> {
-        let found =
-            restore::look_up(&self.client, slot, self.map.confirmed_in(slot), self.check).await;
+        let confirmed = self.map.confirmed_in(slot);
+        let is_current =
+            |_, halves: &[HalfState]| confirmed.iter().all(|it| is_shown(&it.body, halves));
+        let found = self.client.look_up_where(slot, is_current).await;
         found.map_err(|error| Setback::Unknown(format!(" ({error})")))
     }
 
-    pub async fn find(&self, who: &Pseudonym) -> Result<Found, Setback> {
-        if let Some(doubt) = &self.doubt {
-            return Err(Setback::Unknown(doubt.clone()));
+    /// Whether the servers count no more additions, revocations and marks of this issuer's than these notes have
+    /// confirmed. Each of those is on the board, so it then has no other.
+    pub async fn has_noted_all(&self) -> bool {
+        let members = self.client.round().manifest().members;
+        let noted = self.map.confirmed().iter().filter(|it| !it.body.is_reissue(members)).count();
+        let statuses = self.client.statuses().await.into_iter();
+        let counts = statuses.map(|it| it.ok()?.roll_changes.get(self.map.id.index()).copied());
+        self.client.attested(counts).is_some_and(|count| count as usize <= noted)
+    }
+
+    /// Whether this issuer has revoked its half of a late slot after giving it a key that nobody has.
+    pub async fn is_void(&self, slot: MemberId, own: HalfState) -> Result<bool, Setback> {
+        if !may_be_void(&own) || slot.0 < self.client.round().manifest().members {
+            return Ok(false);
         }
+        // A revoked half takes no new key, so this only asks for the receipt of its last one.
+        match self.issue(slot, own.version - 1, NOBODY).await {
+            Err(unknown @ Setback::Unknown(_)) => Err(unknown),
+            outcome => Ok(outcome.is_ok()),
+        }
+    }
+
+    pub fn constituency_called(&self, name: &str) -> Result<ConstituencyId> {
+        self.map.people.constituency(name).with_context(|| {
+            format!("there is no constituency {name:?}; spell it as the members' list does")
+        })
+    }
+
+    pub async fn find(&self, who: &Pseudonym) -> Result<Found, Setback> {
         let mut found = self.find_in_notes(who).await?;
         if found.slot.as_ref().is_some_and(|(_, state)| !self.has_revoked(state)) {
             return Ok(found);
@@ -465,53 +239,32 @@ impl Desk {
     /// The late slots that this issuer has filled, other than by an addition that these notes have confirmed.
     async fn unnoted_slots(&self) -> Result<&[(MemberId, Slot)], Setback> {
         let search = async || {
-            let manifest = self.client.round().manifest();
-            let noted =
-                self.map.confirmed().iter().filter(|it| !it.body.is_reissue(manifest.members));
-            let counts = self.client.statuses().await.into_iter();
-            let counts =
-                counts.map(|status| status.ok()?.roll_changes.get(self.map.id.index()).copied());
-            // Each confirmed change is on the board, so a board with no more has no other.
-            if self
-                .client
-                .attested(counts)
-                .is_some_and(|count| count as usize <= noted.clone().count())
-            {
+            if self.has_noted_all().await {
                 return Ok(Vec::new());
             }
-            let added = noted.filter(|it| matches!(it.body.action, Action::Issue(_)));
+            let manifest = self.client.round().manifest();
+            let added = self.map.confirmed().iter().filter(|it| {
+                matches!(it.body.action, Action::Issue(_)) && !it.body.is_reissue(manifest.members)
+            });
             let added = HashSet::<_>::from_iter(added.map(|it| it.body.member));
             let late =
                 (manifest.members..manifest.members + manifest.issuing.late_members).map(MemberId);
-            let states =
-                stream::iter(late.filter(|slot| !added.contains(slot))).map(async |slot| {
-                    let state = restore::look_up(
-                        &self.client,
-                        slot,
-                        self.map.confirmed_in(slot),
-                        self.check,
-                    );
-                    state.await.map(|state| (slot, state))
-                });
-            let filled = states.buffered(LOOK_UPS_AT_ONCE).try_filter(|(_, state)| {
+            let states = stream::iter(late.filter(|slot| !added.contains(slot)))
+                .map(async |slot| self.look_up(slot).await.map(|state| (slot, state)));
+            let filled = states.buffered(AT_ONCE).try_filter(|(_, state)| {
                 ready(
                     !matches!(state, Slot::Unused { halves, .. } if self.own(halves).version == 0),
                 )
             });
-            let filled: Vec<_> =
-                filled.try_collect().await.map_err(|error| format!(" ({error})"))?;
+            let filled: Vec<_> = filled.try_collect().await?;
             // A command that was cut short has noted whose its slots are, though not that the board agreed.
             let strange = stream::iter(filled).map(async |(slot, state)| {
                 let Some(who) = self.map.set_aside_for(slot) else { return Some((slot, state)) };
                 self.add(who, slot).await.is_err().then_some((slot, state))
             });
-            Ok(strange.buffered(LOOK_UPS_AT_ONCE).filter_map(ready).collect().await)
+            Ok(strange.buffered(AT_ONCE).filter_map(ready).collect().await)
         };
-        self.unnoted
-            .get_or_init(search)
-            .await
-            .as_deref()
-            .map_err(|why| Setback::Unknown(why.clone()))
+        self.unnoted.get_or_init(search).await.as_deref().map_err(Setback::clone)
     }
 
     async fn find_in_notes(&self, who: &Pseudonym) -> Result<Found, Setback> {
@@ -575,11 +328,6 @@ impl Desk {
         self.send(&change).await.map(|()| credential)
     }
 
-    /// What the members' list calls the constituency of a slot.
-    pub fn home_of(&self, slot: MemberId) -> String {
-        self.map.people.home_of(self.client.round(), slot).to_owned()
-    }
-
     /// This issuer's half.
     pub fn own(&self, halves: &[HalfState]) -> HalfState {
         halves.get(self.map.id.index()).copied().unwrap_or_default()
@@ -593,7 +341,7 @@ impl Desk {
                 Ok(())
             }
             Outcome::Refused(Reason::AlreadySubmitted) => Err(Setback::Voted),
-            Outcome::Refused(Reason::OnPaper) => Err(Setback::OnPaper),
+            Outcome::Refused(Reason::OnPaper) => Err(Setback::OnPaper(None)),
             Outcome::Refused(Reason::Closed) => Err(Setback::Closed),
             Outcome::Refused(Reason::Replaced) => Err(Setback::Overtaken),
             Outcome::Refused(reason) => Err(Setback::Refused(reason)),
@@ -606,7 +354,9 @@ impl Desk {
 pub fn changeable_halves(slot: MemberId, state: Slot) -> Result<Vec<HalfState>, Setback> {
     match state {
         Slot::Used(_) => Err(Setback::Voted),
-        Slot::Unused { halves, .. } if halves.iter().any(|it| it.paper) => Err(Setback::OnPaper),
+        Slot::Unused { halves, .. } if halves.iter().any(|it| it.paper) => {
+            Err(Setback::OnPaper(halves.iter().find_map(|it| it.stub)))
+        }
         Slot::Unused { voting: Voting::Closed, halves, .. } => Err(Setback::Sealed(slot, halves)),
         Slot::Unused { halves, .. } => Ok(halves),
     }
@@ -616,4 +366,18 @@ pub fn changeable_halves(slot: MemberId, state: Slot) -> Result<Vec<HalfState>, 
 /// nobody has. While the other half is empty, that is certain.
 pub fn may_be_void(half: &HalfState) -> bool {
     half.revoked && half.version > 1
+}
+
+fn is_shown(change: &Change, halves: &[HalfState]) -> bool {
+    let own = halves.get(change.issuer.index()).copied().unwrap_or_default();
+    match change.action {
+        Action::Issue(_) => own.version > change.version,
+        Action::Revoke => own.revoked,
+        Action::MarkWithoutStub | Action::Mark(_) => own.paper,
+    }
+}
+
+/// Does the `work` for many members at once, and keeps their order.
+pub async fn each<I, T>(items: Vec<I>, work: impl AsyncFn(I) -> T) -> Vec<T> {
+    stream::iter(items).map(|item| work(item)).buffered(AT_ONCE).collect().await
 }

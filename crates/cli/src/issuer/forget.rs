@@ -33,9 +33,8 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(10);
-const BEFORE_A_CORRECTION: &str = "WARNING: if this round was aborted and the vote will be held again, answer no for \
-    now: a correction needs issuer.secret, the only record of who was revoked, added or given paper. Come back \
-    once `parmix invite` has passed in the correction.\n";
+const BEFORE_A_RERUN: &str = "WARNING: if this round was aborted and the vote will be held again, answer no for now, \
+    and first run `parmix issuer export`. Only issuer.secret can tell who was revoked, moved or added.\n";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -81,7 +80,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         };
         // An aborted round is over too, but its vote may not be.
         let is_map_wanted = paths.contains(&map::FILE.into()) && !has_counts();
-        let warning = if is_map_wanted { BEFORE_A_CORRECTION } else { "" };
+        let warning = if is_map_wanted { BEFORE_A_RERUN } else { "" };
         if !confirm(&format!("This destroys {names}.\n{warning}{question}"))? {
             eprintln!("\nNothing was destroyed.");
             return Ok(Exit::Unavailable.into());
@@ -93,10 +92,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
             "Overwrote and removed {names}.\nDestroy their backups too, and have the printer destroy its copies."
         );
     }
-    if is_over {
-        words += "\nIf you began a correction of this round in another folder, that holds a copy of this round's map. \
-                  Once it is over or given up, run `parmix forget --everything` there.";
-    } else {
+    if !is_over {
         words += &format!(
             "\nKeep {}, which replaces lost letters and looks members up.\n\
              Next: after the cutoff, `parmix finish`, and later `parmix forget` again.",

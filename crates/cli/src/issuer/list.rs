@@ -83,6 +83,20 @@ impl List {
         list.refuse_repeats().map(|()| list)
     }
 
+    /// These members, with the rows that `whole` has for them. One whom it lacks has only an id.
+    pub fn with_rows_of(&self, whole: &Self) -> Result<Self> {
+        let rows = HashMap::<_, _>::from_iter(whole.members.iter().map(|it| &it.id).zip(0..));
+        let picks = self.members.iter().enumerate();
+        let picks =
+            picks.map(|(at, member)| rows.get(&member.id).copied().ok_or(self.given_id(at)));
+        let members = self.members.iter().map(|it| Member { id: it.id.clone() }).collect();
+        Ok(Self {
+            table: whole.table.select(whole.id_column, picks)?,
+            id_column: whole.id_column,
+            members,
+        })
+    }
+
     /// Each member's cell under a heading, if the list has that heading.
     pub fn column(&self, name: &str) -> Result<Option<Vec<String>>> {
         let cells = |at| Vec::from_iter(self.table.rows().map(|row| row.cell(at).to_owned()));

@@ -15,21 +15,22 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_client::{Issuer, printable};
-use parmix_crypto::{Digest, MemberId, RoundId, sign::VerifyingKey};
+use parmix_client::Issuer;
+use parmix_crypto::{Digest, MemberId, RoundId};
 use parmix_protocol::{
-    IssuerId, Round, SignedChange, constituency::ConstituencyId, manifest::IssuerInfo,
+    IssuerId, Round, SignedChange, Stub, constituency::ConstituencyId, manifest::IssuerInfo,
 };
 use rayon::prelude::*;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::{
-    history::{Balance, Event, History},
     list::List,
     notebook::{self, Contents, Notebook},
+    old_notes::{self, Event},
 };
 use crate::{
     files,
+    names::{self, normalised},
     plan::{Part, Plan, RollSummary},
 };
 
@@ -89,7 +90,7 @@ impl People {
 
     /// The constituency that the members' list calls `name`.
     pub fn constituency(&self, name: &str) -> Option<ConstituencyId> {
-        let position = self.parts.iter().position(|part| part.name == name.trim())?;
+        let position = names::find(self.parts.iter().map(|part| part.name.as_str()), name)?;
         Some(ConstituencyId(position.try_into().ok()?))
     }
 
@@ -127,13 +128,18 @@ enum Note {
         people: People,
     },
     Slot(RoundId, MemberId, SlotNote),
+    /// Only parmix 0.3.0 wrote this.
     Event(Event),
     /// This round has letters. The letters' secret says so too, but only until it is destroyed.
     Letters(RoundId),
     /// This change has been on that round's board.
     Confirmed(RoundId, SignedChange),
-    /// Whether that round's board may still lack confirmed changes that it would take.
+    /// Only parmix 0.3.0 wrote this.
     Restoring(RoundId, bool),
+    /// The id of a late member, who may be on no list that the folder keeps.
+    LateId(String),
+    /// The second issuer has made a roll for a correction of this round, and so gives no letters for it.
+    Replaced(RoundId),
 }
 
 /// What an issuer must remember about one slot of one round.
@@ -155,6 +161,10 @@ pub enum SlotNote {
     Moving(Pseudonym),
     /// That place is no longer kept.
     NotMoving(Pseudonym),
+    /// A mark with this stub is about to be sent.
+    Marking(Stub),
+    /// The line that says to hand out its paper has been shown.
+    MarkAnswered,
 }
 
 /// All that is needed to make a reissue, and its credential, again.
@@ -200,64 +210,10 @@ pub fn note_roll(roll: Digest, order: Order, people: People) -> Result<()> {
     notebook.append(&[Note::Roll { roll, order, people }])
 }
 
-/// Notes who is on each roll that another folder knows.
-pub fn copy_rolls(folder: &Path) -> Result<()> {
-    let digest = |note: &Note| if let Note::Roll { roll, .. } = note { Some(*roll) } else { None };
-    let mut theirs: Secrets = notebook::read(&folder.join(FILE))?;
-    let (mut notebook, own): (_, Secrets) = Notebook::open(Path::new(FILE))?;
-    let mut known = HashSet::<_>::from_iter(own.notes.iter().filter_map(digest));
-    theirs.notes.retain(|note| digest(note).is_some_and(|roll| known.insert(roll)));
-    notebook.append(&theirs.notes)
-}
-
-/// Notes events from another folder.
-pub fn note_events(events: Vec<Event>) -> Result<()> {
+/// Notes that these rounds get no letters from this folder.
+pub fn note_replaced(rounds: &[RoundId]) -> Result<()> {
     let (mut notebook, _): (_, Secrets) = Notebook::open(Path::new(FILE))?;
-    notebook.append(&Vec::from_iter(events.into_iter().map(Note::Event)))
-}
-
-/// The key of the issuer who works in a folder, and its changes in all rounds.
-pub fn history_in(folder: &Path) -> Result<(VerifyingKey, History)> {
-    let secrets: Secrets = notebook::read(&folder.join(FILE))?;
-    let key = Issuer::new(&split_head(&secrets).0).key().public();
-    let mut history = History::default();
-    for note in secrets.notes {
-        if let Note::Event(event) = note {
-            history.insert(event);
-        }
-    }
-    Ok((key, history))
-}
-
-/// The ids of those on the `list` by their slots on a roll, which the issuer in `folder` has made.
-pub fn ids_on_roll(
-    folder: &Path,
-    digest: Digest,
-    list: &List,
-) -> Result<HashMap<MemberId, Vec<u8>>> {
-    let secrets: Secrets = notebook::read(&folder.join(FILE))?;
-    let mut ids = HashMap::new();
-    for note in secrets.notes {
-        if let Note::Roll { roll, order, people } = note
-            && roll == digest
-        {
-            let slots: HashMap<_, _> = people.pseudonyms.iter().zip((0..).map(MemberId)).collect();
-            for member in list.members() {
-                let slot = slots.get(&order.pseudonym(&member.id));
-                ids.extend(slot.map(|&slot| (slot, member.id.clone())));
-            }
-        }
-    }
-    Ok(ids)
-}
-
-/// Who is on a roll, if the issuer in `folder` has made or copied it.
-pub fn roll_in(folder: &Path, digest: Digest) -> Option<(Order, Vec<Pseudonym>)> {
-    let secrets: Secrets = notebook::read(&folder.join(FILE)).ok()?;
-    secrets.notes.into_iter().find_map(|note| match note {
-        Note::Roll { roll, order, people } if roll == digest => Some((order, people.pseudonyms)),
-        _ => None,
-    })
+    notebook.append(&Vec::from_iter(rounds.iter().copied().map(Note::Replaced)))
 }
 
 /// What the file says of one round. It is locked: one command at a time may use it.
@@ -269,7 +225,8 @@ pub struct Map {
     pub people: People,
     round: RoundId,
     has_letters: bool,
-    is_restoring: bool,
+    is_replaced: bool,
+    late_ids: HashMap<Pseudonym, String>,
     late: HashMap<Pseudonym, Vec<MemberId>>,
     set_aside: HashMap<MemberId, Pseudonym>,
     /// With a late slot of the constituency that each is moving to.
@@ -281,7 +238,12 @@ pub struct Map {
     /// Where each slot's last delivered reissue comes among all of them, counted from 1.
     reissued_as: HashMap<MemberId, usize>,
     reissues_delivered: usize,
-    history: History,
+    /// The slots of which a new code may have been handed over.
+    handed_over: HashSet<MemberId>,
+    stubs: HashMap<Stub, MemberId>,
+    /// The highest stub of each desk.
+    last_stubs: HashMap<[u8; 24], u32>,
+    unanswered_stubs: HashMap<MemberId, Stub>,
     confirmed: Vec<SignedChange>,
     confirmed_by_slot: HashMap<MemberId, Vec<SignedChange>>,
     /// None after [`Self::unlock`].
@@ -307,22 +269,31 @@ impl Map {
         let issuers = (0..).map(IssuerId).zip(&round.manifest().issuing.issuers);
         let (id, _) = issuers.into_iter().find(|(_, issuer)| issuer.key == key)?;
 
-        let (mut own_roll, mut slot_notes, mut history) = (None, Vec::new(), History::default());
-        let (mut has_letters, mut is_restoring, mut confirmed) = (false, false, Vec::new());
+        let (mut own_roll, mut slot_notes, mut ids) = (None, Vec::new(), Vec::new());
+        let (mut has_letters, mut is_replaced, mut confirmed) = (false, false, Vec::new());
         for note in secrets.notes {
             match note {
                 Note::Roll { roll, order, people } if roll == round.manifest().roll => {
                     own_roll = Some((order, people));
                 }
                 Note::Slot(of, slot, note) if of == round.id() => slot_notes.push((slot, note)),
-                Note::Event(event) => _ = history.insert(event),
+                Note::LateId(id) => ids.push(id),
+                Note::Event(Event::Asked { id, change: old_notes::Change::Add(_), .. }) => {
+                    ids.push(String::from_utf8_lossy(&id).into_owned());
+                }
                 Note::Letters(of) => has_letters |= of == round.id(),
                 Note::Confirmed(of, change) if of == round.id() => confirmed.push(change),
-                Note::Restoring(of, is_so) if of == round.id() => is_restoring = is_so,
-                Note::Roll { .. } | Note::Slot(..) | Note::Confirmed(..) | Note::Restoring(..) => {}
+                Note::Replaced(of) => is_replaced |= of == round.id(),
+                Note::Roll { .. }
+                | Note::Slot(..)
+                | Note::Confirmed(..)
+                | Note::Event(_)
+                | Note::Restoring(..) => {}
             }
         }
         let (order, people) = own_roll.filter(|(_, people)| people.are_divided_as_in(round))?;
+        let late_ids =
+            ids.into_iter().map(|id| (order.pseudonym(normalised(&id).as_bytes()), id)).collect();
         let mut map = Self {
             issuer: Issuer::at(id, &seed),
             id,
@@ -330,7 +301,8 @@ impl Map {
             people,
             round: round.id(),
             has_letters,
-            is_restoring,
+            is_replaced,
+            late_ids,
             late: HashMap::new(),
             set_aside: HashMap::new(),
             moving: HashMap::new(),
@@ -339,7 +311,10 @@ impl Map {
             done_in: HashMap::new(),
             reissued_as: HashMap::new(),
             reissues_delivered: 0,
-            history,
+            handed_over: HashSet::new(),
+            stubs: HashMap::new(),
+            last_stubs: HashMap::new(),
+            unanswered_stubs: HashMap::new(),
             confirmed: Vec::new(),
             confirmed_by_slot: HashMap::new(),
             notebook: Some(notebook),
@@ -366,16 +341,44 @@ impl Map {
         self.save()
     }
 
-    /// Whether a command began to put lost changes back, and none has had a certain answer for each.
-    pub fn is_restoring(&self) -> bool {
-        self.is_restoring
+    /// Whether this issuer has made a roll for a correction of the round.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced
     }
 
-    pub fn note_restoring(&mut self, is_so: bool) -> Result<()> {
-        if std::mem::replace(&mut self.is_restoring, is_so) != is_so {
-            self.unsaved.push(Note::Restoring(self.round, is_so));
+    /// The ids of those whom this folder has added, or tried to.
+    pub fn late_ids(&self) -> &HashMap<Pseudonym, String> {
+        &self.late_ids
+    }
+
+    /// Notes a late member's id, as it was given.
+    pub fn note_id(&mut self, who: Pseudonym, id: String) {
+        if let Entry::Vacant(free) = self.late_ids.entry(who) {
+            self.unsaved.push(Note::LateId(free.insert(id).clone()));
         }
-        self.save()
+    }
+
+    /// Whether any code of this slot that `add` or `reissue` made may have been handed over.
+    pub fn may_be_delivered(&self, slot: MemberId) -> bool {
+        self.handed_over.contains(&slot)
+    }
+
+    /// The stub with which this folder last tried to mark a slot, unless it has said to hand that paper out.
+    pub fn unanswered_stub(&self, slot: MemberId) -> Option<Stub> {
+        self.unanswered_stubs.get(&slot).copied()
+    }
+
+    /// The slot that this folder has tried to mark with a stub.
+    pub fn holder_of(&self, stub: Stub) -> Option<MemberId> {
+        self.stubs.get(&stub).copied()
+    }
+
+    /// The stub after all those that this folder has used at the desk of `pad`.
+    pub fn next_stub(&self, pad: Stub) -> Stub {
+        Stub {
+            number: self.last_stubs.get(&pad.desk).map_or(1, |last| last.saturating_add(1)),
+            ..pad
+        }
     }
 
     pub fn is_set_aside(&self, slot: MemberId) -> bool {
@@ -428,14 +431,6 @@ impl Map {
         }
     }
 
-    /// What this round has of the changes of earlier ones.
-    pub fn balance(&self, round: &Round, plan: &Plan) -> Balance {
-        self.history.balance(self.round, &plan.id_column, |id| {
-            let slot = self.people.slot(round, &self.order.pseudonym(id))?;
-            Some(self.people.home_of(round, slot))
-        })
-    }
-
     /// The changes that this round's board has confirmed, oldest first.
     pub fn confirmed(&self) -> &[SignedChange] {
         &self.confirmed
@@ -460,29 +455,10 @@ impl Map {
         self.confirmed.push(change);
     }
 
-    /// The members whom this issuer has revoked, marked or added in this round, fit to be shown.
-    pub fn ids_by_slot(&self) -> HashMap<MemberId, String> {
-        let ids = self.history.ids_by_slot(self.round).into_iter();
-        ids.map(|(slot, id)| (slot, printable(&String::from_utf8_lossy(id)))).collect()
-    }
-
-    pub fn history(&self) -> &History {
-        &self.history
-    }
-
     /// Nothing may be done that relies on the note until [`Self::save`] has succeeded.
     pub fn note(&mut self, slot: MemberId, note: SlotNote) {
         self.apply(slot, note);
         self.unsaved.push(Note::Slot(self.round, slot, note));
-    }
-
-    /// As [`Self::note`], for those of the events that are new.
-    pub fn take_over(&mut self, events: impl IntoIterator<Item = Event>) {
-        for event in events {
-            if self.history.insert(event.clone()) {
-                self.unsaved.push(Note::Event(event));
-            }
-        }
     }
 
     /// When this returns, every note is on the disk, also those that earlier commands failed to sync.
@@ -508,12 +484,23 @@ impl Map {
             SlotNote::Moving(who) => _ = self.moving.insert(who, slot),
             SlotNote::NotMoving(who) => _ = self.moving.remove(&who),
             SlotNote::Reissuing(reissue) => self.undelivered.entry(slot).or_default().push(reissue),
-            SlotNote::Showing { version, list } => _ = self.shown.insert(slot, (version, list)),
+            SlotNote::Showing { version, list } => {
+                self.shown.insert(slot, (version, list));
+                self.handed_over.insert(slot);
+            }
+            SlotNote::Marking(stub) => {
+                self.stubs.insert(stub, slot);
+                self.unanswered_stubs.insert(slot, stub);
+                let last = self.last_stubs.entry(stub.desk).or_default();
+                *last = stub.number.max(*last);
+            }
+            SlotNote::MarkAnswered => _ = self.unanswered_stubs.remove(&slot),
             SlotNote::DoneIn(list) => {
                 _ = self.done_in.insert(slot, (list, self.reissues_delivered))
             }
             SlotNote::ListFinished => _ = self.done_in.remove(&slot),
             SlotNote::Delivered(version) => {
+                self.handed_over.insert(slot);
                 let undelivered = self.undelivered.entry(slot).or_default();
                 if undelivered.iter().any(|it| it.version < version) {
                     self.reissues_delivered += 1;

@@ -1,21 +1,29 @@
 //! The commands of whoever issues credentials: the organiser, and perhaps a second body.
+//!
+//! Each command that changes the roll takes the lock, asks the board, notes on the disk what it is about to do, and
+//! only then does it. A credential is shown only once its change is on the board, and is noted as delivered only
+//! once it has been shown or its letter is on the disk. So each command can be run again after a crash.
 
+mod add;
 mod address;
-mod changes;
 pub mod credentials;
+mod deliver;
 mod desk;
-pub mod earlier;
+mod export;
 pub mod forget;
-pub mod history;
 pub mod ids;
 pub mod letters;
 mod list;
+mod look_up;
 pub mod map;
 mod merge;
 mod notebook;
-pub mod old_boards;
+mod old_notes;
 mod out;
-pub mod restore;
+mod paper;
+mod reissue;
+mod report;
+mod revoke;
 pub mod roll;
 mod strays;
 
@@ -35,15 +43,15 @@ pub enum Later {
     /// Say whether members have voted
     LookUp(desk::Args),
     /// Replace the credentials of members who have not voted, as after a lost letter
-    Reissue(changes::IssueArgs),
+    Reissue(reissue::Args),
     /// Take away for good the vote of members who have not voted
-    Revoke(changes::RevokeArgs),
+    Revoke(revoke::Args),
     /// Void the codes of members who have not voted, so that they can be handed a paper ballot
-    Paper(desk::Args),
+    Paper(paper::Args),
     /// Give a vote to members who were not on the roll
-    Add(changes::AddArgs),
-    /// After a correction: give up members' changes from the replaced round, in place of making them again
-    Drop(desk::Args),
+    Add(add::Args),
+    /// Write the list of members as it stands on the board, to hold the vote again
+    Export(export::Args),
     /// As the second issuer: check the first's members against your own list, and make the roll
     Second(roll::SecondArgs),
 }
@@ -51,12 +59,12 @@ pub enum Later {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Issuer(Later::LookUp(args)) => block_on(changes::look_up(&args)),
-            Self::Issuer(Later::Reissue(args)) => block_on(changes::reissue(&args)),
-            Self::Issuer(Later::Revoke(args)) => block_on(changes::revoke(&args)),
-            Self::Issuer(Later::Paper(args)) => block_on(changes::paper(&args)),
-            Self::Issuer(Later::Add(args)) => block_on(changes::add(&args)),
-            Self::Issuer(Later::Drop(args)) => block_on(async { changes::drop_earlier(&args) }),
+            Self::Issuer(Later::LookUp(args)) => block_on(look_up::run(&args)),
+            Self::Issuer(Later::Reissue(args)) => block_on(reissue::run(&args)),
+            Self::Issuer(Later::Revoke(args)) => block_on(revoke::run(&args)),
+            Self::Issuer(Later::Paper(args)) => block_on(paper::run(&args)),
+            Self::Issuer(Later::Add(args)) => block_on(add::run(&args)),
+            Self::Issuer(Later::Export(args)) => export::run(&args),
             Self::Issuer(Later::Second(args)) => roll::make_as_second(&args),
         }
     }

@@ -51,19 +51,13 @@ impl Out {
         Ok(out)
     }
 
-    /// When this returns, the folder is on the disk. It never appears half written, so a command that was cut
-    /// short can be run again with the same name.
-    pub fn write(
-        &self,
-        desk: &Desk,
-        hosts: &Hosts,
-        credential: impl Fn(usize) -> Option<Credential> + Sync,
-    ) -> Result<()> {
-        self.write_draft(desk, hosts, credential)?;
+    /// When this returns, the draft is the folder, and on the disk. That never appears half written, so a command that
+    /// was cut short can be run again with the same name.
+    pub fn publish(self) -> Result<()> {
         letters::publish_draft(&self.name)
     }
 
-    fn write_draft(
+    pub fn write_draft(
         &self,
         desk: &Desk,
         hosts: &Hosts,

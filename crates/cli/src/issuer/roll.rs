@@ -19,8 +19,6 @@ use serde_json::json;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::{
-    earlier::{self, Source},
-    history::Event,
     list::List,
     map::{self, Order},
     notebook::{self, Contents, Notebook},
@@ -51,9 +49,8 @@ struct Handover {
     replaces: Replaced,
 }
 
-/// The rounds that are being corrected from another folder of either issuer's, the newest first. Each has the key of
-/// its second issuer, if it had one.
-pub type Replaced = Vec<(RoundId, Option<VerifyingKey>)>;
+/// The rounds that a roll's round replaces, the newest first. By making the roll, the second issuer gives them up.
+pub type Replaced = Vec<RoundId>;
 
 impl Handover {
     fn read() -> Result<Self> {
@@ -64,8 +61,6 @@ impl Handover {
 
 #[derive(clap::Args)]
 pub struct SecondArgs {
-    #[command(flatten)]
-    earlier: earlier::Args,
     #[command(flatten)]
     output: Output,
 }
@@ -87,7 +82,7 @@ pub fn letters_are_forgotten() -> Result<bool> {
 
 /// The round that the last handover said is being replaced.
 pub fn replaces_in_handover() -> Option<RoundId> {
-    Some(Handover::read().ok()?.replaces.first()?.0)
+    Handover::read().ok()?.replaces.first().copied()
 }
 
 pub fn summary() -> Result<RollSummary> {
@@ -95,8 +90,8 @@ pub fn summary() -> Result<RollSummary> {
         .with_context(|| format!("{SUMMARY_FILE} is damaged"))
 }
 
-/// Brings the roll up to date with the list. Returns false if it waits for the second issuer, who must first have
-/// heard of a round from another folder that this one `replaces`.
+/// Brings the roll up to date with the list. Returns false if it waits for the second issuer, who must also have
+/// given up the rounds that this one `replaces`.
 pub fn make_as_first(plan: &Plan, replaces: Replaced) -> Result<bool> {
     let list = List::of_issuer(plan, IssuerId(0))?;
     let (seed, order) = secrets()?;
@@ -111,7 +106,7 @@ pub fn make_as_first(plan: &Plan, replaces: Replaced) -> Result<bool> {
         let second = found.as_ref().and_then(|found| found.issuers.get(1));
         let key = second.map_or(own.key, |second| second.key);
         wanted.issuers.push(IssuerInfo { name: name.clone(), key });
-        wanted.replaces = replaces.first().map(|&(round, _)| round);
+        wanted.replaces = replaces.first().copied();
     }
     if found.as_ref() == Some(&wanted) {
         return map::note_roll(roll_digest()?, order, people).map(|()| true);
@@ -151,7 +146,7 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     let name = plan.second_issuer.clone().context("round.toml names no second_issuer")?;
     ensure!(
         !has_given_letters()?,
-        "this folder has given letters already; for another round, work in a new folder"
+        "this folder has given letters already, so its round cannot be corrected; for another vote, work in a new folder"
     );
     let first = Handover::read()?;
     let order = Order(first.order);
@@ -168,12 +163,8 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     let (seed, _) = secrets()?;
     let key = Issuer::new(&seed).key().public();
     ensure!(key.0 != first.key, "this is the first issuer's folder; the second must use its own");
-    summary.replaces = first.replaces.first().map(|&(round, _)| round);
-    let source = |&(round, key): &(_, Option<_>)| Some(Source { round, key: key?, folder: None });
-    let chain = Vec::from_iter(first.replaces.iter().filter_map(source));
-    let mut events = earlier::read(&chain, key, &args.earlier)?;
-    events.push(Event::Partner(first.key));
-    earlier::keep(events)?;
+    summary.replaces = first.replaces.first().copied();
+    map::note_replaced(&first.replaces)?;
     summary.issuers = vec![
         IssuerInfo { name: plan.issuer.clone(), key: VerifyingKey(first.key) },
         IssuerInfo { name, key },

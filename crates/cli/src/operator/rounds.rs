@@ -78,6 +78,7 @@ pub async fn list(args: &List) -> Result<ExitCode> {
     let mut rounds = folder.rounds()?;
     rounds.retain(|round| round.state() != RoundState::Removed);
     rounds.sort_by_cached_key(|round| round.proposal().map(|it| it.terms.latest_cutoff_ms));
+    let replaced = folder.replaced_rounds()?;
     for (round, stage) in rounds.iter().zip(join_all(rounds.iter().map(stage)).await) {
         let state = round.state();
         let line = json!({
@@ -88,8 +89,13 @@ pub async fn list(args: &List) -> Result<ExitCode> {
             "secret_gone": round.is_secret_gone(),
         });
         let is_corrected = state == RoundState::Proposed && folder.is_corrected(round.id())?;
-        let name =
-            if is_corrected { "corrected".to_owned() } else { format!("{state:?}").to_lowercase() };
+        let name = if is_corrected {
+            "corrected".to_owned()
+        } else if !round.is_retired() && replaced.contains(&round.id()) {
+            "replaced".to_owned()
+        } else {
+            format!("{state:?}").to_lowercase()
+        };
         let words = match (is_over(round, stage), stage) {
             (Some(how), _) => format!("{how}: remove it"),
             (None, Some(stage)) => format!("{name}, {}", standing(stage)),
@@ -141,19 +147,20 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         );
         return args.output.done(json!({"approved": id}), words);
     }
-    let stands = |it: &RoundFolder| !folder.is_withdrawn(it.id(), unix_ms()).unwrap_or(false);
+    let stands = |it: &RoundFolder| !folder.is_corrected(it.id()).unwrap_or(false);
     let proposed = args.round.find_rather(&[RoundState::Proposed], stands)?;
     let (id, round) = (proposed.id(), proposed.manifest()?);
     if folder.is_corrected(id)? {
-        // Approving it any sooner could open it beside its correction.
+        // The other bodies may have turned the correction down.
         ensure!(
-            stands(&proposed) && has_a_key(&proposed)?,
-            "the organiser has corrected round {id:.12}, and no node shows that it has opened; approve the correction \
-             instead. If the other bodies open this round all the same, you can approve it then"
+            has_a_key(&proposed)?,
+            "the organiser has corrected round {id:.12}, and no node shows that it has started; approve the correction \
+             instead. If the other bodies start this round all the same, you can approve it then"
         );
     }
     round.check_witnesses().context("do not approve it, and tell the organiser")?;
     let terms = proposed.proposal().context("its proposal is missing; let the node run")?.terms;
+    refuse_to_replace_a_used_round(&folder, &terms)?;
     let lacks_secret = !folder.identity()?.witness && !proposed.has_secret();
     explain::show(&round, args.output, &notes(&folder, &round, &terms, lacks_secret)?)?;
     if is_over(&proposed, source::block_on(async { Ok(stage(&proposed).await) })?).is_some() {
@@ -189,6 +196,21 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
     )
 }
 
+/// Ballots and changes to the roll show that a round has letters. Its correction would give the vote a second result.
+fn refuse_to_replace_a_used_round(folder: &Folder, terms: &Terms) -> Result<()> {
+    for old in folder.replaced_by(terms)? {
+        if let Ok(round) = old.manifest() {
+            ensure!(
+                !crate::organiser::propose::is_used(round)?,
+                "this proposal replaces round {:.12}, whose letters are in use. Do not approve it, and tell the \
+                 organiser: a round with letters can only be aborted, and held again as a new vote",
+                old.id()
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Whether some node proves that enough bodies have approved the round for it to get its key.
 fn has_a_key(folder: &RoundFolder) -> Result<bool> {
     let round = Arc::new(folder.manifest()?);
@@ -216,13 +238,14 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> R
     }
     for old in folder.replaced_by(terms)? {
         notes += &format!("  It replaces round {:.12}", old.id());
-        notes += match old.manifest().map(|it| unix_ms() < it.manifest().times.open_ms) {
-            Ok(true) => ", which approving this one removes.\n",
-            Ok(false) => {
-                ", whose opening time has passed. If it has opened, it goes on unless the servers abort it.\n  \
-                 If the other nodes removed it before that, this node will too, once you approve this one.\n"
-            }
-            Err(_) => ".\n",
+        let is_blank =
+            old.manifest().is_ok_and(|it| unix_ms() < it.manifest().times.blank_until_ms());
+        notes += if old.is_retired() {
+            ".\n"
+        } else if is_blank || !old.was_approved()? {
+            ", which approving this one removes.\n"
+        } else {
+            ", which should have no letters. That stays here, and does no harm, until you remove it.\n"
         };
     }
     Ok(notes)

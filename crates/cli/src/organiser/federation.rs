@@ -181,7 +181,7 @@ pub struct Proposed {
     #[serde(default)]
     pub second_issuer: Option<VerifyingKey>,
     pub has_letters: bool,
-    /// Where the round's folder was. A correction from another folder reads its changes to the roll there.
+    /// Where the round's folder was.
     #[serde(default)]
     pub folder: String,
     /// What the nodes are sent.
@@ -325,6 +325,8 @@ impl Office {
 
     /// From now on no other manifest gets the keys of `round`.
     pub fn note_proposed(&self, round: RoundId, proposed: &Proposed) -> Result<()> {
+        let _lock = self.lock()?;
+        proposed.replaces.map_or(Ok(()), |old| self.refuse_to_correct_letters(old))?;
         // Another round may have been proposed while this one waited for the organiser's yes.
         let taken = self.taken()?;
         ensure!(
@@ -362,6 +364,7 @@ impl Office {
     }
 
     pub fn note_reception(&self, round: RoundId, reception: Reception) -> Result<()> {
+        let _lock = self.lock()?;
         let proposed = self.proposed(round)?;
         if [reception, Reception::Spread].contains(&proposed.reception) {
             return Ok(());
@@ -416,14 +419,41 @@ impl Office {
             ensure!(
                 proposed.issuer != issuer || !proposed.has_letters || Some(round) == own,
                 "this folder's secrets gave the letters of round {round:.12}, whose codes would work in this one \
-                 too; copy only round.toml and your CSV files to a new folder, and propose from there. For a correction, add \
-                 --replaces {round}"
+                 too; copy only round.toml and your CSV files to a new folder, and propose a new vote from there"
             );
         }
         Ok(())
     }
 
+    /// A round gets either letters or a correction, and never both. This and [`Self::refuse_if_replaced`] are the two
+    /// sides of that rule.
+    pub fn refuse_to_correct_letters(&self, old: RoundId) -> Result<()> {
+        for round in [vec![old], self.replaced_by(old)?].concat() {
+            ensure!(!self.proposed(round)?.has_letters, "{}", too_late_to_correct(round));
+        }
+        Ok(())
+    }
+
+    pub fn refuse_if_replaced(&self, round: RoundId) -> Result<()> {
+        let latest = self.latest_of(round)?;
+        ensure!(
+            latest == round || self.proposed(round)?.has_letters,
+            "round {latest:.12}, which was proposed from {}, replaces this one, so this one gets no letters. Work in \
+             that folder. If that correction was a mistake, run `parmix propose` here, which replaces it in turn",
+            self.proposed(latest)?.folder
+        );
+        Ok(())
+    }
+
+    /// Waits until no other round's folder is noting a proposal or letters.
+    fn lock(&self) -> Result<fs::File> {
+        let file = fs::File::open(&self.dir).and_then(|dir| dir.lock().map(|()| dir));
+        file.with_context(|| format!("cannot lock {}", self.dir.display()))
+    }
+
     pub fn note_letters(&self, round: RoundId) -> Result<()> {
+        let _lock = self.lock()?;
+        self.refuse_if_replaced(round)?;
         let proposed = self.proposed(round)?;
         self.refuse_other_letters(proposed.issuer, Some(round))?;
         let path = self.dir.join(PROPOSED).join(round.to_string());
@@ -451,6 +481,14 @@ impl Office {
         }
         Ok(all)
     }
+}
+
+pub fn too_late_to_correct(round: RoundId) -> String {
+    format!(
+        "round {round:.12} has its letters, so it can no longer be corrected. Live with a small mistake. Otherwise \
+         have the bodies abort it, write its list as it stands with `parmix issuer export`, and hold a new vote with \
+         `parmix new FOLDER`"
+    )
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

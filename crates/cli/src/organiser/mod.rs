@@ -16,7 +16,7 @@ mod finish;
 mod invite;
 mod new;
 mod pages;
-mod propose;
+pub mod propose;
 mod wording;
 
 use std::process::ExitCode;

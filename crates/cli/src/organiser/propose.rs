@@ -1,19 +1,19 @@
 //! `parmix propose`: makes the roll and the manifest, shows them, and sends them to every node.
 //!
 //! A second run builds the manifest again, from the same keys and the same moment. If that gives the same bytes,
-//! nothing has changed, and the same proposal is sent again. If not, the new one replaces the old.
+//! nothing has changed, and the same proposal is sent again. If not, the new one replaces the old, unless that has
+//! letters.
 
-use std::{path::Path, pin::pin, process::ExitCode};
+use std::{path::Path, pin::pin, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
-use parmix_api::RoundState;
-use parmix_client::{FederationClient, NodeError, printable};
+use parmix_api::{RoundState, Status};
+use parmix_client::{Client, FederationClient, NodeError, Options, printable};
 use parmix_crypto::{RoundId, sign::VerifyingKey};
 use parmix_protocol::{
     Roll, Round,
     federation::{RoundProposal, Terms},
-    manifest::IssuerInfo,
     store::RollStore,
 };
 use parmix_server::unix_ms;
@@ -21,17 +21,13 @@ use serde_json::json;
 
 use super::{
     explain,
-    federation::{Office, Proposed, Reception},
+    federation::{Office, Proposed, Reception, too_late_to_correct},
     pages,
 };
 use crate::{
     exit::Exit,
     files::{self, MANIFEST, RECORD, RESULT, TOTALS},
-    issuer::{
-        earlier::{self, Source},
-        history::Event,
-        roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
-    },
+    issuer::roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
     output::{Output, confirm, node_name, node_names, utc},
     plan::{self, Ingredients, Plan},
     source::block_on,
@@ -42,11 +38,9 @@ const REFUSED: u16 = 422;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A round from another folder that this one corrects. Nodes drop that one, unless it has opened
+    /// A round from another folder that this one corrects. It must have no letters
     #[arg(long, value_name = "ID")]
     replaces: Option<RoundId>,
-    #[command(flatten)]
-    earlier: earlier::Args,
     #[command(flatten)]
     output: Output,
 }
@@ -66,22 +60,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if let (Some(round), Some(old)) = (&earlier, replaces) {
         refuse_unless_replaced(&office, round.id(), old)?;
     }
-    let for_second = replaced_for_second(&office, earlier.as_ref(), replaces)?;
-    if !letters_are_made && !roll::make_as_first(&plan, for_second)? {
-        let words = format!(
-            "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
-             Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
-            plan::FILE
-        );
-        output.print(json!({"handover": HANDOVER_FILE}), words)?;
-        return Ok(ExitCode::SUCCESS);
+    if !letters_are_made && plan.second_issuer.is_none() {
+        roll::make_as_first(&plan, Replaced::new())?;
     }
 
     let round = match earlier {
         // The nodes drop a replaced round, so only a new proposal can bring its vote back.
         Some(round)
             if is_unchanged(&plan, &office, &round)?
-                && (letters_are_made || office.latest_of(round.id())? == round.id()) =>
+                && (letters_are_made || is_in_force(&plan, &office, round.id())?) =>
         {
             if letters_are_made && roll::list_has_changed(&plan)? {
                 eprintln!(
@@ -90,28 +77,34 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 );
                 return Ok(Exit::Unavailable.into());
             }
-            if !args.earlier.changes_from.is_empty() {
-                let old =
-                    office.proposed(round.id())?.replaces.context("this round replaces none")?;
-                earlier::keep(earlier_changes(&office, old, &args.earlier)?)?;
-            }
             let (title, id) = (printable(&round.manifest().title), round.id());
             let words = format!("{title}\nRound {id}\n\nIt is unchanged since you proposed it.");
             output.print(json!({"unchanged": id}), words)?;
             round
         }
-        Some(round) if letters_are_made => bail!(
-            "{} has changed, but this round's letters are made, and their codes would work in a corrected \
-             round too. Undo the change, or begin again with new codes: copy {0} and your members to a new \
-             folder, and there run `parmix propose --replaces {}`",
-            plan::FILE,
-            round.id()
-        ),
+        Some(round) if letters_are_made => {
+            bail!(
+                "{} has changed; undo that, since {}",
+                plan::FILE,
+                too_late_to_correct(round.id())
+            )
+        }
         None if letters_are_made => {
             bail!("this folder has had its round; begin the next with `parmix new FOLDER`")
         }
         earlier => {
-            let replaces = to_replace(&office, earlier.map(|round| round.id()), replaces)?;
+            let replaces = to_replace(&office, earlier.as_ref().map(Round::id), replaces)?;
+            if let Some(old) = replaces {
+                office.refuse_to_correct_letters(old)?;
+            }
+            // This folder and the federation's may both be from before the letters.
+            if let Some(round) = earlier {
+                let id = round.id();
+                ensure!(!is_used(round)?, "{}", too_late_to_correct(id));
+            }
+            if let Some(exit) = make_roll_with_second(&plan, &office, replaces, output)? {
+                return Ok(exit);
+            }
             let Some(round) = ask_about_new_round(&plan, &office, replaces, args)? else {
                 eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
                 return Ok(Exit::Unavailable.into());
@@ -122,15 +115,33 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     block_on(send(&office, &round, output))
 }
 
+/// Whether T+1 servers show a ballot or a change to the roll, either of which takes letters. Silence shows nothing.
+pub fn is_used(round: Round) -> Result<bool> {
+    block_on(async {
+        let client = Client::new(Arc::new(round), vec![], Options::default())?;
+        let is_used =
+            |status: Status| status.inputs > 0 || status.roll_changes.iter().any(|&it| it > 0);
+        let answers = client.statuses().await.into_iter().map(|status| status.ok().map(is_used));
+        Ok(client.attested(answers) == Some(true))
+    })
+}
+
 /// A proposal names only one round to replace, and a folder that has proposed must name its own.
 fn refuse_unless_replaced(office: &Office, own: RoundId, old: RoundId) -> Result<()> {
     ensure!(
         office.replaced_by(own)?.contains(&old),
         "this folder has proposed round {own:.12}, which does not replace round {old:.12}. To correct this \
          folder's own round, leave --replaces out. To be rid of the other, ask every body to remove it with \
-         `parmix retire --round {old:.12} --remove`, or to abort it if it has opened"
+         `parmix retire --round {old:.12} --remove`, or to abort it if it has letters"
     );
     Ok(())
+}
+
+/// Whether a round without letters has neither a correction, nor other members on its list by now.
+fn is_in_force(plan: &Plan, office: &Office, round: RoundId) -> Result<bool> {
+    Ok(office.latest_of(round)? == round
+        && roll::replaces_in_handover() != Some(round)
+        && !roll::list_has_changed(plan)?)
 }
 
 /// The round that a new proposal replaces: the last correction of this folder's `own`, or else of the one `named`.
@@ -140,7 +151,8 @@ fn to_replace(
     named: Option<RoundId>,
 ) -> Result<Option<RoundId>> {
     // Deleting manifest.json must not leave its round running beside this one.
-    let own = own.or(office.last_with(first_issuer()?)?);
+    let issuer = first_issuer().ok();
+    let own = own.or(issuer.map(|issuer| office.last_with(issuer)).transpose()?.flatten());
     if let (Some(own), Some(old)) = (own, named)
         && own != old
     {
@@ -151,58 +163,53 @@ fn to_replace(
     old.map(|old| office.latest_of(old)).transpose()
 }
 
-/// The rounds whose changes the second issuer must bring from another folder. It begins again in one when the first
-/// does, and also when only its own letters were made before a correction.
-fn replaced_for_second(
+/// Returns how to exit, if the proposal must wait for the second issuer.
+///
+/// Only the second knows whether it has made letters for the round that this one `replaces`. So a correction goes
+/// through its folder, which refuses if it has, and otherwise never will.
+fn make_roll_with_second(
+    plan: &Plan,
     office: &Office,
-    own: Option<&Round>,
-    named: Option<RoundId>,
-) -> Result<Replaced> {
-    let second_key = |issuers: &[IssuerInfo]| Some(issuers.get(1)?.key);
-    let issuers = roll::summary().map(|summary| summary.issuers).unwrap_or_default();
-    let as_before = roll::replaces_in_handover();
-    let own = match (own, issuers.first()) {
-        (Some(own), _) => Some((own.id(), second_key(&own.manifest().issuing.issuers))),
-        // Deleting manifest.json does not keep its round from being replaced.
-        (None, Some(first)) => match office.last_with(first.key)? {
-            Some(own) => Some((own, office.proposed(own)?.second_issuer)),
-            None => None,
-        },
-        (None, None) => None,
-    };
-    let newest = match own {
-        None => named.or(as_before).map(|old| office.latest_of(old)).transpose()?,
-        Some((own, second)) => {
-            let latest = office.latest_of(own)?;
-            let has_moved =
-                second.zip(second_key(&issuers)).is_some_and(|(before, now)| before != now);
-            if has_moved || latest != own { Some(latest) } else { as_before }
+    replaces: Option<RoundId>,
+    output: Output,
+) -> Result<Option<ExitCode>> {
+    let (mut replaced, mut old_second) = (Replaced::new(), None);
+    if let Some(old) = replaces {
+        replaced = [vec![old], office.replaced_by(old)?].concat();
+        old_second = office.proposed(old)?.second_issuer.map(|key| (old, key));
+    }
+    if plan.second_issuer.is_some() {
+        if let Some(old) = replaces.filter(|&old| roll::replaces_in_handover() != Some(old))
+            && !confirm(&format!(
+                "This begins a correction of round {old:.12}, which then gets no letters. Shall it go to the second issuer?"
+            ))?
+        {
+            eprintln!("\nNothing was changed.");
+            return Ok(Some(Exit::Unavailable.into()));
         }
-    };
-    let Some(newest) = newest else { return Ok(Replaced::new()) };
-    let chain = [vec![newest], office.replaced_by(newest)?].concat();
-    chain.into_iter().map(|round| Ok((round, office.proposed(round)?.second_issuer))).collect()
+        if !roll::make_as_first(plan, replaced)? {
+            let words = format!(
+                "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
+                 Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
+                plan::FILE
+            );
+            output.print(json!({"handover": HANDOVER_FILE}), words)?;
+            return Ok(Some(ExitCode::SUCCESS));
+        }
+    }
+    if let Some((old, key)) = old_second {
+        ensure!(
+            roll::summary()?.issuers.get(1).is_some_and(|second| second.key == key),
+            "the second issuer of round {old:.12} may have made its letters, so a correction needs its roll, from the \
+             folder that it used then. Without that, have the bodies abort or decline that round, and begin a new vote \
+             with `parmix new FOLDER`"
+        );
+    }
+    Ok(None)
 }
 
 fn first_issuer() -> Result<VerifyingKey> {
     Ok(roll::summary()?.issuers.first().context("the roll has no issuer")?.key)
-}
-
-/// The changes to the roll in the other folders of the round `old`, and of those that it replaces.
-fn earlier_changes(office: &Office, old: RoundId, args: &earlier::Args) -> Result<Vec<Event>> {
-    ensure!(
-        office.proposed(old)?.second_issuer.is_none()
-            || roll::summary()?.issuers.len() == 2
-            || args.without_changes,
-        "round {old:.12} had a second issuer, whose paper marks are known only to it. Ask it for them, give \
-         --without-changes, and make them again before you send letters"
-    );
-    let mut chain = Vec::new();
-    for round in [vec![old], office.replaced_by(old)?].concat() {
-        let Proposed { issuer, folder, .. } = office.proposed(round)?;
-        chain.push(Source { round, key: issuer, folder: Some(folder.into()) });
-    }
-    earlier::read(&chain, first_issuer()?, args)
 }
 
 fn this_folder() -> Result<String> {
@@ -251,8 +258,6 @@ fn ask_about_new_round(
              of this folder, or begin with `parmix new FOLDER`"
         );
     }
-    let changes = replaces.map(|old| earlier_changes(office, old, &args.earlier)).transpose()?;
-    let mut changes = changes.unwrap_or_default();
     let at_ms = unix_ms();
     let until_ms = plan.times(at_ms).with_context(plan::cannot_use)?.latest_cutoff_ms;
     let mut proposed = Proposed {
@@ -286,16 +291,14 @@ fn ask_about_new_round(
         );
     }
     if let Some(old) = replaces {
-        notes += &format!("\nThis replaces round {old:.12}. Every body must approve again.\n");
+        notes += &format!(
+            "\nThis replaces round {old:.12}. Every body must approve again. If any copy of\nthis folder has made its letters, say no.\n"
+        );
     }
-    notes += &earlier::warning(&round, plan, &changes)?;
     explain::show(&round, args.output, &notes)?;
     if !confirm("Is all this right, and shall it go to the bodies?")? {
         return Ok(None);
     }
-    // The bodies' approval removes the old board, and the old folder may go at any time.
-    changes.extend(proposed.second_issuer.map(|key| Event::Partner(key.0)));
-    earlier::keep(changes)?;
     // The office comes first, so that a manifest in this folder can always be sent.
     office.note_proposed(round.id(), &proposed)?;
     office.leave_copies(round.id())?;

@@ -148,7 +148,7 @@ pub struct RollSummary {
     pub parts: Vec<Part>,
     /// A digest of who is on the roll. Only an issuer can compute it.
     pub people: Digest,
-    /// With two issuers: the round from another folder whose changes the second has taken over.
+    /// With two issuers: the round that the second has given up, for a correction with this roll.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<RoundId>,
 }

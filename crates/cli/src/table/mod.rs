@@ -233,6 +233,31 @@ impl Table {
             .try_for_each(|row| self.rows.push(row.line, columns.iter().map(|&at| row.cell(at))))
     }
 
+    /// A table with these headings, and a row for each of `picks`: one of this table's, or else one that is empty but
+    /// for a cell in `column`.
+    pub fn select<'a>(
+        &self,
+        column: usize,
+        picks: impl Iterator<Item = Result<usize, &'a str>>,
+    ) -> Result<Self> {
+        let mut rows = Rows::default();
+        for pick in picks {
+            let lone = |at| pick.err().filter(|_| at == column).unwrap_or_default();
+            match pick.ok().and_then(|at| self.row(at)) {
+                Some(row) => rows.push(row.line, row.cells())?,
+                None => rows.push(0, (0..self.headings.len()).map(lone))?,
+            }
+        }
+        let dialect =
+            Dialect { is_marked: self.dialect.is_marked || !rows.text.is_ascii(), ..self.dialect };
+        Ok(Self {
+            headings: self.headings.clone(),
+            rows,
+            files: vec![(self.name().into(), 0)],
+            dialect,
+        })
+    }
+
     pub fn headings(&self) -> &[String] {
         &self.headings
     }

@@ -1,8 +1,8 @@
 //! Nothing is destroyed, and nothing called wrong, on the evidence of a partial record.
 
 use crate::{
-    corrections::abort,
     federation::{Federation, propose_from, write_plan},
+    office::abort,
     office::{await_all_servers, start},
 };
 

@@ -7,17 +7,10 @@ use parmix_client::Credential;
 use crate::{
     federation::Federation,
     guide::Desk,
-    office::{await_all_servers, issuer, links, new_vote, open, propose, start, votes},
+    office::{
+        await_all_servers, invited_vote, issuer, links, new_vote, open, propose, start, votes,
+    },
 };
-
-fn invited_vote(settings: toml::Table) -> (Federation, Desk) {
-    let mut federation = Federation::set_up();
-    let mut organiser = new_vote(&federation, "vote", settings);
-    propose(&mut organiser, 0, "");
-    start(&mut federation, &organiser);
-    organiser.follow("invite");
-    (federation, organiser)
-}
 
 #[test]
 fn a_reissue_whose_codes_were_not_delivered_gives_them_again_and_spends_no_more() {
@@ -32,23 +25,6 @@ fn a_reissue_whose_codes_were_not_delivered_gives_them_again_and_spends_no_more(
     assert!(
         votes(&organiser, &[&again["2"]]) && votes(&organiser, &[newest["link"].as_str().unwrap()])
     );
-}
-
-#[test]
-fn a_mark_whose_line_was_lost_is_told_apart_and_no_copy_says_hand_out() {
-    let (federation, organiser) = invited_vote(toml::Table::new());
-    organiser.expect(1, "parmix issuer paper 3 > /dev/full");
-    assert_eq!(issuer(&organiser, 0, "paper 4")["state"], "hand-out");
-    await_all_servers(&federation);
-    organiser.expect(0, "cp -r . ../copy");
-    for folder in [".", "../copy", "."] {
-        let said = organiser.expect(3, &format!("cd {folder} && parmix issuer paper 3"));
-        assert!(said.contains("may have no paper yet") && !said.contains("HAND OUT"), "{said}");
-    }
-    let said = organiser.expect(3, "parmix issuer paper 4");
-    assert!(said.contains("on paper already") && !said.contains("no paper yet"), "{said}");
-    organiser.follow("invite");
-    assert!(!links(&organiser, "letters").contains_key("3"), "a letter with a void code");
 }
 
 #[test]
@@ -130,6 +106,7 @@ fn letters_and_their_folder_are_synced_before_a_reissue_is_confirmed() {
         "/issuer.secret without again",
         "/.unfinished-letters/.unfinished-",
         "/.unfinished-letters without again",
+        "/issuer.secret without again",
         "/vote with again",
         "has a new credential",
         "/issuer.secret with again",
@@ -344,7 +321,7 @@ fn a_round_goes_on_with_the_federation_s_folder_from_before_it() {
     let copy = "cp -r . ../copy && cd ../copy && rm manifest.json && truncate -s 32 letters.secret";
     organiser.expect(0, copy);
     assert!(
-        organiser.expect(1, "cd ../copy && echo yes | parmix propose").contains("gave the letters")
+        organiser.expect(1, "cd ../copy && echo yes | parmix propose").contains("has its letters")
     );
 }
 

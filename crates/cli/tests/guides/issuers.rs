@@ -25,7 +25,7 @@ pub fn change_the_roll(organiser: &Desk, members: &mut [Desk]) {
     let late = organiser.read("late-letters/credentials.csv");
     let link = cell(&late, 0, "link");
     assert!(organiser.read("late-letters/letters-00001.html").contains("Eve"));
-    assert_eq!(after(&organiser.expect(0, "parmix issuer add 3120"), "Link"), link);
+    assert!(organiser.expect(0, "parmix issuer add 3120").contains("was added before"));
     members[3].set("LINK", link);
     members[3].follow("vote");
     organiser.expect(0, "cp -r late-letters more-letters");
@@ -87,7 +87,7 @@ fn with_two_issuers_neither_can_vote_for_a_member_or_make_one_up() {
     let added: Value = first.expect(0, "parmix issuer add 3120 --json").parse().unwrap();
     second.set("NUMBER", &added["voter_number"]);
     second.wait_for(block("step=add-second").trim());
-    assert!(second.follow("add-second").contains("is added"));
+    assert!(second.follow("add-second").contains("was added before"));
 
     federation.skip_an_hour();
     first.follow("finish");

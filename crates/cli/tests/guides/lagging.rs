@@ -6,18 +6,14 @@ use std::{
     collections::HashMap,
     io::{self, BufRead, BufReader, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::SeqCst},
-    },
+    sync::{Arc, Mutex},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parmix_lab::Ports;
 
 use crate::{
-    corrections::lose_every_journal,
     federation::Federation,
     guide::Desk,
     office::{await_all_servers, issuer, new_vote, propose, start},
@@ -39,8 +35,6 @@ struct Vote {
     federation: Federation,
     organiser: Desk,
     answers: [Answers; 2],
-    /// How many requests the fronts have taken and not yet answered.
-    open: Arc<AtomicUsize>,
     _ports: Ports,
 }
 
@@ -53,7 +47,7 @@ impl Vote {
         start(&mut federation, &organiser);
         organiser.follow("invite");
 
-        let (answers, open) = (<[Answers; 2]>::default(), Arc::<AtomicUsize>::default());
+        let answers = <[Answers; 2]>::default();
         let servers = federation.nodes.iter_mut().zip(&federation.bodies).take(4);
         for (number, (node, body)) in servers.enumerate() {
             *node = None;
@@ -65,21 +59,17 @@ impl Vote {
                 Some(answers) => Front::Stuck(path, answers.clone()),
                 None => Front::Slow(path),
             };
-            let (listener, open) = (TcpListener::bind(public).unwrap(), open.clone());
+            let listener = TcpListener::bind(public).unwrap();
             thread::spawn(move || {
                 for stream in listener.incoming().flatten() {
-                    let (front, open) = (front.clone(), open.clone());
-                    open.fetch_add(1, SeqCst);
-                    thread::spawn(move || {
-                        let _ = front.answer(&stream, inner);
-                        open.fetch_sub(1, SeqCst);
-                    });
+                    let front = front.clone();
+                    thread::spawn(move || front.answer(&stream, inner));
                 }
             });
             *node = Some(body.start("serve"));
         }
         federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
-        Self { federation, organiser, answers, open, _ports: ports }
+        Self { federation, organiser, answers, _ports: ports }
     }
 
     /// Has the stuck servers show a slot as it is now, from here on.
@@ -132,15 +122,6 @@ impl Front {
 }
 
 #[test]
-fn a_look_up_shows_a_revocation_that_has_just_been_put_back() {
-    let mut vote = Vote::new("/v1/members/", 2);
-    let slot = &vote.run(0, "revoke 3")["voter_number"];
-    lose_every_journal(&mut vote.federation);
-    vote.stick_at(slot);
-    assert_eq!(vote.run(0, "look-up 3")["state"], "revoked");
-}
-
-#[test]
 fn no_command_goes_by_what_was_before_a_change_that_was_confirmed() {
     let vote = Vote::new("/v1/members/", 2);
     let first = vote.run(0, "add eve --constituency North");
@@ -156,18 +137,11 @@ fn no_command_goes_by_what_was_before_a_change_that_was_confirmed() {
 }
 
 #[test]
-fn a_liar_s_receipt_from_a_lost_board_does_not_pass_for_a_change_that_is_put_back() {
-    let mut vote = Vote::new("/v1/changes", 1);
-    vote.run(0, "revoke 3");
-    let deadline = Instant::now() + Duration::from_secs(600);
-    // A copy that a slow front still holds would put the change on the new board.
-    while vote.answers[0].lock().unwrap().is_empty() || vote.open.load(SeqCst) > 0 {
-        assert!(Instant::now() < deadline, "the liar never got the receipt, or a front is stuck");
-        thread::sleep(Duration::from_millis(100));
-    }
-    lose_every_journal(&mut vote.federation);
-    // The others still answer look-ups, and are no quorum.
-    vote.federation.nodes[3..].fill_with(|| None);
-    let said = vote.organiser.expect(0, "parmix issuer look-up 1 --patience 40");
-    assert!(said.contains("had confirmed: 3 (voter number"), "{said}");
+fn a_desk_that_is_shown_no_mark_still_hands_out_no_second_paper() {
+    let vote = Vote::new("/v1/members/", 2);
+    vote.stick_at(&vote.run(0, "look-up 3")["voter_number"]);
+    vote.organiser.expect(0, "cp issuer.secret backup");
+    vote.run(0, "paper 3 --desk hall");
+    vote.organiser.expect(0, "cp backup issuer.secret");
+    assert_eq!(vote.run(3, "paper 3 --desk door")["desk"], "hall");
 }

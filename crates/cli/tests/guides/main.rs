@@ -4,6 +4,7 @@
 #![allow(clippy::indexing_slicing, clippy::panic, clippy::unwrap_used, reason = "this is a test")]
 
 mod casting;
+mod changes;
 mod corrections;
 mod ending;
 mod extending;
@@ -15,6 +16,8 @@ mod lagging;
 mod meeting;
 mod model;
 mod office;
+mod paper;
+mod reruns;
 mod wording;
 
 use std::fs;
@@ -268,6 +271,8 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
         include_str!("federation.rs"),
         include_str!("issuers.rs"),
         include_str!("meeting.rs"),
+        include_str!("paper.rs"),
+        include_str!("reruns.rs"),
     ]
     .concat();
     for (info, text) in blocks().filter(|(info, _)| info.starts_with("sh")) {

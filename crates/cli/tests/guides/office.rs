@@ -21,12 +21,12 @@ pub fn list_of(members: &BTreeMap<String, &str>) -> String {
     "id,name,region\n".to_owned() + &rows.collect::<String>()
 }
 
-/// A new folder with that vote. It opens in ten minutes, so that the bodies' approval of a correction removes it.
+/// A new folder with that vote. It opens in ten minutes, and its roll can change as soon as it has letters.
 pub fn new_vote(federation: &Federation, name: &str, mut settings: toml::Table) -> Desk {
     let organiser = federation.new_round(name);
     organiser.write("members.csv", &list_of(&usual_members()));
     let usual = toml::toml! {
-        open = "in 10m" constituency_column = "region" paper_ballots = 20 comment_bytes = 0
+        open = "in 10m" approve_by = "in 0s" constituency_column = "region" paper_ballots = 20 comment_bytes = 0
         question = [{ title = "Do you accept?", options = ["Yes", "No"] }]
     };
     for (name, value) in usual {
@@ -59,11 +59,11 @@ pub fn start(federation: &mut Federation, organiser: &Desk) {
 
 /// Takes the roll to the second issuer and back.
 #[track_caller]
-pub fn make_roll_with(first: &Desk, second: &Desk, options: &str) {
+pub fn make_roll_with(first: &Desk, second: &Desk) {
     for file in ["for-second-issuer.secret", "round.toml", "members.csv"] {
         first.send(file, second, file);
     }
-    second.expect(0, &format!("{} {options}", block("step=second-issuer").trim()));
+    second.follow("second-issuer");
     ["roll.bin", "roll.json"].into_iter().for_each(|file| second.send(file, first, file));
 }
 
@@ -113,4 +113,58 @@ pub fn votes(desk: &Desk, links: &[&str]) -> bool {
     let receipt = r#"--receipt "$(mktemp -u -p .)""#;
     desk.expect(0, &format!("{submit} {receipt} && echo COUNTED || test $? = 3"))
         .contains("COUNTED")
+}
+
+pub fn link(said: &Value) -> &str {
+    said["link"].as_str().unwrap()
+}
+
+pub fn started_vote(settings: toml::Table) -> (Federation, Desk) {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", settings);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    (federation, organiser)
+}
+
+pub fn started_vote_with_two_issuers(mut settings: toml::Table) -> (Federation, Desk, Desk) {
+    let mut federation = Federation::set_up();
+    settings.extend(toml::toml! { second_issuer = "The scrutineers" });
+    let (mut first, second) = (new_vote(&federation, "vote", settings), federation.desk("second"));
+    propose(&mut first, 0, "");
+    make_roll_with(&first, &second);
+    propose(&mut first, 0, "");
+    start(&mut federation, &first);
+    first.send("manifest.json", &second, "manifest.json");
+    (federation, first, second)
+}
+
+/// The bodies abort the round that is in this folder.
+pub fn abort(federation: &Federation, desk: &Desk) {
+    for body in &federation.bodies[..3] {
+        body.expect(0, &format!("ROUND={}; {}", desk.get("ROUND"), block("step=abort")));
+    }
+    desk.expect(5, "parmix status --watch");
+}
+
+pub fn invited_vote(settings: toml::Table) -> (Federation, Desk) {
+    let (federation, organiser) = started_vote(settings);
+    organiser.follow("invite");
+    (federation, organiser)
+}
+
+pub fn invited_vote_with_two_issuers(settings: toml::Table) -> (Federation, Desk, Desk) {
+    let (federation, first, second) = started_vote_with_two_issuers(settings);
+    first.follow("invite");
+    second.follow("invite");
+    (federation, first, second)
+}
+
+/// Starts every node again without its journal and its blocks.
+pub fn lose_every_journal(federation: &mut Federation) {
+    federation.nodes.fill_with(|| None);
+    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
+        body.expect(0, r#"cd "node/rounds/$ROUND" && rm -r journal data"#);
+        *node = Some(body.start("serve"));
+    }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use parmix_protocol::{
-    Changes,
+    Action, Changes,
     outcome::{Decides, Rule, Turnout},
 };
 use parmix_record::folder;
@@ -129,6 +129,12 @@ fn paper() -> Vec<Case> {
         case("mark-of-an-old-version", "replaced", &[p.issue(11, 0, 0), p.mark(11, 0, 0)]),
         case("mark-of-a-spare-slot", "no such member", &[p.mark(14, 0, 0)]),
         case("mark-of-half-a-member", "not have yet", &[p.issue(14, 0, 0), p.mark(14, 0, 1)]),
+        case("mark-without-a-stub", "refused", &[p.change(11, 0, 0, Action::MarkWithoutStub, 0)]),
+        with_block(&Play::new(Plan::PAPER))(
+            "change-before-deal-by",
+            "not open",
+            &[p.revoke(11, 0, 0)],
+        ),
         case("too-many-marks", "as many members", &three),
         with_block(without.open())("mark-in-a-round-without-paper", "as many members", &[mark]),
     ]

@@ -3,7 +3,7 @@
 use parmix_conformance::{Parties, Plan, Play, TIMES};
 use parmix_crypto::{BatchId, MemberId};
 use parmix_protocol::{
-    Action, Change, Electorate, Invalid, IssuerId, Reason, Round, Stage, Statement, Task,
+    Action, Change, Electorate, Invalid, IssuerId, Reason, Round, Stage, Statement, Stub, Task,
     manifest::{MAX_EMBARGO_MS, ManifestError},
     result::RoundResult,
 };
@@ -67,17 +67,31 @@ fn either_issuers_mark_voids_a_code_and_ends_all_changes() {
 }
 
 #[test]
-fn of_two_marks_that_differ_only_in_their_signatures_the_second_is_refused_and_has_no_place() {
+fn of_two_marks_that_differ_only_in_their_stubs_the_second_is_refused_and_has_no_place() {
     let mut play = Play::new(Plan::PAPER);
-    let mark =
-        Change { member: MemberId(11), issuer: IssuerId(0), version: 0, action: Action::Paper };
     let (round, key) = (play.round().id(), Parties::issuer_key(0));
-    let [first, second] = [1, 2].map(|noise| mark.sign_hedged(round, &key, &[noise; 32]));
+    let [first, second] = [1, 2].map(|number| {
+        let action = Action::Mark(Stub::new("hall", number).unwrap());
+        Change { member: MemberId(11), issuer: IssuerId(0), version: 0, action }.sign(round, &key)
+    });
     assert_eq!(play.open().judge(second.to_entry()), Ok(()));
     play.post([first.to_entry()]);
     assert_eq!(play.judge(second.to_entry()), Err(Reason::OnPaper.into()));
     let has_place = |mark| progress(&play).credentials().place_of(&mark).is_some();
     assert_eq!([first, second].map(has_place), [true, false]);
+    let stub = progress(&play).credentials().halves(MemberId(11)).find_map(|half| half.stub());
+    assert_eq!(stub, Stub::new("hall", 1));
+}
+
+#[test]
+fn a_board_takes_no_change_while_it_could_begin_again() {
+    let mut play = Play::new(Plan::PAPER);
+    let (p, deal_by_ms) = (play.parties.clone(), play.round().manifest().times.deal_by_ms);
+    let changes = [p.revoke(1, 0, 0), p.issue(2, 0, 0), p.issue(14, 0, 0), p.mark(3, 0, 0)];
+    play.at(deal_by_ms - 1);
+    assert!(changes.iter().all(|it| play.judge(it.clone()) == Err(Invalid::NotOpen)));
+    play.at(deal_by_ms);
+    assert!(changes.iter().all(|it| play.judge(it.clone()).is_ok()));
 }
 
 #[test]
@@ -97,7 +111,7 @@ fn an_issuer_marks_only_whole_members_who_have_not_voted_and_only_so_many() {
 fn the_electorate_has_late_and_marked_members_but_no_revoked_one_and_no_spare_slot() {
     let mut play = Play::new(Plan::PAPER);
     let p = play.parties.clone();
-    play.post([p.revoke(1, 0, 0), p.revoke(1, 1, 0), p.revoke(2, 0, 0), p.mark(9, 1, 0)]);
+    play.open().post([p.revoke(1, 0, 0), p.revoke(1, 1, 0), p.revoke(2, 0, 0), p.mark(9, 1, 0)]);
     play.post([p.issue(14, 0, 0), p.issue(15, 0, 0), p.issue(15, 1, 0)]);
     let progress = progress(&play);
     let credentials = progress.credentials();

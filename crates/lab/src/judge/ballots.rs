@@ -127,7 +127,9 @@ impl Ballots {
         found.note_if(self.has_input(member), 2, "a slot changed after it was used", case);
         match change.action {
             Action::Issue(_) => self.replaced.insert((member, change.version)),
-            Action::Revoke | Action::Paper => self.revoked.insert(member),
+            Action::Revoke | Action::MarkWithoutStub | Action::Mark(_) => {
+                self.revoked.insert(member)
+            }
         };
     }
 

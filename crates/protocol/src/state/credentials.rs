@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Place;
 use crate::{
-    Action, Change, Invalid, IssuerId, MAX_VERSION, Reason, Round, SignedChange, Submission,
+    Action, Change, Invalid, IssuerId, MAX_VERSION, Reason, Round, SignedChange, Stub, Submission,
     manifest::{MAX_ISSUERS, Manifest, is_zero},
 };
 
@@ -29,6 +29,8 @@ pub struct Credentials {
     most_reissues: u32,
     most_revocations: u32,
     most_marks: u32,
+    /// From version 4 on, every mark names a stub. Before that, none does.
+    marks_name_stubs: bool,
     /// Each group is sorted by slot and issuer, and then in the board's order.
     groups: HashTrieMapSync<u32, Vec<Applied>>,
     reissued: [u32; MAX_ISSUERS],
@@ -90,14 +92,19 @@ impl Half<'_> {
 
     /// Whether its issuer has marked the slot as voting on paper.
     pub fn is_marked(self) -> bool {
-        self.0.last().is_some_and(|last| last.change.action == Action::Paper)
+        self.0.last().is_some_and(|last| last.change.action.is_mark())
+    }
+
+    /// The stub that its mark names.
+    pub fn stub(self) -> Option<Stub> {
+        if let Action::Mark(stub) = self.0.last()?.change.action { Some(stub) } else { None }
     }
 
     /// The key of a version above 0, if the half has reached it. That of version 0 is on the roll.
     pub(crate) fn key(self, version: u8) -> Option<VerifyingKey> {
         match self.0.get(usize::from(version).checked_sub(1)?)?.change.action {
             Action::Issue(key) => Some(key),
-            Action::Revoke | Action::Paper => None,
+            Action::Revoke | Action::MarkWithoutStub | Action::Mark(_) => None,
         }
     }
 }
@@ -119,6 +126,7 @@ impl Credentials {
             most_reissues: issuing.reissues,
             most_revocations: round.manifest().most_revocations(),
             most_marks: issuing.paper,
+            marks_name_stubs: round.manifest().version >= 4,
             groups: HashTrieMapSync::new_sync(),
             reissued: [0; MAX_ISSUERS],
             revocations: [0; MAX_ISSUERS],
@@ -232,13 +240,15 @@ impl Credentials {
         let &Change { member, issuer, version, action } = change;
         let half = self.halves(member).nth(issuer.index()).ok_or(Reason::BadSignature)?;
         let has_key = self.can_have_key(member, version);
-        let (issues, marks) = (matches!(action, Action::Issue(_)), action == Action::Paper);
+        let (issues, marks) = (matches!(action, Action::Issue(_)), action.is_mark());
         let is_spent = self.reissued.get(issuer.index()).is_none_or(|&it| it >= self.most_reissues);
         let marks_are_spent =
             self.marked.get(issuer.index()).is_none_or(|&it| it >= self.most_marks);
         let revocations_are_spent =
             self.revocations.get(issuer.index()).is_none_or(|&it| it >= self.most_revocations);
-        if member.0 >= self.slot_count || !(has_key || issues) {
+        if marks && matches!(action, Action::Mark(_)) != self.marks_name_stubs {
+            Err(Reason::Malformed.into())
+        } else if member.0 >= self.slot_count || !(has_key || issues) {
             Err(Reason::NotOnRoll.into())
         } else if self.is_on_paper(member) {
             // The paper may be in the member's hands. A new code would be a second vote.
@@ -287,7 +297,7 @@ impl Credentials {
             if let Some(revocations) = self.revocations.get_mut(issuer) {
                 *revocations += 1;
             }
-        } else if action == Action::Paper {
+        } else if action.is_mark() {
             if let Some(marked) = self.marked.get_mut(issuer) {
                 *marked += 1;
             }

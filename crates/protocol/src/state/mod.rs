@@ -263,6 +263,7 @@ fn allows(progress: &Progress, change: &Change, is_used: bool) -> Result<(), Inv
     match progress.credentials().allows(change) {
         Ok(()) if is_used => Err(Reason::AlreadySubmitted.into()),
         Ok(()) | Err(Invalid::Early) if progress.closed() => Err(Reason::Closed.into()),
+        Ok(()) if progress.may_begin_again() => Err(Invalid::NotOpen),
         verdict => verdict,
     }
 }

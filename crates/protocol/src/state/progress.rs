@@ -374,6 +374,13 @@ impl Progress {
         Ok(())
     }
 
+    /// Nodes that have lost their journals may begin the board again until `deal_by_ms` (spec 2.7), so it takes no
+    /// change before a block has passed that. Version 3 had no such rule.
+    pub(super) fn may_begin_again(&self) -> bool {
+        let manifest = self.round.manifest();
+        manifest.version >= 4 && self.passed_ms < manifest.times.deal_by_ms
+    }
+
     pub(super) fn change(&mut self, change: &SignedChange, at: Place) {
         self.credentials.apply(change, at);
     }

@@ -18,7 +18,6 @@ mod files;
 mod moderation;
 mod one_time_keys;
 mod proposals;
-mod replaced;
 mod round;
 mod settings;
 #[cfg(test)]
@@ -158,9 +157,11 @@ impl Folder {
         let earlier = read_if_there(&self.federation_file())?;
         if let Some(earlier) = earlier.filter(|bytes| *bytes != federation.to_bytes()) {
             self.check_peers(Federation::parse(&earlier).ok().as_ref(), federation)?;
-            let mut proposals = Vec::new();
+            let (mut proposals, replaced) = (Vec::new(), self.replaced_rounds()?);
             for round in self.rounds()? {
                 if !round.was_approved()? {
+                    proposals.push(round);
+                } else if !round.is_retired() && replaced.contains(&round.id()) {
                     proposals.push(round);
                 } else if !round.is_retired() {
                     return Err(FolderError::Unretired(round.id()));

@@ -31,22 +31,15 @@ pub(crate) struct Today {
     pub(super) now_ms: u64,
     /// A time that has certainly come. Nothing is destroyed by a later one.
     pub(super) sure_ms: u64,
-    /// A time that has not passed. Nothing is destroyed for being early, but by this one.
-    pub(super) latest_ms: u64,
 }
 
 impl Today {
     pub(crate) fn sure(now_ms: u64) -> Self {
-        Self { now_ms, sure_ms: now_ms, latest_ms: now_ms }
+        Self { now_ms, sure_ms: now_ms }
     }
 
     pub(crate) fn unsure(now_ms: u64) -> Self {
-        Self { now_ms, sure_ms: 0, latest_ms: u64::MAX }
-    }
-
-    /// The same, for a node that takes it to be no later than `latest_ms`.
-    pub(crate) fn no_later_than(self, latest_ms: u64) -> Self {
-        Self { latest_ms: self.latest_ms.min(latest_ms), ..self }
+        Self { now_ms, sure_ms: 0 }
     }
 }
 

@@ -2,8 +2,13 @@
 //!
 //! A round takes its one-time key as soon as the node hears of it, approved or not. The other servers may
 //! already have encrypted shares to that key, so it must be erased with the round.
+//!
+//! A *correction* is a proposal that `replaces` another. The organiser makes one only of a round without letters, so a
+//! replaced round gets no ballot. A node cannot check that, and so removes an approved round only while its board can
+//! hold neither a ballot nor a change to the roll.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, Read},
     path::PathBuf,
@@ -13,7 +18,6 @@ use parmix_api::RoundState;
 use parmix_crypto::RoundId;
 use parmix_protocol::{
     Roll, Round,
-    chain::quorum_for,
     federation::{BadProposal, KEY_LIFE_MS, RoundProposal, Terms, round_name},
 };
 use parmix_store::{Alarm, DiskRoll};
@@ -29,8 +33,10 @@ use crate::durable::{Draft, create_dir_durably, move_durably};
 
 /// So long after its latest cutoff, a round that has ended is retired, and one that was not approved is removed.
 pub const KEPT_AFTER_CUTOFF_MS: u64 = 7 * 24 * 3_600_000;
-/// The most proposals that wait for approval, each with its manifest and roll.
+/// The most proposals that wait for approval: not corrected, and with their cutoffs ahead.
 pub(super) const MOST_WAITING: usize = 8;
+/// The most unapproved proposals that keep a manifest and a roll, whether or not they still wait.
+pub(super) const MOST_HELD: usize = 8 * MOST_WAITING;
 /// The most proposals that are taken although they were never approved: of those that are over, and of the others.
 const MOST_UNAPPROVED: usize = 256;
 /// The most of both together. Every proposal is over in the end, so without this a stolen key could fill the disk.
@@ -39,7 +45,6 @@ const MOST_REMEMBERED: usize = 4 * MOST_UNAPPROVED;
 impl Folder {
     /// Checks a proposal and stores it, unless it is known already. Its round is then
     /// [`Fetching`](RoundState::Fetching), or [`Removed`](RoundState::Removed) if it is over, or its correction is approved.
-    /// A replaced one may wait for its manifest, so call this again once that is stored.
     pub fn store_proposal(
         &self,
         proposal: &RoundProposal,
@@ -74,6 +79,7 @@ impl Folder {
             write_json(&round.path().join(PROPOSAL), proposal)?;
         }
         let known = self.proposals()?;
+        // It may be the missing link between an approved correction and the rounds before it.
         let mut concerned = known
             .iter()
             .filter(|(_, it)| it.round == terms.round || Some(it.round) == terms.replaces);
@@ -106,8 +112,8 @@ impl Folder {
         Ok(())
     }
 
-    /// Has the node take part in a proposed round. The rounds that it replaces are removed unless they have opened,
-    /// and the ids of those that it had approved are returned.
+    /// Has the node take part in a proposed round. The rounds that it replaces are removed, but for approved ones whose
+    /// boards could hold a change or a ballot by now. Returns the ids of the approved ones that are removed.
     pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
@@ -115,18 +121,17 @@ impl Folder {
         let known = self.proposals()?;
         self.settle(&membership, &round, &terms, &known, Today::unsure(now_ms))?;
         round.sync()?;
-        let is_late = !round.was_approved()?
-            && (is_surely_over(&round, &terms, now_ms)?
-                || is_withdrawn(&round, &known, now_ms)?
-                || gives_way(&round, &known, now_ms)?);
+        let is_late = !round.was_approved()? && is_surely_over(&round, &terms, now_ms)?;
         if round.is_retired() || is_late {
             return Err(FolderError::Stale);
         }
         // The removals come first, since nobody runs `approve` again once the mark is there.
         let mut removed = Vec::new();
         for old in self.replaced_by(&terms)? {
-            if old.manifest().is_ok_and(|it| now_ms < it.manifest().times.open_ms) {
-                old.supersede_locked()?;
+            let is_blank =
+                old.manifest().is_ok_and(|it| now_ms < it.manifest().times.blank_until_ms());
+            if old.path().is_dir() && !old.is_retired() && (is_blank || !old.was_approved()?) {
+                old.remove_locked()?;
                 removed.extend(old.is_approved().then(|| old.id()));
             }
         }
@@ -134,38 +139,31 @@ impl Folder {
         Ok(removed)
     }
 
-    /// Removes a round that `peers` other nodes say they have superseded, if they are enough and the operator has
-    /// approved its correction. A node that was away cannot tell by itself that the round never opened.
-    ///
-    /// A node whose blocks hold the round's key keeps the round: it may have the last copy of ballots with receipts.
-    pub fn follow_peers(&self, id: RoundId, peers: usize) -> Result<bool, FolderError> {
-        let federation = self.membership()?.federation;
-        let nodes = federation.nodes.len();
-        // Even if T of them lie, so many honest nodes have left the round that its board can have no quorum.
-        if peers <= nodes - quorum_for(nodes) + usize::from(federation.tolerate)
-            || self.round(id).has_stored_key()?
-        {
-            return Ok(false);
-        }
-        let _lock = self.lock_rounds()?;
-        let (round, known) = (self.round(id), self.proposals()?);
-        let is_ours =
-            round.read_proposal()?.is_some_and(|it| it.terms.federation == federation.id());
-        let is_due = is_ours && !round.is_retired() && has_approved_correction(id, &known);
-        if is_due {
-            round.supersede_locked()?;
-        }
-        Ok(is_due)
-    }
-
     /// Whether the organiser has sent a correction of this round.
     pub fn is_corrected(&self, id: RoundId) -> Result<bool, FolderError> {
         Ok(corrections(id, &self.proposals()?).next().is_some())
     }
 
-    /// Whether a round is corrected and not yet due to open, so that it cannot be approved for now.
-    pub fn is_withdrawn(&self, id: RoundId, now_ms: u64) -> Result<bool, FolderError> {
-        is_withdrawn(&self.round(id), &self.proposals()?, now_ms)
+    /// How many proposals wait for the operator: those that are not corrected, and have their cutoffs ahead.
+    pub fn waiting_proposals(&self, now_ms: u64) -> Result<usize, FolderError> {
+        let known = self.proposals()?;
+        let waits = |(round, terms): &&(RoundFolder, Terms)| {
+            round.state() == RoundState::Proposed
+                && corrections(round.id(), &known).next().is_none()
+                && round.may_be_wanted(terms, now_ms)
+        };
+        Ok(known.iter().filter(waits).count())
+    }
+
+    /// The rounds that an approved correction replaces, directly or through others.
+    pub fn replaced_rounds(&self) -> Result<BTreeSet<RoundId>, FolderError> {
+        let mut replaced = BTreeSet::new();
+        for round in self.rounds()?.iter().filter(|round| round.is_approved()) {
+            if let Some(proposal) = round.read_proposal()? {
+                replaced.extend(self.replaced_by(&proposal.terms)?.iter().map(RoundFolder::id));
+            }
+        }
+        Ok(replaced)
     }
 
     /// The rounds that a proposal replaces, the newest first. A correction may itself be corrected before anyone
@@ -255,15 +253,20 @@ impl Folder {
             .iter()
             .filter(|(round, it)| !round.is_approved() && it.federation == terms.federation);
         let is_corrected = |id| terms.replaces == Some(id) || corrections(id, &known).count() > 0;
-        let stays = |round: &RoundFolder| !round.is_retired() && !is_corrected(round.id());
-        let waiting = unapproved.clone().filter(|(round, _)| stays(round)).count();
+        let held = unapproved.clone().filter(|(round, _)| !round.is_retired());
+        // A restored node hears again of last week's rounds, which wait for nobody.
+        let waiting = held
+            .clone()
+            .filter(|(round, it)| !is_corrected(round.id()) && round.may_be_wanted(it, now_ms));
         let would_wait =
-            !is_over(terms, now_ms) && corrections(terms.round, &known).next().is_none();
+            now_ms <= terms.latest_cutoff_ms && corrections(terms.round, &known).next().is_none();
+        let is_crowded = (would_wait && waiting.count() >= MOST_WAITING)
+            || (!is_over(terms, now_ms) && held.count() >= MOST_HELD);
         // A restored node hears again of a year's proposals, and those must not keep out a new one.
         let alike =
             unapproved.clone().filter(|(_, it)| is_over(it, now_ms) == is_over(terms, now_ms));
         let is_full = alike.count() >= MOST_UNAPPROVED || unapproved.count() >= MOST_REMEMBERED;
-        if is_full || (waiting >= MOST_WAITING && would_wait) {
+        if is_full || is_crowded {
             return Err(FolderError::TooMany);
         }
         Ok(())
@@ -282,18 +285,10 @@ impl Folder {
             return Ok(());
         }
         if !round.try_has(REMOVED)?
-            && (gives_way(round, known, today.latest_ms)?
+            && (has_approved_correction(round.id(), known)
                 || is_surely_over(round, terms, today.sure_ms)?)
         {
-            if has_approved_correction(round.id(), known)
-                && is_withdrawn(round, known, today.latest_ms)?
-            {
-                round.supersede_locked()?;
-            } else {
-                round.remove_locked()?;
-            }
-        } else if !round.is_retired() && must_make_room(round, known, today.latest_ms)? {
-            round.shelve()?;
+            round.remove_locked()?;
         }
         let Some(unused) = self.own_unused_key(node, terms)? else { return Ok(()) };
         if round.is_retired() {
@@ -320,6 +315,13 @@ impl Folder {
         let Some(Some(own)) = terms.keys.of_nodes.get(node.me.index()) else { return Ok(None) };
         let file = self.unused_key_file(own);
         Ok(file.try_exists().at(&file)?.then_some(file))
+    }
+}
+
+impl RoundFolder {
+    /// Whether a proposed round has its cutoff ahead. Without a manifest, only the latest cutoff is known.
+    fn may_be_wanted(&self, terms: &Terms, now_ms: u64) -> bool {
+        now_ms <= self.manifest().map_or(terms.latest_cutoff_ms, |it| it.manifest().times.cutoff_ms)
     }
 }
 
@@ -354,51 +356,6 @@ fn has_approved_correction(id: RoundId, known: &[(RoundFolder, Terms)]) -> bool 
         }
     }
     false
-}
-
-/// Whether a round is corrected, and its manifest shows that it is not yet due to open.
-fn is_withdrawn(
-    round: &RoundFolder,
-    known: &[(RoundFolder, Terms)],
-    now_ms: u64,
-) -> Result<bool, FolderError> {
-    Ok(corrections(round.id(), known).next().is_some()
-        && round.manifest_if_sound()?.is_some_and(|it| now_ms < it.manifest().times.open_ms))
-}
-
-/// Whether a correction puts an end to a proposal that this node has not approved.
-///
-/// The correction alone does not. The bodies that had approved the round may open it all the same, and need this node.
-fn gives_way(
-    round: &RoundFolder,
-    known: &[(RoundFolder, Terms)],
-    now_ms: u64,
-) -> Result<bool, FolderError> {
-    // A round that has opened goes on. Only the manifest would tell, but that may never come.
-    Ok(has_approved_correction(round.id(), known)
-        && (is_withdrawn(round, known, now_ms)? || round.manifest_if_sound()?.is_none()))
-}
-
-/// Whether too many proposals wait for this one to keep its roll.
-///
-/// Corrected proposals are taken beyond the limit, so they are the ones to make room: first those that are not yet due
-/// to open. The node cannot tell which of them the other bodies will open.
-fn must_make_room(
-    round: &RoundFolder,
-    known: &[(RoundFolder, Terms)],
-    now_ms: u64,
-) -> Result<bool, FolderError> {
-    if corrections(round.id(), known).next().is_none() || !round.roll_file().exists() {
-        return Ok(false);
-    }
-    let is_unopened = is_withdrawn(round, known, now_ms)?;
-    let mut waiting = 0;
-    for (other, _) in known {
-        if !other.is_approved() && other.roll_file().exists() {
-            waiting += usize::from(is_unopened || !is_withdrawn(other, known, now_ms)?);
-        }
-    }
-    Ok(waiting > MOST_WAITING)
 }
 
 /// Whether every key that a proposal takes has expired, so that nothing is lost by forgetting it.

@@ -29,9 +29,6 @@ pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";
 const RETIRED: &str = "retired";
 pub(super) const REMOVED: &str = "removed";
-const SUPERSEDED: &str = "superseded";
-pub(super) const ROLL_CHANGES: &str = "roll-changes";
-const SHELVED: &str = "shelved";
 const KEY_RETIRED: &str = "key-retired";
 const CONSENT: &str = "consent-";
 const LOST_JOURNAL: &str = "lost-journal";
@@ -49,9 +46,6 @@ const OVERDUE_AFTER_MS: u64 = 24 * 3_600_000;
 /// | `proposal.json`, `manifest.json`, `roll.bin` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
 /// | `key-retired` | marks that the board has retired the round's key | a node that was away asks the others |
-/// | `shelved` | marks a corrected proposal whose roll has made room, and is fetched only if it is approved | marked again |
-/// | `superseded` | marks that a correction removed the round before it opened | an absent node asks the others |
-/// | `roll-changes` | what a removed round's board held of revocations, paper marks and additions | a correction's issuers ask the other nodes |
 /// | `moderation.json` | which comments its page shows | it shows none |
 /// | `consent-TIME.json` | its operator's consent to that later cutoff | run `parmix extend` again |
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
@@ -144,8 +138,6 @@ impl RoundFolder {
     pub fn state(&self) -> RoundState {
         if self.has(REMOVED) {
             RoundState::Removed
-        } else if self.has(SHELVED) && !self.is_approved() && self.manifest_file().exists() {
-            RoundState::Proposed
         } else if !(self.manifest_file().exists() && self.roll_file().exists()) {
             RoundState::Fetching
         } else if !self.is_approved() {
@@ -319,7 +311,7 @@ impl RoundFolder {
         self.destroy_secret()
     }
 
-    /// Destroys the round secret, and deletes all but the proposal and the changes to the roll.
+    /// Destroys the round secret, and deletes all but the proposal.
     pub fn remove(&self) -> Result<(), FolderError> {
         let _lock = self.node.lock_rounds()?;
         self.remove_locked()
@@ -330,31 +322,12 @@ impl RoundFolder {
         self.clear()
     }
 
-    /// Deletes the roll of a proposal. The secret stays, since no peer could supply it again.
-    pub(super) fn shelve(&self) -> Result<(), FolderError> {
-        self.mark(SHELVED)?;
-        let roll = self.roll_file();
-        unless_missing(remove_durably(&roll)).at(&roll).map(drop)
-    }
-
-    /// Removes a round that has not opened, in favour of its correction.
-    pub(super) fn supersede_locked(&self) -> Result<(), FolderError> {
-        // Peers act on the second mark, so it must never be there without the first.
-        self.mark(REMOVED)?;
-        self.mark(SUPERSEDED).and(self.clear())
-    }
-
-    /// Whether a correction has removed it before it opened. Any other removal may have come after the round's end.
-    pub(crate) fn is_superseded(&self) -> bool {
-        self.has(SUPERSEDED)
-    }
-
     /// Undoes the removal of a round that was never approved in this folder. Any other retirement stays.
     pub(super) fn reinstate(&self) -> Result<(), FolderError> {
         if self.was_approved()? && (self.try_has(REMOVED)? || self.try_has(RETIRED)?) {
             return Err(FolderError::RetiredBackup);
         }
-        for path in [SUPERSEDED, RETIRED, REMOVED].map(|step| self.dir.join(step)) {
+        for path in [RETIRED, REMOVED].map(|step| self.dir.join(step)) {
             unless_missing(remove_durably(&path)).at(&path)?;
         }
         Ok(())
@@ -380,11 +353,7 @@ impl RoundFolder {
         }
         let stopped = self.has(REMOVED).then(|| Lock::try_on(&self.dir).ok());
         let Some(_lock) = stopped.flatten() else { return Ok(()) };
-        // Removing a round is how to make room, so it must not depend on a write. The other nodes keep these too.
-        if let Err(error) = self.keep_changes() {
-            tracing::warn!(%error, "cannot keep a removed round's changes to the roll");
-        }
-        let kept = [PROPOSAL, APPROVED, REMOVED, KEY_RETIRED, SUPERSEDED, ROLL_CHANGES];
+        let kept = [PROPOSAL, APPROVED, REMOVED, KEY_RETIRED];
         for path in list(&self.dir)? {
             if path.is_dir() {
                 fs::remove_dir_all(&path).at(&path)?;
@@ -436,10 +405,6 @@ impl RoundFolder {
             sync_parent(&path).at(&path)?;
         }
         Ok(())
-    }
-
-    pub(super) fn node(&self) -> &Folder {
-        &self.node
     }
 
     pub(super) fn secrets_dir(&self) -> PathBuf {

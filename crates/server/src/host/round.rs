@@ -111,7 +111,7 @@ impl RunningRound {
             peers: addresses.iter().map(|peer| peer.board.clone()).collect(),
             journal_dir: folder.journal_dir(),
             data_dir: folder.data_dir(),
-            opens_ms: round.manifest().times.open_ms,
+            blank_until_ms: round.manifest().times.blank_until_ms(),
             clock_offset_ms: resources.clock.offset_ms.clone(),
             timeouts: Timeouts::default(),
         };
@@ -213,10 +213,7 @@ impl RunningRound {
         let public = wiring.public(http::router(node, self.folder.clone(), site), node);
         let blobs =
             transfer::router(node.core.clone(), node.files.clone(), node.fetcher.arriving());
-        // The other nodes tell of those that this one cannot read.
-        let replaced = self.folder.replaced().ok().flatten().unwrap_or_default();
-        let replaces = replaced.iter().map(RoundFolder::id).collect();
-        Served { round, replaces, node: node.clone(), public, blobs: wiring.blobs(blobs, node) }
+        Served { round, node: node.clone(), public, blobs: wiring.blobs(blobs, node) }
     }
 
     /// Returns when the round can no longer keep its promises on this node.

@@ -68,7 +68,9 @@ impl Supervisor {
         // A listing that fails, as for want of file descriptors, is no reason to stop anything.
         let Ok(folders) = self.folder.rounds() else { return };
         self.rounds.retain(|id, _| folders.iter().any(|folder| folder.id() == *id));
-        // This comes first, so that a correction that starts sooner than the round before it still names that one.
+        if let Ok(replaced) = self.folder.replaced_rounds() {
+            self.resources.site.note_replaced(replaced);
+        }
         let is_due = |folder: &&RoundFolder| folder.is_approved() && !folder.is_retired();
         self.resources.site.expect(folders.iter().filter(is_due).map(RoundFolder::id).collect());
         folders.iter().for_each(|folder| self.look_at(folder));

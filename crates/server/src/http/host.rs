@@ -15,7 +15,6 @@ use futures::TryStreamExt;
 use parmix_api::{LOST_SECRET, ListedRound, NOT_RUNNING, Problem, RoundState, standing};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
-    Stage,
     federation::{OneTimeKey, round_name},
     manifest::Manifest,
 };
@@ -59,13 +58,7 @@ impl Site {
         let url = own.map_or("", |node| &node.url);
         let Manifest { title, nonce, .. } = served.round.manifest();
         let url = format!("{url}/rounds/{}", round_name(*nonce));
-        let stage = served.node.ledger.snapshot().progress.stage();
-        let has_taken_over = ![Stage::KeyGeneration, Stage::Aborted].contains(&stage);
-        let replaces = if has_taken_over { served.replaces.clone() } else { Vec::new() };
-        let mut rivals = served.replaces.clone();
-        rivals.retain(|&old| self.may_take_ballots(old));
-        let rivals = (!served.replaces.is_empty()).then_some(rivals);
-        ListedRound { round: served.round.id(), title: title.to_string(), url, replaces, rivals }
+        ListedRound { round: served.round.id(), title: title.to_string(), url }
     }
 }
 
@@ -186,7 +179,7 @@ async fn alive() -> &'static str {
     "alive\n"
 }
 
-/// Whether every round that is approved and not retired is running and ready, and no proposed round lacks its secret.
+/// Whether every round that is approved, and not retired or replaced, is running and ready, and no proposed round lacks its secret.
 #[utoipa::path(get, path = "/readyz", tag = "operator",
     responses((status = OK, body = String), Unavailable),
 )]
@@ -219,7 +212,16 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
     let mut all = "# HELP parmix_running 1 unless the round is starting or has stopped.\n\
                    # TYPE parmix_running gauge\n"
         .to_owned();
-    let mut pages = Vec::new();
+    let (name, version) = ("parmix_version", env!("CARGO_PKG_VERSION"));
+    let mut pages = vec![format!(
+        "# HELP {name} Always 1. The label is the program's version.\n# TYPE {name} gauge\n\
+         {name}{{version=\"{version}\"}} 1\n"
+    )];
+    if let Some(waiting) = site.exchange.waiting_proposals().await {
+        let (name, help) =
+            ("parmix_proposals_waiting", "Proposals that wait for `parmix approve`.");
+        pages.push(format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {waiting}\n"));
+    }
     if let Some(certificate) = &site.certificate {
         let name = "parmix_certificate_renewal_seconds";
         let help = "When two thirds of the TLS certificate's life have passed; 0 if there is none.";

@@ -41,14 +41,7 @@ pub(super) async fn member(
     } else {
         Voting::Open
     };
-    let halves = progress.credentials().halves(MemberId(member));
-    let halves = halves
-        .map(|it| HalfState {
-            version: it.version(),
-            revoked: it.is_revoked(),
-            paper: it.is_marked(),
-        })
-        .collect();
+    let halves = progress.credentials().halves(MemberId(member)).map(HalfState::from).collect();
     let opened = if voting == Voting::Open { proof_of_opening(&api).await } else { None };
     let answer = NoBallot { voting, halves, now_ms, extension: node.ledger.extension(), opened };
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())

@@ -17,7 +17,6 @@ mod pages;
 mod parts;
 mod range;
 mod record;
-mod replaced;
 mod results;
 mod site;
 
@@ -87,7 +86,6 @@ struct Api {
     /// The status for the public page, by the second in which it was made.
     overview: Kept<u64, File>,
     archives: archive::Archives,
-    replaced: replaced::ReplacedChanges,
     results: results::Results,
     traffic: monitoring::Traffic,
 }
@@ -185,7 +183,6 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         crowd: crowd::Crowd::new(site.access.readers_mbit_s),
         overview: Kept::default(),
         archives: archive::Archives::new(),
-        replaced: replaced::ReplacedChanges::new(folder.clone()),
         results: results::Results::new(folder),
         traffic: monitoring::Traffic::new(),
     };
@@ -208,7 +205,6 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(bundles::submit))
         .routes(routes!(members::member))
         .routes(routes!(changes::change))
-        .routes(routes!(replaced::replaced_changes))
         .routes(routes!(statement))
         .routes(routes!(give_up))
         .routes(routes!(extension::extend))

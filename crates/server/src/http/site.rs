@@ -2,7 +2,11 @@
 //!
 //! On both ports, all that belongs to a round is under `/rounds/{name}`. The rest is the host's.
 
-use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
+    sync::Arc,
+};
 
 use axum::{
     Json, Router,
@@ -55,6 +59,8 @@ pub(crate) struct Site {
     running: RwLock<BTreeMap<String, Arc<Served>>>,
     /// The rounds that are approved and not retired. Each of them should be running.
     expected: RwLock<Vec<RoundId>>,
+    /// The rounds that an approved correction replaces.
+    replaced: RwLock<BTreeSet<RoundId>>,
     /// The rounds that wait for approval, and of which this node has no secret.
     without_secret: RwLock<Vec<RoundId>>,
 }
@@ -62,14 +68,18 @@ pub(crate) struct Site {
 /// A running round's routes.
 pub(crate) struct Served {
     pub round: Arc<Round>,
-    /// The rounds that it replaces, directly or through others.
-    pub replaces: Vec<RoundId>,
     pub node: Arc<Node>,
     pub public: Router,
     pub blobs: Router,
 }
 
 impl Served {
+    /// Whether its board holds a ballot or a change to the roll.
+    fn is_used(&self) -> bool {
+        let progress = self.node.ledger.snapshot().progress;
+        progress.inputs() > 0 || progress.credentials().changes().is_some()
+    }
+
     fn need(&self) -> Need {
         let (times, now_ms) = (self.round.manifest().times, self.node.clock.now_ms());
         let (cutoff_ms, progress) =
@@ -108,6 +118,7 @@ impl Site {
             access,
             running: RwLock::default(),
             expected: RwLock::default(),
+            replaced: RwLock::default(),
             without_secret: RwLock::default(),
         }
     }
@@ -125,6 +136,10 @@ impl Site {
 
     pub(crate) fn expect(&self, rounds: Vec<RoundId>) {
         *self.expected.write() = rounds;
+    }
+
+    pub(crate) fn note_replaced(&self, rounds: BTreeSet<RoundId>) {
+        *self.replaced.write() = rounds;
     }
 
     pub(crate) fn note_without_secret(&self, rounds: Vec<RoundId>) {
@@ -146,20 +161,16 @@ impl Site {
         running
     }
 
-    /// Whether a round runs here, or is about to, and has not closed.
-    pub(super) fn may_take_ballots(&self, id: RoundId) -> bool {
-        let served = self.running.read().values().find(|it| it.round.id() == id).cloned();
-        match served {
-            Some(served) => !served.node.ledger.snapshot().progress.closed(),
-            None => self.expected.read().contains(&id),
-        }
-    }
-
-    /// Each round that should be running, and its routes if it is.
+    /// Each round that should be running, and its routes if it is. A replaced round is left out while it is unused:
+    /// the other nodes may have removed it, and nobody waits for it.
     pub(super) fn expected(&self) -> Vec<(RoundId, Option<Arc<Served>>)> {
-        let running = self.running();
+        let (running, replaced) = (self.running(), self.replaced.read());
         let find = |&id| (id, running.iter().find(|it| it.round.id() == id).cloned());
-        self.expected.read().iter().map(find).collect()
+        let mut expected = Vec::from_iter(self.expected.read().iter().map(find));
+        expected.retain(|(id, served)| {
+            !replaced.contains(id) || served.as_ref().is_some_and(|served| served.is_used())
+        });
+        expected
     }
 
     /// What the public port does, where `own` are the host's routes.

@@ -183,7 +183,7 @@ fn junk_and_replays_from_a_peer_cost_bounded_memory_and_do_not_stop_the_round() 
         peers: joined.round.manifest().nodes().map(|node| node.board.clone()).collect(),
         journal_dir: folder.journal_dir(),
         data_dir: folder.data_dir(),
-        opens_ms: 0,
+        blank_until_ms: 0,
         clock_offset_ms: Arc::default(),
         timeouts: Timeouts::default(),
     };

@@ -5,7 +5,6 @@
 mod news;
 mod organiser;
 mod secrets;
-mod superseded;
 
 use std::sync::{Arc, atomic::Ordering};
 

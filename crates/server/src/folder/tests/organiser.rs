@@ -6,7 +6,10 @@ use parmix_crypto::RoundSecret;
 use parmix_protocol::federation::{BadProposal, KEY_LIFE_MS};
 use tokio::io::AsyncWriteExt;
 
-use super::{super::proposals::MOST_WAITING, *};
+use super::{
+    super::proposals::{MOST_HELD, MOST_WAITING},
+    *,
+};
 use crate::{clock::Clock, exchange::Exchange};
 
 #[track_caller]
@@ -144,7 +147,6 @@ fn a_replaced_declined_or_old_proposal_cannot_be_replayed() {
     for (node, order) in [(0, [&replaced, &better]), (1, [&better, &replaced])] {
         let folder = &bodies.folders[node];
         order.iter().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
-        assert!(matches!(folder.approve(replaced.id(), bodies.now_ms), Err(FolderError::Stale)));
         assert_eq!(folder.approve(better.id(), bodies.now_ms).unwrap(), []);
         bodies.deliver(&declined, folder).unwrap().remove().unwrap();
         for sent in [&replaced, &declined] {
@@ -165,7 +167,7 @@ fn a_replaced_declined_or_old_proposal_cannot_be_replayed() {
 }
 
 #[test]
-fn a_replacement_removes_an_approved_round_only_with_approval_and_before_it_opens() {
+fn a_replacement_removes_an_approved_round_only_with_approval_and_while_its_board_is_blank() {
     let mut bodies = Bodies::new();
     let first = bodies.propose();
     let second = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
@@ -174,9 +176,11 @@ fn a_replacement_removes_an_approved_round_only_with_approval_and_before_it_open
     bodies.folders[0].tidy(bodies.now_ms).unwrap();
     assert!(early.has_secret());
     bodies.approve(&second, 0);
-    bodies.now_ms += DAY_MS;
+    // A clock that is a minute slow shows this when the board takes its first change.
+    bodies.now_ms = first.manifest.times.deal_by_ms - 60_000;
     bodies.approve(&second, 1);
     assert_eq!([early.state(), late.state()], [RoundState::Removed, RoundState::Approved]);
+    assert!(bodies.folders[1].replaced_rounds().unwrap().contains(&first.id()));
 }
 
 /// A restored node hears again of last year's proposals, which it then holds as never approved.
@@ -265,19 +269,35 @@ fn a_correction_leaves_a_round_that_has_opened_for_a_latecomer_to_approve() {
 }
 
 #[test]
-fn corrected_rounds_that_have_opened_neither_fill_the_disk_nor_keep_out_a_new_one() {
-    let mut bodies = Bodies::new();
-    let mut chain = vec![bodies.propose()];
-    for _ in 0..MOST_WAITING + 2 {
-        chain.push(bodies.propose_with(bodies.new_keys(), chain.last().map(Sent::id), |_| ()));
-    }
-    bodies.now_ms += DAY_MS;
-    let folder = &bodies.folders[0];
-    chain.iter().rev().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
-    let new = bodies.deliver(&bodies.propose(), folder).unwrap();
+fn corrections_that_pile_up_keep_out_no_new_round_and_cannot_fill_the_disk() {
+    let bodies = Bodies::new();
+    let (folder, first) = (&bodies.folders[0], bodies.propose());
+    let round = bodies.deliver(&first, folder).unwrap();
+    let mut last = first.id();
+    let mut correct = || {
+        let correction = bodies.propose_with(bodies.new_keys(), Some(last), |_| ());
+        bodies.deliver(&correction, folder).map(|stored| last = stored.id())
+    };
+    (0..2 * MOST_WAITING).for_each(|_| correct().unwrap());
+    assert!(bodies.deliver(&bodies.propose(), folder).unwrap().has_secret());
+    assert!(matches!((0..MOST_HELD).try_for_each(|_| correct()), Err(FolderError::TooMany)));
     folder.tidy(bodies.now_ms).unwrap();
     let kept = folder.rounds().unwrap().into_iter().filter(|it| it.roll_file().exists());
-    assert!(kept.count() <= MOST_WAITING && new.has_secret());
+    assert!(kept.count() == MOST_HELD && round.has_secret());
+}
+
+#[test]
+fn a_restored_node_takes_a_new_round_though_many_have_just_ended() {
+    let mut bodies = Bodies::new();
+    let later = |it: &mut Manifest| it.times.latest_cutoff_ms = it.times.cutoff_ms + DAY_MS;
+    let ended =
+        [(); MOST_WAITING + 2].map(|()| bodies.propose_with(bodies.new_keys(), None, later));
+    bodies.now_ms = ended[0].manifest.times.cutoff_ms + 1;
+    let folder = &bodies.folders[0];
+    ended.iter().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
+    assert_eq!(folder.waiting_proposals(bodies.now_ms).unwrap(), 0);
+    assert!(bodies.deliver(&bodies.propose(), folder).unwrap().has_secret());
+    assert_eq!(folder.waiting_proposals(bodies.now_ms).unwrap(), 1);
 }
 
 #[tokio::test]
@@ -300,26 +320,6 @@ async fn a_date_that_too_few_peers_share_destroys_no_secret() {
     hear(2, unix_ms() + ahead_ms).await;
     exchange.tidy().unwrap();
     assert!(!round.has_secret() && keys.iter().all(|key| !folder.unused_key_file(key).exists()));
-}
-
-#[tokio::test]
-async fn a_date_in_the_past_does_not_let_a_correction_remove_a_round_that_has_opened() {
-    let mut bodies = Bodies::new();
-    let (folder, open) = (bodies.folders[0].clone(), bodies.propose());
-    let round = bodies.deliver(&open, &folder).unwrap();
-    bodies.now_ms += DAY_MS;
-    let correction = bodies.propose_with(bodies.new_keys(), Some(open.id()), |_| ());
-    bodies.deliver(&correction, &folder).unwrap();
-    // The node starts again with the real time of day, which is a day slow.
-    let exchange = Exchange::new(folder.clone(), folder.membership().unwrap(), Clock::new().into());
-    let exchange = Arc::new(exchange);
-    exchange.tidy().unwrap();
-    for peer in [1, 2] {
-        bodies.tell_time(&exchange, peer, bodies.now_ms).await;
-    }
-    exchange.tidy().unwrap();
-    exchange.receive(correction.id(), &mut &correction.proposal.framed()[..]).await.unwrap();
-    assert!(folder.approve(open.id(), unix_ms()).is_err() && round.has_secret());
 }
 
 #[test]
@@ -365,22 +365,6 @@ fn a_slow_clock_does_not_let_an_unapproved_correction_remove_a_round_that_has_op
 }
 
 #[test]
-fn corrections_that_pile_up_do_not_push_out_a_round_that_has_opened() {
-    let mut bodies = Bodies::new();
-    let (folder, open) = (bodies.folders[0].clone(), bodies.propose());
-    let round = bodies.deliver(&open, &folder).unwrap();
-    bodies.now_ms += DAY_MS;
-    let mut last = open.id();
-    for _ in 0..2 * MOST_WAITING {
-        let correction = bodies.propose_with(bodies.new_keys(), Some(last), |_| ());
-        last = bodies.deliver(&correction, &folder).unwrap().id();
-        folder.tidy(bodies.now_ms).unwrap();
-    }
-    let kept = folder.rounds().unwrap().into_iter().filter(|it| it.roll_file().exists());
-    assert!(kept.count() <= MOST_WAITING && round.has_secret());
-}
-
-#[test]
 fn a_latecomer_can_join_a_round_that_opens_after_eight_unapproved_corrections() {
     let mut bodies = Bodies::new();
     let (folder, first) = (bodies.folders[0].clone(), bodies.propose());
@@ -399,25 +383,4 @@ fn a_latecomer_can_join_a_round_that_opens_after_eight_unapproved_corrections() 
         folder.approve(first.id(), bodies.now_ms).is_ok() && late.has_secret(),
         "bug 116: corrections that nobody approved have cost a latecomer its secret"
     );
-}
-
-#[test]
-fn a_proposal_that_has_made_room_is_fetched_again_only_once_it_is_approved() {
-    let mut bodies = Bodies::new();
-    let (folder, mut chain) = (bodies.folders[0].clone(), vec![bodies.propose()]);
-    for _ in 0..MOST_WAITING + 2 {
-        chain.push(bodies.propose_with(bodies.new_keys(), chain.last().map(Sent::id), |_| ()));
-    }
-    let rounds = Vec::from_iter(chain.iter().rev().map(|it| bodies.deliver(it, &folder).unwrap()));
-    assert_eq!(rounds.iter().filter(|it| it.roll_file().exists()).count(), MOST_WAITING);
-    assert!(rounds.iter().all(|it| it.state() == RoundState::Proposed && it.has_secret()));
-
-    bodies.now_ms += DAY_MS;
-    let first = bodies.deliver(&chain[0], &folder).unwrap();
-    assert!(!first.roll_file().exists());
-    folder.approve(first.id(), bodies.now_ms).unwrap();
-    assert_eq!(first.state(), RoundState::Fetching);
-    bodies.deliver(&chain[0], &folder).unwrap();
-    folder.tidy(bodies.now_ms).unwrap();
-    assert!(first.open().unwrap().joined.round_secret.is_some());
 }

@@ -1,0 +1,75 @@
+//! A paper desk can always ask again, and no two stubs ever stand for one member's paper.
+
+use crate::office::{
+    await_all_servers, invited_vote, invited_vote_with_two_issuers, issuer, links,
+};
+
+#[test]
+fn a_desk_whose_answer_was_lost_is_told_to_hand_out_and_any_other_is_told_which() {
+    let (federation, organiser) = invited_vote(toml::Table::new());
+    organiser.expect(1, "parmix issuer paper 3 > /dev/full");
+    await_all_servers(&federation);
+    let copy =
+        organiser.expect(3, "cp -r . ../copy && cd ../copy && parmix issuer paper 3 2> /dev/null");
+
+    let said = issuer(&organiser, 0, "paper 3");
+    assert!(
+        said["state"] == "hand-out" && said["stub"] == 1 && said["round"] == organiser.get("ROUND")
+    );
+    let stub = format!("stub 1 of the desk {}", said["desk"].as_str().unwrap());
+    assert!(copy.contains(&stub) && !copy.contains("HAND OUT"), "{copy}");
+    assert!(organiser.expect(0, "parmix issuer look-up 3").contains(&stub));
+
+    // The member comes back, to a clerk who does not remember them.
+    let again = issuer(&organiser, 3, "paper 3");
+    assert!(again["state"] == "refused" && again["stub"] == 1, "{again}");
+    assert_eq!(issuer(&organiser, 0, "paper 3 --stub 1"), said);
+    assert_eq!(issuer(&organiser, 0, "paper 4")["stub"], 2);
+    organiser.follow("invite");
+    assert!(!links(&organiser, "letters").contains_key("3"), "a letter with a void code");
+}
+
+#[test]
+fn the_same_desk_and_stub_get_the_same_answer_from_any_folder_and_after_the_close() {
+    let (federation, first, second) = invited_vote_with_two_issuers(toml::Table::new());
+    first.expect(0, "cp issuer.secret backup");
+    let ask = crate::guide::block(&format!("step={}", "paper-stub")).replace("1890", "3");
+    let said = first.expect(0, &ask);
+    assert!(
+        said.contains("HAND OUT") && said.contains(&format!("Round {:.12}", first.get("ROUND")))
+    );
+    assert!(
+        first.expect(3, "parmix issuer paper 4 --desk hall --stub 17").contains("another member's")
+    );
+    await_all_servers(&federation);
+
+    first.expect(0, "cp backup issuer.secret");
+    assert_eq!(first.expect(0, &ask), said);
+    for (desk, other) in
+        [(&first, "hall --stub 18"), (&first, "door --stub 17"), (&second, "hall --stub 17")]
+    {
+        let told = issuer(desk, 3, &format!("paper 3 --desk {other}"));
+        assert!(told["desk"] == "hall" && told["stub"] == 17, "{told}");
+    }
+    federation.skip_minutes(90);
+    for body in &federation.bodies[..4] {
+        body.wait_for(r#"curl "$AT/v1/members/4294967295" | grep '"closed"'"#);
+    }
+    assert_eq!(first.expect(0, &ask), said);
+}
+
+#[test]
+fn of_desks_that_ask_at_once_one_hands_out_each_paper() {
+    let (_federation, organiser) = invited_vote(toml::Table::new());
+    let said = organiser.expect(
+        0,
+        "for desk in a b c; do cp -r . ../$desk; done
+         for desk in a b c; do (cd ../$desk && parmix issuer paper $(seq 10) > said 2> /dev/null || true) & done
+         wait; cat ../[abc]/said",
+    );
+    for id in 1..=10 {
+        let lines = Vec::from_iter(said.lines().filter(|line| line.starts_with(&format!("{id} "))));
+        let count = |words| lines.iter().filter(|line| line.contains(words)).count();
+        assert_eq!((count("HAND OUT"), count("Their paper goes with stub")), (1, 2), "{lines:?}");
+    }
+}
