@@ -1,6 +1,6 @@
 # Bug 116: a correction that nobody approved cost latecomers a round that then opened
 
-2027-01-06. In force. Fixed.
+2027-01-06. In force, but for its rule of times and for shelving, which [nothing-between-boards](nothing-between-boards.md) replaces.
 
 **How it showed.** A tester of the fixes of the disks sent a correction 20 s before the opening, and had no body approve it. The nodes that had approved the first round opened it.
 Each latecomer had erased its secret and could never join, so the vote had fewer faults to spare. A tester of the repairs did the same after the opening, with a clock that was slow by under an hour.

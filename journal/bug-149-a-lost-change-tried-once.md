@@ -1,6 +1,6 @@
 # Bug 149: a lost change that could not be put back at once was never tried again
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [a-board-with-a-change-never-begins-again](a-board-with-a-change-never-begins-again.md).
 
 **How it showed.** A developer found it by reading the repair of [bug 61](bug-61-lost-changes.md). On a board that had begun again, a late member's paper mark had to wait for the other issuer's half of the addition.
 It was named once, and no later command sent it. A liar could also answer with the receipt from the lost board, and the change then passed for put back.

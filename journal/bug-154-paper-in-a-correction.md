@@ -1,6 +1,6 @@
 # Bug 154: in a correction a revoked member got paper, and another got it from both issuers
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [nothing-between-boards](nothing-between-boards.md).
 
 **How it showed.** A tester of the tools ran `paper` in a correction before the old changes had been made again. It said HAND OUT for a revoked member, whose paper turned a motion. With two issuers,
 it said so for a member who had had paper from the other.

@@ -1,6 +1,6 @@
 # Bug 164: after a deleted manifest, the second issuer's marks vanished
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [nothing-between-boards](nothing-between-boards.md).
 
 **How it showed.** A tester of the tools deleted `manifest.json`, corrected the list, and had the second issuer work in a fresh folder. No command warned, and a member with paper also voted online.
 

@@ -1,6 +1,6 @@
 # Bug 169: a `drop` in an aborted correction cancelled the kept round's changes
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [nothing-between-boards](nothing-between-boards.md).
 
 **How it showed.** A tester of the issuers' fixes dropped a revocation and a mark in a correction, which the bodies then aborted. The first round was kept, with both on its board. Its next correction
 owed neither, and both members voted.

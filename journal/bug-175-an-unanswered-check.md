@@ -1,6 +1,6 @@
 # Bug 175: an unanswered check for lost changes passed for a clean one
 
-2027-01-07. In force. Fixed.
+2027-01-07. Replaced by [a-board-with-a-change-never-begins-again](a-board-with-a-change-never-begins-again.md).
 
 **How it showed.** The lead developer saw it in the repair of [bug 61](bug-61-lost-changes.md), and a test confirmed it. Every node lost its journal before the opening. An issuer ran `look-up` while they were away, and they
 came back after a quarter of its patience. The command gave no warning, no later one put a lost revocation back, and the revoked code voted. Only `finish` would have said so.

@@ -1,6 +1,6 @@
 # Bug 184: after an uncertain `paper`, the member had a void code and the desk was told to give no paper
 
-2027-01-07. In force. Fixed.
+2027-01-07. Replaced by [marks-with-stubs](marks-with-stubs.md).
 
 **How it showed.** A tester of the operator's tools ran `paper` with two of five nodes down. The mark landed later. Run again, the command said to give paper only if no desk had, beside a line that said to give it
 only on HAND OUT, as did the guide. A desk that obeyed left the member with neither code nor paper. A full disk under the output did the same. `invite` then wrote the member a void letter.

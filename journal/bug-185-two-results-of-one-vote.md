@@ -1,6 +1,6 @@
 # Bug 185: `finish` said to announce both a round and its correction
 
-2027-01-07. In force. Fixed.
+2027-01-07. Replaced by [nothing-between-boards](nothing-between-boards.md).
 
 **How it showed.** A tester of the tools corrected a round that had opened, and the bodies aborted neither. Both ran to the end. `finish` said "announce the result" in both folders, of a motion that was
 carried in one and lost in the other. One member had a receipt in each. `invite` had given no warning.

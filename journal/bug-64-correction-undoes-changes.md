@@ -1,6 +1,6 @@
 # Bug 64: a correction undoes every revocation, paper mark and addition
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [nothing-between-boards](nothing-between-boards.md).
 
 **How it showed.** After a corrected title, a member with a paper ballot and a revoked one both voted, and an added one could not. A reviewer of the plan and the
 issuers' work found it.

@@ -134,7 +134,7 @@ Rejoin(n) ==
            /\ Sturdy \cup {m \in Fragile : node[m].state = "intact"} \subseteq peers
            /\ Cardinality(peers) <= FewestPeers /\ WithLiars(peers) >= FewestPeers
            /\ Return(n, view, view + 2, peers)
-        \* Every node answers before the opening, and none shows a certificate.
+        \* Every node answers before the board can hold a change or a ballot (spec 2.7), and none shows a certificate.
         \/ /\ view = 0 /\ NobodyShowsMoreThan(0)
            /\ EmptyViews > 0 \/ "no empty views" \in Broken
            /\ Return(n, 0, EmptyViews, {})

@@ -38,7 +38,8 @@ def set_up(federation, plan, random):
     each(federation.start, federation.nodes)
     open_ms = (now_ms() + SET_UP_MS) // 1000 * 1000
     times = open_ms - 5000, open_ms, open_ms + 1000 * plan.window_s
-    one.propose(*times, title="A mistake")
+    # A correction removes a round only while its board can hold no change.
+    one.propose(*(time_ms + 3_600_000 for time_ms in times), title="A mistake")
     each(one.approve, federation.nodes)
     federation.stop(absent := random.randrange(plan.servers))
     shutil.copy(one.folder / "manifest.json", one.folder / "replaced.json")

@@ -12,6 +12,8 @@ from .parties import DEALERS, Offer, Parties, deal_part, shuffle_task
 from .support import BothVerifiers
 
 FULL = bytes(250_000)
+# The first block that may hold a change.
+PAST_DEAL_BY = (10, [])
 
 
 class Rules(BothVerifiers):
@@ -26,6 +28,11 @@ class Rules(BothVerifiers):
                     valid.append(blocks)
                 record = write_record(self.new_path(), [*blocks, (0, [last]), ending], parties.text)
                 self.assert_flaw(record, "entry", [] if type(last) is bytes else [last[0]])
+
+    def assert_only_the_last_change_is_refused(self, parties, cases):
+        self.assert_only_the_last_is_refused(
+            parties, [(name, [PAST_DEAL_BY, *blocks], *rest) for name, blocks, *rest in cases]
+        )
 
     def test_each_rule_before_the_seal_refuses_its_entry(self):
         p = Parties()
@@ -74,21 +81,22 @@ class Rules(BothVerifiers):
         half_voted = [p.opening(), (0, [p.revocation(0, 0, issuer=1), p.submission(0, versions=[0, 0])])]
         cases = [
             ("version 128", at_the_last_version, p.change(0, 127)),
-            ("an unknown action", [], p.change(0, 0, action=b"\x03")),
+            ("an unknown action", [], p.change(0, 0, action=b"\x04")),
             ("a mark with no paper", [], p.mark(0, 0)),
             ("a second revocation", [(0, [p.revocation(0, 0)])], p.revocation(0, 0)),
             ("the other revocation after the ballot", half_voted, p.revocation(0, 0)),
             ("a second version of 128", half_voted[:1], p.submission(0, versions=[0, 128])),
             ("one signature of two", half_voted[:1], p.submission(0)),
         ]
-        self.assert_only_the_last_is_refused(p, cases)
+        self.assert_only_the_last_change_is_refused(p, cases)
+        self.assert_only_the_last_is_refused(p, [("a change before deal_by_ms", [(9, [])], p.change(0, 0))])
 
     def test_each_issuer_may_revoke_its_reissues_or_a_tenth_of_the_members(self):
         for members, reissues, allowance in [(11, 0, 2), (10, 0, 1), (11, 3, 3)]:
             p = Parties(members, issuing=issuing(2, reissues=reissues))
             allowed = [p.revocation(member, 0, issuer) for member in range(allowance) for issuer in (0, 1)]
             case = f"{members} members, {reissues} reissues", [(0, allowed)], p.revocation(allowance, 0)
-            self.assert_only_the_last_is_refused(p, [case])
+            self.assert_only_the_last_change_is_refused(p, [case])
 
     def test_each_rule_about_marks_refuses_its_entry(self):
         p = Parties(3, issuing=issuing(2, late_members=1, reissues=1, paper=2))
@@ -106,8 +114,9 @@ class Rules(BothVerifiers):
             ("a mark too many", [(0, [p.mark(0, 0), p.mark(1, 0)])], p.mark(2, 0)),
             ("a mark of half a late slot", half_added, p.mark(3, 1)),
             ("a ballot of a marked late slot", [*marked, *half_added, (0, [p.change(3, 0, 1), p.mark(3, 1, 1)])], late),
+            ("the mark of version 3", [], p.change(0, 0, action=b"\x02")),
         ]
-        self.assert_only_the_last_is_refused(p, cases)
+        self.assert_only_the_last_change_is_refused(p, cases)
 
     def test_a_late_member_is_reissued_only_within_the_limit(self):
         p = Parties(issuing=issuing(late_members=1, reissues=1))

@@ -23,5 +23,5 @@ with Cluster() as cluster:
     assert said.code == 0, said
     cluster.start("n4")
     cluster.approve(correction, ["n4"])
-    promise(within(120, (cluster.dir / "n4/rounds" / first / "removed").exists), "a replaced round stays on a restored node")
+    promise("replaced" in cluster.ok("rounds", "n4").out, "the operator is not told that the round is replaced")
     promise(within(120, lambda: cluster.get("n4", "/readyz")), "the restored node does not become ready")
