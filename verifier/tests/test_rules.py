@@ -121,7 +121,7 @@ class Rules(BothVerifiers):
     def test_a_late_member_is_reissued_only_within_the_limit(self):
         p = Parties(issuing=issuing(late_members=1, reissues=1))
         blocks = [(0, [p.change(0, 0), p.change(1, 0)])]
-        self.assert_only_the_last_is_refused(p, [("after the one reissue", blocks, p.change(1, 1))])
+        self.assert_only_the_last_change_is_refused(p, [("after the one reissue", blocks, p.change(1, 1))])
 
     def test_each_rule_after_the_seal_refuses_its_entry(self):
         p = Parties()
