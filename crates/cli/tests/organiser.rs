@@ -30,7 +30,7 @@ comment_bytes = 20
 ballot_page = "https://vote.example"
 checker_page = "https://check.example"
 "#;
-const INVITE: &str = "invite --unapproved --without-changes";
+const INVITE: &str = "invite --unapproved";
 
 struct Desk(TempDir);
 
@@ -236,50 +236,35 @@ fn fewest_ballots_in_many_small_constituencies_cannot_abort_a_round_that_has_its
     assert_eq!([least(0), least(1), &manifest["min_inputs"]], [50, 10, 200]);
 }
 
-/// Liars and one server that lags can show a marked member as unmarked. If the second mark were the first again,
-/// the old receipt would hand out a second paper.
+/// The first may yet reach the board, and then only the same bytes get its receipt.
 #[test]
-fn a_mark_for_paper_never_repeats_an_earlier_one() {
+fn a_mark_for_paper_that_had_no_answer_is_sent_again_as_it_was() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let desk = Desk::with_server_at(&format!("http://{}", listener.local_addr().unwrap()));
     let (marks, heard) = mpsc::channel();
-    let manifest = desk.0.path().join("manifest.json");
     thread::spawn(move || {
         for stream in listener.incoming() {
-            let _ = show_every_slot_unused(stream.unwrap(), &marks, &manifest);
+            let _ = show_every_slot_unused(stream.unwrap(), &marks);
         }
     });
-    desk.propose(&format!("{PLAN}paper_ballots = 2")).unwrap();
+    desk.propose(&format!("{PLAN}approve_by = 'in 0s'\npaper_ballots = 2")).unwrap();
     desk.run(INVITE).unwrap();
     let mark = || {
         assert!(desk.run("issuer paper 7 --patience 1").unwrap().contains("UNCERTAIN"));
         heard.try_iter().last().unwrap()
     };
-    let (first, second) = (mark(), mark());
-    assert!(first[..8] == second[..8] && first != second);
-}
-
-/// What `/v1/rounds` says on a server that runs this round, and no correction of it.
-fn listed_alone(manifest: &std::path::Path) -> Value {
-    let manifest = serde_json::from_slice(&std::fs::read(manifest).unwrap()).unwrap();
-    json!([{"round": parmix_protocol::Round::new(manifest).unwrap().id(), "title": "", "url": ""}])
+    assert_eq!(mark(), mark());
 }
 
 /// Answers one request as a server that is behind, and passes on any mark in it.
-fn show_every_slot_unused(
-    stream: TcpStream,
-    marks: &mpsc::Sender<[u8; 72]>,
-    manifest: &std::path::Path,
-) -> io::Result<()> {
+fn show_every_slot_unused(stream: TcpStream, marks: &mpsc::Sender<[u8; 100]>) -> io::Result<()> {
     let (mut reader, mut head) = (BufReader::new(&stream), String::new());
     while reader.read_line(&mut head)? > "\r\n".len() {}
     let (mut status, mut body) = (503, json!({"error": "try again"}));
     if head.contains("/v1/changes") {
-        let mut mark = [0; 72];
+        let mut mark = [0; 100];
         reader.read_exact(&mut mark)?;
         marks.send(mark).unwrap();
-    } else if head.contains("GET /v1/rounds ") {
-        (status, body) = (200, listed_alone(manifest));
     } else if head.contains("/v1/members/") {
         let half = json!({"version": 0, "revoked": false, "paper": false});
         (status, body) = (404, json!({"voting": "open", "halves": [half], "now_ms": 0}));
@@ -615,35 +600,27 @@ fn a_reissue_never_repeats_an_earlier_change() {
     std::thread::scope(|scope| {
         // It asks for one-time keys, and then whether the node is up.
         scope.spawn(|| server.incoming().take(2).for_each(drop));
-        desk.propose(PLAN).unwrap();
+        desk.propose(&format!("{PLAN}approve_by = 'in 0s'")).unwrap();
     });
+    desk.run(INVITE).unwrap();
     let [first, second] = [(); 2].map(|()| {
         let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
         let mut reissue =
             parmix.current_dir(&desk.0).args(["issuer", "reissue", "7"]).spawn().unwrap();
-        let (_unanswered, change) = show_an_unchanged_slot_until_a_change_comes(&server, &desk);
+        let (_unanswered, change) = show_an_unchanged_slot_until_a_change_comes(&server);
         reissue.kill().and_then(|()| reissue.wait()).unwrap();
         change
     });
     assert_ne!(first, second);
 }
 
-fn show_an_unchanged_slot_until_a_change_comes(
-    server: &TcpListener,
-    desk: &Desk,
-) -> (TcpStream, Vec<u8>) {
+fn show_an_unchanged_slot_until_a_change_comes(server: &TcpListener) -> (TcpStream, Vec<u8>) {
     let slot =
         r#"{"voting":"open","halves":[{"version":0,"revoked":false,"paper":false}],"now_ms":0}"#;
     loop {
         let mut stream = BufReader::new(server.accept().unwrap().0);
         let lines = stream.by_ref().lines().map_while(Result::ok);
         let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-        if head.first().is_some_and(|line| line.starts_with("GET /v1/rounds ")) {
-            let listed = listed_alone(&desk.0.path().join("manifest.json"));
-            let _ =
-                write!(stream.get_mut(), "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{listed}");
-            continue;
-        }
         if let Some(len) = head.iter().find_map(|line| line.strip_prefix("content-length: ")) {
             let mut change = vec![0; len.parse().unwrap()];
             stream.read_exact(&mut change).unwrap();

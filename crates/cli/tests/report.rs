@@ -16,7 +16,7 @@ static MEETING: LazyLock<Play> = LazyLock::new(|| {
     let marks = [17, 18].map(|member| play.parties.mark(member, 0, 0));
     play.changes =
         Some(Changes { reissued: vec![0], added: 0, revoked: 0, inputs: 0, on_paper: 2 });
-    play.post(marks).finish();
+    play.open().post(marks).finish();
     play
 });
 

@@ -26,6 +26,7 @@ fn the_changes_take_about_the_memory_that_is_set_aside_for_them() {
     let estimate = Credentials::most_bytes_per_issuer(&manifest);
     let round = Arc::new(Round::new(manifest).unwrap());
     let (mut state, key) = (State::new(round.clone()), Parties::issuer_key(1));
+    let time_ms = round.manifest().times.deal_by_ms;
     let change = |member: u32| {
         let action =
             if member.is_multiple_of(10) { Action::Revoke } else { Action::Issue(key.public()) };
@@ -35,7 +36,7 @@ fn the_changes_take_about_the_memory_that_is_set_aside_for_them() {
     let mut use_up = |slots: std::ops::Range<u32>| {
         for first in slots.step_by(1000) {
             let entries = (first..first + 1000).into_par_iter().step_by(5).map(change).collect();
-            state.apply(&Block::new(state.height() + 1, state.tip(), 0, entries)).unwrap();
+            state.apply(&Block::new(state.height() + 1, state.tip(), time_ms, entries)).unwrap();
         }
         resident_bytes()
     };

@@ -511,3 +511,37 @@ impl Map {
         }
     }
 }
+
+/// In that folder members 1 and 5 were revoked, 2 was marked and eve was added. The round was then corrected, all but
+/// the change to 5 were made again, the letters were made, and 3 was reissued.
+#[test]
+#[allow(clippy::unwrap_used, reason = "this is a test")]
+fn a_secret_of_version_0_3_0_opens_with_all_that_it_noted() {
+    let round = include_bytes!("../../tests/fixtures/issuer-0.3.0/manifest.json");
+    let (round, file) = (Round::parse(round).unwrap(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, include_bytes!("../../tests/fixtures/issuer-0.3.0/issuer.secret"))
+        .unwrap();
+    let open = || {
+        let (notebook, secrets) = Notebook::open(file.path()).unwrap();
+        Map::of(&round, notebook, secrets).unwrap()
+    };
+    let mut map = open();
+    map.note_id(map.order.pseudonym(b"fay"), "Fay".into());
+    map.save().unwrap();
+    drop(map);
+
+    let map = open();
+    let changes = |id: &str| {
+        let slot = map.people.slot(&round, &map.order.pseudonym(id.as_bytes())).unwrap();
+        Vec::from_iter(map.confirmed_in(slot).iter().map(|it| it.body.action))
+    };
+    use parmix_protocol::Action::{Issue, MarkWithoutStub, Revoke};
+    assert_eq!(["1", "2", "5"].map(changes), [vec![Revoke], vec![MarkWithoutStub], vec![]]);
+    assert!(matches!(changes("3")[..], [Issue(_)]) && map.has_letters());
+    let eve = map.order.pseudonym(b"eve");
+    assert!(map.late(&eve) == [MemberId(10)] && map.may_be_delivered(MemberId(10)));
+    assert_eq!(
+        HashSet::<_>::from_iter(map.late_ids().values().map(String::as_str)),
+        HashSet::from(["eve", "Fay"])
+    );
+}

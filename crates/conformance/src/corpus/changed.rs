@@ -12,7 +12,7 @@ use crate::{Parties, Plan, Play};
 pub(super) fn honest() -> Vec<Case> {
     let mut one = Play::new(Plan::SMALL);
     let p = one.parties.clone();
-    one.post([p.issue(11, 0, 0)]).open();
+    one.open().post([p.issue(11, 0, 0)]);
     one.submit_among(&[p.issue(11, 0, 1), one.submission_at(11, 0, &[2])]);
     one.post([p.issue(12, 0, 0), p.revoke(12, 0, 1), p.issue(15, 0, 0), p.issue(14, 0, 0)]);
     one.submit(&[one.submission_at(15, 0, &[1])]).post([p.revoke(14, 0, 1)]);
@@ -34,7 +34,7 @@ pub(super) fn honest() -> Vec<Case> {
         Some(Changes { reissued: vec![0, 2], added: 1, revoked: 1, inputs: 2, on_paper: 0 });
 
     let mut aborted = Play::new(Plan::TWO_ISSUERS);
-    aborted.post([p.revoke(3, 1, 0)]).abort(0..4);
+    aborted.at(crate::parties::TIMES.deal_by_ms).post([p.revoke(3, 1, 0)]).abort(0..4);
     aborted.changes =
         Some(Changes { reissued: vec![0, 0], added: 0, revoked: 0, inputs: 0, on_paper: 0 });
     vec![

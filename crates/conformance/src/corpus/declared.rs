@@ -63,8 +63,13 @@ pub(super) fn honest() -> Vec<Case> {
 fn changed_electorate() -> Play {
     let mut play = Play::new(ruled("at least 4/13 of the roll", Some("11/13".parse().unwrap())));
     let p = play.parties.clone();
-    play.post([p.revoke(11, 0, 0), p.revoke(11, 1, 0), p.revoke(12, 0, 0), p.revoke(12, 1, 0)]);
-    play.open().post([p.revoke(13, 0, 0), p.mark(13, 1, 0), p.issue(15, 0, 0)]);
+    play.open().post([
+        p.revoke(11, 0, 0),
+        p.revoke(11, 1, 0),
+        p.revoke(12, 0, 0),
+        p.revoke(12, 1, 0),
+    ]);
+    play.post([p.revoke(13, 0, 0), p.mark(13, 1, 0), p.issue(15, 0, 0)]);
     play.post([p.issue(14, 0, 0), p.issue(14, 1, 0), p.mark(14, 0, 1)]);
     play.changes =
         Some(Changes { reissued: vec![0, 0], added: 1, revoked: 2, inputs: 0, on_paper: 2 });

@@ -115,7 +115,8 @@ fn false_partitions() -> Vec<Case> {
     let mut padded = with_changes();
     padded.counts_late_slots = true;
     let mut undivided = Play::new(Plan { inputs: 2, ..Plan::SMALL });
-    undivided.post([undivided.parties.issue(5, 0, 0)]).open();
+    let change = undivided.parties.issue(5, 0, 0);
+    undivided.open().post([change]);
     undivided.submit(&[undivided.submission_at(5, 0, &[1])]);
     vec![
         case(

@@ -89,7 +89,7 @@ fn a_replaced_ballot_stays_authentic_so_that_relaying_it_proves_no_lie() {
 fn each_issuer_may_revoke_as_many_as_it_may_reissue_and_no_more() {
     let mut play = Play::new(Plan::TWO_ISSUERS);
     let p = play.parties.clone();
-    play.post((0..3).map(|version| p.issue(11, 0, version)));
+    play.open().post((0..3).map(|version| p.issue(11, 0, version)));
     play.post((0..3).map(|member| p.revoke(member, 0, 0)));
     assert_eq!(play.judge(p.revoke(3, 0, 0)), Err(Reason::TooManyRevocations.into()));
     assert_eq!(play.judge(p.revoke(2, 0, 0)), Err(Reason::Revoked.into()));
@@ -111,7 +111,7 @@ fn some_members_can_be_revoked_however_few_the_reissues() {
 fn one_issuer_cannot_use_up_the_reissues_of_the_other() {
     let mut play = Play::new(Plan::TWO_ISSUERS);
     let p = play.parties.clone();
-    play.post((0..3).map(|version| p.issue(11, 0, version)));
+    play.open().post((0..3).map(|version| p.issue(11, 0, version)));
     assert_eq!(play.judge(p.issue(12, 0, 0)), Err(Reason::TooManyReissues.into()));
     for entry in [p.issue(11, 1, 0), p.issue(14, 0, 0), p.revoke(11, 0, 3)] {
         assert_eq!(play.judge(entry), Ok(()));

@@ -34,7 +34,8 @@ fn every_slot_must_be_in_a_constituency() {
 #[test]
 fn a_short_constituency_is_pooled_and_has_no_local_track_however_many_late_slots_vote() {
     let mut play = Play::new(Plan::REGIONS);
-    play.post([play.parties.issue(21, 0, 0)]).open();
+    let addition = play.parties.issue(21, 0, 0);
+    play.open().post([addition]);
     play.submit(&[play.submission_at(21, 0, &[1])]).start_mixing();
     let expected = [
         (Track::Answers, vec![0, 1], 11),

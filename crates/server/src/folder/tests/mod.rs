@@ -13,7 +13,7 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Round,
     federation::{RoundKeys, RoundProposal, Terms},
-    manifest::{Manifest, VERSION},
+    manifest::Manifest,
 };
 use tempfile::TempDir;
 
@@ -57,7 +57,7 @@ impl Bodies {
             folder.init(new_node(node), &settings(), unix_ms()).unwrap()
         };
         let federation = Federation {
-            version: VERSION,
+            version: parmix_protocol::federation::VERSION,
             name: String::new(),
             organiser: organiser.public(),
             tolerate: 1,
@@ -98,7 +98,7 @@ impl Bodies {
         times.open_ms = self.now_ms + DAY_MS;
         (times.cutoff_ms, times.latest_cutoff_ms) =
             (times.open_ms + DAY_MS, times.open_ms + DAY_MS);
-        times.deal_by_ms = times.open_ms;
+        (times.deal_by_ms, times.close_ms) = (times.open_ms, times.cutoff_ms - 10_000);
         change(&mut manifest);
         let round = Round::new(manifest.clone()).unwrap();
         let terms = Terms::of(&self.federation, keys, &round);
