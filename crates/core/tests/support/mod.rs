@@ -20,7 +20,7 @@ use parmix_core::{
     disk::{Disk, Note, Release},
     gossip::Gossip,
     ledger::{Admission, LedgerView},
-    tuning::remix::PATIENCE_MS,
+    tuning::{presence::HEARTBEAT_MS, remix::PATIENCE_MS},
 };
 use parmix_crypto::Digest;
 use parmix_protocol::{
@@ -35,6 +35,7 @@ pub struct Node {
     ledger: LedgerView,
     /// It stands still unless a test moves it, so that every peer counts as present.
     steady_ms: AtomicU64,
+    uptime_ms: AtomicU64,
 }
 
 impl Node {
@@ -51,11 +52,21 @@ impl Node {
         let (roll, key) = (Arc::new(roll), Parties::node_key(me));
         let setup = Setup { state, roll, me, key, has_worker: true, remix_after_ms: PATIENCE_MS };
         let core = Core::start(setup, disk.clone()).unwrap();
-        Self { ledger: core.ledger(), core, disk, steady_ms: AtomicU64::new(0) }
+        Self { ledger: core.ledger(), core, disk, steady_ms: 0.into(), uptime_ms: 0.into() }
     }
 
     pub fn now(&self, clock_ms: u64) -> Now {
-        Now { clock_ms, steady_ms: self.steady_ms.load(Relaxed), uptime_ms: 0 }
+        Now {
+            clock_ms,
+            steady_ms: self.steady_ms.load(Relaxed),
+            uptime_ms: self.uptime_ms.load(Relaxed),
+        }
+    }
+
+    /// Moves its monotonic clocks. A longer time than between two heartbeats is a pause, which the steady one leaves out.
+    pub fn pass(&self, ms: u64) {
+        self.steady_ms.fetch_add(ms.min(HEARTBEAT_MS), Relaxed);
+        self.uptime_ms.fetch_add(ms, Relaxed);
     }
 
     pub fn handle(&self, event: Event, clock_ms: u64) -> Effects {

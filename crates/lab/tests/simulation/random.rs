@@ -9,7 +9,8 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::scenario::{
-    CUTOFF_MS, Cue, Demand, Harm, Leaves, Mishap, Point, Restart, Scenario, Strike, Weather,
+    CLOSING_MS, CUTOFF_MS, Cue, Demand, Harm, Leaves, Mishap, Point, Restart, Scenario, Strike,
+    Weather,
 };
 
 /// Servers, witnesses and T. The three boards of nine come up most.
@@ -92,6 +93,47 @@ pub fn scenario(seed: u64) -> Scenario {
         _ => author.more_than_t(),
     }
     author.scenario
+}
+
+/// The faults and lies of [`scenario`], with a crowd at the close and, mostly, an allowance. What strikes near the
+/// cutoff there strikes near the close here, if `is_at_close`. Liars also lie about the closing period.
+pub fn closing_scenario(seed: u64, is_at_close: bool) -> Scenario {
+    use Name::*;
+    let (mut scenario, mut dice) = (scenario(seed), Dice::new(seed, 6));
+    (scenario.closing_members, scenario.ends_at_seal) = (8, true);
+    scenario.auto_extend_ms = dice.one_of(&[0, 120_000, 120_000, 120_000]);
+    for strike in &mut scenario.strikes {
+        // The run ends before the mix, so those strikes come now.
+        if !matches!(strike.cue, Cue::Start | Cue::Recovered(_)) {
+            strike.cue = Cue::Start;
+            strike.after_ms += CUTOFF_MS - dice.one_of(&[0, 500, 3000]);
+        }
+        if is_at_close && strike.after_ms >= CUTOFF_MS - 3000 {
+            strike.after_ms -= CLOSING_MS;
+        }
+    }
+    if scenario.demand < Demand::Receipts && dice.percent(30) {
+        let (at_ms, longest_ms) = (dice.between(CUTOFF_MS - 2 * CLOSING_MS, CUTOFF_MS), 40_000);
+        for server in 0..scenario.servers {
+            let flood = Strike::for_good(server, Cue::Start, at_ms, Harm::Flood);
+            scenario.strikes.push(flood.lasting(dice.between(500, longest_ms)));
+        }
+    }
+    let can_spare_votes = scenario.demand == Demand::Receipts;
+    for server in 0..scenario.servers {
+        let name = dice.one_of(&[
+            FalseWord,
+            WithholdWord,
+            FalseConsent,
+            AdmitLate,
+            LastMoment,
+            SlowLeader,
+        ]);
+        if scenario.is_liar(server) && (name != LastMoment || can_spare_votes) {
+            scenario = scenario.with_lie(server, name);
+        }
+    }
+    scenario
 }
 
 struct Author {

@@ -1,26 +1,31 @@
-//! A blackout at the cutoff, after which the nodes come back one by one.
+//! Blackouts and floods in the closing period, and the extensions that make up for them.
 
 use parmix_core::closing::timers::HOLD_MS;
 use parmix_lab::{lies::Name, workload::Disk};
 
-use super::publish_all;
+use super::{play_all, publish_all};
 use crate::{
-    model::Report,
     random::Dice,
-    scenario::{CUTOFF_MS, Cue, Demand, Harm, Restart, Scenario, Strike},
+    scenario::{CLOSE_MS, CLOSING_MS, CUTOFF_MS, Cue, Demand, Harm, Restart, Scenario, Strike},
 };
 
 const AUTO_EXTEND_MS: u64 = 40_000;
 
 fn round(seed: u64, auto_extend_ms: u64) -> Scenario {
     let calm = Scenario::calm(seed, 9, 2, 3);
-    let mut scenario = Scenario { auto_extend_ms, batches: 1, demand: Demand::Ending, ..calm };
+    let mut scenario = Scenario {
+        auto_extend_ms,
+        batches: 1,
+        closing_members: 16,
+        demand: Demand::Ending,
+        ..calm
+    };
     scenario.machines.iter_mut().for_each(|machine| machine.shuffle_ms = 10);
     scenario
 }
 
-/// Every node fails three seconds before the cutoff. From a second after it, they return in any order.
-fn blackout(seed: u64, auto_extend_ms: u64) -> Scenario {
+/// Every node fails three seconds before `edge_ms`. From a second after it, they return in any order.
+fn blackout(seed: u64, edge_ms: u64, auto_extend_ms: u64) -> Scenario {
     let dice = &mut Dice::new(seed, 5);
     let mut scenario = round(seed, auto_extend_ms);
     scenario.weather.lost_gossip_percent = dice.one_of(&[0, 10]);
@@ -29,7 +34,7 @@ fn blackout(seed: u64, auto_extend_ms: u64) -> Scenario {
         let node = (first + turn * step) % 11;
         let cut = Harm::Cut { peers: Vec::from_iter(0..11), one_way: false };
         let harm = dice.one_of(&[Harm::Kill(Restart::with(Disk::Kept)), Harm::Pause, cut]);
-        let strike = Strike::for_good(node, Cue::Start, CUTOFF_MS - 3000, harm);
+        let strike = Strike::for_good(node, Cue::Start, edge_ms - 3000, harm);
         scenario.strikes.push(strike.lasting(4000 + 2000 * turn as u64));
     }
     scenario
@@ -37,13 +42,87 @@ fn blackout(seed: u64, auto_extend_ms: u64) -> Scenario {
 
 #[test]
 fn after_a_blackout_the_servers_extend_the_cutoff_by_themselves_even_if_three_will_not_sign() {
-    let with_liars = |seed: u64| {
+    let with_liars = |(seed, edge_ms): (u64, u64)| {
         let liars = if seed.is_multiple_of(2) { 0..0 } else { 3..6 };
-        liars.fold(blackout(seed, AUTO_EXTEND_MS), |it, liar| it.with_lie(liar, Name::AdmitLate))
+        let lie = if seed % 4 == 1 { Name::AdmitLate } else { Name::FalseWord };
+        liars.fold(blackout(seed, edge_ms, AUTO_EXTEND_MS), |it, liar| it.with_lie(liar, lie))
     };
-    for report in publish_all(&Vec::from_iter((0..12).map(with_liars))) {
-        assert!(report.seal_ms + 200 >= AUTO_EXTEND_MS, "{report:?}");
-        assert!(report.seal_ms <= AUTO_EXTEND_MS + 15_000, "{report:?}");
+    let cases = (0..12).flat_map(|seed| [(seed, CLOSE_MS), (seed, CUTOFF_MS)]);
+    for report in publish_all(&Vec::from_iter(cases.map(with_liars))) {
+        assert!(report.saw("input owed after an extension"), "{report:?}");
+        assert!(report.seal_ms <= report.extensions_ms.last().unwrap() + 3000, "{report:?}");
+    }
+}
+
+/// All nodes, or all servers' ports, are out from just before a close until `until_ms`.
+fn out_until(scenario: Scenario, harm: &Harm, until_ms: u64) -> Scenario {
+    let from_ms = scenario.told_close_ms - 500;
+    let strike = |node| Strike::for_good(node, Cue::Start, from_ms, harm.clone());
+    let lying = |it: Scenario, liar| it.with_lie(liar, Name::FalseWord);
+    let scenario = (6..9).fold(Scenario { ends_at_seal: true, ..scenario }, lying);
+    let honest = (0..11).filter(|node| !(6..9).contains(node));
+    let strikes = Vec::from_iter(honest.map(|node| strike(node).lasting(until_ms - from_ms)));
+    let censoring = |it: Scenario, liar| it.with_lie(liar, Name::Censor);
+    (6..9).fold(scenario, censoring).with_strikes(strikes)
+}
+
+fn outage_harms() -> [Harm; 4] {
+    let cut = Harm::Cut { peers: Vec::from_iter(0..11), one_way: false };
+    [Harm::Kill(Restart::with(Disk::Kept)), Harm::Pause, cut, Harm::Flood]
+}
+
+#[test]
+fn an_outage_or_a_flood_that_ends_two_periods_before_the_allowance_or_sooner_loses_nothing() {
+    let (last_ms, mut scenarios) = (CUTOFF_MS + AUTO_EXTEND_MS - 2 * CLOSING_MS, Vec::new());
+    for until_ms in (CLOSE_MS..=last_ms).rev().step_by(1700) {
+        for harm in outage_harms() {
+            scenarios.push(out_until(round(until_ms, AUTO_EXTEND_MS), &harm, until_ms));
+        }
+    }
+    assert!(play_all(&scenarios).iter().all(|report| report.saw("input owed")));
+}
+
+/// The extension by hand is longer than the whole allowance.
+#[test]
+fn the_allowance_starts_afresh_after_an_extension_by_hand() {
+    let by_hand_ms = CUTOFF_MS + AUTO_EXTEND_MS + 10_000;
+    let sign = |server| Strike::for_good(server, Cue::Start, 10_000, Harm::Consent(by_hand_ms));
+    let mut scenarios = Vec::new();
+    for until_ms in [by_hand_ms + 2000, by_hand_ms + AUTO_EXTEND_MS - 2 * CLOSING_MS] {
+        for harm in outage_harms() {
+            let mut signed = round(until_ms, AUTO_EXTEND_MS);
+            signed.strikes.extend((0..5).map(|server| sign(server).lasting(0)));
+            signed.told_close_ms = by_hand_ms - CLOSING_MS;
+            scenarios.push(out_until(signed, &harm, until_ms));
+        }
+    }
+    for report in play_all(&scenarios) {
+        assert!(report.saw("input owed") && report.extensions_ms.len() > 1, "{report:?}");
+    }
+}
+
+/// The ballots come between the cutoff and the seal, or the extension. No client has to send them again.
+#[test]
+fn a_late_ballot_has_its_outcome_within_a_second_of_the_seal_or_the_extension() {
+    let late = |seed, auto_extend_ms| Scenario {
+        rush_ms: Some(CUTOFF_MS + 1300..CUTOFF_MS + 1500),
+        no_blocks_ms: CLOSE_MS..CUTOFF_MS + 4000,
+        ends_at_seal: true,
+        ..round(seed, auto_extend_ms)
+    };
+    let flood = |server| Strike::for_good(server, Cue::Start, CLOSE_MS, Harm::Flood).lasting(1000);
+    for seed in 0..4 {
+        let reports =
+            play_all(&[late(seed, 0), late(seed, AUTO_EXTEND_MS).with_strikes((0..9).map(flood))]);
+        let decided_ms = [CUTOFF_MS + reports[0].seal_ms, reports[1].extended_at_ms];
+        for (report, decided_ms) in reports.iter().zip(decided_ms) {
+            let is_soon =
+                |wait: &std::ops::Range<u64>| (decided_ms..decided_ms + 1000).contains(&wait.end);
+            assert!(
+                report.waits_ms.len() == 16 && report.waits_ms.iter().all(is_soon),
+                "{report:?}"
+            );
+        }
     }
 }
 
@@ -51,7 +130,7 @@ fn after_a_blackout_the_servers_extend_the_cutoff_by_themselves_even_if_three_wi
 fn an_extension_that_five_operators_sign_during_a_blackout_holds() {
     let consent = Harm::Consent(CUTOFF_MS + AUTO_EXTEND_MS);
     let sign = |server| Strike::for_good(server, Cue::Start, CUTOFF_MS, consent.clone()).lasting(0);
-    let signed = |seed| blackout(seed, 0).with_strikes((0..5).map(sign));
+    let signed = |seed| blackout(seed, CUTOFF_MS, 0).with_strikes((0..5).map(sign));
     for report in publish_all(&Vec::from_iter((0..12).map(signed))) {
         assert!(report.seal_ms + 200 >= AUTO_EXTEND_MS, "{report:?}");
     }
@@ -70,25 +149,29 @@ fn three_silent_servers_extend_nothing_and_with_two_signers_hold_up_the_seal_for
         silent(2).with_strikes((0..2).map(sign)),
     ]);
     let [healthy, silent, held] = [0, 1, 2].map(|run| reports[run].seal_ms);
-    assert!(healthy <= 1000 && silent <= 15_000, "{healthy} and {silent} ms");
+    assert!(healthy <= 1000 && silent <= 3000, "{healthy} and {silent} ms");
     assert!((HOLD_MS - 500..HOLD_MS + 15_000).contains(&held), "{held} ms");
 }
 
 #[test]
-fn restarts_in_the_last_minute_and_then_three_deaths_hold_up_the_seal_for_15_s_at_most() {
+fn restarts_before_the_close_and_then_three_deaths_neither_move_the_cutoff_nor_hold_up_the_seal() {
     let restart = |node, at_ms| {
         let kill = Harm::Kill(Restart::with(Disk::Kept));
         Strike::for_good(node, Cue::Start, at_ms, kill).lasting(500)
     };
-    let gone = |node| Strike::for_good(node, Cue::Start, CUTOFF_MS - 2000, Harm::Pause);
-    // The times at which servers 0, 1 and so on restart. A fifth signer would make an extension.
+    // The times at which servers 0, 1 and so on restart.
     let restarts: [&[u64]; 3] = [&[6000, 10_000], &[8000; 3], &[6000, 8500, 11_000, 13_500]];
-    let scenarios = restarts.into_iter().zip(0..).map(|(times_ms, seed)| {
-        let restarts = times_ms.iter().enumerate().map(|(node, &at_ms)| restart(node, at_ms));
-        round(seed, AUTO_EXTEND_MS).with_strikes(restarts).with_strikes((6..9).map(gone))
-    });
-    for report in publish_all(&Vec::from_iter(scenarios)) {
-        assert!(report.seal_ms <= 15_000, "{} ms", report.seal_ms);
+    let mut scenarios = Vec::new();
+    for (times_ms, seed) in restarts.into_iter().zip(0..) {
+        for edge_ms in [CLOSE_MS + 2000, CUTOFF_MS] {
+            let gone = |node| Strike::for_good(node, Cue::Start, edge_ms - 2000, Harm::Pause);
+            let restarts = times_ms.iter().enumerate().map(|(node, &at_ms)| restart(node, at_ms));
+            let restarted = round(seed, AUTO_EXTEND_MS).with_strikes(restarts);
+            scenarios.push(restarted.with_strikes((6..9).map(gone)));
+        }
+    }
+    for report in publish_all(&scenarios) {
+        assert!(report.extensions_ms.is_empty() && report.seal_ms <= 3000, "{report:?}");
     }
 }
 
@@ -107,13 +190,20 @@ fn with_cuts(seed: u64, spells: &[(u64, u64)]) -> Scenario {
 
 /// The hiccup makes the mix's failure detector patient for the next 20 s.
 #[test]
-fn an_outage_extends_the_cutoff_also_after_a_hiccup_and_a_hiccup_alone_does_not() {
+fn an_outage_in_the_period_extends_the_cutoff_also_after_a_hiccup_and_a_hiccup_alone_does_not() {
     const HICCUP: (u64, u64) = (12_000, 750);
-    let spells: [&[_]; 4] =
-        [&[HICCUP], &[HICCUP, (8000, 2000)], &[HICCUP, (2500, 2800)], &[(600, 900)]];
-    let scenarios = spells.into_iter().zip(0..).map(|(spells, seed)| with_cuts(seed, spells));
-    let reports = publish_all(&Vec::from_iter(scenarios));
-    let was_extended = |report: &Report| report.seal_ms + 200 >= AUTO_EXTEND_MS;
-    assert_eq!(Vec::from_iter(reports.iter().map(was_extended)), [false, true, true, true]);
-    assert!(reports[0].seal_ms <= 1000, "{} ms", reports[0].seal_ms);
+    let cases: [(&[_], bool); 7] = [
+        (&[HICCUP], false),
+        (&[HICCUP, (8000, 2000)], false),
+        (&[(600, 900)], false),
+        (&[(CLOSING_MS + 600, 900)], false),
+        (&[HICCUP, (4500, 2000)], true),
+        (&[HICCUP, (2500, 2800)], true),
+        (&[HICCUP, (CLOSING_MS + 2500, 2800)], true),
+    ];
+    let scenarios = cases.iter().zip(0..).map(|((spells, _), seed)| with_cuts(seed, spells));
+    for ((spells, extends), report) in cases.iter().zip(publish_all(&Vec::from_iter(scenarios))) {
+        assert_eq!(!report.extensions_ms.is_empty(), *extends, "{spells:?}");
+        assert!(report.saw("input owed") && (*extends || report.seal_ms <= 1000), "{report:?}");
+    }
 }

@@ -8,7 +8,7 @@ use parmix_protocol::Ending;
 use super::{cores, on_all_cores, play_all, publish_all};
 use crate::{
     model::{Report, run},
-    random::{lies, scenario},
+    random::{closing_scenario, lies, scenario},
     scenario::Scenario,
     twins,
 };
@@ -59,6 +59,24 @@ fn every_promise_holds_under_random_faults_and_lies() {
     }
     let told: BTreeSet<_> = reports.iter().flat_map(|report| &report.told).collect();
     assert_eq!(told, lies().iter().collect());
+}
+
+#[test]
+fn the_closing_period_keeps_its_promises_under_random_faults_at_the_close_and_at_the_cutoff() {
+    let both = |seed| [true, false].map(|is_at_close| closing_scenario(seed, is_at_close));
+    if let Some(seed) = number("PARMIX_SEED") {
+        return both(seed)
+            .into_iter()
+            .for_each(|it| println!("{it:#?}\n{:?}", run(it.clone(), true)));
+    }
+    let (first, count) = (number("PARMIX_FIRST_SEED").unwrap_or(0), number("PARMIX_SEEDS"));
+    let seeds = first..first + count.unwrap_or(FEWEST_SEEDS);
+    let reports = play_all(&Vec::from_iter(seeds.flat_map(both)));
+    for what in ["input owed", "prompt seal", "input owed after an extension", "flood"] {
+        let runs = reports.iter().filter(|report| report.saw(what)).count();
+        println!("{what}: {runs} of {} runs", reports.len());
+        assert!(runs > 0, "no run had: {what}");
+    }
 }
 
 /// Both seeds once stalled on this. A seed means another run after any change to the model, so the rule itself is

@@ -182,12 +182,15 @@ impl World {
     fn finalize(&mut self) {
         for block in std::mem::take(&mut self.board.unsettled) {
             self.board.chain.push(block.clone());
-            self.time_last_ballots(&block);
             if !self.watch.is_sealed() {
                 self.report.seal_ms = self.now_ms.saturating_sub(CUTOFF_MS);
             }
+            let cutoff_ms = self.watch.cutoff_ms();
             for cue in self.watch.block(&block, self.now_ms) {
                 self.cue(cue);
+            }
+            if self.watch.cutoff_ms() > cutoff_ms {
+                self.report.extended_at_ms = self.now_ms;
             }
         }
         self.spread_chain();

@@ -1,28 +1,28 @@
 //! Members, honest and not, and the way from a request to a node's core and back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use parmix_client::schedule::{Plan, RANDOM_RANGE, Schedule};
 use parmix_core::{
     gossip::{Gossip, Outgoing},
     ledger::{Admission, Decision},
 };
-use parmix_crypto::{MemberId, PublicKey, hazmat};
+use parmix_crypto::{MemberId, PublicKey, ServerId, hazmat};
 use parmix_lab::lies::Answer;
-use parmix_protocol::{Reason, Submission, ballot::Ballot, chain::Block};
+use parmix_protocol::{Reason, Submission, ballot::Ballot};
 
-use super::{
-    World,
-    issuer::new_key,
-    setup::{EPOCH_MS, SPARE_MEMBERS},
-};
+use super::{World, issuer::new_key, setup::SPARE_MEMBERS};
 use crate::{
-    scenario::{CUTOFF_MS, Demand, OPEN_MS, TOLERANCE_MS},
+    scenario::{CLOSING_MS, CUTOFF_MS, Demand, OPEN_MS, TOLERANCE_MS},
     watch::Content,
 };
 
-const HEDGE_MS: u64 = 2000;
-/// A ballot that the ordinary client begins this long before the cutoff must count.
-const IN_TIME_MS: u64 = 250;
+/// The longest that a ballot page waits for its first server.
+const HEDGE_MS: i64 = 1000;
+/// How often a client asks for the key, or for what it copies.
+const PREPARE_AGAIN_MS: u64 = 200;
+/// A client runs for this long, besides what the cutoff may move by itself.
 const GIVE_UP_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -39,13 +39,24 @@ enum Kind {
 pub struct Client {
     member: MemberId,
     kind: Kind,
+    /// When it begins, and then when it first sent its bytes.
     at_ms: u64,
     submission: Option<Submission>,
-    next_server: usize,
-    asked: u64,
-    refusers: BTreeMap<Reason, BTreeSet<usize>>,
+    first_server: usize,
+    /// The real clients' policy. A member in league with the liars has none.
+    schedule: Option<Schedule<Reason>>,
+    /// When the schedule is next polled.
+    wake_ms: u64,
+    is_in_crowd: bool,
     receipted: bool,
     pub done: bool,
+}
+
+/// One request of one client.
+#[derive(Clone, Copy)]
+pub struct Call {
+    client: usize,
+    request: usize,
 }
 
 impl World {
@@ -68,29 +79,30 @@ impl World {
             (0..members).map(|it| (it, Kind::Ballot, early)).chain(odd_ones)
         {
             let (at_ms, number) = self.add_client(member, kind, (from_ms, to_ms));
-            self.after(at_ms, move |world| world.try_next(number, 0));
+            self.after(at_ms, move |world| world.cast(number));
         }
         self.plan_closing_clients();
     }
 
     fn plan_closing_clients(&mut self) {
         let first = self.scenario.members + SPARE_MEMBERS;
+        let (close_ms, rush_ms) = (self.scenario.told_close_ms, self.scenario.rush_ms.clone());
+        let cutoff_ms = close_ms + CLOSING_MS;
         for member in first..first + self.scenario.closing_members {
-            if let Some(ahead_ms) = self.scenario.last_instant_ms {
-                let times = (CUTOFF_MS - ahead_ms, CUTOFF_MS - 1);
-                let (at_ms, number) = self.add_client(member, Kind::Ballot, times);
-                self.after(at_ms, move |world| world.ask_t_plus_1(number));
-                continue;
-            }
-            let (times, start): (_, fn(&mut Self, usize)) = match member % 4 {
-                0 => ((CUTOFF_MS - 1500, CUTOFF_MS - IN_TIME_MS), Self::ask_t_plus_1),
-                1 => ((CUTOFF_MS - IN_TIME_MS, CUTOFF_MS - IN_TIME_MS), Self::ask_t_plus_1),
-                2 => ((CUTOFF_MS - IN_TIME_MS, CUTOFF_MS + 3000), Self::ask_t_plus_1),
-                _ => ((CUTOFF_MS - 1000, CUTOFF_MS + TOLERANCE_MS), Self::ask_a_liar),
+            let (times, is_in_league) = match (&rush_ms, member % 8) {
+                (Some(rush_ms), _) => ((rush_ms.start, rush_ms.end - 1), false),
+                (None, 0 | 4) => ((close_ms - 1500, close_ms), false),
+                (None, 1 | 5) => ((close_ms, close_ms), false),
+                (None, 2) => ((close_ms, cutoff_ms), false),
+                (None, 6) => ((cutoff_ms - 250, cutoff_ms + 3000), false),
+                (None, 3) => ((close_ms - 1000, close_ms + CLOSING_MS / 2), true),
+                (None, _) => ((cutoff_ms - 1000, cutoff_ms + TOLERANCE_MS), true),
             };
             // A member in league with the liars gives them rival ballots.
-            for _ in 0..if member % 4 == 3 { 3 } else { 1 } {
+            for _ in 0..if is_in_league { 3 } else { 1 } {
                 let (at_ms, number) = self.add_client(member, Kind::Ballot, times);
+                self.clients[number].is_in_crowd = !is_in_league;
+                let start = if is_in_league { Self::ask_a_liar } else { Self::cast };
                 self.after(at_ms, move |world| start(world, number));
             }
         }
@@ -99,7 +111,7 @@ impl World {
     /// Starts a client of a member whose slot the issuer changes.
     pub(super) fn add_changed_client(&mut self, member: MemberId, version: u8, times: (u64, u64)) {
         let (at_ms, number) = self.add_client(member.0, Kind::Changed(version), times);
-        self.after(at_ms - self.now_ms, move |world| world.try_next(number, 0));
+        self.after(at_ms - self.now_ms, move |world| world.cast(number));
     }
 
     /// Returns when the client starts, and its number.
@@ -115,61 +127,71 @@ impl World {
             kind,
             at_ms,
             submission: None,
-            next_server: self.dice.below(self.scenario.servers),
-            asked: 0,
-            refusers: BTreeMap::new(),
+            first_server: self.dice.below(self.scenario.servers),
+            schedule: None,
+            wake_ms: 0,
+            is_in_crowd: false,
             receipted: false,
             done: false,
         });
         (at_ms, self.clients.len() - 1)
     }
 
-    /// What the ordinary client does near the cutoff.
-    fn ask_t_plus_1(&mut self, number: usize) {
-        for asked in 0..=self.scenario.tolerate as u64 {
-            self.try_next(number, asked);
+    /// Makes the client's bytes, if the board has its key, and returns whether it could.
+    fn has_bytes(&mut self, number: usize) -> bool {
+        let key = self.board.progress.as_ref().and_then(|progress| progress.key().cloned());
+        self.clients[number].submission = key.and_then(|key| self.prepare(number, &key));
+        self.clients[number].submission.is_some()
+    }
+
+    fn has_given_up(&mut self, number: usize) -> bool {
+        let client = &mut self.clients[number];
+        let from_ms = client.at_ms.max(self.scenario.told_close_ms);
+        client.done |= self.now_ms > from_ms + self.scenario.auto_extend_ms + GIVE_UP_MS;
+        client.done
+    }
+
+    /// An ordinary client begins.
+    fn cast(&mut self, number: usize) {
+        if self.has_given_up(number) {
+            return;
         }
-        if self.now_ms <= CUTOFF_MS - IN_TIME_MS {
-            self.owe_input(number);
+        if !self.has_bytes(number) {
+            return self.after(PREPARE_AGAIN_MS, move |world| world.cast(number));
         }
+        let client = &mut self.clients[number];
+        let first = ServerId(client.first_server as u16);
+        let mut schedule =
+            Schedule::new(Plan::new(&self.setup.round, client.member, first, HEDGE_MS));
+        let told_ms =
+            if client.is_in_crowd { self.scenario.told_close_ms } else { CUTOFF_MS - CLOSING_MS };
+        schedule.set_close(told_ms as i64 - self.now_ms as i64);
+        (client.at_ms, client.schedule) = (self.now_ms, Some(schedule));
+        self.make_requests(number);
     }
 
     fn ask_a_liar(&mut self, number: usize) {
-        let (first, servers) = (self.clients[number].next_server, self.scenario.servers);
+        let (first, servers) = (self.clients[number].first_server, self.scenario.servers);
         let mut ring = (first..first + servers).map(|server| server % servers);
-        if let Some(liar) = ring.find(|&server| self.scenario.is_liar(server)) {
-            self.clients[number].next_server = liar;
-            self.try_next(number, 0);
+        if let Some(liar) = ring.find(|&server| self.scenario.is_liar(server))
+            && self.has_bytes(number)
+        {
+            self.call(liar, Call { client: number, request: 0 });
         }
         self.clients[number].done = true;
     }
 
-    fn owe_input(&mut self, number: usize) {
-        match self.clients[number].kind {
-            // The change may win the race.
-            Kind::Changed(0) => return,
-            Kind::Changed(_) => self.count("new credential accepted"),
-            _ => {}
-        }
-        if let Some(submission) = &self.clients[number].submission
-            && self.scenario.owes_drain()
+    /// The ballots of the ordinary clients that began by `close_ms`.
+    pub(super) fn cast_by(&self, close_ms: u64) -> Vec<Bytes> {
+        let mut ballots = Vec::new();
+        for client in self.clients.iter().filter(|it| it.schedule.is_some() && it.at_ms <= close_ms)
         {
-            self.watch.owes_input(submission.bytes());
-            self.count("input owed");
-        }
-    }
-
-    /// Notes how long the ballots of the last instant have waited for `block`, which has become final.
-    pub(super) fn time_last_ballots(&mut self, block: &Block) {
-        let Some(ahead_ms) = self.scenario.last_instant_ms else { return };
-        for client in &self.clients {
-            let is_last = (CUTOFF_MS - ahead_ms..CUTOFF_MS).contains(&client.at_ms);
-            let bytes = client.submission.as_ref().map(Submission::bytes);
-            if is_last && bytes.is_some_and(|bytes| block.entries().contains(bytes)) {
-                let longest_ms = &mut self.report.last_instant_wait_ms;
-                *longest_ms = (self.now_ms - client.at_ms).max(*longest_ms);
+            // A change may win the race with a ballot under the old key.
+            if matches!(client.kind, Kind::Ballot | Kind::Garbage | Kind::Changed(1..)) {
+                ballots.extend(client.submission.as_ref().map(|it| it.bytes().clone()));
             }
         }
+        ballots
     }
 
     /// Every member who was in good time has a receipt, for one submission or another.
@@ -215,41 +237,48 @@ impl World {
         Submission::parse(&round, bytes).ok()
     }
 
-    /// Asks the next server, unless the client has moved on since it had asked `asked` times.
-    fn try_next(&mut self, number: usize, asked: u64) {
-        let client = &mut self.clients[number];
-        client.done |= self.now_ms > client.at_ms + GIVE_UP_MS;
-        if client.done || client.asked != asked {
+    /// Makes the requests that the client's schedule has due.
+    fn make_requests(&mut self, number: usize) {
+        if self.has_given_up(number) {
             return;
         }
-        client.asked += 1;
-        let server = client.next_server;
-        client.next_server = (server + 1) % self.scenario.servers;
-        self.after(HEDGE_MS, move |world| world.try_next(number, asked + 1));
+        let (client, dice) = (&mut self.clients[number], &mut self.dice);
+        let Some(schedule) = &mut client.schedule else { return };
+        let random = || dice.below(RANDOM_RANGE.into()) as u16;
+        let requests = schedule.poll((self.now_ms - client.at_ms) as i64, random);
+        let wake_ms = client.at_ms + schedule.wake_ms() as u64;
+        if std::mem::replace(&mut client.wake_ms, wake_ms) != wake_ms {
+            self.after(wake_ms - self.now_ms, move |world| world.make_requests(number));
+        }
+        for request in requests {
+            self.call(request.server.index(), Call { client: number, request: request.number });
+        }
+    }
 
+    fn call(&mut self, server: usize, call: Call) {
         if let Some(receipt) = self.liar(server).and_then(|liar| liar.false_key()) {
             assert!(receipt.key(&self.setup.round).is_err(), "a client takes a false key");
         }
-        let key = self.board.progress.as_ref().and_then(|progress| progress.key().cloned());
-        if let (None, Some(key)) = (&self.clients[number].submission, key) {
-            self.clients[number].submission = self.prepare(number, &key);
-        }
         let delay_ms = self.latency();
-        if self.nodes[server].process.is_none() || self.clients[number].submission.is_none() {
-            return self.move_on(number);
+        if self.nodes[server].process.is_none() {
+            return self.after(delay_ms, move |world| world.fail(call));
         }
-        self.in_process(server, delay_ms, move |world| world.take(server, number));
+        self.in_process(server, delay_ms, move |world| world.take(server, call));
     }
 
-    fn move_on(&mut self, number: usize) {
-        let asked = self.clients[number].asked;
-        let rest_ms = 50 * asked.min(20);
-        self.after(rest_ms, move |world| world.try_next(number, asked));
+    fn fail(&mut self, call: Call) {
+        if let Some(schedule) = &mut self.clients[call.client].schedule {
+            schedule.failed(call.request);
+        }
+        self.make_requests(call.client);
     }
 
     /// What a node's HTTP handler does with its core.
-    fn take(&mut self, node: usize, number: usize) {
-        let submission = self.clients[number].submission.clone().unwrap();
+    fn take(&mut self, node: usize, call: Call) {
+        if self.is_flooded(node) {
+            return;
+        }
+        let submission = self.clients[call.client].submission.clone().unwrap();
         let (core, clock_ms) = (self.process(node).core.clone(), self.clock_ms(node));
         match self.liar(node).and_then(|liar| liar.answer(&submission)) {
             Some(Answer::Never) => return,
@@ -257,27 +286,26 @@ impl World {
                 if posts {
                     self.relay(node, &submission);
                 }
-                return self.hear(node, number, Decision::Refused(reason));
+                return self.hear(node, call, Decision::Refused(reason));
             }
             None => {}
         }
         if !self.process(node).votes {
-            return self.move_on(number);
+            return self.fail(call);
         }
         let admission = core.admit(&submission, clock_ms);
         match admission {
-            Admission::Decided(decision) => return self.hear(node, number, decision),
-            Admission::Retry(_) => return self.move_on(number),
+            Admission::Decided(decision) => return self.hear(node, call, decision),
+            Admission::Retry(_) => return self.fail(call),
             Admission::Accepted => {
                 self.tick_ledger(node);
-                // Under an extension that then loses to the seal, nothing is promised.
-                if self.scenario.is_sound_at_cutoff(node) && clock_ms < EPOCH_MS + CUTOFF_MS {
-                    self.owe_input(number);
+                if matches!(self.clients[call.client].kind, Kind::Changed(1..)) {
+                    self.count("new credential accepted");
                 }
             }
             Admission::Wait => {}
         }
-        self.process(node).asked_by.push(number);
+        self.process(node).asked_by.push(call);
         self.answer_clients(node);
     }
 
@@ -287,15 +315,16 @@ impl World {
 
     pub(super) fn answer_clients(&mut self, node: usize) {
         let ledger = self.process(node).core.ledger();
-        for number in std::mem::take(&mut self.process(node).asked_by) {
-            match ledger.decision(self.clients[number].submission.as_ref().unwrap()) {
-                None => self.process(node).asked_by.push(number),
-                Some(decision) => self.hear(node, number, decision),
+        for call in std::mem::take(&mut self.process(node).asked_by) {
+            match ledger.decision(self.clients[call.client].submission.as_ref().unwrap()) {
+                None => self.process(node).asked_by.push(call),
+                Some(decision) => self.hear(node, call, decision),
             }
         }
     }
 
-    fn hear(&mut self, node: usize, number: usize, decision: Decision) {
+    fn hear(&mut self, node: usize, call: Call, decision: Decision) {
+        let (number, was_done) = (call.client, self.clients[call.client].done);
         if !self.speaks(node) {
             return;
         }
@@ -317,15 +346,20 @@ impl World {
                 (client.receipted, client.done) = (true, true);
             }
             Decision::Refused(reason) => {
-                let refusers = client.refusers.entry(reason).or_default();
-                refusers.insert(node);
-                client.done |= refusers.len() > self.scenario.tolerate;
+                let since_ms = (self.now_ms - client.at_ms) as i64;
+                let schedule = client.schedule.as_mut();
+                client.done |=
+                    schedule.is_some_and(|it| it.refused(since_ms, call.request, reason));
                 self.watch.refuses(node, bytes, reason, self.now_ms);
                 if matches!(reason, Reason::Replaced | Reason::Revoked) {
                     self.count("old credential refused");
                 }
-                self.move_on(number);
+                self.make_requests(number);
             }
+        }
+        let Client { at_ms, is_in_crowd, done, .. } = self.clients[number];
+        if is_in_crowd && done && !was_done {
+            self.report.waits_ms.push(at_ms..self.now_ms);
         }
     }
 }

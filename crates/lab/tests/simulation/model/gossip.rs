@@ -62,6 +62,12 @@ impl World {
     }
 
     pub(super) fn tick_ledger(&mut self, node: usize) {
+        let (is_flooded, now_ms) = (self.is_flooded(node), self.now_ms);
+        let flooded_ms = &mut self.process(node).flooded_ms;
+        *flooded_ms = is_flooded.then(|| flooded_ms.unwrap_or(now_ms));
+        if is_flooded {
+            let _ = self.handle(node, Event::Busy { at_ms: self.clock_ms(node) });
+        }
         let caught_up = self.process(node).votes;
         let Some(effects) = self.handle(node, Event::Tick { caught_up }) else { return };
         for outgoing in effects.send {

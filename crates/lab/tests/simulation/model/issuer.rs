@@ -5,7 +5,7 @@ use parmix_crypto::{Digest, MemberId, sign::SigningKey};
 use parmix_protocol::{Action, Change, IssuerId, SignedChange};
 
 use super::{World, setup::ISSUER_SEED};
-use crate::scenario::{CUTOFF_MS, DRIFT_MS, OPEN_MS, TOLERANCE_MS};
+use crate::scenario::{CLOSE_MS, CUTOFF_MS, DRIFT_MS, OPEN_MS, TOLERANCE_MS};
 
 const ASK_AGAIN_MS: u64 = 40;
 const GIVE_UP_MS: u64 = CUTOFF_MS + 20_000;
@@ -16,7 +16,7 @@ pub(super) fn new_key(member: MemberId) -> SigningKey {
 }
 
 impl World {
-    /// Each change races with a ballot under the old key. Most come close to the cutoff, on either side of it.
+    /// Each change races with a ballot under the old key. Most come near the close or the cutoff, on either side.
     pub(super) fn plan_changes(&mut self) {
         let (count, on_roll) = (self.scenario.changed_members, self.setup.members.len() as u32);
         for number in 0..count {
@@ -29,10 +29,11 @@ impl World {
             };
             let change = Change { member, issuer: IssuerId(0), version: 0, action };
             let change = change.sign(self.setup.round.id(), &SigningKey::from_seed(&ISSUER_SEED));
+            let edge_ms = if number / 12 % 2 == 0 { CUTOFF_MS } else { CLOSE_MS };
             let (from_ms, to_ms) = match number % 3 {
                 0 => (OPEN_MS / 2, CUTOFF_MS),
-                1 => (CUTOFF_MS - 600, CUTOFF_MS),
-                _ => (CUTOFF_MS - 1500, CUTOFF_MS + 2 * TOLERANCE_MS),
+                1 => (edge_ms - 600, edge_ms),
+                _ => (edge_ms - 1500, edge_ms + 2 * TOLERANCE_MS),
             };
             let (at_ms, server) =
                 (self.dice.between(from_ms, to_ms), self.dice.below(self.scenario.servers));
@@ -47,13 +48,10 @@ impl World {
     fn send_change(&mut self, change: SignedChange, server: usize, first_sent_ms: u64) {
         let votes = self.nodes[server].process.as_ref().is_some_and(|it| it.votes);
         if votes && self.is_awake(server) {
-            let (core, mut clock_ms) = (self.process(server).core.clone(), self.clock_ms(server));
-            if self.scenario.is_liar(server) {
-                clock_ms = clock_ms.min(super::setup::EPOCH_MS + CUTOFF_MS - 1);
-            }
+            let (core, clock_ms) = (self.process(server).core.clone(), self.clock_ms(server));
             match core.admit(&change, clock_ms) {
                 Admission::Decided(Decision::Input(_)) => {
-                    let in_time = first_sent_ms <= CUTOFF_MS + TOLERANCE_MS / 2 + DRIFT_MS;
+                    let in_time = first_sent_ms <= self.watch.cutoff_ms() + TOLERANCE_MS + DRIFT_MS;
                     assert!(in_time, "a change first sent at {first_sent_ms} ms is on the board");
                     self.count("change made");
                     if change.body.action != Action::Revoke {

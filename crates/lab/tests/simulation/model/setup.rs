@@ -12,7 +12,7 @@ use parmix_protocol::{
 
 use crate::{
     random::Dice,
-    scenario::{CUTOFF_MS, OPEN_MS, Region, Scenario, TOLERANCE_MS},
+    scenario::{CLOSE_MS, CUTOFF_MS, OPEN_MS, Region, Scenario, TOLERANCE_MS},
 };
 
 /// The time of day at which a run starts.
@@ -76,7 +76,7 @@ impl Setup {
             times: Times {
                 deal_by_ms: EPOCH_MS + OPEN_MS / 3,
                 open_ms: EPOCH_MS + OPEN_MS,
-                close_ms: EPOCH_MS + CUTOFF_MS - 5000,
+                close_ms: EPOCH_MS + CLOSE_MS,
                 cutoff_ms: EPOCH_MS + CUTOFF_MS,
                 tolerance_ms: TOLERANCE_MS,
                 latest_cutoff_ms: EPOCH_MS + 10 * CUTOFF_MS,

@@ -1,0 +1,224 @@
+//! When a server gives its word (spec: The word of a server that was well).
+
+use parmix_conformance::Plan;
+use parmix_core::{
+    gossip::Gossip,
+    ledger::{Admission, Retry},
+};
+use parmix_protocol::{
+    Submission,
+    chain::{ENTRY_OVERHEAD, MAX_BLOCK_BYTES},
+};
+use rayon::prelude::*;
+
+use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, MIDDLE, Net};
+
+/// Whether server 0 gives its word within half a second of its cutoff, or of now. It hears only heartbeats, so that no
+/// other word makes its own needless.
+fn gives_word(net: &mut Net) -> bool {
+    let until_ms = net.now_ms.max(net.node(0).cutoff_ms()) + 500;
+    let mut has_given = false;
+    while net.now_ms < until_ms {
+        net.now_ms += 50;
+        ALL[1..].iter().for_each(|&peer| net.beat_only(peer, &ALL));
+        for outgoing in net.sent_by(0, true) {
+            if let Gossip::Words(words) = outgoing.gossip {
+                assert!(words.iter().all(|word| word.body.cutoff_ms <= net.clock_ms(0)));
+                has_given |= words.iter().any(|word| word.server.0 == 0);
+            }
+        }
+    }
+    has_given
+}
+
+/// Requires of each case, by when its trouble begins and ends, that server 0 gives its word or does not.
+fn assert_words(cases: &[(u64, u64, bool)], trouble: impl Fn(&mut Net, u64)) {
+    for &(from_ms, until_ms, is_given) in cases {
+        let mut net = Net::well_until(from_ms);
+        trouble(&mut net, until_ms);
+        let after_close = |ms| ms as i64 - CLOSE as i64;
+        let (from_ms, until_ms) = (after_close(from_ms), after_close(until_ms));
+        assert_eq!(gives_word(&mut net), is_given, "from {from_ms} until {until_ms} ms");
+    }
+}
+
+/// Trouble of 1.5 s: before the period, across its beginning, in each half, and across its end.
+const SPELLS: [(u64, u64, bool); 5] = [
+    (CLOSE - 2000, CLOSE - 500, true),
+    (CLOSE - 1400, CLOSE + 100, false),
+    (CLOSE + 1000, CLOSE + 2500, false),
+    (C - 2000, C - 500, false),
+    (C - 1450, C + 50, false),
+];
+
+#[test]
+fn a_pause_in_the_period_spoils_the_word_and_a_hiccup_does_not() {
+    let pause = |net: &mut Net, until_ms| net.run_until(until_ms, &[]);
+    assert_words(&SPELLS, pause);
+    assert_words(&[(CLOSE, CLOSE + 900, true), (C - 800, C + 100, true)], pause);
+}
+
+/// Its own side has most of the servers, and no quorum.
+#[test]
+fn a_cut_in_the_period_spoils_the_word_and_a_stutter_does_not() {
+    let cut = |net: &mut Net, until_ms| net.run_apart_until(until_ms, &[&ALL[..7], &ALL[7..]]);
+    assert_words(&SPELLS, cut);
+    assert_words(&[(CLOSE, CLOSE + 1100, true), (C - 1150, C - 50, true)], cut);
+}
+
+#[test]
+fn catching_up_in_the_period_spoils_the_word() {
+    assert_words(&SPELLS, |net, until_ms| {
+        while net.now_ms < until_ms {
+            net.now_ms += 50;
+            ALL[1..].iter().for_each(|&peer| net.beat_only(peer, &ALL));
+            let _ = net.sent_by(0, false);
+        }
+    });
+}
+
+#[test]
+fn peers_that_are_catching_up_make_no_quorum() {
+    assert_words(&[(CLOSE, CLOSE + 100, false)], |net, until_ms| {
+        net.now_ms = until_ms;
+        for peer in 7..11 {
+            net.sent_by(peer, false).into_iter().for_each(|sent| net.deliver(peer, 0, sent.gossip));
+        }
+        let _ = net.sent_by(0, true);
+    });
+}
+
+#[test]
+fn a_restart_spoils_the_word_from_the_close_on() {
+    let cases = [(CLOSE - 500, true), (CLOSE, false), (C - 100, false), (C + 100, false)];
+    assert_words(&cases.map(|(ms, is_given)| (ms, ms, is_given)), |net, _| net.restart(0));
+}
+
+#[test]
+fn overload_spoils_the_word_anywhere_in_the_period() {
+    let cases = [(CLOSE - 1, true), (CLOSE, false), (MIDDLE, false), (C - 1, false)];
+    assert_words(&cases.map(|(ms, is_given)| (ms, ms, is_given)), |net, _| net.shed([0]));
+}
+
+#[test]
+fn a_port_that_is_busy_for_a_moment_spoils_the_word_only_in_the_first_half() {
+    let cases = [
+        (CLOSE - 500, CLOSE - 1, true),
+        (CLOSE - 500, CLOSE, false),
+        (MIDDLE - 1, MIDDLE - 1, false),
+        // The port finds only afterwards that it has kept callers waiting.
+        (MIDDLE - 1, MIDDLE + 900, false),
+        (MIDDLE, C - 1, true),
+    ];
+    assert_words(&cases, |net, until_ms| {
+        let from_ms = net.now_ms;
+        net.run_until(until_ms, &ALL);
+        net.busy([0], from_ms);
+    });
+}
+
+#[test]
+fn trouble_after_the_cutoff_takes_nothing_from_a_word_that_waits_for_a_block() {
+    let mut net = Net::well_until(CLOSE);
+    let ballot = net.ballot(0, 0);
+    net.node(0).admit(&ballot, net.now_ms);
+    assert!(!gives_word(&mut net));
+    net.shed([0]);
+    net.busy([0], C);
+    net.finalize(net.block(C - 1, vec![ballot.bytes().clone()]));
+    assert!(gives_word(&mut net));
+}
+
+#[test]
+fn an_undecided_ballot_holds_up_the_word_only_if_a_member_gave_it_before_the_second_half() {
+    let cases = [(CLOSE - 2000, false), (MIDDLE - 1, false), (MIDDLE, true), (C - 1, true)];
+    assert_words(&cases.map(|(ms, is_given)| (ms, ms, is_given)), |net, _| {
+        net.node(0).admit(&net.ballot(0, 0), net.now_ms);
+    });
+    // Asking again does not make a ballot later.
+    assert_words(&[(CLOSE, C - 1, false)], |net, until_ms| {
+        net.node(0).admit(&net.ballot(0, 0), net.now_ms);
+        net.run_until(until_ms, &ALL);
+        assert_eq!(net.node(0).admit(&net.ballot(0, 0), net.now_ms), Admission::Wait);
+    });
+}
+
+/// The liar sends the ballot to no other node, so no leader is asked for it until its member comes, at the last moment.
+#[test]
+fn a_liars_relay_does_not_make_a_ballot_timely() {
+    assert_words(&[(CLOSE, C - 1, true)], |net, until_ms| {
+        net.hand(6, 0, &[net.ballot(0, 0)]);
+        net.run_until(until_ms, &ALL);
+        assert_eq!(net.node(0).admit(&net.ballot(0, 0), net.now_ms), Admission::Accepted);
+    });
+}
+
+#[test]
+fn a_ballot_whose_rival_is_on_the_board_is_decided() {
+    assert_words(&[(CLOSE, CLOSE, true)], |net, _| {
+        net.node(0).admit(&net.ballot(0, 0), net.now_ms);
+        net.finalize(net.block(CLOSE, vec![net.ballot(0, 1).bytes().clone()]));
+    });
+}
+
+/// The queue is emptied in time, but the member whom it turned away is in none.
+#[test]
+fn a_full_queue_in_the_first_half_spoils_the_word() {
+    let block_len = MAX_BLOCK_BYTES / (Submission::len(Net::new(1).play.round()) + ENTRY_OVERHEAD);
+    let members = 2 * block_len as u32;
+    let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, ..Plan::nine(members + 1) });
+    net.run_until(CLOSE, &ALL);
+    (0..members).into_par_iter().for_each(|it| _ = net.node(0).admit(&net.ballot(it, 0), CLOSE));
+    assert_eq!(net.node(0).admit(&net.ballot(members, 0), CLOSE), Admission::Retry(Retry::Busy));
+    (0..2).for_each(|_| net.finalize(net.proposal(0)));
+    assert!(net.node(0).snapshot().progress.inputs() == members && !gives_word(&mut net));
+}
+
+#[test]
+fn a_step_of_the_clock_in_the_period_or_over_it_spoils_the_word() {
+    let cases = [
+        (CLOSE - 2500, 1500, true),
+        (CLOSE - 100, 2000, false),
+        (CLOSE - 100, 2 * G as i64, false),
+        (MIDDLE, -2000, false),
+        // The whole period is still to come.
+        (CLOSE + 100, -2000, true),
+    ];
+    for (at_ms, by_ms, is_given) in cases {
+        let mut net = Net::well_until(at_ms);
+        net.skews_ms = [by_ms; 11];
+        net.run_until(C.saturating_add_signed(-by_ms - 100), &ALL);
+        net.run_until(net.now_ms + 50, &[0]);
+        assert_eq!(gives_word(&mut net), is_given, "by {by_ms} ms");
+    }
+}
+
+#[test]
+fn a_clock_that_is_far_ahead_of_most_gives_no_word() {
+    for (lead_ms, is_given) in [(2000, true), (2600, false)] {
+        let mut net = Net::well_until(CLOSE - 3000);
+        net.skews_ms[0] = lead_ms;
+        net.run_until(C - lead_ms as u64 - 100, &ALL);
+        assert_eq!(gives_word(&mut net), is_given, "{lead_ms} ms ahead");
+    }
+}
+
+#[test]
+fn a_clock_that_was_a_day_fast_and_is_mended_before_the_close_spoils_nothing() {
+    let mut net = Net::well_until(CLOSE - 2500);
+    net.skews_ms[0] = 86_400_000;
+    net.run_until(CLOSE - 2000, &ALL);
+    net.skews_ms[0] = 0;
+    net.run_until(CLOSE - 1000, &ALL);
+    assert!(gives_word(&mut net));
+}
+
+#[test]
+fn trouble_counts_for_a_later_cutoff_only_if_it_falls_in_that_period() {
+    for (later_ms, is_given) in [(C + G / 2, false), (C + G, true)] {
+        let mut net = Net::well_until(C - 100);
+        net.shed([0]);
+        assert!(net.consent(0, 0..5, later_ms));
+        assert_eq!(gives_word(&mut net), is_given);
+    }
+}
