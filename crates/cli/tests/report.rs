@@ -90,6 +90,16 @@ fn the_result_opens_with_the_outcomes_and_says_that_paper_is_missing() {
 }
 
 #[test]
+fn totals_may_spell_a_name_otherwise_but_not_give_it_twice() {
+    let desk = Desk::with_record(&MEETING);
+    let run = |totals: &str| desk.run("result record --add totals", &[totals]);
+    assert_eq!(run(&PAPER.replace("Option 1", "option\u{a0}1 ")), run(PAPER));
+    assert_eq!(run(PAPER).0, 0);
+    let twice = PAPER.replace("= 2 }", "= 1, \"option 1\" = 1 }");
+    assert_says(&run(&twice).1, &["twice, in two spellings"]);
+}
+
+#[test]
 fn added_totals_change_an_outcome_and_the_online_count_stands_beside_them() {
     let desk = Desk::with_record(&MEETING);
     let local = r#"from = "paper", constituency = "Region 3", question = 1, ballots = 2, blank = 1, spoiled = 1"#;

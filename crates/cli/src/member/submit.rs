@@ -420,8 +420,12 @@ fn option(question: &Question, text: &str) -> Result<u16> {
 fn readings(question: &Question, text: &str) -> Vec<u16> {
     let number = text.strip_prefix('#').unwrap_or(text).parse::<u16>().ok();
     let mut options = Vec::new();
-    for (option, Choice { title, .. }) in (0..).zip(&question.options) {
-        let is_named = text == &**title || text.strip_prefix('=') == Some(&**title);
+    let find = |text| {
+        crate::names::find(question.options.iter().map(|Choice { title, .. }| &**title), text)
+    };
+    let named = [find(text), text.strip_prefix('=').and_then(find)];
+    for (option, _) in (0u16..).zip(&question.options) {
+        let is_named = named.contains(&Some(option.into()));
         if is_named || number == Some(option + 1) {
             options.push(option);
         }

@@ -177,6 +177,15 @@ impl Table {
                 )],
             ));
         }
+        for title in rows.iter().take(above) {
+            let text = String::from_iter(title.cells());
+            eprintln!(
+                "Line {} of {} is taken for a title: {:?}.",
+                title.line,
+                path.display(),
+                text.trim()
+            );
+        }
         let (width, named) = (headings.cells().count(), headings.filled_width());
         let mut headings = Vec::from_iter(headings.cells().map(str::to_owned));
         rows.spans.drain(..=above);
