@@ -48,7 +48,7 @@ impl Credentials {
         for (row, (member, &slot)) in self.list.members().iter().zip(&self.slots).enumerate() {
             if is_void(round, map, member, slot) {
                 void_rows.insert(row);
-                void_ids.push(printable(&String::from_utf8_lossy(&member.id)));
+                void_ids.push(printable(self.list.given_id(row)));
             }
         }
         let credential = |row: usize| {

@@ -115,7 +115,9 @@ async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<Ex
         );
     }
 
-    let mut csv = csv_file::Writer::new(Vec::new(), table.dialect())?;
+    let mut dialect = table.dialect();
+    dialect.is_marked |= late_lists.iter().any(|list| list.table().dialect().is_marked);
+    let mut csv = csv_file::Writer::new(Vec::new(), dialect)?;
     csv.row(table.headings())?;
     for (row, _) in table.rows().zip(&slots).filter(|(_, slot)| !revoked.contains(slot)) {
         csv.row(row.cells())?;

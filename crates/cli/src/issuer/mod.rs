@@ -13,7 +13,7 @@ mod export;
 pub mod forget;
 pub mod ids;
 pub mod letters;
-mod list;
+pub mod list;
 mod look_up;
 pub mod map;
 mod merge;

@@ -92,10 +92,9 @@ pub fn summary() -> Result<RollSummary> {
 
 /// Brings the roll up to date with the list. Returns false if it waits for the second issuer, who must also have
 /// given up the rounds that this one `replaces`.
-pub fn make_as_first(plan: &Plan, replaces: Replaced) -> Result<bool> {
-    let list = List::of_issuer(plan, IssuerId(0))?;
+pub fn make_as_first(plan: &Plan, list: &List, replaces: Replaced) -> Result<bool> {
     let (seed, order) = secrets()?;
-    let people = order.sort(&list, plan)?;
+    let people = order.sort(list, plan)?;
     let own = IssuerInfo { name: plan.issuer.clone(), key: Issuer::new(&seed).key().public() };
     let mut wanted = people.summary(vec![own.clone()])?;
 

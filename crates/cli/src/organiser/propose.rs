@@ -12,7 +12,7 @@ use parmix_api::{RoundState, Status};
 use parmix_client::{Client, FederationClient, NodeError, Options, printable};
 use parmix_crypto::{RoundId, sign::VerifyingKey};
 use parmix_protocol::{
-    Roll, Round,
+    IssuerId, Roll, Round,
     federation::{RoundProposal, Terms},
     store::RollStore,
 };
@@ -27,8 +27,12 @@ use super::{
 use crate::{
     exit::Exit,
     files::{self, MANIFEST, RECORD, RESULT, TOTALS},
-    issuer::roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
-    output::{Output, confirm, node_name, node_names, utc},
+    issuer::{
+        letters,
+        list::List,
+        roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
+    },
+    output::{Output, confirm, count, node_name, node_names, utc},
     plan::{self, Ingredients, Plan},
     source::block_on,
 };
@@ -60,8 +64,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if let (Some(round), Some(old)) = (&earlier, replaces) {
         refuse_unless_replaced(&office, round.id(), old)?;
     }
-    if !letters_are_made && plan.second_issuer.is_none() {
-        roll::make_as_first(&plan, Replaced::new())?;
+    let list = (!letters_are_made).then(|| List::of_issuer(&plan, IssuerId(0))).transpose()?;
+    if let (Some(list), None) = (&list, &plan.second_issuer) {
+        roll::make_as_first(&plan, list, Replaced::new())?;
     }
 
     let round = match earlier {
@@ -89,10 +94,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 too_late_to_correct(round.id())
             )
         }
-        None if letters_are_made => {
-            bail!("this folder has had its round; begin the next with `parmix new FOLDER`")
-        }
         earlier => {
+            let list = list.context(
+                "this folder has had its round; begin the next with `parmix new FOLDER`",
+            )?;
             let replaces = to_replace(&office, earlier.as_ref().map(Round::id), replaces)?;
             if let Some(old) = replaces {
                 office.refuse_to_correct_letters(old)?;
@@ -102,10 +107,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 let id = round.id();
                 ensure!(!is_used(round)?, "{}", too_late_to_correct(id));
             }
-            if let Some(exit) = make_roll_with_second(&plan, &office, replaces, output)? {
+            if let Some(exit) = make_roll_with_second(&plan, &list, &office, replaces, output)? {
                 return Ok(exit);
             }
-            let Some(round) = ask_about_new_round(&plan, &office, replaces, args)? else {
+            let Some(round) = ask_about_new_round(&plan, &list, &office, replaces, args)? else {
                 eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
                 return Ok(Exit::Unavailable.into());
             };
@@ -169,6 +174,7 @@ fn to_replace(
 /// through its folder, which refuses if it has, and otherwise never will.
 fn make_roll_with_second(
     plan: &Plan,
+    list: &List,
     office: &Office,
     replaces: Option<RoundId>,
     output: Output,
@@ -187,7 +193,7 @@ fn make_roll_with_second(
             eprintln!("\nNothing was changed.");
             return Ok(Some(Exit::Unavailable.into()));
         }
-        if !roll::make_as_first(plan, replaced)? {
+        if !roll::make_as_first(plan, list, replaced)? {
             let words = format!(
                 "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
                  Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
@@ -245,6 +251,7 @@ fn build(plan: &Plan, office: &Office, proposed: &Proposed) -> Result<Round> {
 /// Shows a new manifest, and keeps it if the organiser says yes.
 fn ask_about_new_round(
     plan: &Plan,
+    list: &List,
     office: &Office,
     replaces: Option<RoundId>,
     args: &Args,
@@ -281,6 +288,7 @@ fn ask_about_new_round(
     proposed.terms = Some(terms);
     plan.hosts(round.manifest())?;
     let mut notes = pages::warnings(&pages::read_translations(plan, &round)?, &round);
+    notes += &letters::preview(plan, list)?;
 
     let keyless = round.nodes().zip(&proposed.keys.of_nodes).filter(|(_, key)| key.is_none());
     let keyless = node_names(&round, keyless.map(|(node, _)| node));
@@ -296,7 +304,11 @@ fn ask_about_new_round(
         );
     }
     explain::show(&round, args.output, &notes)?;
-    if !confirm("Is all this right, and shall it go to the bodies?")? {
+    // A list that has lost or gained rows may show it only by their number.
+    let members = count(round.manifest().members, "member");
+    if !confirm(&format!(
+        "Does your register have exactly {members}, is all this right, and shall it go to the bodies?"
+    ))? {
         return Ok(None);
     }
     // The office comes first, so that a manifest in this folder can always be sent.

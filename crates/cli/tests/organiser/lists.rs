@@ -136,13 +136,24 @@ fn a_list_that_lost_members_in_a_join_fails_its_count() {
     assert!(
         desk.preview(&format!("{PLAN}member_count = 4")).unwrap_err().contains("has 3 members")
     );
+    desk.write("round.toml", PLAN);
+    let mut propose = Command::new(env!("CARGO_BIN_EXE_parmix"));
+    let asked = propose.current_dir(&desk.0).arg("propose").output().unwrap().stderr;
+    assert!(
+        String::from_utf8(asked).unwrap().contains("Does your register have exactly 3 members")
+    );
 }
 
 #[test]
 fn a_letter_has_the_whole_address_and_never_one_of_two() {
     let desk = desk();
     desk.write("members.csv", "id,name,Address 1,Address 2,Town,Post code,email,Ort\n1,Ada,1 High St,,Ely,ZZ1 1ZZ,a@b.example,Bonn\n");
-    desk.propose(PLAN).unwrap();
+    let shown = desk.propose(PLAN).unwrap();
+    assert!(
+        shown
+            .contains("goes to: Ada / 1 High St / Ely / ZZ1 1ZZ\nNot printed: \"email\", \"Ort\"."),
+        "{shown}"
+    );
     let address = |settings: &str| {
         desk.write("round.toml", &format!("{PLAN}{settings}"));
         desk.run(INVITE)?;
@@ -155,6 +166,9 @@ fn a_letter_has_the_whole_address_and_never_one_of_two() {
     for headings in ["name,address,name,phone", "name,address,firm,Address"] {
         desk.write("members.csv", &format!("id,{headings}\n1,Ada,1 High St,Acme,9 Works Rd\n"));
         assert!(address("").unwrap_err().contains("twice, over columns"), "{headings}");
+        assert!(
+            refusal_of(&self::desk(), &desk.read("members.csv")).contains("twice, over columns")
+        );
     }
     desk.write("members.csv", "id,name,phone,phone\n1,Ada,+47 22 33 ext. 12,\n");
     assert_eq!(address("").unwrap(), "Ada\n");
