@@ -252,9 +252,9 @@ def main():
                 found = list(pool.map(attack, [args.attack] * nodes, [out / "nodes" / str(n) for n in range(nodes)]))
         summary = json.loads((out / "summary.json").read_text())
         cast = {it["id"]: it["at_ms"] for it in map(json.loads, (vote / "clients.jsonl").open())}
-        early = {id for id, at_ms in cast.items() if at_ms <= args.window_s * 1000 - 5000}
+        early = {id for id, at_ms in cast.items() if at_ms <= args.window_s * 1000}
         counted = {it["id"] for it in map(json.loads, (out / "history.jsonl").open()) if it["outcome"] == "receipt"}
-        line = {"attack": args.attack, "exit": rehearsal.returncode, "cast_5_s_early": len(early)}
+        line = {"attack": args.attack, "exit": rehearsal.returncode, "cast_by_the_close": len(early)}
         line |= {"of_those_no_receipt": len(early - counted), "left_out": summary["requests"]["left_out"]}
         line |= {key: summary[key] for key in ("receipt_ms", "close_to_result_s", "close_to_verified_s")}
         line["broken"] = summary["broken"]

@@ -38,6 +38,7 @@ from rounds import COLUMNS, FAULTS, Build, anonymity, answers, figures, short
 NODES = 11
 # The generator's closing surge peaks at this many times the mean rate.
 SURGE = 4.5
+CLOSING_S = 10
 # The first browsers open their links this long before the opening.
 THINK_S = 30
 
@@ -66,7 +67,7 @@ def plan(args):
     lead_s = args.lead_s or 20 + args.n // 10_000
     if any("browsers" in case.split("+") for case in args.cases):
         lead_s += THINK_S + 1
-    window_s = math.ceil(args.n / args.rate * (SURGE if args.surge else 1))
+    window_s = math.ceil(args.n / args.rate * (SURGE if args.surge else 1)) + CLOSING_S
     after_s = args.after_s or 45 + args.n // 6000
     for number, name in enumerate(args.cases * args.runs):
         open_s = args.start + number * (lead_s + window_s + after_s) + lead_s
@@ -86,7 +87,7 @@ def plan(args):
 
 
 def prepare(it, args, scratch, submissions, nodes):
-    shape = f"-n {submissions} --members {args.n + args.n // 24} --window-s {it.cutoff_s - it.open_s} --last-ms 0"
+    shape = f"-n {submissions} --members {args.n + args.n // 24} --window-s {it.cutoff_s - it.open_s - CLOSING_S} --closing-s {CLOSING_S} --last-ms 0"
     shape += " --comment-bytes 0" if it.mute else " --full-comments"
     shape += f" --servers {it.servers} --seed {it.seed}"
     shape += f" --batches {it.batches}" if it.batches else ""
@@ -183,7 +184,7 @@ class Node:
         if step := fault["after"].partition("step:")[2]:
             with self.changed:
                 self.changed.wait_for(lambda: self.is_over or self.accepted >= int(step) * self.batches)
-        moment_s = {"open": self.it.open_s, "close": self.it.cutoff_s}.get(fault["after"], time.time())
+        moment_s = {"open": self.it.open_s, "close": self.it.cutoff_s - CLOSING_S, "cutoff": self.it.cutoff_s}.get(fault["after"], time.time())
         if fault["do"] == "cut" or not self.sleep(moment_s + fault["at_ms"] / 1000 - time.time()):
             return
         print(f"{self.it.name}: {fault['do']} at {time.time() - self.it.cutoff_s:+.1f} s from the cutoff", flush=True)

@@ -8,7 +8,7 @@ from statistics import mean
 COLUMNS = (
     "case,seed,exit,outcome,inputs,result_s,cpu_s,window_cpu_s,after_cpu_s,rss_mib,record_mib,verify_s,"
     "decompress_us,duplicated,verified_s,auditor_rss_mib,seal_s,too_late,earliest_ms,"
-    "p50_ms,p99_ms,max_ms,lag_p99_ms,unknown,mean_cpu_s,max_cpu_s,mean_mib,max_mib,witness_cpu_s,witness_mib,more"
+    "p50_ms,p99_ms,max_ms,lag_p99_ms,unknown,mean_cpu_s,max_cpu_s,mean_mib,max_mib,witness_cpu_s,witness_mib,closing_s,more"
 )
 # Neighbours, so that a client and a batch both meet them one after another.
 THREE = (2, 3, 4)
@@ -24,8 +24,8 @@ def lying(*lies, servers=THREE):
 
 # Lines of faults.jsonl; see docs/rehearsal.md. All of them last for good.
 FAULTS = {
-    "killed-at-cutoff": timed("kill", "close", -900, servers=[2]),
-    "paused-at-cutoff": timed("pause", "close", -900),
+    "killed-at-close": timed("kill", "close", -900, servers=[2]),
+    "paused-at-close": timed("pause", "close", -900),
     "paused": timed("pause", "close", -10_000),
     "cut": timed("cut", "close", -10_000),
     "skewed": timed("skew", "close", -10_000, by_ms=5000),
@@ -67,8 +67,20 @@ class Build:
             file.writelines(json.dumps(fault) + "\n" for fault in faults)
 
 
+def closing_s(out):
+    """The closing period that was played. Before protocol version 4 there is none, whatever the workload says."""
+    times = json.loads((out / "manifest.json").read_text())["times"] if (out / "manifest.json").exists() else {}
+    return (times["cutoff_ms"] - times["close_ms"]) / 1000 if "close_ms" in times else 0
+
+
+def from_cutoff(out):
+    """The summary, with each `close_to_…` figure counted from the manifest's cutoff, so that all versions compare."""
+    summary, period_s = json.loads((out / "summary.json").read_text()), closing_s(out)
+    return summary | {key: s - period_s for key, s in summary.items() if key.startswith("close_to_") and s is not None}
+
+
 def answers(build, out):
-    return f"answers_s={json.loads((out / 'summary.json').read_text())['close_to_answers_s']}"
+    return f"answers_s={from_cutoff(out)['close_to_answers_s']}"
 
 
 def anonymity(build, out):
@@ -91,17 +103,17 @@ def verified_s(summary, record):
     return max(file.stat().st_mtime for file in record.rglob("*")) - cutoff_s + summary["verify_s"]
 
 
-def too_late(history, cutoff_ms):
-    """How many ballots were sent before the cutoff and refused as closed, and how long before it the earliest."""
+def too_late(history, close_ms):
+    """How many ballots were sent before the close and refused as closed, and how long before it the earliest."""
     with open(history) as lines:
         refused = [json.loads(line) for line in lines if '"reason":"closed"' in line]
-    ahead_ms = [(it["submission"], cutoff_ms - it["sent_ms"]) for it in refused if it["sent_ms"] < cutoff_ms]
+    ahead_ms = [(it["submission"], close_ms - it["sent_ms"]) for it in refused if it["sent_ms"] < close_ms]
     return len(dict(ahead_ms)), max((ms for _, ms in ahead_ms), default=None)
 
 
 def figures(workload, out):
-    """The columns from `outcome` to `witness_mib`."""
-    summary, round_ = (json.loads(it.read_text()) for it in (out / "summary.json", workload / "round.json"))
+    """The columns from `outcome` to `closing_s`. Add the last to a time from the cutoff to have it from the close."""
+    summary, round_ = from_cutoff(out), json.loads((workload / "round.json").read_text())
     servers = summary["nodes"][: round_["servers"]]
     witness = (summary["nodes"][round_["servers"] :] or [{}])[0]
     receipts, lag = summary["receipt_ms"] or {}, summary["send_lag_ms"] or {}
@@ -114,7 +126,7 @@ def figures(workload, out):
         *(receipts.get("p50"), receipts.get("p99"), receipts.get("max")),
         *(lag.get("p99"), summary["requests"]["unknown"]),
         *(of(node[key] for node in servers) for key in ("cpu_s", "received_mib") for of in (mean, max)),
-        *(witness.get("cpu_s"), witness.get("received_mib")),
+        *(witness.get("cpu_s"), witness.get("received_mib"), closing_s(out)),
     ]
 
 

@@ -69,7 +69,7 @@ EXPERIMENTS = {
     "faults": [Case(it, f"{FULL} --faults {it}") for it in ("kill-one", "pause-one", "kill-many")],
     "liars": [Case(it, FULL, faults=it) for it in ("rationing", "withholding")],
     "cutoff": [
-        *map(at_cutoff, ("", "killed-at-cutoff", "paused-at-cutoff", "paused", "cut", "skewed")),
+        *map(at_cutoff, ("", "killed-at-close", "paused-at-close", "paused", "cut", "skewed")),
         *map(at_cutoff, ("censors", *UNKNOWN_TO_VERSION_1)),
         at_cutoff("liars", SURGE),
         at_cutoff("one-way", "-n 40000 --window-s 30"),

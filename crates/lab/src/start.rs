@@ -12,6 +12,7 @@ use parmix_crypto::PublicKey;
 use parmix_protocol::{Round, Stage, State, chain::NodeId};
 use parmix_server::unix_ms;
 use rayon::prelude::*;
+use rustix::thread::CpuSet;
 use tokio::runtime::{self, Runtime};
 
 use crate::{
@@ -30,6 +31,8 @@ use crate::{
 const ATTEMPTS: u32 = 5;
 /// How much longer than measured the encryption may take.
 const SLACK: f64 = 1.4;
+/// A generous guess at the round trips that nodes need to find each other and make the key.
+const KEY_ROUND_TRIPS: u32 = 40;
 /// The speed of a slow disk, to estimate how long the nodes take to copy the roll.
 const DISK_BYTES_PER_S: f64 = 200e6;
 /// The clients get this many threads, or a third of the cores if that is more. Further ones would only take cores from the nodes.
@@ -46,6 +49,8 @@ struct Secrets {
     seed: Seed,
     /// The root of the nodes' certificates, if they serve TLS.
     authority: Option<String>,
+    /// The nodes' public ports without the distance that the manifest's have. Empty if the nodes run elsewhere.
+    near_ports: Vec<u16>,
 }
 
 /// The window opened before the rehearsal was ready.
@@ -60,7 +65,14 @@ impl Rehearsal {
         let survey = |it| Survey::of(it, &setup::form(&it.round)).map(|survey| (it, survey));
         let (first, beside) = (survey(workload)?, beside.as_ref().map(survey).transpose()?);
         options.port_core.map(pinning::vacate).transpose()?;
-        let attempt = |patience| Self::start_once(&first, beside.as_ref(), out, options, patience);
+        let counts = &workload.round.server_cores;
+        ensure!(
+            counts.is_empty() || options.port_core.is_none(),
+            "--port-core would take the ports off the server_cores"
+        );
+        let cores = pinning::allot(counts)?;
+        let attempt =
+            |patience| Self::start_once(&first, beside.as_ref(), out, options, &cores, patience);
         let mut patience = 1;
         for _ in 1..ATTEMPTS {
             match attempt(patience) {
@@ -91,7 +103,8 @@ impl Rehearsal {
             "this round was prepared for another workload"
         );
         let survey = Survey::of(workload, &manifest.form)?;
-        let secrets = Secrets { seed, authority: authority(workload, seed)? };
+        let secrets =
+            Secrets { seed, authority: authority(workload, seed)?, near_ports: Vec::new() };
         let mut rehearsal =
             Self::new(workload, options, out, Arc::new(round), secrets, runtime()?, true)?;
         rehearsal.get_ready(&survey).context("prepare the round again, with a later --open-at")?;
@@ -103,18 +116,29 @@ impl Rehearsal {
         beside: Option<&Surveyed>,
         out: &Path,
         options: &Options,
+        cores: &[CpuSet],
         patience: u32,
     ) -> Result<Self> {
         let (out, seed, runtime) = (Out::fresh(out)?, Seed::random(), runtime()?);
         let organiser = Organiser::new(&workload.round, seed, options.guests);
         let other = beside.map(|(it, _)| (*it, Organiser::new(&it.round, Seed::random(), 0)));
         let mut cluster = runtime.block_on(async { Cluster::wire(workload, &out.nodes()) })?;
+        cluster.cores = cores.to_vec();
+        let near_ports = Vec::from_iter(cluster.sites.iter().map(|site| site.public_port));
+        let round_trip = Duration::from_secs_f64(workload.round.node_round_trip_ms / 1000.0);
+        if !round_trip.is_zero() {
+            runtime.block_on(async { cluster.set_apart(round_trip) })?;
+        }
         let (nodes, sites) = (cluster.sites.len(), &cluster.sites);
         let bodies = Bodies::federate(&out.nodes(), sites, &workload.round, seed, &options.nodes)?;
 
         let organisers = [&organiser].into_iter().chain(other.iter().map(|(_, it)| it));
-        let keys: Duration =
-            organisers.map(|it| key_generation_time(nodes, it.roll_len()) * patience).sum();
+        let keys: Duration = organisers
+            .map(|it| {
+                (key_generation_time(nodes, it.roll_len()) + KEY_ROUND_TRIPS * round_trip)
+                    * patience
+            })
+            .sum();
         let effort = survey.effort + beside.map_or(Duration::ZERO, |(_, survey)| survey.effort);
         let encryption = effort.mul_f64(SLACK) * patience;
         let leads = beside.map(|(it, survey)| survey.lead(&it.round));
@@ -131,7 +155,11 @@ impl Rehearsal {
             let proposed = organiser.assemble(&bodies, times)?;
             let approve = |node| organiser.approve(&bodies, node, &proposed, &options.nodes);
             (0..nodes).into_par_iter().try_for_each(approve)?;
-            let secrets = Secrets { seed: organiser.seed, authority: authority.clone() };
+            let secrets = Secrets {
+                seed: organiser.seed,
+                authority: authority.clone(),
+                near_ports: near_ports.clone(),
+            };
             let it = Self::new(workload, options, out, proposed.round, secrets, runtime, false)?;
             // Written last, since onlookers wait for it.
             fs::write(it.out.manifest(), it.round.manifest().to_bytes())?;
@@ -166,7 +194,7 @@ impl Rehearsal {
         options: &Options,
         out: Out,
         round: Arc<Round>,
-        Secrets { seed, authority }: Secrets,
+        Secrets { seed, authority, near_ports }: Secrets,
         runtime: Runtime,
         is_attached: bool,
     ) -> Result<Self> {
@@ -182,6 +210,9 @@ impl Rehearsal {
         if let Some(root) = &observer.authority {
             fs::write(out.authority(), root)?;
         }
+        let near_urls = (round.manifest().nodes().zip(near_ports))
+            .map(|(node, port)| with_port(&node.url, port))
+            .collect::<Result<Vec<_>>>()?;
         Ok(Self {
             workload: workload.clone(),
             options: options.clone(),
@@ -189,8 +220,8 @@ impl Rehearsal {
             seed,
             clock: Clock::opening_at(round.manifest().times.open_ms),
             lines: Vec::new(),
-            client: Client::new(round.clone(), Vec::new(), members)?,
-            observer: Client::new(round.clone(), Vec::new(), observer)?,
+            client: Client::new(round.clone(), near_urls.clone(), members)?,
+            observer: Client::new(round.clone(), near_urls, observer)?,
             events: Arc::new(Events::new(round.id())),
             round,
             beside: None,
@@ -271,6 +302,11 @@ impl Rehearsal {
         }
         awaited.is_empty()
     }
+}
+
+fn with_port(url: &str, port: u16) -> Result<String> {
+    let own = url.parse::<hyper::Uri>()?.port_u16().context("a node's address has no port")?;
+    Ok(url.replacen(&format!(":{own}"), &format!(":{port}"), 1))
 }
 
 fn authority(workload: &Workload, seed: Seed) -> Result<Option<String>> {

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rustix::thread::CpuSet;
 
 use super::{
     disk,
@@ -27,6 +28,8 @@ pub struct Launch {
     pub dir: PathBuf,
     /// Where its standard error is added.
     pub log: PathBuf,
+    /// The cores that it has to itself, if it has any.
+    pub cores: Option<CpuSet>,
     /// Takes each line of its standard output.
     pub on_line: Arc<dyn Fn(&str) + Send + Sync>,
 }
@@ -132,6 +135,7 @@ impl Machine {
         let Launch { program, args, log, on_line, .. } = &self.launch;
         let log = File::options().create(true).append(true).open(log)?;
         let mut command = Command::new(program);
+        self.launch.cores.inspect(|&cores| super::pinning::hold(&mut command, cores));
         command.args(args).arg("--clock-offset-file").arg(self.clock_file());
         command.arg("--stop-on-failure").stderr(log);
         let on_line = on_line.clone();
@@ -180,6 +184,7 @@ mod tests {
             args: vec!["-c".into(), script.into()],
             dir: dir.join("node"),
             log: dir.join("log"),
+            cores: None,
             on_line: Arc::new(move |line| drop(send.send(line.to_owned()))),
         };
         let machine = Machine::new(launch).unwrap();

@@ -1,6 +1,7 @@
 //! A whole cluster of real processes on this machine, and the faults that strike it.
 
 mod disk;
+mod distance;
 mod faults;
 mod flooding;
 mod machine;
@@ -21,7 +22,7 @@ use std::{
         mpsc,
     },
     thread::{self, JoinHandle},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -31,8 +32,10 @@ use parmix_protocol::{Round, chain::NodeId};
 use parmix_server::folder::Peer;
 pub use ports::Ports;
 pub use process::{Gauge, Process, Usage};
+use rustix::thread::CpuSet;
 
 use self::{
+    distance::Distance,
     faults::FaultRun,
     flooding::FloodRun,
     machine::{Launch, Machine},
@@ -64,6 +67,9 @@ pub struct Cluster {
     dir: PathBuf,
     /// Where each node listens, and how it reaches the others.
     pub sites: Vec<Site>,
+    /// The cores of each server that has some to itself.
+    pub cores: Vec<CpuSet>,
+    distance: Option<Distance>,
     _ports: Ports,
 }
 
@@ -106,8 +112,32 @@ impl Cluster {
             flooded: Arc::default(),
             dir: dir.to_owned(),
             sites,
+            cores: Vec::new(),
+            distance: None,
             _ports: ports,
         })
+    }
+
+    /// Puts the nodes a `round_trip` from each other, and from whoever goes by the manifest's addresses. It must be
+    /// called within a tokio runtime, before the nodes' folders are made.
+    pub fn set_apart(&mut self, round_trip: Duration) -> Result<()> {
+        let distance = self.distance.insert(Distance::new(round_trip));
+        let listens = Vec::from_iter(self.sites.iter().map(|site| site.listen));
+        for (node, site) in self.sites.iter_mut().enumerate() {
+            for (other, theirs) in listens.iter().enumerate().filter(|&(other, _)| other != node) {
+                let other = NodeId(other as u16);
+                let (board, blobs) = match site.peers.get(&other) {
+                    Some(proxied) => (proxied.board.parse()?, proxied.blobs.parse()?),
+                    None => (theirs.board, theirs.blobs),
+                };
+                let (board, blobs) =
+                    (distance.to(board)?.to_string(), distance.to(blobs)?.to_string());
+                site.peers.insert(other, Peer { board, blobs });
+            }
+            site.public_port =
+                distance.to((site.listen.http.ip(), site.public_port).into())?.port();
+        }
+        Ok(())
     }
 
     /// Starts every node, once its folder is made, and the faults. Honest nodes run `parmix serve`.
@@ -129,7 +159,9 @@ impl Cluster {
             let on_line =
                 Arc::new(move |line: &str| rounds.iter().for_each(|it| it.hear(node, line)));
             let log = logs.join(format!("node-{node}.log"));
-            self.machines.push(Machine::new(Launch { program, args, dir, log, on_line })?.into());
+            let cores = self.cores.get(node).copied();
+            let launch = Launch { program, args, dir, log, cores, on_line };
+            self.machines.push(Machine::new(launch)?.into());
         }
         self.events = Some(events.clone());
         self.start_faults(workload, events)?;

@@ -78,7 +78,9 @@ impl Network {
         };
         let address = spare()?;
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
-        self.proxies.spawn(proxy(listener, target, out.subscribe(), back.subscribe()));
+        let (out, back) = (out.subscribe(), back.subscribe());
+        let carry = move |caller| carry(caller, target, out.clone(), back.clone());
+        self.proxies.spawn(proxy(listener, carry));
         Ok(address)
     }
 
@@ -95,20 +97,22 @@ impl Network {
     }
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(4096)
 }
 
-async fn proxy(listener: TcpListener, target: SocketAddr, out: Cuts, back: Cuts) {
+/// Has `carry` serve each caller, for ever.
+pub(super) async fn proxy<F>(listener: TcpListener, carry: impl Fn(TcpStream) -> F)
+where
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
-            Ok((caller, _)) => {
-                drop(connections.spawn(carry(caller, target, out.clone(), back.clone())))
-            }
+            Ok((caller, _)) => drop(connections.spawn(carry(caller))),
             // Out of file descriptors: one comes free when a connection ends.
             Err(_) => drop(connections.join_next().await),
         }

@@ -107,6 +107,12 @@ pub struct Shape {
     /// How long before it casts its ballot a browser opens the link
     #[arg(long, default_value_t = workload::default_think_s(), default_value_if("meeting", "true", "10"))]
     pub think_s: f64,
+    /// The round trip between nodes, and to the auditor
+    #[arg(long, default_value_t = 0.0)]
+    pub node_round_trip_ms: f64,
+    /// Hold each server to so many cores of its own, as in 4,2,1,1 [default: all share every core]
+    #[arg(long, value_delimiter = ',', value_name = "CORES")]
+    pub server_cores: Vec<usize>,
     /// Faults to play; may be repeated
     #[arg(long = "faults", value_name = "SCENARIO")]
     pub scenarios: Vec<Scenario>,
@@ -213,6 +219,8 @@ impl Shape {
             shared_addresses: self.shared_addresses,
             shared_share: self.shared_share,
             think_s: self.think_s,
+            node_round_trip_ms: self.node_round_trip_ms,
+            server_cores: self.server_cores.clone(),
             wording: self.wording.clone(),
         }
     }

@@ -77,6 +77,12 @@ pub struct Round {
     /// How long before its `at_ms` a browser opens the link.
     #[serde(default = "default_think_s")]
     pub think_s: f64,
+    /// Between nodes, and to the auditor.
+    #[serde(default)]
+    pub node_round_trip_ms: f64,
+    /// How many cores each server has to itself. All else runs on the rest. If empty, all share every core.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub server_cores: Vec<usize>,
     /// What people read. Without it, questions and nodes are only numbered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wording: Option<Wording>,
@@ -274,6 +280,15 @@ impl Round {
         ensure!((0.0..=7_776_000.0).contains(&self.reveal_s), "reveal_s must be from 0 to 90 days");
         ensure!((0.0..YEAR_S).contains(&self.think_s), "think_s must be from 0 to a year");
         ensure!((0.0..60e3).contains(&self.round_trip_ms), "round_trip_ms must be under a minute");
+        ensure!(
+            (0.0..60e3).contains(&self.node_round_trip_ms),
+            "node_round_trip_ms must be under a minute"
+        );
+        ensure!(
+            [0, self.servers.into()].contains(&self.server_cores.len())
+                && !self.server_cores.contains(&0),
+            "server_cores must give each server one core or more"
+        );
         let divided: u64 = self.constituencies.iter().map(|it| u64::from(it.members)).sum();
         ensure!(
             divided <= u64::from(self.members),

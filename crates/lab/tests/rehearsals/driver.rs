@@ -11,9 +11,12 @@ use std::{
 
 use parmix_lab::generate::Shape;
 use parmix_server::unix_ms;
+use rustix::thread::sched_getaffinity;
 use serde_json::json;
 
-use crate::harness::{PARMIX, cluster_permit, eventually, folder, lab, parmix, play, small};
+use crate::harness::{
+    PARMIX, children, cluster_permit, eventually, folder, lab, parmix, play, rehearse, small,
+};
 
 /// A process that is killed when this is dropped.
 struct Running(Child);
@@ -101,6 +104,44 @@ fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_
     let costs = &played.summary.costs;
     assert!(costs.window_cpu_s > 0.0 && costs.peak_rss_mib > 0.0 && costs.received_mib > 0.0);
     assert!(played.lines("shuffles.jsonl").len() >= 2 * 4);
+}
+
+#[test]
+fn distance_between_nodes_delays_every_receipt_and_lasts_through_a_cut() {
+    let shape = Shape { servers: 4, tolerate: 1, submissions: 50, batches: Some(2), ..small() };
+    let cut = json!({"after": "open", "at_ms": 500, "for_ms": 1000, "server": 1, "do": "cut"});
+    let played =
+        rehearse(&Shape { node_round_trip_ms: 100.0, tidy: true, ..shape }, [cut]).published();
+    // A block needs a proposal and two rounds of votes.
+    for line in played.lines("history.jsonl") {
+        assert!(
+            line["done_ms"].as_f64().unwrap() - line["sent_ms"].as_f64().unwrap() >= 150.0,
+            "{line}"
+        );
+    }
+}
+
+#[test]
+fn a_server_has_its_cores_to_itself_and_more_than_the_host_has_are_refused() {
+    let (dir, _permit) = (folder(), cluster_permit());
+    let start = |cores| {
+        let shape = Shape { servers: 1, tolerate: 0, submissions: 1, window_s: 3600.0, ..small() };
+        Shape { server_cores: vec![cores], ..shape }.write(&dir.path().join("workload")).unwrap();
+        let mut command = lab();
+        command.current_dir(&dir).args(["rehearse", "workload", "--out", "out"]);
+        Running(command.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let all = sched_getaffinity(None).unwrap().count();
+    assert_eq!(start(all as usize).0.wait().unwrap().code(), Some(1));
+
+    let rehearsal = start(1);
+    eventually("the round began", || dir.path().join("out/history.jsonl").exists().then_some(()));
+    let mut counts = Vec::new();
+    for node in children(rehearsal.0.id(), "serve") {
+        counts.push(sched_getaffinity(Some(node)).unwrap().count());
+    }
+    counts.sort_unstable();
+    assert_eq!(counts, [1, all - 1], "the cores of the server and of the witness");
 }
 
 #[test]

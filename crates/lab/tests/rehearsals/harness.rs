@@ -13,6 +13,7 @@ use parmix_lab::{
     generate::Shape,
     summary::{RoundOutcome, Summary},
 };
+use rustix::process::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -127,6 +128,17 @@ pub fn passed(dir: &Path, output: &Output) -> Summary {
     assert!(!summary.requests.went_unanswered());
     assert_eq!(summary.crashes, [""; 0]);
     summary
+}
+
+/// The children of `parent` that were given this subcommand.
+pub fn children(parent: u32, subcommand: &str) -> Vec<Pid> {
+    let child = |process: fs::DirEntry| {
+        let read = |file| fs::read_to_string(process.path().join(file)).ok();
+        read("status").filter(|status| status.contains(&format!("\nPPid:\t{parent}\n")))?;
+        read("cmdline").filter(|line| line.split('\0').nth(1) == Some(subcommand))?;
+        Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(child).collect()
 }
 
 /// Waits until there are cores for one more cluster. File locks make this hold across test processes.

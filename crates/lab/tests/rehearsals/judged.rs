@@ -13,7 +13,7 @@ use parmix_server::unix_ms;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{cluster_permit, eventually, folder, passed, rehearsal, small};
+use crate::harness::{children, cluster_permit, eventually, folder, passed, rehearsal, small};
 
 const BROKEN: i32 = 3;
 const VOID: i32 = 5;
@@ -24,17 +24,6 @@ const LATE_MS: u64 = 17_000;
 fn calm() -> Shape {
     let shape = Shape { servers: 4, tolerate: 1, submissions: 40, batches: Some(1), ..small() };
     Shape { window_s: 10.0, last_ms: 2000, steady: true, tidy: true, ..shape }
-}
-
-/// The children of `parent` that were given this subcommand.
-fn children(parent: u32, subcommand: &str) -> Vec<Pid> {
-    let child = |process: fs::DirEntry| {
-        let read = |file| fs::read_to_string(process.path().join(file)).ok();
-        read("status").filter(|status| status.contains(&format!("\nPPid:\t{parent}\n")))?;
-        read("cmdline").filter(|line| line.split('\0').nth(1) == Some(subcommand))?;
-        Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
-    };
-    fs::read_dir("/proc").unwrap().flatten().filter_map(child).collect()
 }
 
 /// Rehearses `shape`, with the processes of `subcommand` stopped from the opening until 3 s after the cutoff.
