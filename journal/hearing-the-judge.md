@@ -1,6 +1,6 @@
 # Hearing the judge
 
-2027-01-06. In force.
+2027-01-06. In force, but waits for a core [no longer excuse a lost ballot](rehearsing-the-closing-period.md).
 
 **The problem.** A rehearsal could print "PROMISE 7 WAS NOT KEPT" and exit with 0. A long queue or a backlog excused a lost ballot, and so did ten times the clients' own lag.
 No test read `left_out_in_time`, and tests took a void run for a pass.

@@ -181,6 +181,8 @@ def no_member_is_kept_out(run):
 
 @check("4")
 def every_client_gets_an_answer(run):
-    for line in ended(run, "unknown"):
+    """The library's client may try for longer than a minute, but is owed its answer by then."""
+    slow = (line for line in run.history if not run.has_browsers and line["done_ms"] - line["sent_ms"] > CLIENT_GIVES_UP_MS)
+    for line in [*ended(run, "unknown"), *slow]:
         if run.outages.answer_owed(line["sent_ms"], line["sent_ms"] + CLIENT_GIVES_UP_MS):
             yield f"request {line['id']} ({run.origin(line)['do']}), sent at {line['sent_ms']} ms, got no answer"

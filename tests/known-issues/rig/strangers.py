@@ -100,8 +100,8 @@ class Rehearsal:
         return json.loads((self.out / "summary.json").read_text())
 
     def lost(self):
-        """How many ballots were cast 5 s or more before the cutoff, and how many of those have no receipt."""
-        last_ms = self.round["window_s"] * 1000 - 5000
+        """How many ballots were cast by the close, and how many of those have no receipt."""
+        last_ms = self.round["window_s"] * 1000
         early = {client["id"] for client in map(json.loads, (self.vote / "clients.jsonl").open()) if client["at_ms"] <= last_ms}
         history = map(json.loads, (self.out / "history.jsonl").open())
         return len(early), len(early - {line["id"] for line in history if line["outcome"] == "receipt"})
