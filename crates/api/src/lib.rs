@@ -124,7 +124,9 @@ pub struct Extending {
 }
 
 /// Whether a round takes ballots.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum Voting {
     /// Not yet, by the node's clock.

@@ -7,8 +7,7 @@
 
 use std::{env, error::Error, io, time::Duration};
 
-use parmix_client::{Client, Credential, Options, Outcome, printable};
-use parmix_crypto::ServerId;
+use parmix_client::{Client, Credential, Opening, Options, Outcome, printable};
 use parmix_protocol::ballot::Ballot;
 
 #[tokio::main]
@@ -25,8 +24,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
         form.encode(&Ballot { choices: Vec::new(), comment: message, local: vec![] })?;
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
-    let submission = credential.submission(client.key().await?, &plaintext, &seed)?;
-    match client.submit(submission, ServerId(0)).await {
+    // A server could keep a message that is signed before the opening, so sign only with its proof.
+    let Opening::Proved { key, server } = client.opening(credential.member()).await? else {
+        return Err("the round is not open".into());
+    };
+    let submission = credential.submission(key, &plaintext, &seed)?;
+    match client.cast(submission, server).await {
         Outcome::Receipt(_) => eprintln!("Sent. Waiting for the round to end."),
         Outcome::Refused(reason) => return Err(format!("refused: {reason}").into()),
         Outcome::Unknown(failures) => return Err(format!("no answer.{failures}").into()),

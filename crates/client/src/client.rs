@@ -12,8 +12,11 @@ use tokio::{
 };
 
 use crate::{
-    Error, Failures, NodeError, Options, clock::ClockCheck, hedge::HedgeDelay, http::Endpoint,
-    outbox::Outbox, receipt_limit::ReceiptLimit,
+    Error, Failures, NodeError, Options,
+    ask::ToldTimes,
+    http::{Answer, Endpoint},
+    outbox::Outbox,
+    receipt_limit::ReceiptLimit,
 };
 
 /// A client of one round. Clones share their connections and what they have checked.
@@ -25,10 +28,9 @@ pub(crate) struct Shared {
     pub nodes: Vec<Endpoint>,
     pub options: Options,
     pub key: OnceCell<PublicKey>,
-    pub hedge: HedgeDelay,
     /// One for each server.
     pub outboxes: Vec<Arc<Outbox>>,
-    pub clock: ClockCheck,
+    pub told: ToldTimes,
     pub under_way: Semaphore,
     /// A cache of certificates already verified: the hash of each header together with its proof of
     /// finality.
@@ -44,21 +46,19 @@ impl Client {
         urls.truncate(manifest.node_count());
         urls.extend(manifest.nodes().skip(urls.len()).map(|node| node.url.clone()));
         let receipt_limit = ReceiptLimit::new(round.server_count(), round.threshold());
-        let nodes = Endpoint::sharing(&urls, &options, receipt_limit, manifest.times.cutoff_ms)?;
-        let (key, clock, certified) = Default::default();
+        let nodes = Endpoint::sharing(&urls, &options, receipt_limit)?;
+        let (key, told, certified) = Default::default();
         let under_way = Semaphore::new(options.submissions);
         let outbox =
             |it: &Endpoint| Outbox::new(it.clone(), options.clone(), Submission::len(&round));
         let outboxes = nodes.iter().take(round.server_count()).map(outbox).collect();
-        let hedge = HedgeDelay::new(options.hedge, options.timeout / 2, round.server_count());
         Ok(Self(Arc::new(Shared {
             round,
             nodes,
             options,
             key,
-            hedge,
             outboxes,
-            clock,
+            told,
             under_way,
             certified,
             opening: Arc::default(),
@@ -75,7 +75,7 @@ impl Client {
     ) -> Result<Self, Error> {
         let nodes = Endpoint::all(urls, &options)?;
         let ask = |node| manifest_from(node, id);
-        let round = first_good(&nodes, options.hedge, [1, 1], ask).await;
+        let round = first_good(&nodes, options.hedge, 1, ask).await;
         Self::new(Arc::new(round.map_err(|failures| failures.of("the manifest"))?), vec![], options)
     }
 
@@ -84,7 +84,8 @@ impl Client {
         &self.0.round
     }
 
-    /// The encryption key, checked against its certificate. It is fetched once.
+    /// The encryption key, checked against its certificate. It is fetched once. The key exists before voting opens, so
+    /// to sign a ballot take it from [`opening`](Self::opening).
     pub async fn key(&self) -> Result<&PublicKey, Error> {
         let fetch = || async { Ok(self.certified_key().await?.0) };
         self.0.key.get_or_try_init(fetch).await
@@ -92,14 +93,13 @@ impl Client {
 
     /// Fetches the encryption key, with the receipt that proves it.
     pub async fn certified_key(&self) -> Result<(PublicKey, Receipt), Error> {
-        // A ballot waits for this. As with a submission, T+1 are asked once one is slow, and at once near the cutoff.
+        // As with a submission, T+1 are asked once one is slow.
         let threshold = self.round().threshold();
-        let at_first = if self.until_closing(self.now_ms()).is_zero() { threshold } else { 1 };
         let ask = |node| self.key_from(node);
         let limit = || self.0.nodes.first().map(Endpoint::receipt_limit);
         loop {
             let before = limit();
-            let found = first_good(&self.0.nodes, self.0.options.hedge, [at_first, threshold], ask);
+            let found = first_good(&self.0.nodes, self.0.options.hedge, threshold, ask);
             match found.await {
                 // The receipt is long, and there is now more room for it.
                 Err(_) if limit() > before => {}
@@ -109,7 +109,11 @@ impl Client {
     }
 
     async fn key_from(&self, node: &Endpoint) -> Result<(PublicKey, Receipt), NodeError> {
-        let bytes = node.ask("/v1/key").await?.accepted()?;
+        self.check_key(node.ask("/v1/key").await?)
+    }
+
+    pub(crate) fn check_key(&self, answer: Answer) -> Result<(PublicKey, Receipt), NodeError> {
+        let bytes = answer.accepted()?;
         let receipt = Receipt::from_bytes(&bytes).map_err(NodeError::lie)?;
         Ok((receipt.key(self.round()).map_err(NodeError::lie)?, receipt))
     }
@@ -136,16 +140,16 @@ async fn manifest_from(node: &Endpoint, id: Option<RoundId>) -> Result<Round, No
 }
 
 /// Asks each node once, in order, moving on after a fault or after `hedge` without an answer. It keeps
-/// `at_first` requests open, and at least `when_slow` once it has waited that long.
+/// at least `when_slow` requests open once it has waited that long.
 async fn first_good<'a, T, F: Future<Output = Result<T, NodeError>>>(
     nodes: &'a [Endpoint],
     hedge: Duration,
-    [at_first, when_slow]: [usize; 2],
+    when_slow: usize,
     ask: impl Fn(&'a Endpoint) -> F,
 ) -> Result<T, Failures> {
     let (mut nodes, mut asked) = (nodes.iter(), FuturesUnordered::new());
     let mut failures = Failures::default();
-    let mut width = at_first;
+    let mut width = 1_usize;
     loop {
         for node in nodes.by_ref().take(width.saturating_sub(asked.len()).max(1)) {
             let answer = ask(node);

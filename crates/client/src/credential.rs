@@ -88,6 +88,7 @@ impl Credential {
     }
 
     /// Encrypts and signs `plaintext`, in a round with one issuer. `seed` must be fresh and stay secret.
+    /// Take `key` from [`Client::opening`](crate::Client::opening), so that nothing is signed before the opening.
     pub fn submission(
         &self,
         key: &PublicKey,

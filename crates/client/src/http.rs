@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::{Error, NodeError, Options, excerpt, receipt_limit::ReceiptLimit, repeat::Repeat};
+use crate::{Error, NodeError, Options, excerpt, receipt_limit::ReceiptLimit};
 
 /// Enough for a refusal, an error or a short answer.
 pub(crate) const SMALL: usize = 1 << 18;
@@ -40,7 +40,6 @@ pub(crate) struct Endpoint {
     /// Its place among the nodes that share `receipt_limit`.
     number: usize,
     receipt_limit: Arc<ReceiptLimit>,
-    repeat: Repeat,
 }
 
 /// What a node said.
@@ -51,19 +50,17 @@ pub(crate) struct Answer {
 }
 
 impl Endpoint {
-    /// Nodes of no known round, so that no answer of theirs raises a limit. For all that is known, its cutoff is near.
+    /// Nodes of no known round, so that no answer of theirs raises a limit.
     pub fn all(urls: &[String], options: &Options) -> Result<Vec<Self>, Error> {
-        Self::sharing(urls, options, ReceiptLimit::new(0, 1), 0)
+        Self::sharing(urls, options, ReceiptLimit::new(0, 1))
     }
 
     pub fn sharing(
         urls: &[String],
         options: &Options,
         receipt_limit: ReceiptLimit,
-        cutoff_ms: u64,
     ) -> Result<Vec<Self>, Error> {
         let receipt_limit = Arc::new(receipt_limit);
-        let repeat = Repeat::new(options, cutoff_ms);
         let mut builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(redirect::Policy::none())
@@ -84,7 +81,6 @@ impl Endpoint {
             timeout: options.timeout,
             number,
             receipt_limit: receipt_limit.clone(),
-            repeat: repeat.clone(),
         };
         Ok(urls.iter().enumerate().map(endpoint).collect())
     }
@@ -196,7 +192,7 @@ impl Endpoint {
     }
 
     async fn begin(&self, request: RequestBuilder) -> Result<Response, NodeError> {
-        by(Instant::now() + self.timeout, self.repeat.send(request)).await
+        by(Instant::now() + self.timeout, request.send()).await
     }
 
     /// Reads the whole of a response that may hold a receipt.

@@ -7,8 +7,7 @@
 //! Casting a ballot needs a running round, so this example is only compiled:
 //!
 //! ```no_run
-//! use parmix_client::{Client, Credential, Options, Outcome};
-//! use parmix_crypto::ServerId;
+//! use parmix_client::{Client, Credential, Opening, Options, Outcome};
 //! use parmix_protocol::ballot::Ballot;
 //!
 //! # async fn vote(credential: Credential, fresh_seed: [u8; 32]) -> Result<(), Box<dyn std::error::Error>> {
@@ -16,32 +15,34 @@
 //! let client = Client::connect(Some(credential.round()), &urls, Options::default()).await?;
 //! let ballot = Ballot { choices: vec![vec![1]], ..Ballot::default() };
 //! let plaintext = client.round().encode(credential.member(), &ballot)?;
-//! let submission = credential.submission(client.key().await?, &plaintext, &fresh_seed)?;
-//! match client.submit(submission, ServerId(0)).await {
+//! // A server could keep a ballot that is signed before the opening, so sign only with its proof.
+//! let Opening::Proved { key, server } = client.opening(credential.member()).await? else {
+//!     return Err("voting is not open".into());
+//! };
+//! let submission = credential.submission(key, &plaintext, &fresh_seed)?;
+//! match client.cast(submission, server).await {
 //!     Outcome::Receipt(receipt) => std::fs::write("receipt.bin", receipt.to_bytes())?,
 //!     Outcome::Refused(reason) => println!("refused: {reason}"),
-//!     Outcome::Unknown(_) => println!("no answer; send the same bytes again later"),
+//!     Outcome::Unknown(_) => println!("no answer, and the vote is over"),
 //! }
 //! # Ok(()) }
 //! ```
 
-mod backoff;
+mod ask;
 mod client;
-mod clock;
 mod credential;
 mod download;
 mod error;
 mod federation;
 mod follow;
 mod given_up;
-mod hedge;
 mod http;
 mod issuer;
+mod opening;
 mod options;
 mod outbox;
 mod overview;
 mod receipt_limit;
-mod repeat;
 pub mod schedule;
 mod slots;
 mod statements;
@@ -54,6 +55,7 @@ pub use error::{Error, Failures, NodeError, excerpt, printable};
 pub use federation::FederationClient;
 pub use given_up::GivenUp;
 pub use issuer::Issuer;
+pub use opening::{Opening, check_opened};
 pub use options::Options;
 pub use slots::Slot;
-pub use submit::Outcome;
+pub use submit::{Outcome, check_refusal};

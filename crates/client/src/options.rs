@@ -2,28 +2,18 @@
 
 use std::time::{Duration, SystemTime};
 
+use crate::schedule::BALLOT_HEDGE_MS;
+
 /// How long a client waits, and for what.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// With no answer from the first server after this long, T more are asked. A client waits
-    /// longer while most of its receipts are slow.
+    /// With no answer to a submission after this long, T more servers are asked.
     pub hedge: Duration,
-    /// After that, one more server is asked each time this passes with no answer. It is also the
-    /// longest pause before a server is asked again.
+    /// The longest pause before a node is asked again, for all but a submission and the opening.
     pub retry: Duration,
-    /// From this long before the cutoff, T+1 servers are asked at once. It leaves room for a clock
-    /// that is slow, and shrinks to a third once the dates of receipts have confirmed the clock.
-    pub closing: Duration,
-    // With it `parmix submit` lost none of 12 ballots in a blackout of 200 ms, against 4. Turn it on
-    // for a lone ballot. See journal/bug-27-overload-at-the-cutoff.md.
-    /// From then on, a server that has not been asked yet is asked each time this passes with no
-    /// answer, and a request whose first packet seems lost is repeated once, on another connection.
-    /// It gets a ballot past a lost first packet, which TCP sends again only after a second.
-    /// Leave it off for many submissions, whose requests it would multiply in an overload.
-    pub closing_retry: Option<Duration>,
-    /// The time of day, which matters only for `closing`.
+    /// The time of day. From the close on, a submission goes round the servers faster.
     pub clock: fn() -> SystemTime,
-    /// After this long, a submission's outcome is unknown.
+    /// How long a question is asked, and how long [`Client::submit`](crate::Client::submit) tries.
     pub patience: Duration,
     /// One request is dropped when its node has been silent for this long.
     pub timeout: Duration,
@@ -44,10 +34,8 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            hedge: Duration::from_millis(300),
+            hedge: Duration::from_millis(BALLOT_HEDGE_MS.unsigned_abs()),
             retry: Duration::from_secs(2),
-            closing: Duration::from_secs(2),
-            closing_retry: None,
             clock: SystemTime::now,
             patience: Duration::from_secs(60),
             timeout: Duration::from_secs(15),

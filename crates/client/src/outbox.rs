@@ -33,7 +33,7 @@ const BINARY: &str = "application/octet-stream";
 /// The pause after a request is this long for each request that is open. The slower a server answers, the
 /// larger its bundles are, so its connections grow only with the square root of its delay.
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(500);
-/// The longest pause is a small part of the 250 ms in which a ballot must reach an honest server.
+/// The longest pause is a small part of the hedge.
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
 type Reply = oneshot::Sender<Result<Answer, NodeError>>;

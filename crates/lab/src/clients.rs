@@ -9,9 +9,14 @@ use parmix_client::{Client, Outcome as Verdict};
 use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{Reason, Receipt};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::sleep_until};
 
 use crate::{clock::Clock, jsonl, script::Line};
+
+/// A client tries for as long as it is let. This is when a rehearsal stops one that began at `at_ms`.
+pub fn stop_ms(at_ms: i64, last_cutoff_ms: i64) -> i64 {
+    at_ms.max(last_cutoff_ms) + 60_000
+}
 
 /// How a request ended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +92,8 @@ pub struct Clients<'a> {
     pub runtime: &'a Handle,
     pub clock: Clock,
     pub lines: &'a [Line],
+    /// The latest that the round may close by itself, from open.
+    pub last_cutoff_ms: i64,
     /// Whether the history holds the receipts themselves.
     pub keep_receipts: bool,
 }
@@ -103,9 +110,10 @@ impl Clients<'_> {
                 thread::sleep(self.clock.at(line.at_ms) - std::time::Instant::now());
                 let (client, clock, done) = (self.client.clone(), self.clock, done.clone());
                 let (bytes, via) = (line.bytes.clone(), ServerId(line.via));
+                let stop = clock.at(stop_ms(line.at_ms, self.last_cutoff_ms));
                 self.runtime.spawn(async move {
                     let sent_ms = clock.now_ms();
-                    let verdict = client.submit(bytes, via).await;
+                    let verdict = client.cast_until(bytes, via, sleep_until(stop.into())).await;
                     drop(done.send((number, sent_ms, clock.now_ms(), verdict)));
                 });
             }

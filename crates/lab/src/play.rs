@@ -230,7 +230,9 @@ impl Rehearsal {
         let (lines, keep_receipts) = (&self.lines[..], !self.options.no_receipts);
         if !self.workload.round.has_browsers() {
             let (client, runtime, clock) = (&self.client, self.runtime.handle(), self.clock);
-            let clients = Clients { client, runtime, clock, lines, keep_receipts };
+            let settings = &self.workload.round;
+            let last_cutoff_ms = (settings.cutoff_ms() + settings.auto_extend_ms()) as i64;
+            let clients = Clients { client, runtime, clock, lines, last_cutoff_ms, keep_receipts };
             return Ok((clients.play(history)?, None));
         }
         let (round, cluster) = (&*self.round, self.cluster.as_deref());

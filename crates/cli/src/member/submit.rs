@@ -8,17 +8,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
-use parmix_client::{Client, Credential, Failures, Options, Outcome, Slot, printable};
-use parmix_crypto::{MemberId, PublicKey, ServerId};
+use parmix_client::{Client, Credential, Failures, Opening, Options, Outcome, Slot, printable};
+use parmix_crypto::MemberId;
 use parmix_protocol::{
     Reason, Receipt, Round, Submission,
     ballot::{Ballot, Choice, Kind, Question},
     constituency::Constituency,
 };
-use parmix_server::unix_ms;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::sleep;
 use zeroize::Zeroizing;
 
 use super::{receipt, waiting::Waiting};
@@ -30,16 +28,13 @@ use crate::{
     terms::Terms,
 };
 
-/// Near the cutoff, a lost packet is looked for, and one more server is asked, this often.
-/// A lone ballot can afford the requests.
-const CLOSING_RETRY: Duration = Duration::from_millis(200);
-
-/// A code has 39 characters as it is printed, and what follows the # of a link has 72.
-const LONGEST_CODE: usize = 63;
+/// A code has 32 letters and digits, and what follows the # of a link has about 72.
+const LONGEST_CODE: usize = 48;
 const ASK_EVERY: Duration = Duration::from_secs(1);
-/// How long every server has to tell the time. Slower ones are waited for only if too few have told it.
-const CLOCK_PATIENCE: Duration = Duration::from_secs(2);
-const LAST_MINUTE_MS: u64 = 60_000;
+/// Without `--patience`, the command waits for an opening that is at most this far off.
+const OPENING_PATIENCE: Duration = Duration::from_secs(60);
+/// After this long without an outcome, the member is told that the command is still trying.
+const NOTICE_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -70,9 +65,9 @@ pub struct Args {
     /// Where to save the receipt. Until there is one, what you sent waits beside it
     #[arg(long, value_name = "FILE", default_value = "receipt.bin")]
     receipt: PathBuf,
-    /// How long to keep trying
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
-    patience: u16,
+    /// Give up after this long. Without it, the command tries for as long as the vote could still be extended
+    #[arg(long, value_name = "SECONDS")]
+    patience: Option<u16>,
     #[command(flatten)]
     source: RoundLocation,
     #[command(flatten)]
@@ -82,8 +77,9 @@ pub struct Args {
 pub async fn run(mut args: Args) -> Result<ExitCode> {
     let credential = read_credential(std::mem::take(&mut args.link), &args.source)?;
     let other = args.and.take().map(|text| read_credential(text, &args.source)).transpose()?;
-    let patience = Duration::from_secs(args.patience.into());
-    let options = Options { patience, closing_retry: Some(CLOSING_RETRY), ..<_>::default() };
+    let patience = args.patience.map(|seconds| Duration::from_secs(seconds.into()));
+    let defaults = Options::default();
+    let options = Options { patience: patience.unwrap_or(defaults.patience), ..defaults };
     let client = args.source.connect(Some(credential.round()), options).await?;
     let round = client.round();
     let Terms { ballot, cast, .. } = Terms::of(round.manifest());
@@ -117,35 +113,31 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         if args.resend { None } else { Some(self::ballot(round, credential.member(), &args)?) };
     let plaintext = given.as_ref().map(|given| round.encode(credential.member(), given));
     let plaintext = plaintext.transpose()?.map(Zeroizing::new);
-    let submission = if let Some(saved) = waiting.submission()? {
-        let (key, _) = await_key(&client, patience).await?;
-        let saved = Submission::parse(round, saved).ok();
-        let saved = saved.filter(|saved| is_own(saved) && saved.check_proof(round, key).is_ok());
-        let saved = saved.with_context(|| in_the_way(waiting.path()))?;
-        if let Some(plaintext) = &plaintext {
-            ensure!(
-                waiting.holds(&halves, &saved, plaintext)?,
-                "nothing was sent: an earlier {ballot} of yours waits in {path}, and says something else. It may be on \
+    let saved = waiting.submission()?.map(|saved| {
+        Submission::parse(round, saved)
+            .ok()
+            .filter(is_own)
+            .with_context(|| in_the_way(waiting.path()))
+    });
+    let saved = saved.transpose()?;
+    if let (Some(saved), Some(plaintext)) = (&saved, &plaintext) {
+        ensure!(
+            waiting.holds(&halves, saved, plaintext)?,
+            "nothing was sent: an earlier {ballot} of yours waits in {path}, and says something else. It may be on \
                  the board already. To send it again, give --resend. To try this one in its place, delete {path}: \
                  whichever reaches the board first then counts",
-                path = waiting.path().display()
-            );
-        }
-        eprintln!("Sending your earlier {ballot} again, since it may be on the board already.");
-        saved
-    } else {
-        let plaintext = plaintext
-            .with_context(|| format!("no {ballot} waits in {}", waiting.path().display()))?;
-        let not_cast = || format!("your {ballot} is NOT {cast}");
-        let mut opening = await_opening(&client, patience, CLOCK_PATIENCE).await;
-        if opening == Opening::Assumed {
-            let (_, had_failed) = await_key(&client, patience).await.with_context(not_cast)?;
-            if had_failed {
-                // The outage that hid the time may be over. Near the cutoff, this waits for nobody.
-                opening = await_opening(&client, patience, Duration::ZERO).await;
-            }
-        }
-        if opening == Opening::NotYet {
+            path = waiting.path().display()
+        );
+    }
+    let none_waits = || format!("no {ballot} waits in {}", waiting.path().display());
+    ensure!(saved.is_some() || plaintext.is_some(), none_waits());
+
+    let is_cast = if saved.is_some() { "may NOT be" } else { "is NOT" };
+    let opening = await_opening(&client, credential.member(), patience).await;
+    let (key, first) = match opening.context(format!("your {ballot} {is_cast} {cast}"))? {
+        Opening::Proved { key, server } => (key, server),
+        Opening::Closed => return refuse(Reason::Closed, round, &waiting, args.output),
+        Opening::NotYet { .. } => {
             let opens = utc(round.manifest().times.open_ms);
             let words = format!(
                 "Your {ballot} is NOT {cast}, and nothing was signed: the round opens {opens}, and the servers \
@@ -154,7 +146,13 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
             args.output.print(json!({"outcome": "not-open"}), words)?;
             return Ok(Exit::Unavailable.into());
         }
-        let (key, _) = await_key(&client, patience).await.with_context(not_cast)?;
+    };
+    let submission = if let Some(saved) = saved {
+        ensure!(saved.check_proof(round, key).is_ok(), in_the_way(waiting.path()));
+        eprintln!("Sending your earlier {ballot} again, since it may be on the board already.");
+        saved
+    } else {
+        let plaintext = plaintext.with_context(none_waits)?;
         let bytes =
             credential.submission_with(other.as_ref(), key, &plaintext, &*files::random_seed()?)?;
         let submission = Submission::parse(round, bytes)?;
@@ -164,90 +162,35 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     if let Some(given) = &given {
         show_choices(round, credential.member(), given);
     }
-    send(&client, &submission, &waiting, &args).await
+    let outcome = client.cast_until(submission.bytes().clone(), first, give_up(&client, patience));
+    conclude(outcome.await, &client, &submission, &waiting, &args).await
 }
 
-#[derive(PartialEq)]
-enum Opening {
-    /// T + 1 servers say that the round is open.
-    Attested,
-    /// Only this machine's clock says so.
-    Assumed,
-    NotYet,
-}
-
-/// Whether the round is open, or opens within `patience`. A server could keep what is signed earlier, and cast it at
-/// the opening. Near the cutoff, the servers have only `least` to tell the time.
-async fn await_opening(client: &Client, patience: Duration, least: Duration) -> Opening {
-    let (open_ms, give_up) = (client.round().manifest().times.open_ms, Instant::now() + patience);
-    let cutoff_ms = client.round().manifest().times.cutoff_ms;
-    loop {
-        // Just before the cutoff, a wait for slow servers could cost the ballot.
-        let own_ms = unix_ms();
-        if own_ms >= open_ms && (own_ms..own_ms + LAST_MINUTE_MS).contains(&cutoff_ms) {
-            return Opening::Assumed;
-        }
-        // This machine's clock may be slow or fast, so it counts only if too few servers answer.
-        let told_ms = servers_time_ms(client, open_ms, least).await;
-        let now_ms = told_ms.unwrap_or_else(unix_ms);
-        let left = Duration::from_millis(open_ms.saturating_sub(now_ms));
-        if left.is_zero() {
-            return if told_ms.is_some() { Opening::Attested } else { Opening::Assumed };
-        }
-        if left > give_up.saturating_duration_since(Instant::now()) {
-            return Opening::NotYet;
-        }
-        tokio::time::sleep(left.min(ASK_EVERY)).await;
+/// Ends when a step has been tried for long enough.
+async fn give_up(client: &Client, patience: Option<Duration>) {
+    if let Some(patience) = patience {
+        return sleep(patience).await;
     }
+    sleep(NOTICE_AFTER).await;
+    eprintln!("No answer yet. Still trying: leave this running, or stop it and run it again.");
+    client.past_every_cutoff().await;
 }
 
-/// `open_ms` as soon as T + 1 servers say that it has come. Otherwise, if as many say that it has not, a time that
-/// no T of them can have put back.
-///
-/// With time to spare, it waits as long as one request for the key would. So a link that is too slow for the time
-/// is also too slow for the key, without which nothing is signed. There is none to spare if any clock shows the last
-/// minute, even one server's: it may lie, but a lost ballot is worse than one that is signed early.
-async fn servers_time_ms(client: &Client, open_ms: u64, least: Duration) -> Option<u64> {
-    let (began, mut latest_ms) = (Instant::now(), unix_ms());
-    let last_minute_ms = client.round().manifest().times.cutoff_ms.saturating_sub(LAST_MINUTE_MS);
-    let ask = |server: ServerId| client.status(server.into());
-    let mut answers = FuturesUnordered::from_iter(client.round().servers().map(ask));
-    let (needed, mut open, mut early_ms) = (client.round().threshold(), 0, Vec::new());
-    loop {
-        let spare = Duration::from_millis(last_minute_ms.saturating_sub(latest_ms));
-        let wait = if early_ms.len() < needed { spare.max(least) } else { CLOCK_PATIENCE };
-        match timeout(wait.saturating_sub(began.elapsed()), answers.next()).await {
-            Ok(Some(Ok(status))) if status.now_ms >= open_ms => {
-                open += 1;
-                latest_ms = latest_ms.max(status.now_ms);
-            }
-            Ok(Some(Ok(status))) => early_ms.push(status.now_ms),
-            Ok(Some(Err(_))) => {}
-            Ok(None) | Err(_) => break,
-        }
-        if open >= needed {
-            return Some(open_ms);
-        }
-    }
-    early_ms.sort_unstable();
-    early_ms.get(needed - 1).copied()
-}
-
-/// A moment's outage should not end the command, here any more than while it sends. Also says if there was one.
-async fn await_key(
+/// Waits for an opening that is near.
+async fn await_opening(
     client: &Client,
-    patience: Duration,
-) -> Result<(&PublicKey, bool), parmix_client::Error> {
-    let give_up = Instant::now() + patience;
-    // The first pause is short, since the cutoff may be less than a second away.
-    let (mut pause, mut had_failed) = (CLOSING_RETRY, false);
+    member: MemberId,
+    patience: Option<Duration>,
+) -> Result<Opening<'_>, parmix_client::Error> {
+    let latest = Instant::now() + patience.unwrap_or(OPENING_PATIENCE);
     loop {
-        match client.key().await {
-            Err(_) if Instant::now() + pause < give_up => tokio::time::sleep(pause).await,
-            outcome => return outcome.map(|key| (key, had_failed)),
+        match client.opening_until(member, give_up(client, patience)).await? {
+            // One server that claims that the time has come must not set the pace.
+            Opening::NotYet { left } if left < latest.saturating_duration_since(Instant::now()) => {
+                sleep(left.clamp(ASK_EVERY / 4, ASK_EVERY)).await;
+            }
+            opening => return Ok(opening),
         }
-        had_failed = true;
-        pause = ASK_EVERY.min(2 * pause);
     }
 }
 
@@ -268,7 +211,7 @@ fn read_credential(text: String, source: &RoundLocation) -> Result<Credential> {
         "-" => io::stdin().lines().next().context("standard input holds no link")??,
         _ => text,
     });
-    if text.contains('#') || text.trim().len() > LONGEST_CODE {
+    if text.contains('#') || text.chars().filter(|it| it.is_alphanumeric()).count() > LONGEST_CODE {
         return Ok(text.parse()?);
     }
     // A code does not name its round, and a node's word for the manifest could steal the ballot.
@@ -294,15 +237,14 @@ fn require_whole(round: &Round, credential: &Credential, other: Option<&Credenti
     }
 }
 
-async fn send(
+async fn conclude(
+    mut outcome: Outcome,
     client: &Client,
     submission: &Submission,
     waiting: &Waiting,
     args: &Args,
 ) -> Result<ExitCode> {
     let Terms { ballot, cast, .. } = Terms::of(client.round().manifest());
-    let first = ServerId((submission.member().index() % client.round().server_count()) as u16);
-    let mut outcome = client.submit(submission.bytes().clone(), first).await;
     if matches!(outcome, Outcome::Refused(Reason::AlreadySubmitted)) {
         // An issuer can sign its half afresh. That changes a submission's bytes, but not the ballot.
         let is_same = |receipt: &Receipt| {
@@ -323,12 +265,7 @@ async fn send(
             waiting.clear()?;
             receipt::show(args.output, client.round(), &args.receipt, &receipt, submission, false)
         }
-        Outcome::Refused(reason) => {
-            waiting.clear()?;
-            let json = json!({"outcome": "refused", "reason": reason});
-            args.output.print(json, format!("This {ballot} is NOT {cast}: {reason}."))?;
-            Ok(Exit::Wrong.into())
-        }
+        Outcome::Refused(reason) => refuse(reason, client.round(), waiting, args.output),
         Outcome::Unknown(failures) => {
             let pending = waiting.path();
             let words = format!(
@@ -340,6 +277,16 @@ async fn send(
             Ok(Exit::Unavailable.into())
         }
     }
+}
+
+fn refuse(reason: Reason, round: &Round, waiting: &Waiting, output: Output) -> Result<ExitCode> {
+    let Terms { ballot, cast, .. } = Terms::of(round.manifest());
+    if waiting.submission()?.is_some() {
+        waiting.clear()?;
+    }
+    let json = json!({"outcome": "refused", "reason": reason});
+    output.print(json, format!("This {ballot} is NOT {cast}: {reason}."))?;
+    Ok(Exit::Wrong.into())
 }
 
 fn ballot(round: &Round, member: MemberId, args: &Args) -> Result<Ballot> {

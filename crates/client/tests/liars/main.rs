@@ -3,8 +3,8 @@
 #![allow(clippy::indexing_slicing, clippy::panic, clippy::unwrap_used, reason = "this is a test")]
 
 mod following;
-mod lost_requests;
 mod nodes;
+mod opening;
 mod remixes;
 mod status;
 
@@ -17,7 +17,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use nodes::*;
 use parmix_client::{Client, Error, NodeError, Options, Outcome, Slot};
-use parmix_crypto::ServerId;
+use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::{
     Reason, Receipt,
     chain::{Block, Finality, NodeId},
@@ -25,8 +25,11 @@ use parmix_protocol::{
 
 const BRIEF: Duration = Duration::from_millis(20);
 
+/// The inputs by member, so that the first ones go round the servers in the order of their numbers.
 fn input(number: usize) -> Bytes {
-    PLAY.inputs[number].bytes().clone()
+    let mut inputs = Vec::from_iter(&PLAY.inputs);
+    inputs.sort_by_key(|input| input.member());
+    inputs[number].bytes().clone()
 }
 
 async fn submit(client: &Client, bytes: Bytes) -> Outcome {
@@ -75,13 +78,9 @@ async fn only_the_certified_key_is_taken() {
 }
 
 #[tokio::test]
-async fn near_the_cutoff_silent_servers_do_not_hold_up_the_key() {
+async fn silent_servers_do_not_hold_up_the_key() {
     let nodes = Nodes::start(|request| if request.node < 2 { None } else { honest(request) }).await;
-    let clock = || {
-        SystemTime::UNIX_EPOCH
-            + Duration::from_millis(PLAY.round().manifest().times.cutoff_ms - 250)
-    };
-    let client = nodes.client_with(Options { clock, ..untimed() });
+    let client = nodes.client_with(hedging());
     let key = tokio::time::timeout(Duration::from_secs(60), client.key()).await;
     assert_eq!(key.expect("the client waits for a timer").unwrap(), PLAY.key());
 }
@@ -179,7 +178,7 @@ async fn the_key_and_a_look_up_are_taken_after_days_of_blocks_that_were_not_fina
     Nodes::start(long).await.client().key().await.unwrap();
     let bytes = lengthened(PLAY.receipt(&input(0)), 60_000);
     let client = Nodes::start(move |_| say(bytes.clone())).await.client_with(persistent());
-    assert!(matches!(client.look_up(PLAY.inputs[0].member()).await, Ok(Slot::Used(_))));
+    assert!(matches!(client.look_up(MemberId(0)).await, Ok(Slot::Used(_))));
 }
 
 #[tokio::test]
@@ -214,7 +213,7 @@ async fn enough_refusals_are_gathered_without_waiting_for_silent_servers() {
         0 | 1 | 6 => refusal(request, Reason::Repeated),
         _ => None,
     });
-    let outcome = submit(&nodes.await.client(), input(0)).await;
+    let outcome = submit(&nodes.await.client_with(hedging()), input(0)).await;
     assert!(matches!(outcome, Outcome::Refused(Reason::Repeated)), "{outcome:?}");
 }
 
@@ -269,38 +268,29 @@ async fn one_hedge_gets_past_every_silent_server() {
     assert_eq!(nodes.asked()[3..], [0; 5]);
 }
 
-fn before_cutoff<const MS: u64>() -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_millis(PLAY.round().manifest().times.cutoff_ms - MS)
+fn before_close<const MS: u64>() -> SystemTime {
+    let times = &PLAY.round().manifest().times;
+    SystemTime::UNIX_EPOCH + Duration::from_millis(times.cutoff_ms - times.closing_ms() - MS)
+}
+
+/// A client that soon asks T+1 servers.
+fn hedging() -> Options {
+    Options { hedge: BRIEF, ..untimed() }
 }
 
 #[tokio::test]
-async fn near_the_cutoff_an_honest_server_is_asked_without_waiting_for_a_hedge() {
-    let nodes = Nodes::start(|it| if it.node < 2 { None } else { honest(it) }).await;
-    // A true clock, one that is slow, and a submission that begins just before the last two seconds.
-    for clock in [before_cutoff::<250>, before_cutoff::<1900>, before_cutoff::<2020>] {
-        assert_receipt(&nodes.client_with(Options { clock, ..untimed() }), input(0)).await;
-    }
-}
-
-#[tokio::test]
-async fn near_the_cutoff_a_lone_ballot_gets_past_lost_requests_without_waiting_for_a_retry() {
+async fn from_the_close_on_a_ballot_goes_round_silent_servers_without_waiting_for_a_hedge() {
     let nodes = Nodes::start(|it| if it.node < 5 { None } else { honest(it) }).await;
-    let lone = Options { hedge: BRIEF, closing_retry: Some(BRIEF), ..untimed() };
-    // Also one that has hedged before the last two seconds, and one in an extension.
-    for clock in [before_cutoff::<750>, before_cutoff::<2100>, before_cutoff::<0>] {
-        assert_receipt(&nodes.client_with(Options { clock, ..lone.clone() }), input(0)).await;
-    }
+    let options = Options { clock: before_close::<0>, ..untimed() };
+    assert_receipt(&nodes.client_with(options), input(0)).await;
 }
 
 #[tokio::test]
-async fn only_a_lone_ballot_near_the_cutoff_is_sent_on_before_the_retry() {
-    let nodes = Nodes::start(|_| None).await;
-    let usual = Options { hedge: BRIEF, patience: 25 * BRIEF, ..untimed() };
-    let early = Options { closing_retry: Some(BRIEF), ..usual.clone() };
-    for options in [early, Options { clock: before_cutoff::<750>, ..usual }] {
-        assert!(matches!(submit(&nodes.client_with(options), input(0)).await, Outcome::Unknown(_)));
-    }
-    assert_eq!(nodes.asked()[3..], [0; 5]);
+async fn a_ballot_that_is_cast_outlasts_the_patience_that_ends_a_submission() {
+    let nodes = Nodes::start(|it| if it.node < 4 { None } else { honest(it) }).await;
+    let client = nodes.client_with(Options { patience: BRIEF, ..hedging() });
+    assert!(matches!(submit(&client, input(0)).await, Outcome::Unknown(_)));
+    assert!(matches!(client.cast(input(0), ServerId(0)).await, Outcome::Receipt(_)));
 }
 
 /// Submits every input of the round at once, and returns how many there are.
@@ -310,11 +300,11 @@ async fn assert_all_receipts(client: &Client) -> usize {
 }
 
 #[tokio::test]
-async fn near_the_cutoff_many_submissions_get_past_silent_servers_in_few_requests() {
+async fn many_submissions_get_past_silent_servers_in_few_requests() {
     let nodes = Nodes::start(|it| if it.node < 2 { None } else { bundled(it, honest_frame) }).await;
-    let client = nodes.client_with(Options { clock: before_cutoff::<250>, ..untimed() });
+    let client = nodes.client_with(hedging());
     assert!(assert_all_receipts(&client).await > 8);
-    assert!(nodes.asked()[2] <= 2 && nodes.asked()[3..] == [0; 5], "{:?}", nodes.asked());
+    assert!(nodes.asked().iter().all(|&count| count <= 3), "{:?}", nodes.asked());
 }
 
 #[tokio::test]
@@ -354,19 +344,19 @@ async fn an_answer_in_a_bundle_does_not_wait_for_the_others() {
 }
 
 #[tokio::test]
-async fn near_the_cutoff_busy_servers_do_not_delay_the_request_to_one_with_room() {
+async fn at_the_close_busy_and_silent_servers_do_not_keep_a_ballot_from_one_with_room() {
     let nodes = Nodes::start(|request| match request.node {
         0..2 => None,
         2..6 => say(StatusCode::SERVICE_UNAVAILABLE),
         _ => honest(request),
     });
-    let options = Options { clock: before_cutoff::<250>, ..untimed() };
+    let options = Options { clock: before_close::<0>, ..untimed() };
     assert_receipt(&nodes.await.client_with(options), input(0)).await;
 }
 
 #[tokio::test]
-async fn past_the_cutoff_a_refusal_takes_only_the_requests_that_it_needs() {
-    let options = Options { clock: before_cutoff::<0>, ..untimed() };
+async fn a_refusal_takes_only_the_requests_that_it_needs() {
+    let options = untimed();
     let nodes = Nodes::start(|request| refusal(request, Reason::Closed)).await;
     let outcome = submit(&nodes.client_with(options.clone()), input(0)).await;
     assert!(matches!(outcome, Outcome::Refused(Reason::Closed)), "{outcome:?}");
@@ -379,13 +369,13 @@ async fn past_the_cutoff_a_refusal_takes_only_the_requests_that_it_needs() {
 }
 
 #[tokio::test]
-async fn near_the_cutoff_false_refusals_do_not_keep_a_ballot_from_an_honest_server() {
+async fn at_the_close_false_refusals_do_not_keep_a_ballot_from_an_honest_server() {
     let nodes = Nodes::start(|request| match request.node {
         0 | 3 => refusal(request, Reason::Closed),
         1 | 2 => say(StatusCode::SERVICE_UNAVAILABLE),
         _ => honest(request),
     });
-    let options = Options { clock: before_cutoff::<250>, ..untimed() };
+    let options = Options { clock: before_close::<0>, ..untimed() };
     assert_receipt(&nodes.await.client_with(options), input(0)).await;
 }
 

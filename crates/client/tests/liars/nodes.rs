@@ -129,7 +129,7 @@ pub fn truth(play: &Play, Request { path, body, .. }: &Request) -> Vec<u8> {
     match path.as_str() {
         _ if path.starts_with("/v1/manifest") => play.round().manifest().to_bytes(),
         "/v1/roll" => play.parties.roll.to_bytes().unwrap(),
-        "/v1/key" => play.receipt(&key_entry(play)).to_bytes(),
+        "/v1/key" | "/v1/key?keep" => play.receipt(&key_entry(play)).to_bytes(),
         "/v1/result" => play.result().to_bytes(),
         _ => play.receipt(body).to_bytes(),
     }

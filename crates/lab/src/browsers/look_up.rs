@@ -1,19 +1,16 @@
 //! The page's question whether its member has voted, and whether voting is open.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use anyhow::{Result, bail, ensure};
 use hyper::StatusCode;
 use parmix_api::{NoBallot, Voting};
+use parmix_client::schedule::{Heard, LOOK_UP_HEDGE_MS};
 use parmix_protocol::Submission;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::{network::Reply, page::Page};
 
-const PATIENCE: Duration = Duration::from_secs(5);
-/// With no outcome after this long, more servers are asked.
-const SLOW: Duration = Duration::from_secs(1);
 /// How far a server's clock may be from the page's, and how far in the last minute.
 const CLOCK_ERROR: Duration = Duration::from_secs(10);
 const CLOSING_CLOCK_ERROR: Duration = Duration::from_secs(1);
@@ -26,111 +23,77 @@ pub enum Occasion {
     Arrival,
     /// The review is shown, and the ballot will need a connection.
     Review,
+    /// The ballot waits for the proof of the opening.
+    Cast,
     /// It needs the word of T+1 servers.
     Certainty,
 }
 
-/// One server's answer, checked.
-enum Found {
-    Receipt,
-    NoBallot(Standing),
-}
-
-/// What T+1 servers must agree on.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Standing {
+/// One server's answer that the member has no ballot, checked.
+struct Word {
     voting: Voting,
     /// The cutoff, with any valid extension that the server showed.
     cutoff_ms: u64,
     is_on_time: bool,
 }
 
-/// Runs one look-up, and leaves what it learns in the page.
-pub async fn look_up(page: &Page<'_>, occasion: Occasion) {
-    let (servers, threshold) = (page.site.round.server_count(), page.site.round.threshold());
-    let query = if occasion == Occasion::Review { "?keep" } else { "" };
+/// Runs one look-up, and leaves what it learns in the page. Returns the standing, if T+1 servers agreed on one.
+pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
+    let query = if matches!(occasion, Occasion::Review | Occasion::Cast) { "?keep" } else { "" };
     let path = format!("/v1/members/{}{query}", page.member);
-    let ask = async |place| {
-        let began = Instant::now();
-        let reply = page.network.fetch(page.server_at(place), &path, None).await;
-        (place, began.elapsed(), reply.and_then(|reply| check(page, &reply, began)))
+    let ask = async |server| {
+        page.note_asked(server);
+        (Instant::now(), page.fetch(server, &path, None).await)
     };
-
-    let (began, start) = (Instant::now(), page.start.get());
-    let mut is_full = occasion == Occasion::Certainty || began >= page.cutoff();
-    let (mut asked, mut wanted) = (0, if is_full { threshold } else { 1 });
-    let (mut open, mut heard) = (FuturesUnordered::new(), Vec::new());
-    let (mut failures, mut is_slow) = (0, false);
-    page.answer_took.set(None);
-    let ended_by = loop {
-        while asked < wanted.min(servers) {
-            open.push(ask(start + asked));
-            asked += 1;
-        }
-        let (place, took, found) =
-            match timeout_at(began + if is_slow { PATIENCE } else { SLOW }, open.next()).await {
-                Ok(Some(reply)) => reply,
-                Err(_) if !is_slow => {
-                    is_slow = true;
-                    wanted = if is_full { servers } else { wanted + usize::from(failures == 0) };
-                    failures += 1;
-                    continue;
-                }
-                // One server's word that is not plain calls for T+1, even if the next server has failed.
-                Ok(None) if !is_full && !heard.is_empty() => {
-                    (is_full, failures) = (true, failures.min(threshold - 1));
-                    wanted = asked + threshold - heard.len();
-                    continue;
-                }
-                Ok(None) | Err(_) => break None,
-            };
-        let Ok(found) = found else {
-            // A page that went on after every failure would ask all nine servers of an overloaded round.
-            wanted += usize::from(failures < if is_full { threshold - 1 } else { 1 });
-            failures += 1;
-            continue;
+    let mut cutoffs_ms = BTreeMap::new();
+    let judge = |server, (began, reply): (Instant, Result<Reply>)| {
+        let Ok(word) = reply.and_then(|reply| check(page, &reply, began)) else {
+            return Heard::Failure;
         };
-        page.answer_took.set(Some(took));
-        let Found::NoBallot(standing) = found else { break Some(place) };
-        if !is_full && is_plain(page, standing) {
-            break Some(place);
-        }
-        heard.push(standing);
-        if !is_full && heard.len() == 1 {
-            wanted += 1;
-            continue;
-        }
-        is_full = true;
-        wanted = wanted.max(threshold + failures.min(threshold - 1));
-        if is_slow || heard.iter().any(|other| *other != standing) {
-            wanted = servers;
-        }
-        let agreeing = heard.iter().filter(|other| **other == standing).count();
-        if agreeing >= threshold && heard.iter().all(|other| other.cutoff_ms <= standing.cutoff_ms)
-        {
-            page.cutoff_ms.set(standing.cutoff_ms);
-            break Some(place);
-        }
+        page.answer_took.set(began.elapsed());
+        let Some(word) = word else { return Heard::Outcome(()) };
+        let is_enough = match occasion {
+            Occasion::Arrival | Occasion::Review => is_plain(page, &word),
+            Occasion::Cast => word.voting == Voting::Open,
+            Occasion::Certainty => false,
+        };
+        cutoffs_ms.insert(server, word.cutoff_ms);
+        if is_enough { Heard::Outcome(()) } else { Heard::Refusal(word.voting) }
     };
-    page.start.set(ended_by.unwrap_or(start + asked));
-    page.failed_look_ups.update(|failed| if ended_by.is_some() { 0 } else { failed + 1 });
+    let until_close_ms = || (occasion == Occasion::Cast).then(|| page.until_close_ms());
+    let (server, ending) = page.schedule(LOOK_UP_HEDGE_MS).run(until_close_ms, ask, judge).await;
+    page.first.set(server);
+
+    let mut cutoffs_ms = Vec::from_iter(cutoffs_ms.into_values());
+    cutoffs_ms.sort_unstable();
+    if let Some(&shown_ms) = cutoffs_ms.iter().rev().nth(page.site.round.threshold() - 1) {
+        page.cutoff_ms.update(|known_ms| known_ms.max(shown_ms));
+    }
+    ending.err()
 }
 
-/// Checks the reply to a request that was made at `began`.
-fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Found> {
+/// Checks the reply to a request that was made at `began`. There is no word if it is the member's receipt.
+fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Option<Word>> {
     let round = &page.site.round;
     if reply.status != StatusCode::NOT_FOUND {
         let receipt = page.site.check_receipt(&reply.body)?;
         let member = Submission::parse(round, receipt.entry.into()).map(|it| it.member().0);
         ensure!(member == Ok(page.member), "the receipt is another member's");
-        return Ok(Found::Receipt);
+        page.has_proof.set(true);
+        return Ok(None);
     }
-    let NoBallot { voting, now_ms, extension, .. } = serde_json::from_slice(&reply.body)?;
+    let NoBallot { voting, now_ms, extension, opened, .. } = serde_json::from_slice(&reply.body)?;
+    let (now, said) = (Instant::now(), page.site.instant(now_ms));
+    page.told_ahead.update(|ahead| ahead.max(said - now));
+    if voting == Voting::Open {
+        let Some(opened) = opened else { bail!("it has no proof of the opening") };
+        page.site.check_opened(&opened)?;
+        page.has_proof.set(true);
+    }
     let known_ms = page.cutoff_ms.get();
     let news = extension.filter(|it| it.cutoff_ms > known_ms && it.check(round).is_ok());
-    let (now, said) = (Instant::now(), page.site.instant(now_ms));
     let error = if now + LAST_MINUTE >= page.cutoff() { CLOSING_CLOCK_ERROR } else { CLOCK_ERROR };
-    Ok(Found::NoBallot(Standing {
+    Ok(Some(Word {
         voting,
         cutoff_ms: news.map_or(known_ms, |extension| extension.cutoff_ms),
         is_on_time: began <= said + error && said <= now + error,
@@ -138,9 +101,10 @@ fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Found> {
 }
 
 /// Whether an answer says only what the page expected, so that one server's word is enough.
-fn is_plain(page: &Page<'_>, standing: Standing) -> bool {
+fn is_plain(page: &Page<'_>, word: &Word) -> bool {
     let is_open = Instant::now() >= page.site.after_open(0);
     let voting = if is_open { Voting::Open } else { Voting::NotOpen };
     Instant::now() < page.cutoff()
-        && standing == Standing { voting, cutoff_ms: page.cutoff_ms.get(), is_on_time: true }
+        && word.is_on_time
+        && (word.voting, word.cutoff_ms) == (voting, page.cutoff_ms.get())
 }

@@ -1,5 +1,5 @@
-//! A member's visit, and what the page knows during it. "The ballot page on the network", in section 3.6 of
-//! the specification, gives every rule here and in `look_up` and `ballot`.
+//! A member's visit, and what the page knows during it. `docs/spec-clients.md` gives every rule here and in
+//! `look_up` and `ballot`.
 
 use std::{
     cell::{Cell, RefCell},
@@ -8,18 +8,26 @@ use std::{
 };
 
 use anyhow::Result;
-use parmix_crypto::Digest;
+use bytes::Bytes;
+use parmix_client::{
+    check_opened,
+    schedule::{Plan, Schedule},
+};
+use parmix_crypto::{Digest, MemberId, ServerId};
 use parmix_protocol::{Receipt, Round, chain::Inclusion};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::network::Network;
+use super::network::{Network, Reply};
 use crate::clock::Clock;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What all the pages of one process share.
 pub struct Site {
     pub round: Round,
     pub clock: Clock,
-    /// The blocks whose certificates have been verified, each as the hash of its header with that certificate.
+    /// The blocks whose certificates have been verified, each as the hash of its header with that certificate, in
+    /// the form in which it came.
     pub certified: RefCell<HashSet<Digest>>,
 }
 
@@ -28,16 +36,16 @@ pub struct Page<'a> {
     pub site: &'a Site,
     pub network: Network,
     pub member: u32,
-    /// The servers, in the order in which this member asks them.
-    order: Vec<usize>,
-    /// The place in that order at which the next look-up or ballot starts.
-    pub start: Cell<usize>,
+    /// The server at which the next look-up or ballot starts.
+    pub first: Cell<ServerId>,
     /// The manifest's cutoff, or an extension that T+1 servers have shown, in milliseconds since 1970.
     pub cutoff_ms: Cell<u64>,
     /// How long the last look-up's last answer took.
-    pub answer_took: Cell<Option<Duration>>,
-    /// How many look-ups in a row have had no outcome.
-    pub failed_look_ups: Cell<u32>,
+    pub answer_took: Cell<Duration>,
+    /// The most that a time which a server told was ahead of the device's.
+    pub told_ahead: Cell<Duration>,
+    /// Whether it holds a checked proof of the opening.
+    pub has_proof: Cell<bool>,
 }
 
 impl Site {
@@ -54,6 +62,16 @@ impl Site {
         Ok(receipt)
     }
 
+    /// Checks a proof of the opening, but each only once.
+    pub fn check_opened(&self, opened: &str) -> Result<()> {
+        let name = Digest::of(opened.as_bytes());
+        if !self.certified.borrow().contains(&name) {
+            check_opened(&self.round, opened)?;
+            self.certified.borrow_mut().insert(name);
+        }
+        Ok(())
+    }
+
     /// The instant `ms` after open.
     pub fn after_open(&self, ms: i64) -> Instant {
         self.clock.at(ms).into()
@@ -68,22 +86,42 @@ impl Site {
 impl<'a> Page<'a> {
     /// The real page starts at the server that the member's number gives. A workload names the `first`, so that
     /// it can load the servers unevenly.
-    pub fn open(site: &'a Site, network: Network, member: u32, first: usize) -> Self {
+    pub fn open(site: &'a Site, network: Network, member: u32, first: ServerId) -> Self {
         Self {
             site,
             network,
             member,
-            order: order(member, first, site.round.server_count()),
-            start: Cell::new(0),
+            first: Cell::new(first),
             cutoff_ms: Cell::new(site.round.manifest().times.cutoff_ms),
-            answer_took: Cell::new(None),
-            failed_look_ups: Cell::new(0),
+            answer_took: Cell::default(),
+            told_ahead: Cell::default(),
+            has_proof: Cell::new(false),
         }
     }
 
-    /// The server at a place in this member's order, which goes round and round.
-    pub fn server_at(&self, place: usize) -> usize {
-        self.order.get(place % self.order.len().max(1)).copied().unwrap_or(0)
+    pub fn schedule<R: Ord + Clone>(&self, hedge_ms: i64) -> Schedule<R> {
+        Schedule::new(self.plan(self.first.get(), hedge_ms))
+    }
+
+    fn plan(&self, first: ServerId, hedge_ms: i64) -> Plan {
+        Plan::new(&self.site.round, MemberId(self.member), first, hedge_ms)
+    }
+
+    /// What follows a look-up that is cancelled starts after the last server that it asked.
+    pub fn note_asked(&self, server: ServerId) {
+        self.first.set(self.plan(server, 0).order.get(1).copied().unwrap_or(server));
+    }
+
+    pub async fn fetch(&self, server: ServerId, path: &str, body: Option<&Bytes>) -> Result<Reply> {
+        timeout(REQUEST_TIMEOUT, self.network.fetch(server.index(), path, body)).await?
+    }
+
+    /// By the clock that is furthest ahead.
+    pub fn until_close_ms(&self) -> i64 {
+        let times = &self.site.round.manifest().times;
+        let close_ms = (self.cutoff_ms.get() - times.closing_ms()).saturating_sub(times.open_ms);
+        let now_ms = self.site.clock.now_ms() + 1000.0 * self.told_ahead.get().as_secs_f64();
+        (close_ms as f64 - now_ms) as i64
     }
 
     pub fn cutoff(&self) -> Instant {
@@ -96,33 +134,12 @@ impl<'a> Page<'a> {
         let mut wait = FIRST_WAIT;
         loop {
             let cutoff = self.cutoff();
-            sleep_until(cutoff.max(Instant::now()) + wait.mul_f64(jitter())).await;
+            sleep_until(cutoff.max(Instant::now()) + wait.mul_f64(rand::random_range(0.5..1.0)))
+                .await;
             if self.cutoff() == cutoff {
                 look_up().await;
             }
             wait = if self.cutoff() == cutoff { 2 * wait } else { FIRST_WAIT };
         }
     }
-}
-
-/// A random factor from ½ to 1.
-pub fn jitter() -> f64 {
-    rand::random_range(0.5..1.0)
-}
-
-/// Every server once, from `first`, in strides that depend on the member. So a failed server's members spread
-/// over the others.
-fn order(member: u32, first: usize, servers: usize) -> Vec<usize> {
-    let shares_a_factor =
-        |stride: usize| (2..=stride).any(|n| stride.is_multiple_of(n) && servers.is_multiple_of(n));
-    let strides: Vec<_> = (1..=servers).filter(|&stride| !shares_a_factor(stride)).collect();
-    let stride = strides.iter().cycle().nth(member as usize / servers % strides.len());
-    (0..servers).map(|step| (first + step * stride.unwrap_or(&1)) % servers).collect()
-}
-
-#[test]
-fn members_of_one_server_go_on_to_different_servers() {
-    assert_eq!(order(4, 4, 9), [4, 5, 6, 7, 8, 0, 1, 2, 3]);
-    assert_eq!(order(22, 4, 9), [4, 8, 3, 7, 2, 6, 1, 5, 0]);
-    assert_eq!(order(22, 0, 1), [0]);
 }

@@ -15,11 +15,13 @@ use std::{
 use anyhow::{Context, Result};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
+use parmix_api::Voting;
+use parmix_crypto::ServerId;
 use parmix_protocol::Round;
 use serde::{Deserialize, Serialize};
 use tokio::{
     task::{LocalSet, spawn_local},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::{
@@ -30,17 +32,17 @@ use super::{
     page::{Page, Site},
 };
 use crate::{
-    clients::{Answer, Outcome},
+    clients::{Answer, Outcome, stop_ms},
     clock::Clock,
     dial,
 };
 
 /// How long a member looks at the review before pressing Cast.
 const REVIEW_MS: i64 = 5000;
+/// The least time before a member who was told "not open" presses Cast again.
+const CAST_AGAIN: Duration = Duration::from_millis(100);
 /// How long a member leaves the page open once it has an outcome, and with it any connections.
 pub const LINGER: Duration = Duration::from_secs(10);
-/// The page tries for ever. A rehearsal stops it this long after Cast or the cutoff, whichever is later.
-const PATIENCE_MS: i64 = 60_000;
 
 /// All that a worker needs.
 #[derive(Serialize, Deserialize)]
@@ -157,7 +159,7 @@ impl Worker {
     async fn play(self: Rc<Self>, Visit { number, at_ms, via, member, source, bytes }: Visit) {
         let (site, clock, bytes) = (&self.site, self.site.clock, Bytes::from(bytes));
         let network = Network::new(self.internet.clone(), source);
-        let page = Page::open(site, network, member, via.into());
+        let page = Page::open(site, network, member, ServerId(via));
         let mut answer = Answer { sent_ms: at_ms as f64, ..Answer::default() };
         let mut lag_ms = 0.0;
 
@@ -165,12 +167,12 @@ impl Worker {
             sleep_until(site.after_open(at_ms)).await;
             lag_ms = clock.now_ms() - at_ms as f64;
         };
-        let gives_up = site.after_open(at_ms.max(self.job.last_cutoff_ms) + PATIENCE_MS);
+        let gives_up = site.after_open(stop_ms(at_ms, self.job.last_cutoff_ms));
         let visit = async {
             tokio::select! {
                 verdict = self.vote(&page, at_ms, &bytes, &mut answer.sent_ms) => Some(verdict),
                 () = sleep_until(gives_up) => None,
-                _ = page.watch_for_extension(async || look_up(&page, Occasion::Certainty).await) => None,
+                _ = page.watch_for_extension(async || _ = look_up(&page, Occasion::Certainty).await) => None,
             }
         };
         let ((), verdict) = tokio::join!(note_lag, visit);
@@ -197,27 +199,22 @@ impl Worker {
     /// would stop there. This goes on, since the workload says that the bytes are sent.
     async fn vote(&self, page: &Page<'_>, at_ms: i64, bytes: &Bytes, sent_ms: &mut f64) -> Verdict {
         let site = &self.site;
-        look_up(page, Occasion::Arrival).await;
-        sleep_until(site.after_open(at_ms - REVIEW_MS.min(self.job.think_ms / 2))).await;
-        // The Cast button does not wait for the review's look-up.
-        let review = async {
-            look_up(page, Occasion::Review).await;
-            std::future::pending().await
-        };
-        let cast = async {
-            sleep_until(site.after_open(at_ms)).await;
-            // The page signs nothing before the opening. Its member presses Cast again then.
-            if Instant::now() < site.after_open(0) {
-                look_up(page, Occasion::Certainty).await;
-                sleep_until(site.after_open(0)).await;
+        let [review_at, cast_at] =
+            [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
+        // The member waits for no look-up, and each gives way to the next.
+        for (occasion, until) in [(Occasion::Arrival, review_at), (Occasion::Review, cast_at)] {
+            if Instant::now() < until {
+                _ = timeout_at(until, look_up(page, occasion)).await;
             }
-            *sent_ms = site.clock.now_ms();
-            ballot::send(page, bytes).await
-        };
-        tokio::select! {
-            biased;
-            never = review => never,
-            verdict = cast => verdict,
+            sleep_until(until).await;
         }
+        *sent_ms = site.clock.now_ms();
+        while !page.has_proof.get() && look_up(page, Occasion::Cast).await == Some(Voting::NotOpen)
+        {
+            // The page signs nothing before the opening. Its member presses Cast again then.
+            sleep_until(site.after_open(0).max(Instant::now() + CAST_AGAIN)).await;
+            *sent_ms = site.clock.now_ms();
+        }
+        ballot::send(page, bytes).await
     }
 }

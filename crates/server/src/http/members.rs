@@ -34,29 +34,29 @@ pub(super) async fn member(
         return Ok(receipt.to_bytes().into_response());
     }
     let now_ms = node.clock.now_ms();
+    let opened = if progress.closed() { None } else { proof_of_opening(&api).await };
     let voting = if progress.closed() {
         Voting::Closed
-    } else if now_ms < node.round().manifest().times.open_ms {
+    } else if opened.is_none() && now_ms < node.round().manifest().times.open_ms {
         Voting::NotOpen
     } else {
         Voting::Open
     };
     let halves = progress.credentials().halves(MemberId(member)).map(HalfState::from).collect();
-    let opened = if voting == Voting::Open { proof_of_opening(&api).await } else { None };
     let answer = NoBallot { voting, halves, now_ms, extension: node.ledger.extension(), opened };
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
 }
 
 /// A quorum's clocks must have passed the opening for a block to do so. So one server can prove it to a member's page.
 async fn proof_of_opening(api: &Api) -> Option<String> {
-    let mut tried_at = match api.opened.get() {
-        Some(proof) => return Some(proof.clone()),
-        // Members do not wait for each other. Without the proof, a page asks more servers.
-        None => api.opening_tried_at.try_lock().ok()?,
-    };
+    if let Some(proof) = api.opened.get() {
+        return Some(proof.clone());
+    }
+    // No member signs without the proof, so those who come together all wait for the one reading of the block.
+    let mut tried_at = api.opening_tried_at.lock().await;
     let height = api.node.ledger.snapshot().height;
-    if *tried_at == height {
-        return None;
+    if *tried_at == height || api.opened.get().is_some() {
+        return api.opened.get().cloned();
     }
     let (block, finality) = api.node.board.finalized(height).await?;
     *tried_at = height;

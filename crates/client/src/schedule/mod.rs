@@ -2,11 +2,19 @@
 //!
 //! A [`Schedule`] has no socket, clock or source of randomness. Its times are milliseconds since its first request.
 
+mod run;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::{Round, manifest::DEFAULT_CLOSING_MS};
 
+pub use run::Heard;
+
+/// The least hedge for a ballot. It leaves time for a receipt within a second from the servers that are asked then.
+pub const BALLOT_HEDGE_MS: i64 = 300;
+/// The hedge for a look-up, which begins with a handshake. It is also the longest for a ballot.
+pub const LOOK_UP_HEDGE_MS: i64 = 1000;
 const FIRST_PAUSE_MS: i64 = 1000;
 const LONGEST_PAUSE_MS: i64 = 4000;
 /// Each random number is below this.
@@ -116,6 +124,11 @@ impl<R: Ord + Clone> Schedule<R> {
         self.queue.front().copied()
     }
 
+    /// Whether `server` has a request open.
+    pub fn awaits(&self, server: ServerId) -> bool {
+        self.open.iter().any(|&(_, asked)| asked == server)
+    }
+
     /// The requests that are due. Call this after each event, and at [`wake_ms`](Self::wake_ms).
     /// `random` gives numbers below [`RANDOM_RANGE`].
     pub fn poll(&mut self, now_ms: i64, mut random: impl FnMut() -> u16) -> Vec<Request> {
@@ -132,7 +145,7 @@ impl<R: Ord + Clone> Schedule<R> {
             let mut servers = self.queue.clone();
             servers
                 .retain(|server| !self.refusers.get(reason).is_some_and(|it| it.contains(server)));
-            servers.retain(|server| self.open.iter().all(|(_, asked)| asked != server));
+            servers.retain(|&server| !self.awaits(server));
             self.sweep = Sweep::Done;
             // These begin no pause, which would delay the servers that were passed over.
             requests.extend(servers.into_iter().map(|server| self.ask(server)));
@@ -181,7 +194,7 @@ impl<R: Ord + Clone> Schedule<R> {
             i64::MAX
         } else {
             let pause_ms = self.last_ms.max(FIRST_PAUSE_MS).min(self.longest_ms);
-            self.last_ms + pause_ms * (range + self.random) / (2 * range)
+            self.last_ms + (pause_ms * (range + self.random) / (2 * range)).max(1)
         };
         let Some(close_ms) = self.close_ms else { return unhurried_ms };
         // Clients that were all waiting at the close must not go on in step.

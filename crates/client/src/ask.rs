@@ -1,0 +1,117 @@
+//! Putting one question to the servers by a [`Schedule`], and the clocks that say when the close comes.
+
+use std::{
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    time::{Duration, SystemTime},
+};
+
+use parmix_crypto::ServerId;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Client, Failures, NodeError,
+    http::Answer,
+    schedule::{Heard, Plan, Schedule},
+};
+
+/// How far the times that servers have told were from the device's clock.
+#[derive(Default)]
+pub(crate) struct ToldTimes {
+    /// At least 0.
+    most_ahead_ms: AtomicI64,
+    /// At most 0.
+    most_behind_ms: AtomicI64,
+}
+
+impl Client {
+    /// Asks until there is an outcome or a final refusal. If `stop` comes first, says what each server did.
+    ///
+    /// `judge` gives an outcome, a refusal, or the fault of the answer.
+    pub(crate) async fn ask_by_plan<T, R, F>(
+        &self,
+        plan: Plan,
+        stop: impl Future<Output = ()>,
+        ask: impl FnMut(ServerId) -> F,
+        mut judge: impl FnMut(ServerId, Answer) -> Result<Result<T, R>, NodeError>,
+    ) -> Result<(ServerId, Result<T, R>), Failures>
+    where
+        R: Ord + Clone + ToString,
+        F: Future<Output = Result<Answer, NodeError>>,
+    {
+        let mut faults = vec![None; self.round().server_count()];
+        let hear = |server: ServerId, answer: F::Output| {
+            let status = answer.as_ref().map_or(0, |answer| answer.status.as_u16());
+            let (heard, fault) = match answer.and_then(|answer| judge(server, answer)) {
+                Ok(Ok(outcome)) => return Heard::Outcome(outcome),
+                Ok(Err(reason)) => {
+                    let fault = NodeError::Declined { status, message: reason.to_string() };
+                    (Heard::Refusal(reason), fault)
+                }
+                Err(fault) => (Heard::Failure, fault),
+            };
+            if let Some(last) = faults.get_mut(server.index()) {
+                *last = Some(fault);
+            }
+            heard
+        };
+        let mut schedule = Schedule::new(plan);
+        tokio::select! {
+            biased;
+            ending = schedule.run(|| Some(self.until_close_ms()), ask, hear) => return Ok(ending),
+            () = stop => {}
+        }
+        let mut failures = Failures::default();
+        for ((server, endpoint), fault) in self.round().servers().zip(self.servers()).zip(faults) {
+            if let Some(fault) = fault.or(schedule.awaits(server).then_some(NodeError::Slow)) {
+                failures.note(&endpoint.url, fault);
+            }
+        }
+        Err(failures)
+    }
+
+    /// Ends when no ballot can get in any more, and not before [`Options::patience`](crate::Options::patience) has
+    /// passed. The device's clock and every time that a server has told must be that long past the latest cutoff
+    /// to which the vote could be extended.
+    pub async fn past_every_cutoff(&self) {
+        /// The clock is read again this often, since it may be set.
+        const RECHECK: Duration = Duration::from_secs(1);
+        let (times, patience) = (&self.round().manifest().times, self.0.options.patience);
+        let latest = Duration::from_millis(times.cutoff_ms.max(times.latest_cutoff_ms));
+        let began = Instant::now();
+        loop {
+            let earliest_ms =
+                self.device_ms().saturating_add(self.0.told.most_behind_ms.load(Relaxed));
+            let past =
+                Duration::from_millis(earliest_ms.max(0).unsigned_abs()).saturating_sub(latest);
+            if past.min(began.elapsed()) > patience {
+                return;
+            }
+            sleep(RECHECK).await;
+        }
+    }
+
+    pub(crate) fn note_time(&self, told_ms: u64) {
+        let ahead_ms = signed(told_ms).saturating_sub(self.device_ms());
+        self.0.told.most_ahead_ms.fetch_max(ahead_ms, Relaxed);
+        self.0.told.most_behind_ms.fetch_min(ahead_ms, Relaxed);
+    }
+
+    /// By the clock that is furthest ahead, so that a liar can only make the client hurry.
+    fn until_close_ms(&self) -> i64 {
+        let times = &self.round().manifest().times;
+        let now_ms = self.device_ms().saturating_add(self.0.told.most_ahead_ms.load(Relaxed));
+        signed(times.cutoff_ms - times.closing_ms()).saturating_sub(now_ms)
+    }
+
+    fn device_ms(&self) -> i64 {
+        millis((self.0.options.clock)().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+    }
+}
+
+pub(crate) fn millis(duration: Duration) -> i64 {
+    duration.as_millis().try_into().unwrap_or(i64::MAX)
+}
+
+fn signed(ms: u64) -> i64 {
+    ms.try_into().unwrap_or(i64::MAX)
+}
