@@ -268,9 +268,9 @@ async fn one_hedge_gets_past_every_silent_server() {
     assert_eq!(nodes.asked()[3..], [0; 5]);
 }
 
-fn before_close<const MS: u64>() -> SystemTime {
-    let times = &PLAY.round().manifest().times;
-    SystemTime::UNIX_EPOCH + Duration::from_millis(times.cutoff_ms - times.closing_ms() - MS)
+/// A clock that stands a second after the close.
+fn closing() -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(PLAY.round().manifest().times.close_ms + 1000)
 }
 
 /// A client that soon asks T+1 servers.
@@ -281,7 +281,7 @@ fn hedging() -> Options {
 #[tokio::test]
 async fn from_the_close_on_a_ballot_goes_round_silent_servers_without_waiting_for_a_hedge() {
     let nodes = Nodes::start(|it| if it.node < 5 { None } else { honest(it) }).await;
-    let options = Options { clock: before_close::<0>, ..untimed() };
+    let options = Options { clock: closing, ..untimed() };
     assert_receipt(&nodes.client_with(options), input(0)).await;
 }
 
@@ -350,7 +350,7 @@ async fn at_the_close_busy_and_silent_servers_do_not_keep_a_ballot_from_one_with
         2..6 => say(StatusCode::SERVICE_UNAVAILABLE),
         _ => honest(request),
     });
-    let options = Options { clock: before_close::<0>, ..untimed() };
+    let options = Options { clock: closing, ..untimed() };
     assert_receipt(&nodes.await.client_with(options), input(0)).await;
 }
 
@@ -375,7 +375,7 @@ async fn at_the_close_false_refusals_do_not_keep_a_ballot_from_an_honest_server(
         1 | 2 => say(StatusCode::SERVICE_UNAVAILABLE),
         _ => honest(request),
     });
-    let options = Options { clock: before_close::<0>, ..untimed() };
+    let options = Options { clock: closing, ..untimed() };
     assert_receipt(&nodes.await.client_with(options), input(0)).await;
 }
 

@@ -11,7 +11,7 @@ use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::chain::Block;
 use tokio::time::{sleep, timeout};
 
-use crate::{BRIEF, assert_receipt, before_close, input, nodes::*};
+use crate::{BRIEF, assert_receipt, closing, input, nodes::*};
 
 fn open_ms() -> u64 {
     PLAY.round().manifest().times.open_ms
@@ -50,7 +50,7 @@ async fn neither_clocks_nor_any_number_of_servers_words_prove_the_opening() {
     std::sync::LazyLock::force(&OTHER);
     for script in scripts {
         let nodes = looking_up(script).await;
-        let client = nodes.client_with(Options { clock: before_close::<250>, ..untimed() });
+        let client = nodes.client_with(Options { clock: closing, ..untimed() });
         // A server is asked only once the answer of the one before it has been judged, or after a pause.
         let has_asked_enough = async {
             while nodes.asked()[3] == 0 {
@@ -114,7 +114,7 @@ async fn a_client_gives_up_only_when_every_clock_is_past_the_latest_cutoff() {
         SystemTime::UNIX_EPOCH + Duration::from_millis(latest_ms + 86_400_000)
     };
     let with = |clock| nodes.client_with(Options { clock, patience: BRIEF, ..untimed() });
-    let (late, timely, fast) = (with(a_day_late), with(before_close::<0>), with(a_day_late));
+    let (late, timely, fast) = (with(a_day_late), with(closing), with(a_day_late));
     opening(&fast).await;
     tokio::time::pause();
     let gives_up = async |client: &Client| {
