@@ -1,6 +1,6 @@
 # Bug 06: two restarts in the drain let three liars seal out an accepted ballot
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [closing-period](closing-period.md). It was fixed in the drain, which is gone. [tests-of-the-closing-period](tests-of-the-closing-period.md) names the tests that guard against it now.
 
 **How it showed.** An honest server accepted a ballot, and a quorum held it in time. Two servers then restarted with whole disks, and the network let
 only empty blocks through. After 46 blocks a seal without the ballot had eleven votes. A reviewer of what this journal admits made the case.

@@ -1,6 +1,6 @@
 # Bug 102: liars and a slow clock together get late ballots counted
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [closing-period](closing-period.md). It was fixed in the drain, which is gone. [tests-of-the-closing-period](tests-of-the-closing-period.md) names the tests that guard against it now.
 
 **How it showed.** With three liars and one honest clock 4 s slow, 27 of 50 ballots that were first sent 1.3 to 4 s after the cutoff were counted. One liar and three slow clocks did the same. A tester of the core found it.
 

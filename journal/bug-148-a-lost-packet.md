@@ -1,6 +1,6 @@
 # Bug 148: one lost packet on each of a few links extended a calm vote
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [closing-period](closing-period.md). It was fixed in the drain, which is gone. [tests-of-the-closing-period](tests-of-the-closing-period.md) names the tests that guard against it now.
 
 **How it showed.** With three servers dead, 40 to 120 ms of delay and 1% loss, a tester of the cutoff saw 2 of 9 calm votes extended, and later 1 of 3.
 

@@ -1,6 +1,9 @@
 # Bug 155: a fast clock that was mended long before the cutoff still moved it
 
-2027-01-06. In force. Fixed in part.
+2027-01-06. In force. Fixed, with [the closing period](closing-period.md).
+
+**The last part.** The closing period alone did not mend it. A clock that showed a time just past the cutoff for 2 s found no words, and consented. So a server now counts those 2 s from the cutoff by most nodes' clocks, if its own is ahead of theirs.
+If all clocks are forged alike, none is ahead, and they consent as before. `clocks_that_were_fast_for_a_while_leave_no_consent` fails without that. The rest of this entry is about the drain.
 
 **How it showed.** The checker of the promises put five servers' clocks a day ahead, one at a time and for 2.5 s each, over a minute before the cutoff. The cutoff moved by a minute. With four the seal was 5 s late.
 

@@ -1,6 +1,10 @@
 # Bug 27: overload at the cutoff loses timely ballots
 
-2027-01-06. In force. Fixed, as far as `auto_extend` reaches. The rest is open.
+2027-01-06. Replaced by [closing-period](closing-period.md), which fixes it as far as the allowance reaches.
+
+**Since then.** Every gap below was a race in the last second, between a member who had no time to try again and nodes that had to notice. A timely ballot now has a whole closing period.
+`a_blackout_that_no_node_notices_loses_nothing_wherever_it_falls` drops every packet for 200 or 900 ms at each quarter second of it, and `a_stutter_with_no_node_to_spare_moves_nothing` guards the other side.
+Two limits stay, and are in the promise: overload that outlasts the allowance, and servers that hear each other while members cannot reach them for most of a period. The rest of this entry is about the drain.
 
 **How it showed.** A few per cent over capacity, 1,300 timely ballots were lost, one of them cast 34 s early. `auto_extend` was off by default. With it on, a tester of the port
 lost 5,440 and 3,833 of 16,500 ballots to a surge of 4 s. A reviewer of what this journal admits showed that an outage of 1.8 s over the cutoff moved nothing, and read that a proxy's

@@ -1,6 +1,6 @@
 # Bug 28: with `auto_extend`, the seal waits over a minute for dead servers
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [closing-period](closing-period.md). It was fixed in the drain, which is gone. [tests-of-the-closing-period](tests-of-the-closing-period.md) names the tests that guard against it now.
 
 **How it showed.** Two servers restarted in the last minute, and later three others died. The seal came 68 to 83 s late, no extension resulted, and status blamed overload. The checker of the promises found it.
 

@@ -1,6 +1,6 @@
 # Bug 59: liars delay relays, or fill thin links in the drain
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [closing-period](closing-period.md). It was fixed in the drain, which is gone. [tests-of-the-closing-period](tests-of-the-closing-period.md) names the tests that guard against it now.
 
 **Consents.** A message of consents takes up to 81 checks of a signature, and was handled on the threads that relay ballots. A reviewer of the board had three liars stretch a victim's heartbeats from 250 to 740 ms.
 Consents now go to the threads for slow work. Each peer's messages are still read in order, so its consents come before its report. `consents_are_checked_on_a_thread_for_slow_work` failed before. We did not rerun the reviewer's flood.

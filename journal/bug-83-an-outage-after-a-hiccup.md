@@ -1,6 +1,6 @@
 # Bug 83: after a hiccup, `auto_extend` misses an outage of 4 to 10 s
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [closing-period](closing-period.md). It was fixed in the drain, which is gone. [tests-of-the-closing-period](tests-of-the-closing-period.md) names the tests that guard against it now.
 
 **How it showed.** Packets between nodes were 0.9 s late for a moment. Later every node was cut off for the last 4.3 s. No server consented, and over 60 timely ballots were refused.
 A tester of networks with delay found it.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, bail};
+use jiff::Timestamp;
 use parmix_client::{Client, Options};
 use parmix_crypto::ServerId;
 use parmix_protocol::{BadExtension, Consent, ExtensionState, Round, Signed, Stage, chain::NodeId};
@@ -88,13 +89,17 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (until, nodes) = (utc(consent.cutoff_ms), round.manifest().node_count());
     let (words, exit) = match outlook {
         Outlook::Certain => {
-            (format!("The cutoff is now {until}. That is certain."), ExitCode::SUCCESS)
+            let close = utc(consent.cutoff_ms - times.closing_ms());
+            let words = format!(
+                "The cutoff is now {until}. That is certain.\nTell the members to vote by {close}."
+            );
+            (words, ExitCode::SUCCESS)
         }
         Outlook::TooLate => {
             ("It is too late: the board takes no more submissions.".to_owned(), Exit::Wrong.into())
         }
         Outlook::Overtaken => {
-            let later = later_ms.map_or("`parmix status` shows it".into(), utc);
+            let later = later_ms.map_or("`parmix status` shows it".into(), exact);
             let words = format!(
                 "{until} is NOT the cutoff: a majority has agreed to a later one ({later}).\n\
                  Run this with that time, to learn whether it is certain."
@@ -125,6 +130,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     args.output.print(json, words)?;
     Ok(exit)
+}
+
+/// A time as `--until` takes it. The cutoffs that servers choose by themselves are no whole seconds.
+fn exact(ms: u64) -> String {
+    let time = i64::try_from(ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    time.map_or_else(|| utc(ms), |time| time.strftime("%F %T%.f+00:00").to_string())
 }
 
 /// How many nodes can block a seal: without their votes, no quorum is left for one.
@@ -177,6 +188,13 @@ mod tests {
         assert_eq!(outlook(5, &[(Held, 7), (TooLate, 3)]), Outlook::Certain);
         assert_eq!(outlook(5, &[(OnBoard, 4)]), Outlook::Certain);
         assert_eq!(outlook(5, &[(OnBoard, 3), (TooLate, 4)]), Outlook::TooLate);
+    }
+
+    #[test]
+    fn a_later_cutoff_is_shown_so_that_an_operator_can_give_the_very_same() {
+        for ms in [1_800_000_020_000, 1_800_000_020_001, 1_800_001_799_999] {
+            assert_eq!(time::absolute(&exact(ms)).unwrap(), ms);
+        }
     }
 
     #[test]

@@ -173,7 +173,8 @@ impl Closing {
             self.note_trouble(Trouble::Absent, last.clock_ms.min(clock_ms), clock_ms);
         }
 
-        match clock_ms.checked_sub(self.period.cutoff_ms) {
+        // A consent cannot be taken back, so a clock that is ahead of most must not start the wait for one.
+        match clock_ms.checked_sub(self.period.cutoff_ms.saturating_add(reading.clock_lead_ms)) {
             None => (self.unbroken_ms, self.waited_ms) = (0, 0),
             Some(past_ms) if had_quorum => {
                 self.unbroken_ms += elapsed_ms.min(past_ms);

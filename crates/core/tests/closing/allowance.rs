@@ -86,6 +86,19 @@ fn a_server_consents_only_after_two_unbroken_seconds_with_a_quorum() {
     assert_eq!(net.node(0).consents(), []);
 }
 
+/// One after another, five servers' clocks show a time just past the cutoff, for longer than a server's patience.
+#[test]
+fn clocks_that_were_fast_for_a_while_leave_no_consent() {
+    let mut net = Net::well_until(CLOSE - 2500);
+    for server in 0..5 {
+        net.skews_ms[server] = (C - net.now_ms) as i64;
+        net.run_until(net.now_ms + PATIENCE_MS + 300, &ALL);
+        net.skews_ms[server] = 0;
+    }
+    assert!(net.now_ms < C && net.node(10).consents().is_empty());
+    assert!(net.run_to_seal(&ALL) == 0 && net.cutoff_on_board() == C);
+}
+
 #[test]
 fn servers_that_return_on_both_sides_of_a_rung_agree_on_the_next() {
     let mut net = Net::well_until(CLOSE);

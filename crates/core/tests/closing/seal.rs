@@ -159,3 +159,15 @@ fn a_server_whose_clock_is_fast_takes_ballots_for_others_to_propose_and_seals_no
     assert!(net.view(0, &ALL) && net.view(1, &ALL[1..]));
     assert!(net.is_input(&ballot) && !net.is_sealed());
 }
+
+/// With three servers dead every link is needed, and here all stand still while lost packets are sent again.
+#[test]
+fn a_stutter_with_no_node_to_spare_moves_nothing() {
+    for before_ms in [G + 500, G / 2, 1200, 1000, 500] {
+        let mut net = Net::well_until(CLOSE - 2000);
+        net.run_until(C - before_ms, &HONEST);
+        net.run_apart_until(C - before_ms + 1000, &[&HONEST[..4], &HONEST[4..]]);
+        net.run_until(net.now_ms.max(C) + 300, &HONEST);
+        assert!(net.view(0, &HONEST) && net.is_sealed(), "{before_ms} ms before the cutoff");
+    }
+}

@@ -274,7 +274,7 @@ async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error
     Ok(())
 }
 
-/// Nobody waits for the answer, so it need not be saved before the next tick.
+/// Nobody waits for the answer, and an extension that it completes is saved before any vote.
 fn take_consent(core: &Core, consent: Signed<Consent>, now: Now) {
     drop(core.handle(Event::OwnConsent(consent), now));
 }

@@ -82,6 +82,25 @@ fn an_outage_or_a_flood_that_ends_two_periods_before_the_allowance_or_sooner_los
     assert!(play_all(&scenarios).iter().all(|report| report.saw("input owed")));
 }
 
+/// Every packet is lost, for too short a time to spoil a word. Three liars keep what they are given.
+#[test]
+fn a_blackout_that_no_node_notices_loses_nothing_wherever_it_falls() {
+    let cut = Harm::Cut { peers: Vec::from_iter(0..11), one_way: false };
+    let mut scenarios = Vec::new();
+    for at_ms in (CLOSE_MS - 1000..CUTOFF_MS).step_by(250) {
+        for for_ms in [200, 900] {
+            let mut scenario = Scenario { ends_at_seal: true, ..round(at_ms, AUTO_EXTEND_MS) };
+            for (node, harm) in (0..11).flat_map(|node| [(node, &cut), (node, &Harm::Unreachable)])
+            {
+                let strike = Strike::for_good(node, Cue::Start, at_ms, harm.clone());
+                scenario.strikes.push(strike.lasting(for_ms));
+            }
+            scenarios.push((6..9).fold(scenario, |it, liar| it.with_lie(liar, Name::Censor)));
+        }
+    }
+    assert!(play_all(&scenarios).iter().all(|report| report.saw("input owed")));
+}
+
 /// The extension by hand is longer than the whole allowance.
 #[test]
 fn the_allowance_starts_afresh_after_an_extension_by_hand() {

@@ -14,7 +14,7 @@ use parmix_protocol::{Reason, Submission, ballot::Ballot};
 
 use super::{World, issuer::new_key, setup::SPARE_MEMBERS};
 use crate::{
-    scenario::{CLOSING_MS, CUTOFF_MS, Demand, OPEN_MS, TOLERANCE_MS},
+    scenario::{CLOSING_MS, CUTOFF_MS, Demand, Harm, OPEN_MS, TOLERANCE_MS},
     watch::Content,
 };
 
@@ -275,7 +275,7 @@ impl World {
 
     /// What a node's HTTP handler does with its core.
     fn take(&mut self, node: usize, call: Call) {
-        if self.is_flooded(node) {
+        if self.harms(node).any(|harm| matches!(harm, Harm::Flood | Harm::Unreachable)) {
             return;
         }
         let submission = self.clients[call.client].submission.clone().unwrap();
