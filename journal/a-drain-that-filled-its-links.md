@@ -1,6 +1,6 @@
 # A drain that filled its own links
 
-2027-01-05. In force. It adds to [the-drain](the-drain.md).
+2027-01-05. Replaced by [closing-period](closing-period.md).
 
 ## The problem
 

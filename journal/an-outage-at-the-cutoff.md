@@ -1,6 +1,6 @@
 # An outage at the cutoff
 
-2027-01-05. In force. It adds to the extensions of [the-drain](the-drain.md). Bugs [27](bug-27-overload-at-the-cutoff.md), [28](bug-28-a-held-seal.md) and
+2027-01-05. Replaced by [closing-period](closing-period.md).
 [83](bug-83-an-outage-after-a-hiccup.md) have since changed what is cause, and how long a signer holds back.
 
 ## The problem

@@ -1,6 +1,6 @@
 # The drain, and extensions of the cutoff
 
-2027-01-05. In force. [an-outage-at-the-cutoff](an-outage-at-the-cutoff.md) adds the automatic extension, and holding back the seal.
+2027-01-05. Replaced by [closing-period](closing-period.md).
 
 **The problem.** Version 1 sealed with the first block dated at the cutoff, and refused whatever was on its way: 562 ballots with no fault
 at full size, 473 when one server was killed 0.9 s before the cutoff, and up to 5,800 with three liars. Two smaller faults had one cause
