@@ -560,14 +560,14 @@ fn a_roll_gives_letters_for_one_round_only() {
     desk.letters(LIST).unwrap();
     let manifest = desk.read("manifest.json");
     let corrected = PLAN.replace("Vote", "Poll");
-    assert!(desk.propose(&corrected).unwrap_err().contains("begin again with new codes"));
+    assert!(desk.propose(&corrected).unwrap_err().contains("can no longer be corrected"));
 
     desk.write("manifest.json", &manifest.replace("Vote", "Poll"));
     assert!(desk.run(INVITE).unwrap_err().contains("has given letters for another round"));
     desk.write("manifest.json", &manifest);
 
     desk.run("forget --everything").unwrap();
-    assert!(desk.propose(&corrected).unwrap_err().contains("begin again with new codes"));
+    assert!(desk.propose(&corrected).unwrap_err().contains("can no longer be corrected"));
     assert!(!desk.has("letters.secret") && !desk.has("issuer.secret"));
 }
 
@@ -582,13 +582,18 @@ fn a_copy_of_a_folder_neither_repeats_its_codes_nor_adds_a_second_round() {
     let plan = PLAN.replace("\"federation\"", &federation);
     assert!(copy.propose(&plan).unwrap().contains("This replaces round"));
 
-    desk.letters(LIST).unwrap();
+    assert!(desk.letters(LIST).unwrap_err().contains("replaces this one"));
+    copy.letters(LIST).unwrap();
     for complaint in
-        [copy.letters(LIST).unwrap_err(), copy.propose(&plan.replace("Vote", "Poll")).unwrap_err()]
+        [desk.letters(LIST).unwrap_err(), desk.propose(&PLAN.replace("Vote", "Poll")).unwrap_err()]
     {
-        assert!(complaint.contains("gave the letters of round"), "{complaint}");
+        assert!(
+            complaint.contains("gave the letters of round")
+                || complaint.contains("replaces this one"),
+            "{complaint}"
+        );
     }
-    assert!(!copy.has("letters"));
+    assert!(!desk.has("letters"));
 }
 
 /// T liars and a server that lags can show a slot as it was before the last reissue. If the issuer then signed
@@ -782,7 +787,8 @@ fn the_guide_stays_short() {
 #[test]
 fn the_guide_s_translated_round_is_valid() {
     let desk = Desk::with_manifest();
-    let example = GUIDE.split("```").find_map(|it| it.strip_prefix("toml file=translated.toml"));
+    let page = include_str!("../../../docs/languages.md");
+    let example = page.split("```").find_map(|it| it.strip_prefix("toml file=translated.toml"));
     let mut plan: toml::Table = desk.read("round.toml").parse().unwrap();
     plan.extend(example.unwrap().parse::<toml::Table>().unwrap());
     let shown = desk.preview(&plan.to_string()).unwrap();

@@ -33,15 +33,14 @@ pub fn from_toml<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     let text = decode(bytes).map_err(|error| error.to_string())?;
     toml::from_str(&text).map_err(|error: toml::de::Error| {
         // A word processor or a web page puts these in, and they look like what TOML wants.
-        let mut at_fault = error.span().and_then(|span| text.get(span)).unwrap_or_default().chars();
-        let hint = match at_fault
-            .find(|it| matches!(it, '\u{a0}' | '\u{202f}' | '“' | '”' | '‘' | '’' | '„'))
-        {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        let line = text.lines().nth(before.matches('\n').count()).unwrap_or_default();
+        let hint = match line.chars().find(|it| "\u{a0}\u{202f}“”‘’„".contains(*it)) {
             _ if text.parse::<toml::Table>().is_ok() => "",
             Some(space) if space.is_whitespace() => {
-                "It has a no-break space there; type a plain one."
+                "That line has a no-break space; type a plain one."
             }
-            Some(_) => "It has curly quotes there; type straight ones.",
+            Some(_) => "That line has curly quotes; TOML takes only straight ones around a text.",
             None => "",
         };
         format!("{error}{hint}")

@@ -43,7 +43,11 @@ impl List {
     fn read_all(paths: &[PathBuf], id_column: &str) -> Result<Self> {
         let advice = "name the one that tells members apart, such as a membership number, as id_column in round.toml";
         let read = |path| {
-            Self::new(Table::read(path, Key { heading: id_column, advice })?, id_column, true)
+            Self::new(
+                Table::read(path, Key { heading: id_column, advice, is_prose: false })?,
+                id_column,
+                true,
+            )
         };
         let (first, others) = paths.split_first().context("members names no file")?;
         let mut list = read(first)?;

@@ -71,8 +71,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
 /// A row that matches no comment is refused: the comment that was meant would stay in view.
 fn read_list(path: &Path, record: &Path, round: RoundId) -> Result<BTreeSet<Digest>> {
-    let key =
-        Key { heading: "comment", advice: "keep the first line of `parmix result --comments`" };
+    let key = Key {
+        heading: "comment",
+        advice: "keep the first line of `parmix result --comments`",
+        is_prose: true,
+    };
     let table = Table::read(path, key)?;
     let column = table.column(key.heading)?;
     let rows = table.rows().enumerate();

@@ -98,7 +98,11 @@ impl Plan {
         let column = self.constituency_column.as_deref().context("set constituency_column too")?;
         let table = Table::read(
             path,
-            Key { heading: "name", advice: "put that above the candidates' names" },
+            Key {
+                heading: "name",
+                advice: "put that above the candidates' names",
+                is_prose: false,
+            },
         )?;
         let (home, title, description) =
             (table.column(column)?, table.column("name")?, table.position("description")?);

@@ -32,6 +32,8 @@ pub struct Key<'a> {
     pub heading: &'a str,
     /// What to do about a file that lacks it.
     pub advice: &'a str,
+    /// Whether its cells are free text. Only then is a separator under a lone heading taken for part of the cell.
+    pub is_prose: bool,
 }
 
 /// Rows in one allocation, since a list can have millions.
@@ -155,7 +157,7 @@ impl Table {
     }
 
     fn new(path: &Path, mut rows: Rows, mut dialect: Dialect, key: Key<'_>) -> Result<Self> {
-        let Key { heading, advice } = key;
+        let Key { heading, advice, .. } = key;
         let Some((above, headings)) = rows.find_headings(key) else {
             let row =
                 rows.likely_headings().with_context(|| format!("{} is empty", path.display()))?;
@@ -166,8 +168,14 @@ impl Table {
             );
         };
         // A list that was sorted together with its headings has members above them.
-        let is_wide = headings.filled_width() > 1;
-        if let Some(row) = rows.iter().take(above).find(|row| !(is_wide && row.is_title())) {
+        // Under a lone heading every row is a single cell, so a title must also differ from those below.
+        let has_space = |row: Row<'_>| row.cell(0).trim().contains(' ');
+        let is_title = |row: &Row<'_>| {
+            let stands_out = || has_space(*row) && !rows.iter().skip(above + 1).any(has_space);
+            row.text.starts_with("sep=")
+                || (row.is_title() && (headings.filled_width() > 1 || stands_out()))
+        };
+        if let Some(row) = rows.iter().take(above).find(|row| !is_title(row)) {
             return Err(refusal(
                 path,
                 &[format!(
@@ -343,4 +351,19 @@ fn refusal(path: &Path, problems: &[String]) -> anyhow::Error {
         path.display(),
         shown.join("\n  ")
     )
+}
+
+#[test]
+fn a_table_of_one_column_loses_no_row_and_splits_no_comment() {
+    let read = |text: &str, is_prose| {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, text)?;
+        let table = Table::read(file.path(), Key { heading: "key", advice: "", is_prose })?;
+        anyhow::Ok(Vec::from_iter(table.rows().map(|row| row.text)).join("/"))
+    };
+    assert_eq!(read("sep=;\nLate members\n\nkey\n1\n2", false).unwrap(), "1/2");
+    assert_eq!(read("key\nYes, please\n\"a; b\"", true).unwrap(), "Yes, please/a; b");
+    for unsure in ["key\n1,Ada\n2", "ada\nkey\nbo", "Ada Lee\nkey\nBo Berg"] {
+        assert!(read(unsure, false).is_err(), "{unsure}");
+    }
 }

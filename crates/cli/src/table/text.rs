@@ -51,10 +51,12 @@ pub fn read(path: &Path, key: Key<'_>) -> Result<(Rows, Dialect)> {
 /// The separator with which the key is a heading, or else the one that gives the most headings.
 fn delimiter_of(text: &str, key: Key<'_>) -> u8 {
     let rank = |&delimiter: &u8| {
-        let start = parse(text, delimiter, MOST_ROWS_ABOVE).unwrap_or_default();
+        let start = parse(text, delimiter, if key.is_prose { usize::MAX } else { MOST_ROWS_ABOVE })
+            .unwrap_or_default();
         let headings = start.find_headings(key).map(|(_, row)| row);
         let width = headings.or(start.likely_headings()).map(|row| row.cells().count());
-        (headings.map_or(u32::MAX, |row| row.line), Reverse(width))
+        let is_split = key.is_prose && start.iter().any(|row| Some(row.filled_width()) > width);
+        (headings.map_or(u32::MAX, |row| row.line), Reverse(width), is_split)
     };
     DELIMITERS.into_iter().min_by_key(rank).unwrap_or(b',')
 }
