@@ -1,4 +1,4 @@
-"""The member's clock is half an hour ahead of the servers', for which the round has not opened. An outage ends at the second try for the key."""
+"""The member's clock is half an hour ahead of the servers', for which the round has not opened. An outage ends at the second request to a server."""
 
 from rig import promise
 from rig.links import Relayed
@@ -7,13 +7,13 @@ BUSY = b"HTTP/1.1 503 \r\ncontent-length: 0\r\n\r\n"
 
 
 class Interrupted(Relayed):
-    is_down, posts, asked_for_key = False, 0, set()
+    is_down, posts, asked = False, 0, set()
 
     async def intercept(self, name, request):
         self.posts += request.startswith(b"POST")
-        if self.is_down and b"/v1/key" in request:
-            self.is_down = name not in self.asked_for_key
-            self.asked_for_key.add(name)
+        if self.is_down:
+            self.is_down = name not in self.asked
+            self.asked.add(name)
         return BUSY if self.is_down else None
 
 

@@ -12,7 +12,7 @@ class Few(Relayed):
     silent = ()
 
     async def intercept(self, name, request):
-        if name in self.silent and b"/v1/status" in request:
+        if name in self.silent and (b"/v1/status" in request or b"/v1/members" in request):
             await asyncio.sleep(60)
 
 

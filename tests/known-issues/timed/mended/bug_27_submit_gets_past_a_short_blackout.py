@@ -1,4 +1,4 @@
-"""Three of nine servers are silent. Members run `parmix submit` in a blackout of 200 ms, which ends 400 ms before the cutoff."""
+"""Three of nine servers are silent. Members run `parmix submit` in a blackout of 200 ms, which ends 400 ms before the close."""
 
 import json
 import subprocess
@@ -27,14 +27,16 @@ def wait_until(moment):
 def lost(cluster, folder, silent, is_extended=False, by_url=False, spared=None):
     """How many members have no receipt. The blackout does not reach the port of a `spared` server."""
     more = 'latest_cutoff = "in 2h"'
-    round, links = cluster.open_round(folder, members=MEMBERS, cutoff="in 30s", more=more)
-    cutoff = json.loads((cluster.dir / folder / "manifest.json").read_text())["times"]["cutoff_ms"] / 1000
+    round, links = cluster.open_round(folder, members=MEMBERS, cutoff="in 40s", more=more)
+    times = json.loads((cluster.dir / folder / "manifest.json").read_text())["times"]
+    cutoff, closing = times["cutoff_ms"] / 1000, (times["cutoff_ms"] - times["close_ms"]) / 1000
     if is_extended:
         cutoff = int(cutoff) + 10
         for name in cluster.names[: cluster.servers]:
             cluster.run("extend", name, "--round", round, "--until", time.strftime("%F %T[UTC]", time.gmtime(cutoff)), say="yes\n")
         until("the extension", lambda: cluster.status("n0", folder).get("cutoff_ms") == cutoff * 1000)
-    assert time.time() < cutoff - 2, "the set-up took too long"
+    close = cutoff - closing
+    assert time.time() < close - 2, "the set-up took too long"
 
     # Each command waits for its link, so that all begin at one moment.
     source = ["--url", cluster.urls["n8"]] if by_url else ["--manifest", "manifest.json"]
@@ -49,12 +51,12 @@ def lost(cluster, folder, silent, is_extended=False, by_url=False, spared=None):
     }}""")
     if spared:
         nft(f"add rule inet cut blackout {ports(spared)} accept; add rule inet cut blackout {ports(spared).replace('dport', 'sport')} accept")
-    wait_until(cutoff - 0.6)
+    wait_until(close - 0.6)
     nft("add rule inet cut blackout drop")
     for run, link in zip(runs, links.values()):
         run.stdin.write(link + "\n")
         run.stdin.close()
-    wait_until(cutoff - 0.4)
+    wait_until(close - 0.4)
     nft("flush chain inet cut blackout")
     codes = [run.wait() for run in runs]
     nft("delete table inet cut")

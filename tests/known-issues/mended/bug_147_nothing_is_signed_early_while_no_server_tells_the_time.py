@@ -11,7 +11,7 @@ class Timeless(Relayed):
 
     async def intercept(self, name, request):
         self.posts += request.startswith(b"POST")
-        return BUSY if self.hides_time and b"/v1/status" in request else None
+        return BUSY if self.hides_time and b"/v1/key" not in request else None
 
 
 with Timeless() as cluster:
