@@ -1,6 +1,6 @@
 # Bundles: many submissions in one request
 
-2027-01-05. In force, but a node takes bundles only from addresses that its operator lists. [measuring-with-browsers](measuring-with-browsers.md) replaces its figures for intake.
+2027-01-05. In force, but a node takes bundles only from addresses that its operator lists. [measuring-with-browsers](measuring-with-browsers.md) replaces its figures for intake, and [one-client-policy](one-client-policy.md) its hedges.
 
 **The problem.** At 10,000 ballots a second on machines 40 ms apart, promise 7 failed. With no fault, 2,200 to 5,900 ballots missed the cutoff.
 With three paused servers, censors or liars, 34,000 to 104,000 of 200,000 did. One process played all the clients, and HTTP/1.1 takes a

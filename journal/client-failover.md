@@ -1,6 +1,6 @@
 # The client: when to believe a server, and when to ask the next
 
-2027-01-04. In force for the library's client. [the-page-on-the-network](the-page-on-the-network.md) has the ballot page's rules.
+2027-01-04. In force for what a client believes. [one-client-policy](one-client-policy.md) replaces its timing.
 
 **The problem.** Any T servers may lie, stall or send without end, and the client also drives rehearsals at thousands of
 submissions a second, so caution must be cheap.

@@ -1,6 +1,6 @@
 # The slowest receipts, when three nodes fail or lie
 
-2027-01-05. In force for the library's client. [the-page-on-the-network](the-page-on-the-network.md) replaces the ballot page's timing, and [a-quiet-board](a-quiet-board.md) the urgent views.
+2027-01-05. In force for the board's timeouts. [one-client-policy](one-client-policy.md) replaces the clients' timing, and [a-quiet-board](a-quiet-board.md) the urgent views.
 
 *In force, except that [a timer that starts with the work](a-quiet-board.md) has replaced urgent views.*
 

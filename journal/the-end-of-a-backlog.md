@@ -1,6 +1,6 @@
 # The end of a backlog
 
-2027-01-05. In force. It replaces the pauses of [the-page-on-the-network](the-page-on-the-network.md), and the "three accepted for each handshake" of [the-door](the-door.md).
+2027-01-05. In force for the port, where it replaces the "three accepted for each handshake" of [the-door](the-door.md). [one-client-policy](one-client-policy.md) replaces its pauses.
 
 ## The problem
 
