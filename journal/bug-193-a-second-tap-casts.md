@@ -7,7 +7,7 @@
 **The cause.** Buttons ignored a click whose count was 2. That is the browser's idea of a double click, and a slower tap counts as 1. Options and forms had no guard at all.
 
 **The fix.** Every screen of the members' pages comes from one function, so the rule is there. A new screen takes no tap or click for 1 s, and its buttons are pale meanwhile. A press within 48 pixels of the one that left the last screen
-starts the second again, so a run of impatient taps never gets through. A press that began in that time stays void if it ends later. Keys need nothing, since the focus moves to the heading.
+starts the second again, so a run of impatient taps never gets through. A press that began in that time stays void if it ends later. Words that change in place, and so move the main button, count as a new screen. Keys need nothing, since the focus moves to the heading.
 
 | not taken | why |
 |---|---|

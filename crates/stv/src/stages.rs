@@ -24,6 +24,8 @@ pub enum Stage {
 
 /// A [`Stage`] in brief, for the pages.
 #[derive(Clone, Debug, PartialEq, Serialize, utoipa::ToSchema)]
+// The mix has a `Step` too, and the API's description has one list of names.
+#[schema(as = CountStep)]
 pub struct Step {
     /// The option that was elected or excluded.
     pub option: u16,

@@ -5,6 +5,7 @@ import { newsCard } from "../member/news.ts";
 import {
   type Screen,
   actions,
+  amend,
   obtainKey,
   restate,
   show,
@@ -106,7 +107,10 @@ class Visit {
 
   /** Brings the screen into line with what is known, whenever that may have changed. */
   #follow(): void {
-    this.#notices.update();
+    amend(() => {
+      this.#notices.update();
+      if (this.#uncast?.isConnected) restate(this.#notices.standing);
+    });
     this.#learnt();
     if (this.#casting.isOutOfHand) return;
     const [{ known }, { member }] = [this.#knowledge, this.credential];
@@ -124,8 +128,6 @@ class Visit {
         title: t("refused.closed.title"),
         body: [h("p", {}, t("closed.text")), newsCard(this.#servers, true, member)],
       }));
-    } else if (this.#uncast?.isConnected) {
-      restate(this.#notices.standing);
     }
   }
 
@@ -183,7 +185,7 @@ class Visit {
           button("primary", t("review.cast"), () => void this.#cast(sealed, change)),
           button("plain", t("review.change"), change),
         ),
-        // Above the buttons, a warning that comes or goes would move them under a finger.
+        // Above the buttons, a warning that comes or goes would hold them up.
         this.#notices.warning(),
         codeCard(
           sealed.code,

@@ -5,7 +5,6 @@
 import type { Servers } from "../net/servers.ts";
 import { givenUp } from "../net/standstill.ts";
 import {
-  type Changes,
   type Constituency,
   type Count,
   type Form,
@@ -88,10 +87,8 @@ function auditLink(): Child {
   return href && h("p", { class: "hint" }, t("recount.text"), " ", link);
 }
 
-type Summary = Published & { changes?: Changes };
-
 /** Servers must agree on all that is shown, or a liar could put its own outcome beside the true counts. */
-function shown({ tally, declarations = [], changes, by_track = [] }: Summary) {
+function shown({ tally, declarations = [], changes, by_track = [] }: Published) {
   const local = by_track.filter(({ track }) => track === "local");
   const tallies = local.map((it) => [it.constituencies[0], "tally" in it && it.tally] as const);
   return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies };
@@ -109,7 +106,7 @@ async function agreedCounts(
   // These come uncompressed, and grow with the constituencies, so a slow phone needs time for them.
   const { timeoutMs } = servers.timing;
   const [{ agreed: summary }, winners] = await Promise.all([
-    servers.survey("/v1/summary", (said: Summary) => JSON.stringify(shown(said)), timeoutMs),
+    servers.survey("/v1/summary", (said: Published) => JSON.stringify(shown(said)), timeoutMs),
     questions.some(isTransferable) &&
       servers.survey<Count[]>("/v1/winners", JSON.stringify, timeoutMs),
   ]);
@@ -122,7 +119,7 @@ async function agreedCounts(
 
 export function resultCards(
   manifest: Manifest,
-  summary: Summary,
+  summary: Published,
   elected: Count[],
   member?: number,
 ): Child {

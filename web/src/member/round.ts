@@ -15,7 +15,7 @@ export function builtInRound(): Round {
   if (meta("key")) round.keyReceipt = fromBase64Url(meta("key"));
   addTranslations(JSON.parse(new TextDecoder().decode(fromBase64Url(meta("translations")))));
   speakOf(round.manifest);
-  offerHelp(round.manifest.help);
+  offerHelp(round.manifest.help ?? undefined);
   ensure(window.top === window, "the page is inside a frame");
   return round;
 }

@@ -100,6 +100,14 @@ export function show(draw: () => Screen): void {
   settle(main);
 }
 
+/** Changes some words of the screen. If that moves its main button, a tap that is under way must not land. */
+export function amend(change: () => void): void {
+  const place = () => main.querySelector("button.primary")?.getBoundingClientRect().top;
+  const before = place();
+  change();
+  if (place() !== before) settle(main);
+}
+
 /** Changes the banner, and leaves the rest of the screen as it is. */
 export function restate(standing: Standing | undefined): void {
   const said = standing ? t(`standing.${standing}`) : "";

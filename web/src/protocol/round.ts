@@ -28,7 +28,7 @@ export const quorumOf = (nodes: number): number => nodes - Math.floor((nodes - 1
 
 /** The close that goes with a cutoff. An extension moves both alike, and version 3 has one time for both. */
 export function closeOf({ times }: Manifest, cutoffMs = times.cutoff_ms): number {
-  return cutoffMs - (times.cutoff_ms - (times.close_ms ?? times.cutoff_ms));
+  return cutoffMs - (times.cutoff_ms - (times.close_ms || times.cutoff_ms));
 }
 
 /** With `expected`, it refuses the manifest of any other round. */

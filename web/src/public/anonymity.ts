@@ -63,7 +63,7 @@ function leastLocal({ form }: Manifest, tracks: TrackReport[]): HTMLElement | un
   );
 }
 
-const isAssumed = ({ known_percent }: Scenario) => known_percent === null;
+const isAssumed = ({ known_percent }: Scenario) => known_percent == null;
 
 /** The crowd that the manifest's assumption leaves in one track. */
 export function headlineOf(inputs: number, scenarios: Scenario[]): Child {
@@ -110,7 +110,7 @@ function crowd(inputs: number, { known_inputs, worst_sender_entropy_bits }: Scen
 }
 
 function label({ known_percent, known_inputs: known }: Scenario): string {
-  if (known_percent === null) return t("anonymity.assumed", { known });
+  if (known_percent == null) return t("anonymity.assumed", { known });
   if (known_percent === 0) return t("anonymity.none");
   return t("anonymity.share", { share: percent(known_percent / 100, 0) });
 }

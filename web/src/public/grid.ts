@@ -1,6 +1,14 @@
 // The batches by their steps: who did each, who stood in, and who was caught.
 
-import type { BatchStatus, Blame, Manifest, Status, TaskStatus, Track } from "../protocol/api.ts";
+import type {
+  BatchStatus,
+  Blame,
+  Manifest,
+  Status,
+  Task,
+  TaskStatus,
+  Track,
+} from "../protocol/api.ts";
 import { bar } from "../ui/counts.ts";
 import { type Child, h } from "../ui/dom.ts";
 import { number, share } from "../ui/language.ts";
@@ -35,7 +43,7 @@ function table(manifest: Manifest, { batches, blamed }: Mix, track: Track): HTML
   const row = ({ batch, steps, output }: BatchStatus) => {
     const liars = (step?: number) =>
       blamed
-        .filter(({ evidence: { task } }) => task?.batch === batch && task.step === step)
+        .filter(({ evidence }) => "task" in evidence && isOf(evidence.task, batch, step))
         .map(({ server }) => server);
     return h(
       "tr",
@@ -74,7 +82,7 @@ function cell(manifest: Manifest, task: TaskStatus, liars: number[], starts: boo
   const { accepted, first_choice: planned } = task;
   const state = liars.length > 0 ? "caught" : progress(task);
   const server = accepted ?? (task.due ? (task.offers.at(-1) ?? planned) : null);
-  const name = (node: number | null) => (node === null ? "" : nameOf(manifest, node));
+  const name = (node?: number | null) => (node == null ? "" : nameOf(manifest, node));
   const story = [
     ...liars.map((liar) => t("cell.caught", { name: name(liar) })),
     t(`cell.${progress(task)}`, { name: name(server), planned: name(planned) }),
@@ -87,9 +95,12 @@ function cell(manifest: Manifest, task: TaskStatus, liars: number[], starts: boo
   );
 }
 
+const isOf = (task: Task, batch: number, step?: number) =>
+  task.batch === batch && step === (task.kind === "shuffle" ? task.step : undefined);
+
 function progress({ accepted, first_choice, due }: TaskStatus): Exclude<State, "caught"> {
-  if (accepted === null) return due ? "due" : "later";
-  return first_choice === null || accepted === first_choice ? "done" : "takeover";
+  if (accepted == null) return due ? "due" : "later";
+  return first_choice == null || accepted === first_choice ? "done" : "takeover";
 }
 
 const tile = (state: State, text: string) =>

@@ -90,8 +90,8 @@ function isGivenUp(servers: number, status: Status) {
 
 /** The phase, unless its usual sentence would promise too much. */
 function headline({ phase, mirror, stalled }: Status, currency: Currency) {
-  if (stalled) return phase === "intake" ? "stalledVoting" : "stalled";
   if (currency !== "current") return currency;
+  if (stalled) return phase === "intake" ? "stalledVoting" : "stalled";
   if (phase === "answers-published" && mirror.state === "answers-verified")
     return "answersVerified";
   return phase === "published" && mirror.state !== "verified" ? "provisional" : phase;

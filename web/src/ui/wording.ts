@@ -15,8 +15,8 @@ export const spoken = () => ({ dir: "auto", lang: roundLanguage() });
 export const optionTitle = (option: Choice) => h("bdi", spoken(), words(partsOf(option).title));
 
 /** Links open in another tab, so that a member keeps their answers, and tell nobody where from. */
-export function prose(text: Text | undefined, id?: string): Child {
-  if (text === undefined) return;
+export function prose(text: Text | null | undefined, id?: string): Child {
+  if (text == null) return;
   const apart = { target: "_blank", rel: "noopener noreferrer", dir: "ltr" };
   const paragraph = (lines: string) =>
     h(

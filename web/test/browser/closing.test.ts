@@ -20,7 +20,7 @@ const cluster = new Cluster();
 let browser: Browser;
 
 before(async () => {
-  const nodes = { servers: [..."ABCDEFGHI"], witnesses: [..."JK"], tolerate: 3 };
+  const nodes = { servers: "ABCDEFGHI".split(""), witnesses: ["J", "K"], tolerate: 3 };
   await cluster.start({ ...nodes, members: IN_ORDER * MEMBERS, comments: "apart" });
   browser = await launch();
 });

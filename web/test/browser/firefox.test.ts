@@ -49,6 +49,7 @@ async function click(page: Page, text: string): Promise<void> {
   await shows(page, new RegExp(text));
   const [target] = await page.$$(`xpath///*[self::button or self::label][contains(., "${text}")]`);
   await target!.evaluate((element) => element.scrollIntoView({ block: "center" }));
+  await page.waitForFunction(`!document.getAnimations().some((it) => it.id === "settling")`);
   await target!.click();
 }
 

@@ -17,7 +17,7 @@ const cluster = new Cluster();
 let browser: Browser;
 
 before(async () => {
-  const round = { servers: [..."ABCDEFGHI"], witnesses: [..."JK"], tolerate: 3 };
+  const round = { servers: "ABCDEFGHI".split(""), witnesses: ["J", "K"], tolerate: 3 };
   await cluster.start({ ...round, members: 60, comments: "apart", opensLater: true });
   for (const node of [0, 1, 2]) await cluster.kill(node);
   browser = await launch();

@@ -47,6 +47,7 @@ const STATUS: Status = {
   abort_requests: [],
   gave_up: [],
   mirror: { state: "partial" },
+  usage: { cpu_s: 0, peak_rss_bytes: 0, received_bytes: 0 },
 };
 
 let browser: Browser;
@@ -87,6 +88,7 @@ function batch(number: number, done: number): BatchStatus {
     size: 170_468,
     steps: [0, 1, 2, 3, 4, 5, 6, 7].map(task),
     output: task(8),
+    shares: [],
   };
 }
 
@@ -109,13 +111,13 @@ test("voting is called open only before the close, and while the node answers", 
 
 test("a round that stands still is given up once a majority of the servers says so", async (t) => {
   const gave_up = [0, 1, 2, 3, 4].map((server) => notice(server));
-  const stalled = { nodes: [] };
+  const stalled = { nodes: [], for_ms: 0, message: "" };
   const says: { status?: Status } = { status: { ...STATUS, stalled, gave_up: gave_up.slice(1) } };
   const page = await visit(t, says);
   await page.getByText("is standing still").waitFor();
   says.status = { ...STATUS, stalled, gave_up };
   await page.getByText("A majority of the servers has given up").waitFor();
-  says.status = { ...STATUS, waiting: { nodes: [], recent: true }, gave_up };
+  says.status = { ...STATUS, waiting: { nodes: [], recent: true, message: "" }, gave_up };
   await page.getByText("A majority of the servers has given up").waitFor({ state: "detached" });
   says.status = { ...STATUS, phase: "answers-published", stalled, gave_up };
   await page.getByText("has given up on the comments").waitFor();
@@ -129,13 +131,23 @@ test("the grid moves with the round, and says who is waited for", async (t) => {
 
   const gave_up = [notice(1, "<b>Our line is cut.</b>")];
   const absent = [4, 5, 6, 9];
-  says.status = { ...STATUS, batches: batches(4), absent, waiting: { nodes: absent }, gave_up };
+  says.status = {
+    ...STATUS,
+    batches: batches(4),
+    absent,
+    waiting: { nodes: absent, message: "" },
+    gave_up,
+  };
   await page.getByText("Waiting for Region 4, Region 5, Region 6, Region 9.").waitFor();
   await page.getByText("<b>Our line is cut.</b>").waitFor();
   await page.getByRole("cell", { name: "Region 8, standing in for Region 4" }).first().waitFor();
   await inspect(page, "public-mixing");
 
-  says.status = { ...STATUS, lost_secret: true, lost_blobs: { blob: "5e".repeat(32) } };
+  says.status = {
+    ...STATUS,
+    lost_secret: true,
+    lost_blobs: { blob: "5e".repeat(32), count: 1, message: "" },
+  };
   await page.getByText("The first missing file is 5e5e5e5e5e5e").waitFor();
   await page.getByText("Its operator should restore the backup.").waitFor();
   await inspect(page, "public-losses");
@@ -185,6 +197,7 @@ function weakResult(): Published {
   const scenario = (known_percent: number | null, known_inputs: number, crowd: number) => ({
     known_percent,
     known_inputs,
+    ideal_entropy_bits: Math.log2(80),
     worst_sender_entropy_bits: Math.log2(crowd),
     batches: [],
   });
@@ -195,6 +208,7 @@ function weakResult(): Published {
   return {
     outcome: "published",
     inputs: 80,
+    coin: "",
     tracks: ["ballots"],
     tally: { ballots: 80, spoiled: 0, comments: 0, questions },
     anonymity: [
@@ -211,7 +225,7 @@ test("a result is provisional until the node has verified it", async (t) => {
     ...STATUS,
     phase: "published",
     inputs: 80,
-    mirror: { state },
+    mirror: state === "refuted" ? { state, error: "" } : { state },
   });
   const says = { status: status("complete"), summary: weakResult() };
   const page = await visit(t, says);
@@ -301,7 +315,12 @@ test("the page does not call a few dropped connections an overload", async (t) =
 });
 
 test("the page says that a track is being mixed again, and numbers its new batches", async (t) => {
-  const status = { ...STATUS, remixes: [{}], remixing: true, batches: [batch(9, 2), batch(10, 3)] };
+  const status = {
+    ...STATUS,
+    remixes: [{}] as Status["remixes"],
+    remixing: true,
+    batches: [batch(9, 2), batch(10, 3)],
+  };
   const page = await visit(t, { status });
   await page.getByText("is being mixed again").waitFor();
   assert.deepEqual(await page.getByRole("rowheader").allInnerTexts(), ["9", "10"]);

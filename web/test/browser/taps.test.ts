@@ -6,6 +6,7 @@ import { setTimeout as pause } from "node:timers/promises";
 import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import { DESKTOP, PHONE, device, heading, launch, read } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
+import * as either from "../support/either.ts";
 import { submissions } from "../support/member.ts";
 
 const WORDING = `title = "Annual meeting"
@@ -46,14 +47,18 @@ async function assertUnread(page: Page, presses: number) {
   const times = await page.evaluate<number[]>("presses");
   assert.equal(times.length, presses);
   const gaps = times.slice(1).map((ms, n) => Math.round(ms - times[n]!));
-  assert.equal(await page.innerText("h1"), "Review your ballot", `the gaps were ${gaps} ms`);
+  assert.equal(
+    await page.innerText("h1"),
+    "Review your ballot",
+    `the gaps were ${gaps.join(", ")} ms`,
+  );
 }
 
 const hasSettled = (page: Page) =>
   page.waitForFunction(() => document.getAnimations().length === 0);
 
 for (const gapsMs of [[450], [100, 400, 400, 400, 400]]) {
-  test(`taps ${gapsMs} ms after one on Review cast nothing, and a later one does`, async (t) => {
+  test(`taps ${gapsMs.join(", ")} ms after one on Review cast nothing, and a later one does`, async (t) => {
     const { page, sent, x, y } = await aligned(t, PHONE);
     await page.evaluate(WATCH);
     let tapped = page.touchscreen.tap(x, y);
@@ -83,6 +88,21 @@ test("neither a double click nor a second click that is held down casts", async 
   await heading(page, "Your ballot is cast");
 });
 
+test("in Firefox too, a click on Cast counts only once the review has settled", async (t) => {
+  const firefox = await either.launchEither("firefox");
+  t.after(() => firefox.close());
+  const page = await firefox.newPage();
+  await page.goto(cluster.link());
+  await either.press(page, "Review my ballot");
+  // The moment is stretched, so that a slow host cannot miss it.
+  await page.evaluate(`document.getAnimations().forEach((it) => it.updatePlaybackRate(0.001))`);
+  await page.click("button.primary");
+  assert.equal(await either.textOf(page, "h1"), "Review your ballot");
+  await page.evaluate(`document.getAnimations().forEach((it) => it.finish())`);
+  await page.click("button.primary");
+  await page.waitForSelector(".standing.good");
+});
+
 test("a key that is held down on Review casts nothing", async (t) => {
   const { page, sent } = await aligned(t, DESKTOP);
   await named(page, "Review my ballot").focus();
@@ -90,6 +110,18 @@ test("a key that is held down on Review casts nothing", async (t) => {
   await hasSettled(page);
   await page.keyboard.down("Enter");
   assert.deepEqual([await page.innerText("h1"), submissions(sent)], ["Review your ballot", []]);
+});
+
+test("a tap does not land on what a notice has just moved under it", async (t) => {
+  const { page } = await device(t, browser, cluster.origins, PHONE);
+  await page.route("**/v1/**", (route) => route.abort());
+  await page.goto(cluster.link());
+  await read(page, page.getByText("Too few servers have answered"));
+  await page.unrouteAll();
+  await page.waitForFunction(() => !document.querySelector("[role=status] .note"));
+  const { x, y } = (await page.getByLabel("Against").boundingBox())!;
+  await page.touchscreen.tap(x + 5, y + 5);
+  assert.equal(await page.getByLabel("Against").isChecked(), false);
 });
 
 test("a second tap on Change my answers changes no answer", async (t) => {

@@ -38,7 +38,13 @@ export function meeting(count: number): { manifest: Manifest; summary: Result; w
   const regions = [...Array(count).keys()];
   const inputs = (region: number) => (region === SHORT ? 4 : 140);
   const anonymity = [
-    { known_percent: null, known_inputs: 10, worst_sender_entropy_bits: 7, batches: [] },
+    {
+      known_percent: null,
+      known_inputs: 10,
+      worst_sender_entropy_bits: 7,
+      ideal_entropy_bits: 7,
+      batches: [],
+    },
   ];
   const part = tally(
     COUNTS.map((counts) => counts.map((votes) => votes / 10)),
@@ -57,7 +63,7 @@ export function meeting(count: number): { manifest: Manifest; summary: Result; w
   };
   const local = (region: number): TrackReport => {
     const track = { track: "local" as const, constituencies: [region], inputs: inputs(region) };
-    if (region === SHORT) return { ...track, outcome: "aborted" };
+    if (region === SHORT) return { ...track, outcome: "aborted", reason: "too-few-inputs" };
     return { ...track, outcome: "published", tally: tally([[60, 80]], 140), anonymity };
   };
   const among = { electorate: 9000, turnout: 1400 };
@@ -93,6 +99,7 @@ export function meeting(count: number): { manifest: Manifest; summary: Result; w
     summary: {
       outcome: "published",
       inputs: 1400,
+      coin: "",
       tracks: ["ballots", "local"],
       tally: tally(COUNTS, 1400),
       anonymity,
@@ -100,11 +107,12 @@ export function meeting(count: number): { manifest: Manifest; summary: Result; w
       constituencies: regions.map((n) => ({
         electorate: 700,
         inputs: inputs(n),
+        late_inputs: 0,
         short: n === SHORT,
       })),
       by_track: [...regions.filter((n) => n !== SHORT + 1).map(common), ...regions.map(local)],
       changes: { reissued: [3], added: 2, revoked: 1, inputs: 4, on_paper: 37 },
     },
-    winners: [{ question: 1, winners: [2, 0], tied: false, won_by_lot: [], steps: [] }],
+    winners: [{ question: 1, winners: [2, 0], tied: false, lot: [], won_by_lot: [], steps: [] }],
   };
 }

@@ -46,6 +46,8 @@ const node = (number: number) => ({
   name: `Region ${number}`,
   key: toHex(publicKey(seed(number))),
   url: `https://node${number}.example`,
+  board: "",
+  blobs: "",
 });
 
 export const manifest: Manifest = {
@@ -58,12 +60,19 @@ export const manifest: Manifest = {
   members: 2_400_000,
   issuing: { issuers: [{ name: "The organiser", key: "" }], late_members: 0, reissues: 0 },
   times: {
+    deal_by_ms: 4_000_000_000_000,
+    tolerance_ms: 1_000,
     open_ms: 4_000_000_000_000,
     close_ms: 4_000_599_990_000,
     cutoff_ms: 4_000_600_000_000,
     latest_cutoff_ms: 4_000_700_000_000,
   },
   min_inputs: 100,
+  nonce: "",
+  roll: "",
+  assumed_known: 0,
+  batches: 9,
+  min_cell: 1,
   strict_secrecy: false,
 };
 
