@@ -11,7 +11,7 @@ export const WEB = fileURLToPath(new URL("..", import.meta.url));
 
 /** `parmix invite` fills in each `%NAME%` of the pages for members. */
 const FOR_MEMBERS = {
-  style: "src/member/style.css",
+  style: "src/ballot/style.css",
   connect: "%SERVERS%",
   head: `<meta name="parmix-round" content="%ROUND%">
 <meta name="parmix-manifest" content='%MANIFEST%'>
@@ -111,7 +111,8 @@ function canName(code: string, key: string): boolean {
   const [group, ...rest] = key.split(".");
   const beginnings = code.match(/(?<=`)\w+\.[\w.]*(?=\$\{)/g) ?? [];
   if (code.includes(`"${key}"`) || beginnings.some((start) => key.startsWith(start))) return true;
-  return code.includes(`"${group}"`) && code.includes(`}.${rest.join(".")}\``);
+  const endings: string[] = code.match(/(?<=`\$\{[\w$]+\}\.)[\w.]+(?=`)/g) ?? [];
+  return code.includes(`"${group}"`) && endings.includes(rest.join("."));
 }
 
 function bundle(root: string, entry: string, define = {}): string {

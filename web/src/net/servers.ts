@@ -43,8 +43,8 @@ export class Servers {
   hasOpened = false;
   /** The server to ask first. */
   #first: number;
-  /** How long the last look-up's last answer took. */
-  #answerMs = Infinity;
+  /** How long the latest answer to a look-up took. */
+  #answerMs = 0;
   #looking: AbortController | undefined;
   readonly unfinished: Unfinished[];
   /** The longest receipt that is read. It grows once T+1 servers have exceeded it, since one of them is honest. */
@@ -123,7 +123,6 @@ export class Servers {
     const limit = withinMs && stopIn(withinMs);
     let settling: ReturnType<typeof stopIn> | undefined;
     let endedBy: number | undefined;
-    this.#answerMs = Infinity;
     // The next question goes to a server that has just answered, or else to one that has not just failed.
     looking.signal.onabort = () => {
       [this.#first, this.#looking] = [endedBy ?? schedule.next, undefined];

@@ -10,13 +10,12 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type TestContext, after, before, test } from "node:test";
-import type { Request } from "playwright-core";
 import { toHex } from "../../src/crypto/bytes.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { checkKey } from "../../src/protocol/receipt.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
-import { DESKTOP, device, launch } from "../support/browser.ts";
-import { Cluster, PATIENCE_MS, PROGRAMS } from "../support/cluster.ts";
+import { DESKTOP, device, heading, launch, press } from "../support/browser.ts";
+import { Cluster, PATIENCE_MS, PROGRAMS, until } from "../support/cluster.ts";
 import { cast, review } from "../support/member.ts";
 import { type Silence, type Tap, tap } from "../support/tap.ts";
 
@@ -138,35 +137,33 @@ for (const [when, silence, mostConnections] of CASES) {
   });
 }
 
-test("in an overload, both make a new connection for the ballot, and send it on the first that is ready", async (t) => {
+test("in an overload, both get the proof of the opening and send the ballot on the first connection that is ready", async (t) => {
   const ports = cluster.urls.map((url) => Number(new URL(url).port));
   const silentTaps = async () => {
     const taps = await Promise.all(ports.map((port) => tap(port, tls(), "always")));
     t.after(() => taps.forEach((it) => it.close()));
     return taps;
   };
-  // The first look-up has had no answer, so the review and the ballot both begin at this server.
+  // This server alone gets through one handshake. The ballot must wait for the proof, and need no other.
   const server = 3;
   const lines = (taps: Tap[]) =>
-    taps[server]!.connections.map(({ requests }) => requests.map(({ line }) => line));
-  const expected = [["POST /v1/submissions"], []];
+    taps[server]!.connections.map(({ requests }) =>
+      requests.map(({ line }) => line.replace(/members\/\d+/, "members/N")),
+    ).filter((requests) => requests.length > 0);
+  const expected = [["GET /v1/members/N?keep", "POST /v1/submissions"]];
 
   const chromium = await silentTaps();
   const page = await openInChromium(t, chromium);
-  await page.waitForEvent("requestfailed");
-  const isReview = (it: Request) => it.url().endsWith("?keep");
-  const [called, givenUp] = [
-    page.waitForRequest(isReview),
-    page.waitForEvent("requestfailed", isReview),
-  ];
   await review(page, BALLOT);
-  await called;
-  // The page hears of its own cancellation before Chromium's network does.
-  await Promise.all([cast(page), givenUp.then(() => sleep(500)).then(chromium[server]!.wake)]);
+  await press(page, "Cast my ballot");
+  await page.waitForRequest((it) => it.url().startsWith(cluster.urls[server]!));
+  await until("the server is called", async () => chromium[server]!.connections[0]?.hello);
+  chromium[server]!.wake();
+  await heading(page, "Your ballot is cast");
   assert.deepEqual(lines(chromium), expected);
 
-  // The lab's review is given up 2 s after Cast. Nothing shows that, so this goes by the clock.
+  // The lab has asked every server 5 s after Cast. Nothing shows that, so this goes by the clock.
   const [lab, thinkMs] = [await silentTaps(), 8_000];
-  await Promise.all([labVotes(t, lab, thinkMs), sleep(thinkMs + 4_000).then(lab[server]!.wake)]);
+  await Promise.all([labVotes(t, lab, thinkMs), sleep(thinkMs + 6_000).then(lab[server]!.wake)]);
   assert.deepEqual(lines(lab), expected);
 });
