@@ -18,6 +18,9 @@ and it does not matter whether it runs. A vote that must be held again is an unr
 | the second issuer makes letters first | a correction needs a new roll from the very folder that made the last. That refuses if it has letters, and otherwise notes that it never will |
 | both folders put back from before the letters | `propose` and `approve` refuse once T+1 servers show a ballot or a change. Before that only the organiser knows, and `propose` asks |
 
+At first the first issuer gave its round up as soon as it wrote the correction's handover. If the second then refused, the round had the second's letters and could get neither the first's nor a correction.
+So the second's roll is what decides, and `invite` asks about a handover that has had no answer.
+
 The last row is the limit. Nothing that the nodes hold says that letters exist.
 
 **Options for the nodes.**
@@ -33,7 +36,7 @@ The last row is the limit. Nothing that the nodes hold says that letters exist.
 Shelving went too. It kept the rolls of waiting proposals to eight. Now eight may wait, and 64 may be held in all: corrected ones, and [those whose cutoff has passed](bug-215-a-restored-node-takes-no-proposal.md).
 
 **The export** takes who has a vote from the verified record, or from the servers, and only names from the folder. An addition's bytes follow from its member, so each name is proved against the board, also one that
-another desk added. A slot that it cannot name stops it. From the servers it looks up the whole roll only if they count more changes than the folder has noted.
+another desk added. A slot that it cannot name stops it. A move that was begun with `revoke --to` counts as made, so that an abort between its halves costs no vote. From the servers it looks up the whole roll only if they count more changes than the folder has noted.
 
 **What it costs.** A mistake that is found after the letters takes new letters, as it did, and now also a new export. Between the proposal and the letters, a member is added by editing the list, and the bodies approve again.
 A correction with two issuers always takes a trip to the second. A vote whose second issuer has lost its folder begins again as a new one. `issuer.secret` keeps late members' ids, as it did.

@@ -178,7 +178,7 @@ class Round:
             {MEETING if self.regions else ""}
         """)
         for second in self.desks[1:]:
-            self.must("propose", typed="yes\n")
+            self.must("propose")
             copy(self.folder, second, "round.toml", "for-second-issuer.secret")
             self.federation.must(second, "issuer", "second")
             copy(second, self.folder, "roll.bin", "roll.json")

@@ -115,6 +115,17 @@ async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<Ex
         );
     }
 
+    // A move that the abort cut in half must not cost its member the vote.
+    let (mut late, placed) =
+        (Vec::from_iter(late.clone()), HashSet::<_>::from_iter(late.into_values()));
+    for (who, &to) in map.moving() {
+        let is_off_roll = map.people.slot(round, who).is_none_or(|slot| revoked.contains(&slot));
+        if is_off_roll && !placed.contains(who) && candidates.contains(who) {
+            late.push((to, *who));
+        }
+    }
+    late.sort_unstable();
+
     let mut dialect = table.dialect();
     dialect.is_marked |= late_lists.iter().any(|list| list.table().dialect().is_marked);
     let mut csv = csv_file::Writer::new(Vec::new(), dialect)?;
@@ -123,7 +134,7 @@ async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<Ex
         csv.row(row.cells())?;
     }
     let mut bare = Vec::new();
-    for (&slot, who) in &late {
+    for &(slot, ref who) in &late {
         let mut row = Vec::new();
         for heading in table.headings() {
             // A list may have two columns of one name, and only its own rows can fill those.

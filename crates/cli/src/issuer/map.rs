@@ -389,6 +389,11 @@ impl Map {
         self.set_aside.get(&slot)
     }
 
+    /// Each member for whom a place is kept, and a late slot of the constituency that they are moving to.
+    pub fn moving(&self) -> &HashMap<Pseudonym, MemberId> {
+        &self.moving
+    }
+
     /// The members for whom a place is kept among these `late` slots, until they are added.
     pub fn moving_to(&self, late: &Range<u32>) -> HashSet<Pseudonym> {
         let moving = self.moving.iter().filter(|(_, slot)| late.contains(&slot.0));

@@ -75,9 +75,8 @@ impl Setback {
             ),
             Self::OnPaper(Some(stub)) => format!(
                 "this member is marked as voting on paper already, and can get no new code. Their paper goes with {}, \
-                 and only that desk may hand it out. If that stub is unused, it can ask again with --stub {}",
-                stub_in_words(*stub),
-                stub.number
+                 and only that desk may hand it out. If that stub is unused, it can ask again, naming both with --desk and --stub",
+                stub_in_words(*stub)
             ),
             Self::OnPaper(None) => "this member is marked as voting on paper already, and can get no new code. \
                                     `parmix issuer look-up` says which desk was to hand out their paper"

@@ -145,7 +145,8 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     let name = plan.second_issuer.clone().context("round.toml names no second_issuer")?;
     ensure!(
         !has_given_letters()?,
-        "this folder has given letters already, so its round cannot be corrected; for another vote, work in a new folder"
+        "this folder has given letters already, so its round cannot be corrected. The first issuer can undo its \
+         change and run `parmix invite`. For another vote, work in a new folder"
     );
     let first = Handover::read()?;
     let order = Order(first.order);

@@ -86,7 +86,8 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
     }
     if !awaits_paper {
         eprintln!(
-            "Next: announce the result, publish the folder {RECORD}, and ask every body to run `parmix retire`.\n\
+            "Next: announce the result, publish the folder {RECORD}, and ask every body to destroy the paper with \
+             the key of this round's backup, once `parmix rounds` shows the round as retired.\n\
              When disputes are settled, run `parmix forget`."
         );
     }

@@ -20,7 +20,7 @@ use crate::{
     exit::Exit,
     files,
     issuer::{credentials::Credentials, letters, map::Map, roll},
-    output::{Output, count, some_of, utc},
+    output::{Output, confirm, count, some_of, utc},
     plan::{self, Plan},
     source::block_on,
     terms::Terms,
@@ -54,10 +54,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let is_organiser = map.id == IssuerId(0);
     let is_first_time = is_organiser && !has_given_letters;
     // Only one round of a vote ever gets letters, so no member can vote in two.
+    let is_given_up =
+        map.is_replaced() || roll::summary().is_ok_and(|it| it.replaces == Some(round.id()));
     ensure!(
-        has_given_letters
-            || !(map.is_replaced()
-                || (is_organiser && roll::replaces_in_handover() == Some(round.id()))),
+        has_given_letters || !is_given_up,
         "the issuers have begun a correction of round {:.12}, so it gets no letters. The first finishes that with \
          `parmix propose`, and gives the second the new manifest.json",
         round.id()
@@ -69,6 +69,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             "{} or the members have changed since you proposed the round; run `parmix propose`",
             plan::FILE
         );
+        if roll::replaces_in_handover() == Some(round.id())
+            && !confirm(
+                "You have begun a correction. If the second issuer has made its roll, this round gets no second \
+                 letters.\nHas it refused the correction, or never had it?",
+            )?
+        {
+            eprintln!("\nNothing was written. Finish the correction with `parmix propose`.");
+            return Ok(Exit::Unavailable.into());
+        }
     }
 
     if !map.has_letters() && roll::letters_are_forgotten()? {

@@ -145,7 +145,7 @@ fn refuse_unless_replaced(office: &Office, own: RoundId, old: RoundId) -> Result
 /// Whether a round without letters has neither a correction, nor other members on its list by now.
 fn is_in_force(plan: &Plan, office: &Office, round: RoundId) -> Result<bool> {
     Ok(office.latest_of(round)? == round
-        && roll::replaces_in_handover() != Some(round)
+        && roll::summary()?.replaces != Some(round)
         && !roll::list_has_changed(plan)?)
 }
 
@@ -184,24 +184,14 @@ fn make_roll_with_second(
         replaced = [vec![old], office.replaced_by(old)?].concat();
         old_second = office.proposed(old)?.second_issuer.map(|key| (old, key));
     }
-    if plan.second_issuer.is_some() {
-        if let Some(old) = replaces.filter(|&old| roll::replaces_in_handover() != Some(old))
-            && !confirm(&format!(
-                "This begins a correction of round {old:.12}, which then gets no letters. Shall it go to the second issuer?"
-            ))?
-        {
-            eprintln!("\nNothing was changed.");
-            return Ok(Some(Exit::Unavailable.into()));
-        }
-        if !roll::make_as_first(plan, list, replaced)? {
-            let words = format!(
-                "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
-                 Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
-                plan::FILE
-            );
-            output.print(json!({"handover": HANDOVER_FILE}), words)?;
-            return Ok(Some(ExitCode::SUCCESS));
-        }
+    if plan.second_issuer.is_some() && !roll::make_as_first(plan, list, replaced)? {
+        let words = format!(
+            "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
+             Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
+            plan::FILE
+        );
+        output.print(json!({"handover": HANDOVER_FILE}), words)?;
+        return Ok(Some(ExitCode::SUCCESS));
     }
     if let Some((old, key)) = old_second {
         ensure!(

@@ -108,8 +108,9 @@ fn a_correction_needs_the_second_issuer_who_then_makes_no_letters_for_the_old_ro
 fn a_round_for_which_only_the_second_issuer_has_made_letters_is_not_corrected() {
     let (federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
     second.follow("invite");
+    let (plan, roll) = (first.read("round.toml"), "roll.bin roll.json");
+    first.expect(0, &format!("cp {roll} .."));
     correct(&first);
-    let plan = first.read("round.toml");
     assert!(propose(&mut first, 0, "").contains("to the second issuer"));
     first.send("for-second-issuer.secret", &second, "for-second-issuer.secret");
     assert!(second.expect(1, block("step=second-issuer")).contains("cannot be corrected"));
@@ -119,6 +120,14 @@ fn a_round_for_which_only_the_second_issuer_has_made_letters_is_not_corrected() 
     assert!(propose(&mut first, 1, "").contains("may have made its letters"));
     first.write("round.toml", &plan.replace("second_issuer", "#"));
     assert!(propose(&mut first, 1, "").contains("may have made its letters"));
+
+    // The round that has those letters still runs.
+    first.write("round.toml", &plan);
+    first.expect(0, &format!("cd .. && mv {roll} vote"));
+    assert!(first.answer(4, "invite", "no").contains("Has it refused"));
+    first.answer(0, "invite", "yes");
+    open(&federation);
+    assert!(votes(&first, &[&links(&first, "letters")["1"], &links(&second, "letters")["1"]]));
 }
 
 #[test]

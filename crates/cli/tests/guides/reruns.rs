@@ -23,7 +23,7 @@ fn an_aborted_vote_is_held_again_with_the_list_as_it_stood_and_nothing_else() {
         "cp -r . ../other
          parmix issuer revoke 1 8 9 10 && parmix issuer revoke 2 --to Isles && parmix issuer add 2 --constituency Isles
          parmix issuer paper 3 && parmix issuer reissue 4 && parmix issuer add Fay hal --constituency North
-         parmix issuer revoke hal",
+         parmix issuer revoke hal && parmix issuer revoke 7 --to North",
     );
     await_all_servers(&federation);
     // This folder has no note of what the other desk does.
@@ -37,7 +37,7 @@ fn an_aborted_vote_is_held_again_with_the_list_as_it_stood_and_nothing_else() {
         "3,Member 3,North",
         "4,Member 4,North",
         "6,Member 6,Isles",
-        "7,Member 7,Isles",
+        "7,Member 7,North",
         "Eve,Eve Ash,Isles",
         "Fay,,North",
         "gus,Gus,North",
