@@ -18,6 +18,9 @@ but lost letters are reported in the three weeks before it.
 **What it costs.** A desk waits until `approve_by`: by default three days after the proposal, and never past the opening. Letters exist from the last approval and spend days in the post, so little of that is felt.
 `invite` prints the time, and a desk that asks sooner is told the time and the reason. And five of eleven journals lost between then and the opening now stop the round, as they do after it. The vote is then held again.
 
+The lab's rounds open within a minute, so its rehearsal of eleven nodes that were all restored before their first start could no longer pass, and is gone. The case of bug 189 plays that with five real nodes and a later
+`approve_by`, and the board's simulation with eleven.
+
 **The model.** `models/Rejoin.tla` has no clock. Its fourth case is enabled whenever no honest peer shows a certificate, which includes every run that the narrower rule allows. So only a comment changed.
 
 **Tests.** `a_board_that_has_taken_a_change_never_begins_again` was the known issue. `a_desk_is_told_to_wait_while_the_board_could_begin_again` has the other side, and the corpus has `change-before-deal-by`.

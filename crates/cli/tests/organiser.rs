@@ -584,15 +584,8 @@ fn a_copy_of_a_folder_neither_repeats_its_codes_nor_adds_a_second_round() {
 
     assert!(desk.letters(LIST).unwrap_err().contains("replaces this one"));
     copy.letters(LIST).unwrap();
-    for complaint in
-        [desk.letters(LIST).unwrap_err(), desk.propose(&PLAN.replace("Vote", "Poll")).unwrap_err()]
-    {
-        assert!(
-            complaint.contains("gave the letters of round")
-                || complaint.contains("replaces this one"),
-            "{complaint}"
-        );
-    }
+    assert!(desk.letters(LIST).unwrap_err().contains("replaces this one"));
+    assert!(desk.propose(&PLAN.replace("Vote", "Poll")).unwrap_err().contains("has its letters"));
     assert!(!desk.has("letters"));
 }
 

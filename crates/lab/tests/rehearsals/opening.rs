@@ -53,12 +53,3 @@ fn latecomers_decrypt_although_liars_helped_to_make_the_key_and_then_hold_back()
     });
     assert!(gave_shares.first() < Some(&3), "{gave_shares:?}");
 }
-
-#[test]
-fn a_round_opens_although_every_node_was_restored_from_backup_before_its_first_start() {
-    let mut faults = Vec::from_iter((0..11).map(never_started));
-    for fault in &mut faults {
-        (fault["for_ms"], fault["disk"]) = (json!(1), json!("restored"));
-    }
-    rehearse(&small(), faults).published();
-}
