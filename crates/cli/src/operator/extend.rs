@@ -45,7 +45,9 @@ enum Outlook {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let folder = args.round.find(&[RoundState::Approved])?;
+    // A round retires itself when it ends, and its operator must still be told that it is too late.
+    let states = [RoundState::Approved, RoundState::Retired];
+    let folder = args.round.find_rather(&states, |round| !round.is_retired())?;
     let (round, me, key) = folder.signer()?;
     let server = round.as_server(me).context("only a server can extend, not a witness")?;
     let consent = Consent { cutoff_ms: time::absolute(&args.until)? };

@@ -86,10 +86,13 @@ fn preflight_keeps_no_room_for_members_who_did_not_vote_in_a_round_that_has_ende
     write_plan(&organiser, toml::toml! { printed_letters = false });
     propose_from(&mut organiser);
     start(&mut federation, &organiser);
+    // A node that runs retires the round as soon as it has ended.
+    federation.nodes[3] = None;
     abort(&federation, &organiser);
-    await_all_servers(&federation);
-    let body = &federation.bodies[0];
-    body.wait_for(r#"test -e "node/rounds/$ROUND/ended.json""#);
+    for body in &federation.bodies[..3] {
+        body.wait_for(r#"curl -f "$AT/v1/status" | grep '"phase":"aborted"'"#);
+    }
+    let body = &federation.bodies[3];
     let space = body.expect(0, "(parmix preflight node || true) | grep ' space '");
     // The roll is 1.5 MiB, and a full record over 80.
     let (amount, unit) = space.rsplit("needs ").next().unwrap().trim().split_once(' ').unwrap();
