@@ -2,7 +2,7 @@
 
 use crate::{
     federation::{Federation, propose_from, write_plan},
-    office::{abort, await_all_servers, start},
+    office::{abort, start},
 };
 
 #[test]
