@@ -1,7 +1,7 @@
 # The page on the network
 
 2027-01-05. Replaced by [what-a-page-knows](what-a-page-knows.md). For the ballot page, it replaces the timing of [slowest-receipts](slowest-receipts.md), which `parmix-client` keeps. The rules are in
-[the specification](../docs/spec.md#the-ballot-page-on-the-network). [the-end-of-a-backlog](the-end-of-a-backlog.md) replaces its pauses.
+[the specification](../docs/spec-clients.md). [the-end-of-a-backlog](the-end-of-a-backlog.md) replaces its pauses.
 
 ## The problem
 
