@@ -6,15 +6,28 @@ use std::{
     fs::{self, File},
     net::SocketAddr,
     process::{Child, Command},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
+use http_body_util::{BodyExt, Full};
+use hyper::{
+    Request, Response,
+    body::{Bytes, Incoming},
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::TokioIo;
 use parmix_lab::Ports;
+use parmix_server::folder::Tls;
 use reqwest::{Certificate, Client, ClientBuilder, tls::TlsInfo};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    net::TcpListener,
+    time::{sleep, timeout},
+};
 
 const DOMAIN: &str = "vote.north.test";
 const PARMIX: &str = env!("CARGO_BIN_EXE_parmix");
@@ -26,6 +39,8 @@ struct Site {
     dir: TempDir,
     /// Pebble asks this DNS server, which leads every name to this machine.
     dns: String,
+    /// Where the node calls its authority, and where Pebble listens. They differ behind a [`Mock`].
+    directory: SocketAddr,
     authority: SocketAddr,
     management: SocketAddr,
     public: SocketAddr,
@@ -86,14 +101,15 @@ impl Site {
         let own = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         fs::write(dir.path().join("pebble.pem"), own.cert.pem()).unwrap();
         fs::write(dir.path().join("pebble.key"), own.signing_key.serialize_pem()).unwrap();
-        let mut site = Self { _dns, dir, dns, authority, management, public, ports };
+        let mut site =
+            Self { _dns, dir, dns, directory: authority, authority, management, public, ports };
         site.make_node();
         site
     }
 
     fn make_node(&mut self) {
         let url = format!("https://{DOMAIN}:{}", self.public.port());
-        let (port, authority) = (self.ports.reserve_run(2).unwrap().port(), self.authority);
+        let (port, authority) = (self.ports.reserve_run(2).unwrap().port(), self.directory);
         self.parmix(&format!(
             "init node --name North --host 127.0.0.1 --port {port} --url {url} --acme-directory https://{authority}/dir"
         ));
@@ -158,6 +174,86 @@ impl Site {
             self.log("node.log").contains(words).then_some(())
         })
         .await;
+    }
+}
+
+/// How the authority behind a [`Mock`] seems to behave.
+#[derive(Clone, Copy, PartialEq)]
+enum Mood {
+    Well,
+    /// It answers 503 to the download of a certificate.
+    FailsDownloads,
+    /// It says that each finalized order is still being processed, and to ask again in five minutes.
+    Slow,
+}
+
+/// Passes requests on to Pebble, and notes their paths.
+struct Mock {
+    mood: Mutex<Mood>,
+    paths: Mutex<Vec<String>>,
+    pebble: SocketAddr,
+    http: Client,
+}
+
+impl Mock {
+    /// Takes the authority's address, so it must come before Pebble starts.
+    async fn before(site: &mut Site, mood: Mood) -> Arc<Self> {
+        site.authority = site.ports.reserve().unwrap();
+        let http = site.client().tls_danger_accept_invalid_certs(true).build().unwrap();
+        let mock = Arc::new(Self {
+            mood: mood.into(),
+            paths: Mutex::default(),
+            pebble: site.authority,
+            http,
+        });
+        let files = Tls::Files { certificate: "pebble.pem".into(), key: "pebble.key".into() };
+        let tls =
+            parmix_server::tls::Certificate::load(site.dir.path(), &files).unwrap().acceptor();
+        let (listener, this) = (TcpListener::bind(site.directory).await.unwrap(), mock.clone());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let (tls, this) = (tls.clone(), this.clone());
+                tokio::spawn(async move {
+                    let stream = TokioIo::new(tls.accept(socket).await.ok()?);
+                    let service = service_fn(|request| this.answer(request));
+                    http1::Builder::new().serve_connection(stream, service).await.ok()
+                });
+            }
+        });
+        mock
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> reqwest::Result<Response<Full<Bytes>>> {
+        let ((head, body), mood) = (request.into_parts(), *self.mood.lock().unwrap());
+        let path = head.uri.path();
+        self.paths.lock().unwrap().push(path.into());
+        if mood == Mood::FailsDownloads && path.starts_with("/certZ/") {
+            return Ok(Response::builder().status(503).body(Full::default()).unwrap());
+        }
+        // Pebble builds its links from the `host` header, so they lead back here.
+        let passed = self.http.request(head.method, format!("https://{}{path}", self.pebble));
+        let body = body.collect().await.unwrap_or_default().to_bytes();
+        let answer = passed.headers(head.headers).body(body).send().await?;
+        let (mut head, body) = Response::from(answer).into_parts();
+        let mut body = body.collect().await?.to_bytes();
+        let mut order: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        let is_finalized = order["status"] == "valid" || order["status"] == "processing";
+        if mood == Mood::Slow && is_finalized && order["finalize"].is_string() {
+            (order["status"], order["certificate"]) = (json!("processing"), json!(null));
+            body = order.to_string().into();
+            head.headers.remove("content-length");
+            head.headers.insert("retry-after", 300.into());
+        }
+        Ok(Response::from_parts(head, Full::new(body)))
+    }
+
+    fn count(&self, prefix: &str) -> usize {
+        self.paths.lock().unwrap().iter().filter(|path| path.starts_with(prefix)).count()
+    }
+
+    /// How many orders were placed, and how many certificates were asked for.
+    fn orders(&self) -> [usize; 2] {
+        ["/order-plz", "/finalize-order/"].map(|prefix| self.count(prefix))
     }
 }
 
@@ -231,4 +327,41 @@ async fn a_refusal_is_explained_and_a_reload_tries_again_at_once() {
     kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
     until("the node showed the authority's certificate", async || site.shown(Some(&root)).await)
         .await;
+}
+
+#[tokio::test]
+async fn a_download_that_fails_costs_no_second_certificate_even_across_a_crash() {
+    let mut site = Site::new().await;
+    let mock = Mock::before(&mut site, Mood::FailsDownloads).await;
+    let (_pebble, root) = site.pebble(site.public.port(), DAY_S).await;
+    let node = site.serve();
+    until("the node tried twice", async || (mock.count("/certZ/") >= 2).then_some(())).await;
+    drop(node);
+
+    *mock.mood.lock().unwrap() = Mood::Well;
+    let _node = site.serve();
+    until("the node showed the certificate", async || site.shown(Some(&root)).await).await;
+    assert_eq!(mock.orders(), [1, 1]);
+}
+
+#[tokio::test]
+async fn a_node_that_is_told_to_wait_does_so_across_a_crash_and_keeps_its_order() {
+    let mut site = Site::new().await;
+    let mock = Mock::before(&mut site, Mood::Slow).await;
+    let (_pebble, root) = site.pebble(site.public.port(), DAY_S).await;
+    let node = site.serve();
+    site.logs("again_in_s=").await;
+    let log = site.log("node.log");
+    let pause = log.split("again_in_s=").nth(1).and_then(|rest| rest.split_whitespace().next());
+    assert!((200..=300).contains(&pause.unwrap().parse().unwrap()), "{log}");
+    let asked = mock.count("/");
+    drop(node);
+
+    let node = site.serve();
+    site.logs("waiting to ask for a TLS certificate again").await;
+    assert_eq!(mock.count("/"), asked);
+    *mock.mood.lock().unwrap() = Mood::Well;
+    kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
+    until("the node showed the certificate", async || site.shown(Some(&root)).await).await;
+    assert_eq!(mock.orders(), [1, 1]);
 }

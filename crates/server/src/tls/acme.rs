@@ -6,19 +6,22 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::Duration,
+    sync::Arc,
+    time::{Duration, SystemTime},
 };
 
 use parmix_crypto::Digest;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Notify,
     time::{sleep, timeout},
 };
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
+use zeroize::Zeroizing;
 
 use super::{
     Certificate, Issued,
-    order::{self, Failure},
+    order::{Attempt, Failure, LONGEST_WAIT, Placed, Shelf},
 };
 use crate::{
     durable::{create_dir_durably, write_secret},
@@ -30,6 +33,24 @@ const AFTER_SILENCE: Duration = Duration::from_secs(1);
 /// The first pause after it refused. Let's Encrypt allows five failed checks of a name an hour.
 const AFTER_REFUSAL: Duration = Duration::from_secs(2 * 60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(15 * 60);
+/// Let's Encrypt forgives one failed check of a name a day, and pauses the name when too many are unforgiven.
+const LONGEST_AFTER_REFUSAL: Duration = Duration::from_hours(25);
+
+/// What the next attempt needs to know of the last ones, also after a restart.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    order: Option<Placed>,
+    /// How many attempts were refused since the last certificate.
+    refusals: u32,
+    /// When the authority may be asked again, after a refusal or its `Retry-After`.
+    not_before: Option<SystemTime>,
+}
+
+/// A [`Progress`] and its file.
+struct Notes<'a> {
+    renewer: &'a Renewer,
+    progress: Progress,
+}
 
 /// Keeps one name's certificate from one authority.
 #[derive(Debug)]
@@ -53,8 +74,18 @@ impl Renewer {
     }
 
     pub async fn run(&self, certificate: &Certificate, try_now: &Notify) -> ! {
-        let mut pause = Duration::ZERO;
+        let (mut notes, mut silences) = (Notes::read(self), 0);
+        let mut pause = notes.progress.wait();
+        if !pause.is_zero() {
+            let (domain, again_in_s) = (&self.domain, pause.as_secs());
+            tracing::warn!(
+                domain,
+                again_in_s,
+                "waiting to ask for a TLS certificate again; `systemctl reload parmix` asks at once"
+            );
+        }
         loop {
+            let _ = timeout(std::mem::take(&mut pause), try_now.notified()).await;
             let due_ms = certificate.validity().map_or(0, |validity| validity.renew_at_ms());
             let left = Duration::from_millis(due_ms.saturating_sub(unix_ms()));
             if !left.is_zero() {
@@ -62,7 +93,13 @@ impl Renewer {
                 sleep(left.min(LONGEST_PAUSE)).await;
                 continue;
             }
-            match self.obtain(certificate).await {
+            let attempt = Attempt {
+                directory: &self.directory,
+                domain: &self.domain,
+                challenge: &certificate.challenge,
+                last_answer: Arc::default(),
+            };
+            match self.obtain(&attempt, &mut notes).await {
                 Ok(issued) => {
                     let validity = issued.validity;
                     *certificate.current.write() = Some(issued);
@@ -70,10 +107,14 @@ impl Renewer {
                     // By a clock that is far ahead, every new certificate is due at once.
                     sleep(Duration::from_millis(validity.lifetime_ms() / 3).max(AFTER_SILENCE))
                         .await;
-                    pause = Duration::ZERO;
+                    silences = 0;
                 }
                 Err(error) => {
-                    pause = next_pause(pause, &error);
+                    notes.progress.note_failure(&error, attempt.last_answer.lock().retry_at);
+                    notes.store();
+                    pause =
+                        doubled(AFTER_SILENCE, silences, LONGEST_PAUSE).max(notes.progress.wait());
+                    silences = if error.is_refusal() { 0 } else { silences + 1 };
                     let has_one = certificate.validity().is_some_and(|it| it.until_ms > unix_ms());
                     let (domain, again_in_s) = (&self.domain, pause.as_secs());
                     if has_one {
@@ -81,23 +122,27 @@ impl Renewer {
                     } else {
                         tracing::error!(domain, %error, again_in_s, "members cannot connect: there is no valid TLS certificate");
                     }
-                    let _ = timeout(pause, try_now.notified()).await;
                 }
             }
         }
     }
 
-    async fn obtain(&self, certificate: &Certificate) -> Result<Issued, Failure> {
-        let account = self.account_key()?;
-        let pem =
-            order::place(&self.directory, &self.domain, account, &certificate.challenge).await;
-        *certificate.challenge.write() = None;
-        let pem = pem?;
+    async fn obtain(
+        &self,
+        attempt: &Attempt<'_>,
+        notes: &mut Notes<'_>,
+    ) -> Result<Issued, Failure> {
+        let pem = attempt.run(self.account_key()?, notes).await?;
+        // The order has given all that it will.
+        notes.progress.order = None;
         let issued = Issued::from_pem(pem.as_bytes(), pem.as_bytes());
         let issued = issued.map_err(|error| Failure::Unusable(error.to_string()))?;
-        // Authorities issue few certificates a week for one name, so this one is used even if the disk is full.
-        if let Err(error) = self.save(&self.certificate_file(), pem.as_bytes()) {
-            tracing::error!(%error, "the new TLS certificate will not survive a restart");
+        notes.progress = Progress::default();
+        // Authorities issue few certificates a week for one name, so this one is used even if the disk is full. The
+        // stored order then fetches it again after a restart.
+        match self.save(&self.certificate_file(), pem.as_bytes()) {
+            Ok(()) => notes.store(),
+            Err(error) => tracing::error!(%error, "cannot store the new TLS certificate"),
         }
         Ok(issued)
     }
@@ -126,27 +171,80 @@ impl Renewer {
     }
 }
 
-fn next_pause(last: Duration, failure: &Failure) -> Duration {
-    let least = match failure {
-        Failure::Silent(_) | Failure::Disk(..) => AFTER_SILENCE,
-        Failure::Refused(_) | Failure::Unusable(_) => AFTER_REFUSAL,
-    };
-    (last * 2).clamp(least, LONGEST_PAUSE)
+impl<'a> Notes<'a> {
+    /// Missing or damaged notes count as none.
+    fn read(renewer: &'a Renewer) -> Self {
+        let bytes = Zeroizing::new(fs::read(Self::file(renewer)).unwrap_or_default());
+        Self { renewer, progress: serde_json::from_slice(&bytes).unwrap_or_default() }
+    }
+
+    fn file(renewer: &Renewer) -> PathBuf {
+        renewer.cache.join(format!("{}.order", renewer.domain))
+    }
+
+    /// A node with a full disk still needs its certificate, so a failure stops nothing.
+    fn store(&self) {
+        let bytes = Zeroizing::new(serde_json::to_vec(&self.progress).unwrap_or_default());
+        if let Err(error) = self.renewer.save(&Self::file(self.renewer), &bytes) {
+            tracing::warn!(%error, "the order for a TLS certificate will not survive a restart");
+        }
+    }
+}
+
+impl Shelf for Notes<'_> {
+    fn placed(&self) -> Option<Placed> {
+        self.progress.order.clone()
+    }
+
+    fn keep(&mut self, order: Option<Placed>) {
+        self.progress.order = order;
+        self.store();
+    }
+}
+
+impl Progress {
+    fn note_failure(&mut self, failure: &Failure, retry_at: Option<SystemTime>) {
+        self.not_before = retry_at;
+        if failure.is_refusal() {
+            let pause = doubled(AFTER_REFUSAL, self.refusals, LONGEST_AFTER_REFUSAL);
+            self.not_before = retry_at.max(Some(SystemTime::now() + pause));
+            self.refusals = self.refusals.saturating_add(1);
+        }
+    }
+
+    fn wait(&self) -> Duration {
+        let left = self.not_before.and_then(|at| at.duration_since(SystemTime::now()).ok());
+        // The time may have been noted by a clock that was far ahead.
+        left.unwrap_or_default().min(LONGEST_WAIT)
+    }
+}
+
+fn doubled(first: Duration, times: u32, most: Duration) -> Duration {
+    first.saturating_mul(2u32.saturating_pow(times)).min(most)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Let's Encrypt allows five failures at once, and one more every twelve minutes.
+    /// Let's Encrypt allows five failures at once, and one more every twelve minutes. It pauses a name at 1,152
+    /// failures in a row, less one for each day.
     #[test]
-    fn a_day_of_refusals_stays_within_the_limit_of_lets_encrypt() {
-        let (mut now, mut pause) = (Duration::ZERO, Duration::ZERO);
-        for failures in 1..100 {
+    fn ten_years_of_refusals_and_some_restarts_stay_within_the_limits_of_lets_encrypt() {
+        let folder = tempfile::tempdir().unwrap();
+        let renewer = Renewer::new(folder.path(), "vote.example", "https://authority.example");
+        let (mut now, mut failures) = (Duration::ZERO, 0);
+        let mut notes = Notes::read(&renewer);
+        while now < Duration::from_hours(24 * 3650) {
+            failures += 1;
             assert!(failures <= 5 + now.as_secs() / (12 * 60), "{failures} after {now:?}");
-            pause = next_pause(pause, &Failure::Refused(String::new()));
-            now += pause;
+            assert!(failures <= 20 + now.as_secs() / (24 * 3600), "{failures} after {now:?}");
+            notes.progress.note_failure(&Failure::Refused(String::new()), None);
+            if failures < 20 {
+                notes.store();
+                notes = Notes::read(&renewer);
+            }
+            now += notes.progress.wait();
         }
-        assert_eq!(pause, LONGEST_PAUSE);
     }
 }
