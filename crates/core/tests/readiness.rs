@@ -131,7 +131,11 @@ fn a_node_is_not_ready_until_it_has_the_blocks_that_it_missed_in_a_cut() {
     let mut play = Play::new(Plan::SMALL);
     let node = node_after(play.open());
     let first_missed = play.post([]).blocks.last().unwrap().clone();
-    let now = Now { steady_ms: 36_000, ..node.now(first_missed.header().time_ms + 36_000) };
+    let now = Now {
+        clock_ms: first_missed.header().time_ms + 36_000,
+        steady_ms: 36_000,
+        uptime_ms: 36_000,
+    };
     assert!(!node.core.health(true, now).is_ready());
     node.core.finalize(&first_missed, now).unwrap();
     let is_ready = node.core.health(true, now).is_ready();
@@ -162,6 +166,31 @@ fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
         assert!(node.hear(peer, Gossip::Heartbeat(heartbeat.clone()), TIMES.open_ms));
     }
     assert!(!health(&node).is_ready());
+}
+
+#[test]
+fn a_node_is_not_ready_if_it_has_had_no_news_for_seconds_of_which_it_ran_few() {
+    let node = node_after(Play::new(Plan::SMALL).open());
+    let now = node.now(TIMES.open_ms);
+    let later = |ms| Now { steady_ms: now.steady_ms + 100, uptime_ms: now.uptime_ms + ms, ..now };
+    assert!(node.core.health(true, later(100)).is_ready());
+    assert!(node.core.health(true, later(BOARD_STALLED_MS + 1)).is_behind);
+}
+
+#[test]
+fn a_node_that_runs_for_a_moment_each_second_is_not_ready_though_the_board_seems_to_rest() {
+    let node = node_after(Play::new(Plan::SMALL).open());
+    let mut now = node.now(TIMES.open_ms);
+    let mut is_ready_after = |gap_ms: u64| {
+        now.uptime_ms += gap_ms;
+        now.steady_ms += gap_ms.min(HEARTBEAT_MS);
+        let vitals = Vitals { caught_up: true, board_rested_ago_ms: Some(0), shed_ms: None };
+        drop(node.core.handle(Event::Heartbeat(vitals), now));
+        node.core.health(true, now).is_ready()
+    };
+    assert!(is_ready_after(HEARTBEAT_MS));
+    assert!((0..20).all(|_| !is_ready_after(1000)));
+    assert_eq!([(); 5].map(|()| is_ready_after(HEARTBEAT_MS)), [false, false, false, false, true]);
 }
 
 #[test]

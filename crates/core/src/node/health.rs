@@ -82,7 +82,7 @@ impl Core {
             // By a wrong clock all blocks may look old.
             is_behind: is_running
                 && clock_error_ms.is_none()
-                && peers.presence.is_behind(steady_ms),
+                && peers.presence.is_behind(steady_ms, now.uptime_ms),
             clock_error_ms,
             clock_lead_ms: error_ms.unwrap_or(0).max(0).unsigned_abs(),
             owed_blobs,

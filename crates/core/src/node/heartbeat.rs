@@ -16,7 +16,7 @@ impl Core {
         peers.presence.running(now.uptime_ms);
         peers.link.sample(steady_ms);
         if let Some(ago_ms) = board_rested_ago_ms {
-            peers.presence.board_is_well(steady_ms.saturating_sub(ago_ms));
+            peers.presence.board_is_well(ago_ms, steady_ms, now.uptime_ms);
         }
         let in_step = peers.contact(caught_up, steady_ms).in_step;
         let announcement = peers.announcement(steady_ms);

@@ -57,11 +57,12 @@ pub struct Presence {
     peers: BTreeMap<NodeId, Peer>,
     /// When a block last came, or the board was last seen to need none.
     board_well_ms: Option<u64>,
-    /// As `board_well_ms`, with each block counted from when it was made.
+    /// As `board_well_ms`, with each block counted from when it was made. It is an uptime, since a node falls behind
+    /// also while it is paused.
     up_to_date_ms: u64,
-    /// When this node itself was last seen to run, and when it last woke from standing still.
+    /// When this node itself was last seen to run, and until when it counts as just woken.
     ran_ms: Option<u64>,
-    woke_ms: Option<u64>,
+    waking_until_ms: Option<u64>,
     /// How long a peer may be silent when no heartbeats have been delayed.
     silence_ms: u64,
 }
@@ -92,7 +93,7 @@ impl Presence {
     pub fn new(round: Arc<Round>, me: NodeId) -> Self {
         let peers = round.nodes().map(|node| (node, Peer { can_work: true, ..Peer::default() }));
         let peers = peers.collect();
-        let (board_well_ms, up_to_date_ms, ran_ms, woke_ms) = Default::default();
+        let (board_well_ms, up_to_date_ms, ran_ms, waking_until_ms) = Default::default();
         Self {
             peers,
             round,
@@ -100,7 +101,7 @@ impl Presence {
             board_well_ms,
             up_to_date_ms,
             ran_ms,
-            woke_ms,
+            waking_until_ms,
             silence_ms: ABSENT_MS,
         }
     }
@@ -108,8 +109,9 @@ impl Presence {
     /// Notes that this node is running. Call it with each heartbeat that it sends. Unlike the other
     /// times here, `uptime_ms` goes on while the node is paused.
     pub fn running(&mut self, uptime_ms: u64) {
-        if self.has_stood_still(uptime_ms) {
-            self.woke_ms = Some(uptime_ms);
+        if let Some(for_ms) = self.stood_still_ms(uptime_ms) {
+            let until_ms = uptime_ms + for_ms.min(BOARD_STALLED_MS);
+            self.waking_until_ms = self.waking_until_ms.max(Some(until_ms));
         }
         self.ran_ms = Some(uptime_ms);
     }
@@ -117,12 +119,12 @@ impl Presence {
     /// Whether this node stood still until just now. The heartbeats that waited in its sockets then look new,
     /// so until they have aged it cannot tell whether the board has moved on.
     pub fn has_just_woken(&self, uptime_ms: u64) -> bool {
-        self.has_stood_still(uptime_ms)
-            || self.woke_ms.is_some_and(|ms| uptime_ms <= ms + BOARD_STALLED_MS)
+        self.stood_still_ms(uptime_ms).is_some() || Some(uptime_ms) <= self.waking_until_ms
     }
 
-    fn has_stood_still(&self, uptime_ms: u64) -> bool {
-        self.ran_ms.is_some_and(|ms| uptime_ms > ms + BOARD_STALLED_MS)
+    /// For how long this node has not run, if it has missed two heartbeats.
+    fn stood_still_ms(&self, uptime_ms: u64) -> Option<u64> {
+        Some(uptime_ms.saturating_sub(self.ran_ms?)).filter(|&ms| ms > 3 * HEARTBEAT_MS)
     }
 
     /// Notes a heartbeat.
@@ -161,22 +163,22 @@ impl Presence {
     }
 
     /// Notes a final block, which is `age_ms` old, and after which there are `inputs`.
-    pub fn block(&mut self, inputs: u32, age_ms: u64, now_ms: u64) {
+    pub fn block(&mut self, inputs: u32, age_ms: u64, now_ms: u64, uptime_ms: u64) {
         self.board_well_ms = self.board_well_ms.max(Some(now_ms));
-        self.up_to_date_ms = self.up_to_date_ms.max(now_ms.saturating_sub(age_ms));
+        self.up_to_date_ms = self.up_to_date_ms.max(uptime_ms.saturating_sub(age_ms));
         let rows = u64::from(inputs) / self.round.server_count() as u64;
         self.silence_ms = ABSENT_MS + rows / ROWS_PER_EXTRA_MS;
     }
 
-    /// Notes that at `seen_ms` a quorum had no need of a block.
-    pub fn board_is_well(&mut self, seen_ms: u64) {
-        self.board_well_ms = self.board_well_ms.max(Some(seen_ms));
-        self.up_to_date_ms = self.up_to_date_ms.max(seen_ms);
+    /// Notes that `ago_ms` ago a quorum had no need of a block.
+    pub fn board_is_well(&mut self, ago_ms: u64, now_ms: u64, uptime_ms: u64) {
+        self.board_well_ms = self.board_well_ms.max(Some(now_ms.saturating_sub(ago_ms)));
+        self.up_to_date_ms = self.up_to_date_ms.max(uptime_ms.saturating_sub(ago_ms));
     }
 
     /// Whether blocks come, but only old ones. A block's date is its leader's word, so only readiness rests on this.
-    pub fn is_behind(&self, now_ms: u64) -> bool {
-        self.board_moves(now_ms) && now_ms > self.up_to_date_ms + BOARD_STALLED_MS
+    pub fn is_behind(&self, now_ms: u64, uptime_ms: u64) -> bool {
+        self.board_moves(now_ms) && uptime_ms > self.up_to_date_ms + BOARD_STALLED_MS
     }
 
     /// For how long the board has not been well, if that is too long. This clock starts at 0 when the node
