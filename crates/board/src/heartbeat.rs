@@ -30,6 +30,8 @@ const BUSY: Duration = Duration::from_millis(350);
 /// who could otherwise keep a quiet board turning.
 const MAX_SKIPS_PER_NODE: u32 = 30;
 const SKIP_REFILL: Duration = Duration::from_mins(30);
+/// How many views' certificates a stuck peer is sent again for each heartbeat.
+const RESENT_VIEWS: u64 = 8;
 
 pub(crate) struct Heartbeats {
     links: Arc<Links>,
@@ -47,6 +49,8 @@ struct Node {
     last: Option<(SystemTime, Heartbeat)>,
     /// When its allowance of skipped views will be full again. Each skip puts this off by [`SKIP_REFILL`].
     refilled: SystemTime,
+    /// The view from which it is next sent certificates again, and the earliest time for that.
+    resend: (u64, SystemTime),
 }
 
 impl Heartbeats {
@@ -57,7 +61,7 @@ impl Heartbeats {
         work: Arc<Notify>,
         tasks: Tasks,
     ) -> Self {
-        let node = Node { last: None, refilled: tasks.now() };
+        let node = Node { last: None, refilled: tasks.now(), resend: (0, tasks.now()) };
         let nodes = Mutex::new(vec![node; links.others().count() + 1]);
         Self { links, certificates, pacemaker, work, tasks, nodes }
     }
@@ -103,6 +107,28 @@ impl Heartbeats {
             for certificate in self.certificates.encoded().into_iter().flatten() {
                 self.links.send([from], Channel::Certificates, certificate.into());
             }
+        }
+        if heartbeat.is_due {
+            self.resend_if_stuck(from);
+        }
+    }
+
+    /// A node can vote for a block only if it holds a certificate for each view since the block's parent. The engine
+    /// fetches those, but can lose a fetch. So once every node has led a view in vain, they are sent round again.
+    fn resend_if_stuck(&self, peer: NodeId) {
+        let (final_view, view) = (self.certificates.final_view(), self.certificates.view());
+        let (mut nodes, now) = (self.nodes.lock(), self.tasks.now());
+        let is_stuck = view > final_view + nodes.len() as u64;
+        let Some(Node { resend, .. }) = nodes.get_mut(peer.index()) else { return };
+        if !is_stuck || now < resend.1 {
+            return;
+        }
+        let from =
+            if (final_view + 1..=view).contains(&resend.0) { resend.0 } else { final_view + 1 };
+        *resend = (from + RESENT_VIEWS, now + INTERVAL / 2);
+        drop(nodes);
+        for certificate in self.certificates.unfinal(from..from + RESENT_VIEWS) {
+            self.links.send([peer], Channel::Certificates, certificate.into());
         }
     }
 

@@ -99,7 +99,17 @@ fn a_node_that_was_cut_off_for_hours_returns_in_little_memory() {
 /// No finalization will ever bring this node near the others, and they can make no block without it.
 #[test]
 fn a_node_returns_to_a_board_that_has_gone_far_without_a_final_block() {
+    return_after_skips(5000, false);
+}
+
+#[test]
+fn a_node_that_the_board_needs_returns_though_its_engine_loses_every_fetch() {
+    return_after_skips(40, true);
+}
+
+fn return_after_skips(views: u64, loses_fetches: bool) {
     simulate(0, 4, async |world| {
+        world.network.loses_fetches = loses_fetches;
         world.start_all();
         world.finalize(1, A_WHILE).await;
         world.pass(Duration::from_secs(2)).await;
@@ -107,7 +117,7 @@ fn a_node_returns_to_a_board_that_has_gone_far_without_a_final_block() {
         // Node 3 stays for as long as its votes are needed.
         world.network.loses_finalize_votes = true;
         let (signers, first) = (signers(world), world.referee.board.last().unwrap().view + 1);
-        for view in first..first + 5000 {
+        for view in first..first + views {
             let round = Round::new(EPOCH, View::new(view));
             let votes = signers.iter().map(|it| Nullify::sign::<Payload>(it, round).unwrap());
             let skip =

@@ -58,6 +58,8 @@ pub struct Network {
     /// These nodes' votes are lost, and all else that they send arrives.
     pub loses_votes_of: Vec<usize>,
     pub loses_finalize_votes: bool,
+    /// No fetch of a certificate by the engine is ever answered.
+    pub loses_fetches: bool,
     /// From and to.
     pub cut: BTreeSet<(usize, usize)>,
     /// Messages to and from these nodes wait until the time given.
@@ -84,6 +86,7 @@ impl Network {
             withholds_blocks: None,
             loses_votes_of: Vec::new(),
             loses_finalize_votes: false,
+            loses_fetches: false,
             cut: BTreeSet::new(),
             stalled: BTreeMap::new(),
             busy: BTreeMap::new(),
@@ -110,7 +113,13 @@ impl Network {
             && (self.loses_votes_of.contains(&packet.from)
                 || (self.loses_finalize_votes
                     && matches!(Vote::decode(packet.bytes.clone()), Ok(Vote::Finalize(_)))));
-        if is_withheld || is_lost_vote || self.cut.contains(&link) || rng.random_bool(self.loss) {
+        let is_lost_fetch = packet.channel == Channel::Resolver && self.loses_fetches;
+        if is_withheld
+            || is_lost_vote
+            || is_lost_fetch
+            || self.cut.contains(&link)
+            || rng.random_bool(self.loss)
+        {
             return;
         }
         let stalls = [packet.from, packet.to].map(|node| self.stalled.get(&node).copied());

@@ -1,6 +1,6 @@
 //! The latest certificates that a node has seen, from its engine, its journal or its peers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use commonware_codec::Encode;
 use commonware_consensus::Viewable;
@@ -15,6 +15,8 @@ use crate::watched::Watched;
 
 /// A node that is further behind than this gets the certificates with the blocks.
 const MAX_WAITING: usize = 256;
+/// The most certificates that are kept above the last final block, which takes a few megabytes.
+const MAX_UNFINAL: usize = 4096;
 
 pub(crate) struct Certificates {
     keys: Arc<Keys>,
@@ -27,6 +29,8 @@ struct Known {
     finalization: Option<Finalization>,
     /// By view, the final blocks that may not be stored as such yet.
     waiting: BTreeMap<u64, (Digest, Certificate)>,
+    /// By view, the certificates above the last final block. A view may be both notarized and skipped.
+    unfinal: BTreeMap<(u64, bool), AnyCertificate>,
 }
 
 impl Certificates {
@@ -46,7 +50,11 @@ impl Certificates {
                 }
                 if view > view_of(&known.finalization) {
                     known.finalization = Some(finalization.clone());
+                    known.unfinal = known.unfinal.split_off(&(view + 1, false));
                 }
+            } else if view > view_of(&known.finalization) && known.unfinal.len() < MAX_UNFINAL {
+                let is_skip = matches!(certificate, AnyCertificate::Nullification(_));
+                known.unfinal.insert((view, is_skip), certificate.clone());
             }
             if view > view_of(&known.latest) {
                 known.latest = Some(certificate);
@@ -87,6 +95,14 @@ impl Certificates {
             known.waiting.values().next().cloned()
         };
         self.known.until(next).await
+    }
+
+    /// The certificates of `views` that finalize nothing, as the engine encodes them.
+    pub fn unfinal(&self, views: Range<u64>) -> Vec<Vec<u8>> {
+        self.known.with(|known| {
+            let held = known.unfinal.range((views.start, false)..(views.end, false));
+            held.map(|(_, certificate)| certificate.encode().to_vec()).collect()
+        })
     }
 
     /// The latest finalization and the latest certificate of any kind, as the engine encodes them.
