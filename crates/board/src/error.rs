@@ -9,7 +9,9 @@ pub enum Error {
     #[error("the board cannot start: {0}; check the node's settings against the manifest")]
     Config(String),
     /// The board's port is not available.
-    #[error("cannot listen on {address}: {cause}; free the port or set another address")]
+    #[error(
+        "cannot listen on {address}: {cause}; stop what holds the port, or change it in node.toml"
+    )]
     Listen {
         /// The address that was tried.
         address: SocketAddr,

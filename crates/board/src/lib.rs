@@ -96,4 +96,4 @@ pub use health::{Health, Mode};
 pub use links::MAX_GOSSIP_BYTES;
 pub use mesh::can_be_called;
 pub use names::resolve;
-pub use port::{Listening, Port};
+pub use port::{Listening, Port, listen};

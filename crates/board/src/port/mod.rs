@@ -5,6 +5,7 @@
 
 mod context;
 mod handshakes;
+mod listen;
 mod patience;
 mod socket;
 
@@ -19,6 +20,7 @@ use std::{
 
 pub(crate) use context::PortContext;
 pub(crate) use handshakes::MAX_HANDSHAKES;
+pub use listen::listen;
 use parking_lot::Mutex;
 use parmix_api::shortage::warn_if_short;
 use parmix_crypto::{Digest, RoundId};
@@ -39,6 +41,7 @@ use crate::error::Error;
 const MAX_UNNAMED: usize = 128;
 /// The most connections that wait for one board to take them.
 const MAX_QUEUED: usize = 128;
+const BACKLOG: u16 = 128;
 const NAMING_LIMIT: Duration = Duration::from_secs(2);
 
 /// A connection that has named its round, and where it came from. It belongs to no runtime, since each
@@ -57,9 +60,9 @@ impl Port {
     pub fn listen(&self, address: SocketAddr) -> Result<Listening, Error> {
         let (port, (stop, stopped)) = (self.clone(), oneshot::channel());
         let start = || -> io::Result<_> {
+            let listener = listen(address, BACKLOG)?;
+            // Nothing may fail after this, since dropping a runtime panics if the caller is in one.
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let listener = net::TcpListener::bind(address)?;
-            listener.set_nonblocking(true)?;
             thread::Builder::new().name("board port".into()).spawn(move || {
                 runtime.block_on(async {
                     let Ok(listener) = TcpListener::from_std(listener) else { return };
@@ -93,6 +96,7 @@ impl Port {
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };
+            let from = SocketAddr::new(from.ip().to_canonical(), from.port());
             unnamed.retain(|task| !task.is_finished());
             if unnamed.len() == MAX_UNNAMED {
                 unnamed.pop_front().inspect(AbortHandle::abort);

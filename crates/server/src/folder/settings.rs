@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{Ipv4Addr, SocketAddr},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
 };
 
@@ -134,9 +134,10 @@ fn on_same_port(address: &str) -> Option<SocketAddr> {
     let port = port.parse().ok()?;
     Some(match address.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address,
-        Ok(SocketAddr::V6(_)) => (std::net::Ipv6Addr::UNSPECIFIED, port).into(),
+        Ok(SocketAddr::V4(_)) => (Ipv4Addr::UNSPECIFIED, port).into(),
         _ if host == "localhost" => (Ipv4Addr::LOCALHOST, port).into(),
-        _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+        // A name may lead to either family, and this address takes both.
+        _ => (Ipv6Addr::UNSPECIFIED, port).into(),
     })
 }
 
@@ -146,4 +147,11 @@ fn yes() -> bool {
 
 fn is_default(access: &Access) -> bool {
     *access == Access::default()
+}
+
+#[test]
+fn a_node_with_a_host_name_listens_on_both_families() {
+    let listen = Listen::as_published("north.example:1", "192.0.2.1:2", "https://north.example");
+    let Listen { board, blobs, http } = listen.unwrap();
+    assert_eq!([board, blobs, http].map(|it| it.to_string()), ["[::]:1", "0.0.0.0:2", "[::]:443"]);
 }
