@@ -1,6 +1,6 @@
 # Bug 55: a flood from addresses that members share costs ballots
 
-2027-01-06. In force. Open, and fixed in part.
+2027-01-06. Replaced by [rationing-by-credential](rationing-by-credential.md).
 
 A tester of the port sent 13,000 hellos a second to each of three servers. From the twenty addresses that members share, that cost 349 of 4,052 timely ballots. From one, it used up `auto_extend`, and 12 were still lost.
 The tester also read that forged bundles from an address in `bundles_from` count as ballots turned away, which is cause for an extension.
@@ -21,7 +21,7 @@ The log says "flooded" or "overloaded", status shows it, and the README says wha
 
 **Why no more is possible.** Before the handshake a server has only an address and a hello, and a browser's hello can be copied. So any rule treats a member and a flood from the same address alike, and with finite
 handshakes a fast enough flood makes each try as unlikely to win as it likes. A token from an earlier visit would need the handshake that it is meant to win. For the same reason, an alarm that ignores such a flood
-ignores its victims, so the flood must stay cause for an extension, and can use it up. `tests/known-issues/timed/bug_55_a_flood_from_shared_addresses_costs_no_ballot.py` shows it.
+ignores its victims, so the flood must stay cause for an extension, and can use it up. `tests/known-issues/timed/mended/bug_55_a_flood_from_shared_addresses_costs_no_ballot.py` shows it.
 
 **Receipts.** The same draws delay receipts past their bounds of 1 s and 2 s. In `bench/results/version-3-intake.csv`, such a flood gave 1.04 s at p99 and 6.3 s at most, where the other floods on that commit gave at most 0.53 and 0.95 s.
-The checker exempts no flood from those bounds, and `timed/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` is expected to fail.
+The checker exempts no flood from those bounds, and `timed/mended/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` is expected to fail.

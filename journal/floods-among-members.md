@@ -1,6 +1,6 @@
 # Floods among the members, readers who stall, and false alarms
 
-2027-01-05. In force. It answers the three open findings of [attack-on-the-port](attack-on-the-port.md), and changes the debtors' budget of [the-door](the-door.md) and the auditors' quota of [a-million-readers](a-million-readers.md).
+2027-01-05. In force, but [rationing-by-credential](rationing-by-credential.md) replaces its cause for an extension. It answers the three open findings of [attack-on-the-port](attack-on-the-port.md), and changes the debtors' budget of [the-door](the-door.md) and the auditors' quota of [a-million-readers](a-million-readers.md).
 
 ## A flood from the addresses that members share
 

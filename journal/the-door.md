@@ -3,6 +3,7 @@
 2027-01-05. In force. It replaces what [bad-disks-and-floods](bad-disks-and-floods.md) says of connections, the check together of single submissions in
 [intake-for-less](intake-for-less.md), and "metrics are on the public port" in [public-port](public-port.md).
 [the-end-of-a-backlog](the-end-of-a-backlog.md) and [floods-among-members](floods-among-members.md) replace its numbers for resets and for debtors.
+[rationing-by-credential](rationing-by-credential.md) replaces what happens to a debtor behind a proxy, and in the closing period.
 
 **The problem.** Browsers stopped version 2 at 500 members a second, with a third of the cores idle: a full table of connections evicted each newcomer. Past its
 capacity it counted a third of that capacity and did not recover, and 350 addresses with no credential cost 88% of the last minute's ballots.

@@ -39,7 +39,7 @@ mod watch;
 use std::{path::PathBuf, sync::Arc};
 
 pub use browsers::worker::run as run_browsers;
-pub use cluster::{Ports, Process, Usage};
+pub use cluster::{Front, Ports, Process, Usage};
 pub use flood::run as run_flood;
 use parmix_client::{Client, Credential};
 use parmix_crypto::MemberId;

@@ -2,6 +2,8 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -24,7 +26,10 @@ use parmix_server::{
 };
 use rayon::prelude::*;
 
-use crate::{NodeOptions, authority::Authority, workload};
+use crate::{NodeOptions, authority::Authority, cluster::Front, workload};
+
+/// The root certificate, in a front's folder.
+pub const AUTHORITY_FILE: &str = "authority.pem";
 
 /// All of a rehearsal's keys and randomness come from this, so it is good for rehearsals only.
 #[derive(Clone, Copy)]
@@ -60,6 +65,8 @@ pub struct Site {
     pub listen: Listen,
     /// Where the public reaches it, which may be a proxy's port.
     pub public_port: u16,
+    /// Where nginx listens in front of it, and ends TLS.
+    pub front: Option<SocketAddr>,
     has_tls: bool,
     /// The nodes that it reaches by another way than the manifest gives.
     pub peers: BTreeMap<NodeId, Peer>,
@@ -69,7 +76,9 @@ impl Site {
     /// The least that the rehearsal's clients need of the public port. Browsers on this host need nothing.
     fn access(&self) -> Result<Access> {
         let (mut access, is_remote) = (Access::default(), !self.listen.http.ip().is_loopback());
-        if !self.has_tls {
+        if self.front.is_some() {
+            access.proxies.push("127.0.0.1/32".parse()?);
+        } else if !self.has_tls {
             // The library's client sends bundles.
             access.bundles_from.push(if is_remote { "0.0.0.0/0" } else { "127.0.0.1/32" }.parse()?);
         } else if is_remote {
@@ -81,7 +90,19 @@ impl Site {
 
     pub fn new(host: &str, listen: Listen, round: &workload::Round) -> Self {
         let (public_port, has_tls) = (listen.http.port(), round.has_browsers());
-        Self { host: host.to_owned(), listen, public_port, has_tls, peers: BTreeMap::new() }
+        Self {
+            host: host.to_owned(),
+            listen,
+            public_port,
+            front: None,
+            has_tls,
+            peers: BTreeMap::new(),
+        }
+    }
+
+    /// Where members' connections end.
+    pub fn entrance(&self) -> SocketAddr {
+        self.front.unwrap_or(self.listen.http)
     }
 
     fn url(&self) -> String {
@@ -170,7 +191,12 @@ impl Bodies {
             let folder = folder(dir, node);
             let identity =
                 folder.init_from_seed(new, &settings, &seed.derive("node", node as i64))?;
-            if site.has_tls {
+            if site.front.is_some() {
+                let front = Front::folder(folder.path());
+                fs::create_dir_all(&front)?;
+                fs::write(front.join(AUTHORITY_FILE), authority.root())?;
+                authority.certify(host, &front)?;
+            } else if site.has_tls {
                 settings.tls = Some(authority.certify(host, folder.path())?);
                 folder.set_settings(&settings)?;
             }

@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
 use crate::{
-    net::{Access, Accounts, Door, Lane, RequestBody, Route, Service},
+    net::{Access, Accounts, Door, Lane, RequestBody, Route, Season, Service},
     tls::Certificate,
 };
 
@@ -53,6 +53,7 @@ pub fn measure(certificate: Option<Arc<Certificate>>, threads: usize) -> io::Res
             busy: Router::new(),
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
+            season: Box::new(|| Season::Open),
         };
         Door::open(([127, 0, 0, 1], 0).into(), 64, service)?
     };

@@ -4,7 +4,6 @@
 use std::{
     fs,
     io::ErrorKind,
-    net::TcpListener,
     os::unix::fs::MetadataExt,
     path::Path,
     process::ExitCode,
@@ -217,7 +216,7 @@ async fn journal(folder: &RoundFolder, node: &Joined, client: &Client) -> Result
 fn ports(settings: &Settings) -> Finding {
     let Listen { board, blobs, http } = settings.listen;
     for address in [board, blobs, http] {
-        match TcpListener::bind(address) {
+        match parmix_server::listen(address, 1) {
             Ok(_) => {}
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                 return (
@@ -249,7 +248,10 @@ fn tls(folder: &Folder, settings: &Settings) -> Result<Finding> {
                 "left to a proxy; name it in `port.proxies`, or all members count as one address";
             (Grade::Warn, advice.into())
         }
-        None if is_https && behind_proxy => (Grade::Ok, "left to a proxy on this machine".into()),
+        None if is_https && !settings.port.proxies.is_empty() => (
+            Grade::Ok,
+            "left to a proxy, which the node must be able to call at its public URL".into(),
+        ),
         None => (Grade::Warn, "there is no certificate; see `parmix init --help`".into()),
     })
 }
@@ -455,8 +457,13 @@ async fn members(folder: &Folder, settings: &Settings) -> Result<Finding> {
     let threads = settings.threads.unwrap_or(cores).clamp(1, cores.min(MOST_IO_THREADS));
     let Capacity { per_member, members_per_second } =
         tokio::task::spawn_blocking(move || capacity::measure(certificate, threads)).await??;
+    let floods = if settings.port.proxies.is_empty() {
+        "A flood of handshakes that outruns it at the close extends the vote, unless nginx is in front"
+    } else {
+        "Floods of handshakes fall on its proxy"
+    };
     let fact = format!(
-        "this machine can take about {:.0} members a second; each costs it {per_member:.1?}",
+        "this machine can take about {:.0} members a second; each costs it {per_member:.1?}. {floods}",
         (members_per_second / 10.0).round() * 10.0
     );
     let advice = "more cores would help, and so would a certificate with a P-256 key";

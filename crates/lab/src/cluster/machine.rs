@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use rustix::thread::CpuSet;
 
 use super::{
-    disk,
+    Front, disk,
     process::{Process, Usage},
 };
-use crate::workload::Disk;
+use crate::{setup::AUTHORITY_FILE, workload::Disk};
 
 /// How to run a node.
 pub struct Launch {
@@ -138,6 +138,11 @@ impl Machine {
         self.launch.cores.inspect(|&cores| super::pinning::hold(&mut command, cores));
         command.args(args).arg("--clock-offset-file").arg(self.clock_file());
         command.arg("--stop-on-failure").stderr(log);
+        // A node calls its own front.
+        let authority = Front::folder(&self.launch.dir).join(AUTHORITY_FILE);
+        if authority.exists() {
+            command.env("SSL_CERT_FILE", authority);
+        }
         let on_line = on_line.clone();
         let process = Process::start(command, move |line| on_line(line))
             .with_context(|| format!("cannot start {}", program.display()))?;

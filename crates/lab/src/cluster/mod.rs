@@ -4,6 +4,7 @@ mod disk;
 mod distance;
 mod faults;
 mod flooding;
+mod front;
 mod machine;
 mod network;
 pub mod pinning;
@@ -27,6 +28,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 pub use disk::remove;
+pub use front::Front;
 use parking_lot::Mutex;
 use parmix_protocol::{Round, chain::NodeId};
 use parmix_server::folder::Peer;
@@ -57,6 +59,7 @@ type FaultThread = JoinHandle<Result<Option<Instant>>>;
 /// Nodes on loopback. Dropping it kills them.
 pub struct Cluster {
     machines: Vec<Arc<Machine>>,
+    fronts: Vec<Front>,
     network: Arc<Network>,
     /// The events that time the faults, once the nodes are started.
     events: Option<Arc<Events>>,
@@ -87,6 +90,8 @@ impl Cluster {
             }));
         let mut ports = Ports::default();
         let listens = (0..nodes).map(|_| ports.reserve_node()).collect::<Result<Vec<_>>>()?;
+        let fronted = if workload.round.has_fronts() { workload.round.servers } else { 0 };
+        let fronts = (0..fronted).map(|_| ports.reserve()).collect::<Result<Vec<_>>>()?;
 
         let mut dial =
             |from, to, target| network.dial((from, End::Node(to)), target, || ports.reserve());
@@ -101,11 +106,13 @@ impl Cluster {
                     site.peers.insert(NodeId(other as u16), peer);
                 }
             }
-            site.public_port = dial(End::Clients, node, listen.http)?.port();
+            site.front = fronts.get(node).copied();
+            site.public_port = dial(End::Clients, node, site.entrance())?.port();
             sites.push(site);
         }
         Ok(Self {
             machines: Vec::new(),
+            fronts: Vec::new(),
             network: network.into(),
             events: None,
             strikes: Mutex::default(),
@@ -152,8 +159,12 @@ impl Cluster {
         also: Option<&Arc<Events>>,
     ) -> Result<()> {
         fs::create_dir_all(logs).with_context(|| format!("cannot create {}", logs.display()))?;
-        for node in 0..self.sites.len() {
+        for (node, site) in self.sites.iter().enumerate() {
             let dir = setup::folder(&self.dir, node).path().to_owned();
+            if let Some(address) = site.front {
+                let (dir, workers) = (Front::folder(&dir), workload.round.front_workers);
+                self.fronts.push(Front::start(&dir, address, site.listen.http, workers)?);
+            }
             let (program, args) = command(workload, options, node, &dir)?;
             let rounds = Vec::from_iter([events].into_iter().chain(also).cloned());
             let on_line =
@@ -214,9 +225,9 @@ impl Cluster {
         self.flooded.load(Relaxed)
     }
 
-    /// Where each node's public port listens, behind any proxy.
+    /// Where each node's public port listens, or its front. No cut holds back what is sent there.
     pub fn public_ports(&self) -> Vec<SocketAddr> {
-        self.sites.iter().map(|site| site.listen.http).collect()
+        self.sites.iter().map(Site::entrance).collect()
     }
 
     /// For each node, whether a cut now holds back what clients send to it, and what it sends to them.

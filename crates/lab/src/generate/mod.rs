@@ -101,6 +101,9 @@ pub struct Shape {
     /// Some of the browsers share this many addresses; 0 for none
     #[arg(long, default_value_t = workload::default_shared_addresses(), default_value_if("meeting", "true", "1"))]
     pub shared_addresses: u32,
+    /// Put nginx in front of each server, with this many workers
+    #[arg(long, default_value_t = 0, requires = "browsers")]
+    pub front_workers: u8,
     /// The share of the browsers that use those addresses; 1 for a hall
     #[arg(long, default_value_t = workload::default_shared_share(), default_value_if("meeting", "true", "1"))]
     pub shared_share: f64,
@@ -217,6 +220,7 @@ impl Shape {
             clients: if self.browsers { Clients::Browsers } else { Clients::Library },
             round_trip_ms: self.round_trip_ms,
             shared_addresses: self.shared_addresses,
+            front_workers: self.front_workers,
             shared_share: self.shared_share,
             think_s: self.think_s,
             node_round_trip_ms: self.node_round_trip_ms,

@@ -74,6 +74,9 @@ pub struct Round {
     /// The share of the browsers that use those addresses: 1 in a hall.
     #[serde(default = "default_shared_share")]
     pub shared_share: f64,
+    /// With browsers, each server has nginx in front of it, with this many workers. With 0 it has none.
+    #[serde(default)]
+    pub front_workers: u8,
     /// How long before its `at_ms` a browser opens the link.
     #[serde(default = "default_think_s")]
     pub think_s: f64,
@@ -254,6 +257,11 @@ impl Round {
     /// Whether browsers send the requests, and so whether the nodes serve TLS.
     pub fn has_browsers(&self) -> bool {
         self.clients == Clients::Browsers
+    }
+
+    /// Whether nginx ends the servers' TLS.
+    pub fn has_fronts(&self) -> bool {
+        self.has_browsers() && self.front_workers > 0
     }
 
     /// How long before its `at_ms` a client needs the nodes.

@@ -182,7 +182,7 @@ impl RunningRound {
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
         let may_extend = server.is_some() && round.manifest().times.auto_extend_ms > 0;
-        if may_extend && !settings.port.proxies.is_empty() {
+        if may_extend && resources.site.has_proxy() {
             tasks.spawn(node.clone().watch_proxy());
         }
         tasks.spawn(node.fetcher.clone().run());

@@ -108,9 +108,11 @@ pub(super) async fn submit(
     if body.is_empty() || body.len() > MOST_BYTES || !body.len().is_multiple_of(len) {
         return Ok((StatusCode::BAD_REQUEST, Body::empty()));
     }
-    // Ballots that are turned away are cause for an extension, and forgeries must not pass for them.
-    let turn_away =
-        || if api.port.turns.is_genuine(origin) { api.turn_away(body.len() / len) } else { BUSY };
+    // Any bundle may hold a ballot, but forgeries must not pass for an overload.
+    let turn_away = || {
+        node.turned_away.note_busy(node.clock.now_ms());
+        if api.port.turns.is_genuine(origin) { api.turn_away(body.len() / len) } else { BUSY }
+    };
     let permit = api.bundled.take_many(origin, body.len() / len).ok_or_else(turn_away)?;
     // Copies, so that a pooled submission does not keep its whole bundle in memory.
     let sent = Vec::from_iter(body.chunks(len).map(Bytes::copy_from_slice));

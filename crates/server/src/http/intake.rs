@@ -102,8 +102,9 @@ async fn admit(
     }
     // A request that waits cannot be evicted, so only so many may. The submission stays pooled either way.
     let waits = matches!(admission, Admission::Accepted | Admission::Wait);
+    let member = submission.member();
     let permits =
-        || api.submitting.take(origin).zip(api.port.submitting.take(origin)).ok_or(UNDECIDED);
+        || api.submitting.take(member).zip(api.port.submitting.take(member)).ok_or(UNDECIDED);
     let _permits = waits.then(permits).transpose()?;
     decision(api, submission, admission).await
 }

@@ -45,6 +45,7 @@ use parmix_core::{
     Event,
     ledger::{Admission, Decision},
 };
+use parmix_crypto::MemberId;
 use parmix_protocol::{Entry, GiveUp, Signed, Statement};
 pub(crate) use site::{Served, Site};
 use tokio::{runtime::Handle, sync::OnceCell};
@@ -64,6 +65,8 @@ const CONNECTIONS: usize = 8192;
 const FEWEST_CONNECTIONS: usize = 256;
 /// The most memory that one connection can be made to hold: a TLS record, the buffers of HTTP, and a body.
 const CONNECTION_BYTES: u64 = 64 << 10;
+/// How many requests with one credential may wait for a block. A client has one open at a server.
+const WAITING_PER_MEMBER: usize = 4;
 
 /// What the handlers share. Each kind of request has its own bound, so a flood of one starves no other.
 struct Api {
@@ -74,9 +77,9 @@ struct Api {
     /// The proof that voting has opened, and the height of the last block that was tried for it.
     opened: OnceLock<String>,
     opening_tried_at: tokio::sync::Mutex<u64>,
-    /// Requests that wait for a block with their submission.
-    submitting: Quota<Origin>,
-    /// The same, for those that came in bundles.
+    /// Requests that wait for a block with their submission, by the credential that signed it.
+    submitting: Quota<MemberId>,
+    /// The same for those that came in bundles, by the listed address that sent them.
     bundled: Quota<Origin>,
     port: Arc<PortLimits>,
     /// Issuers' changes that wait for a block.
@@ -97,7 +100,7 @@ struct PortLimits {
     intake: Handle,
     reading: Handle,
     spare: Handle,
-    submitting: Quota<Origin>,
+    submitting: Quota<MemberId>,
     turns: bundles::Turns,
     visitors: crowd::Visitors,
 }
@@ -175,7 +178,7 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         key: OnceCell::new(),
         opened: OnceLock::new(),
         opening_tried_at: 0.into(),
-        submitting: Quota::new(submitting, submitting),
+        submitting: Quota::new(submitting, WAITING_PER_MEMBER),
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
         port: site.limits.clone(),
         changing: Quota::new(changes::MOST_AT_ONCE, changes::MAX_PER_ADDRESS),

@@ -28,7 +28,9 @@ use crate::{
     exchange::Exchange,
     folder::Settings,
     memory::Budget,
-    net::{Access, Accounts, Lane, Origin, RequestBody, Rights, Route, Service, Shed, Spare},
+    net::{
+        Access, Accounts, Lane, Origin, RequestBody, Rights, Route, Season, Service, Shed, Spare,
+    },
     node::Node,
     threads::PortThreads,
     tls::Certificate,
@@ -43,6 +45,8 @@ const NO_METRICS: &str = "this node shows metrics only to its own machine, and t
 const SPARE_BODY_BYTES: usize = 4096;
 /// Members begin to come this long before a round opens.
 const EARLY_MS: u64 = 3_600_000;
+/// The debtors' budget ends this long before the close, so that their line is empty by then.
+const BEFORE_CLOSE_MS: u64 = 2000;
 /// A round that has not ended this long after its cutoff, or its embargo, may never end, and no longer holds back readers.
 const LATE_MS: u64 = 2 * 3_600_000;
 /// Room for one server's consent to an extension, in JSON.
@@ -94,6 +98,18 @@ impl Served {
             Need::Nothing
         }
     }
+
+    fn season(&self) -> Season {
+        let lead_ms = self.round.manifest().times.closing_ms() + BEFORE_CLOSE_MS;
+        let now_ms = self.node.clock.now_ms();
+        if self.need() != Need::Ballots {
+            Season::Shut
+        } else if (now_ms..now_ms + lead_ms).contains(&self.node.ledger.cutoff_ms()) {
+            Season::Closing
+        } else {
+            Season::Open
+        }
+    }
 }
 
 /// A round is served until this is dropped.
@@ -121,6 +137,11 @@ impl Site {
             replaced: RwLock::default(),
             without_secret: RwLock::default(),
         }
+    }
+
+    /// Whether members reach the public port through a proxy, named or not.
+    pub(crate) fn has_proxy(&self) -> bool {
+        self.has_unnamed_proxy || !self.access.proxies.is_empty()
     }
 
     /// How many connections the public port keeps open.
@@ -205,10 +226,15 @@ impl Site {
                 }
                 // A page asks with `?keep` while its member reviews the ballot, which then needs no handshake.
                 // HEAD runs the same handler, so it must pay the same.
-                (Some(_), &Method::GET | &Method::HEAD, path)
-                    if path.starts_with("/v1/members/") || path == "/v1/key" =>
-                {
+                (Some(_), &Method::GET | &Method::HEAD, path) if is_look_up(path) => {
                     route(Lane::Intake { has_sequel: head.uri.query() == Some("keep") }, no_body)
+                }
+                // A proxy keeps connections for members' requests alone, and these must not move one among the readers.
+                (None, method, path)
+                    if path.starts_with("/rounds/")
+                        && (method == Method::POST || is_look_up(path)) =>
+                {
+                    route(last, RequestBody::Ignored(bundle::MOST_BYTES))
                 }
                 // The handler of the organiser's upload checks a pass before it reads any of it.
                 (None, &Method::PUT, path) if path.starts_with("/v1/proposals/") => {
@@ -224,9 +250,8 @@ impl Site {
             chosen
         };
         let (site, doorman, host) = (self.clone(), self.clone(), self.clone());
-        // After the seal no ballot is at stake, and the mix needs the link.
         let rate = bytes_per_second(self.access.readers_mbit_s);
-        let spare = Spare::new(self.limits.spare.clone(), rate, move || host.any_is_open());
+        let spare = Spare::new(self.limits.spare.clone(), rate);
         Service {
             routes: Arc::new(routes),
             tls: self.certificate.clone().map(Certificate::acceptor),
@@ -238,6 +263,7 @@ impl Site {
             busy: Router::new().fallback(async || BUSY).layer(any_origin()),
             has_room_for: Box::new(move |origin| doorman.has_room_for(origin)),
             on_shed: Box::new(move |shed| site.note_shed(shed)),
+            season: Box::new(move || host.season()),
         }
     }
 
@@ -260,6 +286,7 @@ impl Site {
             busy: Router::new(),
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
+            season: Box::new(|| Season::Shut),
         }
     }
 
@@ -283,16 +310,20 @@ impl Site {
         self.running.read().values().map(|served| served.need()).max().unwrap_or(Need::Nothing)
     }
 
+    fn season(&self) -> Season {
+        self.running.read().values().map(|served| served.season()).max().unwrap_or(Season::Shut)
+    }
+
     /// A connection that is dropped before its handshake has named no round, so it counts in each that is open.
     fn note_shed(&self, shed: Shed) {
         for Served { node, round, .. } in self.running.read().values().map(Arc::as_ref) {
             let now_ms = node.clock.now_ms();
             let window = round.manifest().times.open_ms..node.ledger.cutoff_ms();
-            if shed.connections > 0 && window.contains(&now_ms) {
+            if shed.has_dropped && window.contains(&now_ms) {
                 node.turned_away.note_connections(now_ms, shed.connections, shed.is_overload);
             }
             if let Some(wait) = shed.long_wait.filter(|_| now_ms >= window.start) {
-                node.turned_away.note_wait(now_ms, wait.as_millis() as u64, window.end);
+                node.turned_away.note_wait(now_ms, wait.as_millis() as u64);
             }
         }
     }
@@ -336,6 +367,10 @@ impl Finder {
         let router = of_round(&served).clone();
         (Some(served), router)
     }
+}
+
+fn is_look_up(path: &str) -> bool {
+    path.contains("/v1/members/") || path.ends_with("/v1/key")
 }
 
 fn forbidden(why: &'static str) -> Router {

@@ -36,6 +36,8 @@ use tower::ServiceExt;
 use super::{
     access::{Access, Rights, Sender},
     accounts::{Accounts, Cost, Dropped, Origin, Standing},
+    back_line::BackLine,
+    queue::LONG,
     socket::{Meter, Metered},
     spare::Spare,
     table::{Place, Table},
@@ -65,20 +67,36 @@ pub(crate) struct Service {
     /// Is asked before a caller in good standing joins the queue. One that it refuses is dropped.
     pub(crate) has_room_for: Box<dyn Fn(Origin) -> bool + Send + Sync>,
     pub(crate) on_shed: Box<dyn Fn(Shed) + Send + Sync>,
+    pub(crate) season: Box<dyn Fn() -> Season + Send + Sync>,
 }
 
-/// Connections that were dropped unread, and may have been members'.
+/// What is at stake when an address in debt is turned away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Season {
+    /// No ballot. Debtors keep to their budget, since the mix may need the processor and the link.
+    Shut,
+    /// A member's time. Debtors also get what nobody else wants.
+    Open,
+    /// A member's ballot, or an extension. No budget holds, so only a flood that outruns the machine forces either.
+    Closing,
+}
+
+/// Callers that were dropped unread or kept waiting.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Shed {
+    /// Those that were dropped, but for the addresses that only cost.
     pub(crate) connections: u64,
     /// Whether the port had no time even for those who stand best, or for most of those who share an address.
     pub(crate) is_overload: bool,
-    /// If a caller that may be a member has waited for long enough to matter at the cutoff: for how long.
+    /// Whether anyone at all may have been dropped. A member can share any address.
+    pub(crate) has_dropped: bool,
+    /// The longest wait of a caller, if it is long.
     pub(crate) long_wait: Option<Duration>,
 }
 
 impl Shed {
     pub(super) fn add(&mut self, dropped: Dropped) {
+        self.has_dropped = true;
         self.connections += u64::from(dropped != Dropped::Stranger);
         self.is_overload |= dropped == Dropped::LikelyMember;
     }
@@ -129,6 +147,7 @@ pub(super) struct Tables {
     pub(super) intake: Arc<Table>,
     pub(super) readers: Arc<Table>,
     pub(super) spare: Arc<Table>,
+    pub(super) back_line: Arc<BackLine>,
     /// Whether the door is turning members away.
     pub(super) is_overloaded: Arc<AtomicBool>,
 }
@@ -246,13 +265,7 @@ impl Connection {
         let (mut head, body) = request.into_parts();
         let sender = access.sender(self.peer, self.own, &head.headers);
         let mut route = routes(&mut head, sender.rights);
-        if !self.charge(&sender, route.lane) {
-            route.router = busy.clone();
-        }
         let has_place = self.move_to(route.lane).await;
-        if !has_place {
-            route.router = busy.clone();
-        }
         head.extensions.insert(sender.origin);
         // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
         let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
@@ -261,6 +274,15 @@ impl Connection {
             route.lane != Lane::Reading || matches!(route.body, RequestBody::Streamed);
         let mut response = match self.read(body, route.body).await {
             Ok(body) => {
+                let is_first = !self.has_had_request.swap(true, Relaxed);
+                // Reading is free, so that people who watch the turnout cannot keep their neighbours from voting.
+                let is_free = route.lane == Lane::Reading;
+                if !(has_place && (is_free || self.charge(&sender, is_first).await)) {
+                    route.router = busy.clone();
+                    if !is_free {
+                        self.report_dropped(sender.origin);
+                    }
+                }
                 self.handle(route.router, Request::from_parts(head, body), is_protected).await
             }
             Err(status) => status.into_response(),
@@ -301,28 +323,42 @@ impl Connection {
     }
 
     /// Charges for a request that the door has not charged for. Returns false if it must be told "busy".
-    fn charge(&self, sender: &Sender, lane: Lane) -> bool {
-        let is_first = !self.has_had_request.swap(true, Relaxed);
-        // Reading is free, so that people who watch the turnout cannot keep their neighbours from voting.
-        if lane == Lane::Reading || (is_first && !sender.is_proxied) {
-            return true;
-        }
+    async fn charge(&self, sender: &Sender, is_first: bool) -> bool {
         let (accounts, now) = (&self.service.accounts, Instant::now());
-        if sender.is_proxied && self.must_wait(sender.origin, now) {
-            let mut shed = Shed::default();
-            shed.add(accounts.note_dropped(sender.origin, now));
-            if shed.connections > 0 {
-                (self.service.on_shed)(shed);
+        if sender.is_proxied && accounts.standing(sender.origin, now).is_debtor() {
+            let may_go_on = match (self.service.season)() {
+                Season::Shut => accounts.debtors_wait(now).is_zero(),
+                Season::Open | Season::Closing => self.wait_in_back_line().await,
+            };
+            if !may_go_on {
+                return false;
             }
-            return false;
         }
-        accounts.charge(sender.origin, Cost::Request, now);
+        if sender.is_proxied || !is_first {
+            accounts.charge(sender.origin, Cost::Request, Instant::now());
+        }
         true
     }
 
-    fn must_wait(&self, origin: Origin, now: Instant) -> bool {
-        let accounts = &self.service.accounts;
-        accounts.standing(origin, now).is_debtor() && !accounts.debtors_wait(now).is_zero()
+    /// Returns false if the line is full. A long wait is reported while it lasts, which may be until after the cutoff.
+    async fn wait_in_back_line(&self) -> bool {
+        self.meter.place().waits_for_node();
+        let (joined, mut turn) = (Instant::now(), pin!(self.tables.back_line.wait()));
+        loop {
+            match timeout(LONG, &mut turn).await {
+                Ok(turn) => return turn.is_some(),
+                Err(_) => (self.service.on_shed)(Shed {
+                    long_wait: Some(joined.elapsed()),
+                    ..Shed::default()
+                }),
+            }
+        }
+    }
+
+    fn report_dropped(&self, origin: Origin) {
+        let mut shed = Shed::default();
+        shed.add(self.service.accounts.note_dropped(origin, Instant::now()));
+        (self.service.on_shed)(shed);
     }
 
     /// Moves to the table and the threads of `lane`. Returns false if that table has no room.
@@ -411,11 +447,13 @@ mod tests {
             busy: Router::new(),
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
+            season: Box::new(|| Season::Open),
         };
         let tables = Tables {
             intake: Table::new(1),
             readers: Table::new(1),
             spare: Table::new(1),
+            back_line: BackLine::new(1, 1).into(),
             is_overloaded: Arc::default(),
         };
         let place = tables.intake.take(Standing::Fresh, Instant::now()).unwrap();

@@ -17,7 +17,7 @@ use rustix::{
 use socket2::SockRef;
 use tokio::{
     io::{Interest, unix::AsyncFd},
-    net::{TcpSocket, TcpStream},
+    net::TcpStream,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::yield_now,
     time::sleep,
@@ -25,7 +25,8 @@ use tokio::{
 
 use super::{
     accounts::{Cost, Dropped, Origin, Standing},
-    connection::{Connection, PATIENCE, Service, Shed, Tables, Threads, Turn},
+    back_line::BackLine,
+    connection::{Connection, PATIENCE, Season, Service, Shed, Tables, Threads, Turn},
     queue::Queue,
     table::{Place, Table},
 };
@@ -46,6 +47,8 @@ const QUEUE_SHARE: usize = 4;
 const READERS_SHARE: usize = 4;
 /// The same for the table of spare handshakes.
 const SPARE_SHARE: usize = 8;
+/// The same for the back line, whose connections cannot be evicted.
+const BACK_LINE_SHARE: usize = 2;
 /// Handshakes that may have been let in and not yet begun, for each thread.
 const TURNS_PER_THREAD: usize = 2;
 /// While fresh callers wait, so many more are accepted for each handshake. Resetting them then takes about half of
@@ -59,8 +62,6 @@ const OTHERS_PER_TURN: usize = 128;
 const BACKLOG_STANDING: Duration = Duration::from_secs(2);
 /// That is reported this often for as long as it lasts.
 const BETWEEN_STANDING_REPORTS: Duration = Duration::from_millis(500);
-/// Callers that wait too long are reported this often. Under a load that lasts, the queue is late at every turn.
-const BETWEEN_LATE_REPORTS: Duration = Duration::from_millis(20);
 /// How often waiting debtors are offered a spare turn, if nothing else wakes the door.
 const SPARE_TICK: Duration = Duration::from_millis(5);
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
@@ -98,10 +99,11 @@ pub(crate) struct Door {
     last_overloaded: Option<Instant>,
     /// While callers wait in the kernel's backlog without a break: when that is next to be reported.
     backlog_report_at: Option<Instant>,
+    /// How many have been accepted since the kernel's backlog was last empty.
+    accepted_in_a_row: usize,
     members_shed: Shed,
     debtors_shed: u64,
     next_flood_warning: Instant,
-    next_late_report: Instant,
 }
 
 impl Door {
@@ -111,20 +113,18 @@ impl Door {
         connections: usize,
         service: Service,
     ) -> io::Result<Self> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
+        let listener = parmix_board::listen(address, BACKLOG)?;
         // Accepted sockets inherit these.
-        socket.set_nodelay(true)?;
-        SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-        socket.bind(address)?;
+        SockRef::from(&listener).set_tcp_nodelay(true)?;
+        SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         // Tokio's own listener would register each connection with the runtime, also those that are then shed.
         #[expect(
             deprecated,
             reason = "it is unsound only for a type that does not own its descriptor"
         )]
-        let listener =
-            AsyncFd::with_interest(socket.listen(BACKLOG.into())?.into_std()?, Interest::READABLE)?;
+        let listener = AsyncFd::with_interest(listener, Interest::READABLE)?;
         let ((send_back, come_back), now) = (mpsc::unbounded_channel(), Instant::now());
+        let threads = service.intake.metrics().num_workers();
         Ok(Self {
             listener,
             service: Arc::new(service),
@@ -133,6 +133,7 @@ impl Door {
                 intake: Table::new(connections),
                 readers: Table::new(connections / READERS_SHARE),
                 spare: Table::new(connections / SPARE_SHARE),
+                back_line: BackLine::new(connections / BACK_LINE_SHARE, threads).into(),
                 is_overloaded: Arc::default(),
             },
             send_back,
@@ -140,10 +141,10 @@ impl Door {
             fresh_allowance: FRESH_PER_HANDSHAKE,
             last_overloaded: None,
             backlog_report_at: None,
+            accepted_in_a_row: 0,
             members_shed: Shed::default(),
             debtors_shed: 0,
             next_flood_warning: now,
-            next_late_report: now,
         })
     }
 
@@ -172,13 +173,13 @@ impl Door {
                     self.enqueue(caller, now);
                 }
             }
-            self.watch_queue(now);
+            self.members_shed.long_wait = self.queue.long_wait(now);
             while let Some(caller) = self.queue.shed(now) {
                 self.reset(caller, now);
             }
             let next = self.next(turn, now);
-            self.adjust_backlog(now);
             self.watch_backlog(may_have_more, now);
+            self.adjust_backlog(now);
             self.report(now);
             match next {
                 Some((caller, place, turn)) => self.begin(caller, place, turn, now),
@@ -203,6 +204,7 @@ impl Door {
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::CONNABORTED) => continue,
                 Err(error) => {
                     warn_if_short("accept a connection", &error);
+                    self.members_shed.has_dropped = true;
                     // Those in the queue hold descriptors too, so they go first.
                     if self.queue.best().is_none_or(Standing::is_debtor) {
                         sleep(AFTER_FAILED_ACCEPT).await;
@@ -210,6 +212,7 @@ impl Door {
                     break;
                 }
             };
+            self.accepted_in_a_row += 1;
             let Some(Ok(address)) = address.map(SocketAddr::try_from) else { continue };
             let peer = address.ip().to_canonical();
             let origin = self.service.access.origin(peer);
@@ -244,22 +247,18 @@ impl Door {
     /// A flood that comes faster than it can be reset keeps members out unseen. Nobody can count them, so this
     /// reports one, which marks the time.
     fn watch_backlog(&mut self, has_callers: bool, now: Instant) {
+        // The kernel drops callers only while its backlog is full, and all of those are then accepted in a row.
+        let backlog = if self.last_overloaded.is_some() { SHORT_BACKLOG } else { BACKLOG };
+        self.members_shed.has_dropped |= self.accepted_in_a_row >= backlog.into();
+        if !has_callers {
+            self.accepted_in_a_row = 0;
+        }
         let mut report_at = self.backlog_report_at.unwrap_or(now + BACKLOG_STANDING);
         if has_callers && now >= report_at {
             self.members_shed.add(Dropped::LikelyMember);
             report_at = now + BETWEEN_STANDING_REPORTS;
         }
         self.backlog_report_at = has_callers.then_some(report_at);
-    }
-
-    /// A wait loses a ballot at the cutoff as surely as a reset does.
-    fn watch_queue(&mut self, now: Instant) {
-        if now >= self.next_late_report
-            && let Some(long_wait) = self.queue.long_wait(now)
-        {
-            self.members_shed.long_wait = Some(long_wait);
-            self.next_late_report = now + BETWEEN_LATE_REPORTS;
-        }
     }
 
     fn adjust_backlog(&mut self, now: Instant) {
@@ -287,10 +286,14 @@ impl Door {
             let is_over_budget = self.queue.best()?.is_debtor()
                 && !self.service.accounts.debtors_wait(now).is_zero();
             if is_over_budget && turn.threads == Threads::Intake {
-                turn = Turn {
-                    threads: Threads::Spare,
-                    permit: self.service.spare.as_ref()?.turn(now)?,
-                };
+                match (self.service.season)() {
+                    Season::Shut => return None,
+                    Season::Open => {
+                        let permit = self.service.spare.as_ref()?.turn(now)?;
+                        turn = Turn { threads: Threads::Spare, permit };
+                    }
+                    Season::Closing => {}
+                }
             }
             let (line, caller) = self.queue.pop(now)?;
             // An address is charged only when served, so it may have queued many while it still stood well.
@@ -360,10 +363,14 @@ impl Door {
     }
 
     fn report(&mut self, now: Instant) {
-        for _ in 0..self.tables.intake.take_cut_short() {
-            self.members_shed.add(Dropped::LikelyMember);
+        for standing in self.tables.intake.take_cut_short() {
+            let is_fresh = standing == Standing::Fresh;
+            self.members_shed.add(if is_fresh { Dropped::LikelyMember } else { Dropped::Stranger });
         }
-        if self.members_shed.connections > 0 || self.members_shed.long_wait.is_some() {
+        self.members_shed.has_dropped |= !self.tables.spare.take_cut_short().is_empty();
+        // No member waits among the readers.
+        self.tables.readers.take_cut_short();
+        if self.members_shed.has_dropped || self.members_shed.long_wait.is_some() {
             (self.service.on_shed)(std::mem::take(&mut self.members_shed));
         }
         if self.debtors_shed > 0 && now >= self.next_flood_warning {
@@ -407,7 +414,7 @@ mod tests {
         *,
     };
 
-    fn door(spare: Option<Spare>) -> Door {
+    fn door(season: Season) -> Door {
         let route = |_: &mut _, _| Route {
             router: Router::new(),
             lane: Lane::Peer,
@@ -420,17 +427,18 @@ mod tests {
             accounts: Arc::new(Accounts::new(std::num::NonZeroU32::MIN)),
             intake: Handle::current(),
             reading: Handle::current(),
-            spare,
+            spare: Some(Spare::new(Handle::current(), 1_000_000)),
             busy: Router::new(),
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
+            season: Box::new(move || season),
         };
         Door::open(([127, 0, 0, 1], 0).into(), 8, service).unwrap()
     }
 
     #[tokio::test]
     async fn a_backlog_that_never_empties_is_reported_as_turning_members_away() {
-        let (mut door, start) = (door(None), Instant::now());
+        let (mut door, start) = (door(Season::Open), Instant::now());
         let mut shed_after = |seconds, has_callers| {
             door.watch_backlog(has_callers, start + Duration::from_secs(seconds));
             door.members_shed.connections
@@ -443,39 +451,56 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_wait_is_reported_though_nobody_is_dropped() {
-        let cases = [
-            (Standing::Fresh, 90, (false, false)),
-            (Standing::Fresh, 100, (true, false)),
-            (Standing::Good, 300, (true, false)),
-            (Standing::Proxy, 300, (true, false)),
-            (Standing::Proxy, 1000, (true, false)),
-            (Standing::Bad, 1000, (false, false)),
-        ];
-        for (standing, waited_ms, wanted) in cases {
-            let (mut door, peer) = (door(None), IpAddr::from([10, 0, 0, 1]));
-            let socket = net::TcpStream::connect(door.address().unwrap()).unwrap();
-            let caller = Caller { socket, peer, origin: Origin::of(peer), is_back: false };
-            let joined = Instant::now();
-            door.queue.push(standing, caller, joined);
-            door.watch_queue(joined + Duration::from_millis(waited_ms));
-            let Shed { long_wait, is_overload, .. } = door.members_shed;
-            assert_eq!((long_wait.is_some(), is_overload), wanted, "{standing:?}, {waited_ms} ms");
+    async fn a_backlog_that_may_have_been_full_for_a_moment_is_reported() {
+        for (accepted, wanted) in [(BACKLOG - 1, false), (BACKLOG, true)] {
+            let mut door = door(Season::Closing);
+            door.accepted_in_a_row = accepted.into();
+            door.watch_backlog(false, Instant::now());
+            assert_eq!((door.members_shed.has_dropped, door.accepted_in_a_row), (wanted, 0));
+        }
+    }
+
+    /// A caller whose address has cost much, and has brought no ballot yet.
+    fn debtor(door: &Door, now: Instant) -> Caller {
+        let peer = IpAddr::from([10, 0, 0, 1]);
+        let origin = Origin::of(peer);
+        (0..1000).for_each(|_| door.service.accounts.charge(origin, Cost::Connection, now));
+        let socket = net::TcpStream::connect(door.address().unwrap()).unwrap();
+        Caller { socket, peer, origin, is_back: false }
+    }
+
+    #[tokio::test]
+    async fn a_long_wait_is_reported_whatever_the_callers_standing() {
+        for standing in Standing::ALL {
+            let (mut door, joined) = (door(Season::Closing), Instant::now());
+            door.queue.push(standing, debtor(&door, joined), joined);
+            let is_long = |ms| door.queue.long_wait(joined + Duration::from_millis(ms)).is_some();
+            assert_eq!([is_long(240), is_long(250)], [false, true], "{standing:?}");
         }
     }
 
     #[tokio::test]
-    async fn a_debtor_beyond_the_budget_gets_the_spare_threads_while_they_are_wanted() {
-        for is_wanted in [true, false] {
-            let mut door = door(Some(Spare::new(Handle::current(), 1_000_000, move || is_wanted)));
-            let (peer, now) = (IpAddr::from([10, 0, 0, 1]), Instant::now());
-            let origin = Origin::of(peer);
-            (0..1000).for_each(|_| door.service.accounts.charge(origin, Cost::Connection, now));
-            let socket = net::TcpStream::connect(door.address().unwrap()).unwrap();
-            door.enqueue(Caller { socket, peer, origin, is_back: false }, now);
+    async fn a_debtor_that_is_dropped_may_have_been_a_member_and_is_no_overload() {
+        let (mut door, now) = (door(Season::Closing), Instant::now());
+        door.reset(debtor(&door, now), now);
+        let Shed { has_dropped, is_overload, .. } = door.members_shed;
+        assert!(has_dropped && !is_overload);
+    }
+
+    #[tokio::test]
+    async fn a_debtor_beyond_the_budget_gets_spare_time_while_a_round_is_open_and_any_as_it_closes()
+    {
+        let cases = [
+            (Season::Shut, None),
+            (Season::Open, Some(Threads::Spare)),
+            (Season::Closing, Some(Threads::Intake)),
+        ];
+        for (season, wanted) in cases {
+            let (mut door, now) = (door(season), Instant::now());
+            door.enqueue(debtor(&door, now), now);
             let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
             let threads = door.next(permit, now).map(|(_, _, turn)| turn.threads);
-            assert!(threads == is_wanted.then_some(Threads::Spare));
+            assert!(threads == wanted, "{season:?}");
         }
     }
 }

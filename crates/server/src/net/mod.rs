@@ -6,12 +6,16 @@
 //!    cost lately, against the ballots that it has brought?
 //! 2. The connection waits in the [`queue`], behind those of better standing, until the threads have nothing older
 //!    to do. If that takes too long it is reset. In an overload, the kernel drops most before that.
-//!    Addresses in debt share a small budget, and beyond that get only [`spare`] time.
+//!    Addresses in debt share a small budget, and beyond that get only [`spare`] time, until the closing period.
 //! 3. It takes a place in the [`table`], from the connection that has been idle longest if need be.
 //! 4. The [`connection`] reads each request whole, and moves to the table and threads of that request's [`Lane`].
+//!
+//! Behind a proxy the handshake is paid for already, and only a signature tells a member from a neighbour who floods.
+//! So while a round is open, a debtor's request is not refused there: it waits in the [`back_line`], and is checked.
 
 mod access;
 mod accounts;
+mod back_line;
 mod connection;
 mod door;
 mod queue;
@@ -23,7 +27,7 @@ mod table;
 pub use access::Access;
 pub(crate) use access::Rights;
 pub(crate) use accounts::{Accounts, Cost, Origin};
-pub(crate) use connection::{Lane, RequestBody, Route, Service, Shed};
+pub(crate) use connection::{Lane, RequestBody, Route, Season, Service, Shed};
 pub(crate) use door::{Door, connection_limit};
 pub(crate) use quota::{Permit, Quota};
 pub(crate) use spare::Spare;

@@ -16,8 +16,8 @@ use super::accounts::Standing;
 
 /// The newest goes first once the oldest has waited this long.
 const SLOW: Duration = Duration::from_millis(50);
-/// A wait that is reported. A timely ballot has 250 ms, and also spends some in the kernel's backlog and in its request.
-const LONG: Duration = Duration::from_millis(100);
+/// A wait that is reported. The closing period allows for less, as it does for a round trip.
+pub(super) const LONG: Duration = Duration::from_millis(250);
 /// The longest wait in a burst, or after the machine has stalled.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait in an overload. It ends before a page's hedge, so the page asks one more server and not three.
@@ -108,12 +108,10 @@ impl<T> Queue<T> {
         fresh.is_overloaded(now)
     }
 
-    /// If a caller that is no debtor has waited for long enough to matter at the cutoff: for how long.
+    /// The longest wait so far, if it is [`LONG`]. A caller of any standing may be a member.
     pub(super) fn long_wait(&self, now: Instant) -> Option<Duration> {
-        let lines = Standing::ALL.into_iter().zip(&self.lines);
-        let oldest = lines.filter(|(standing, _)| !standing.is_debtor());
-        let joined =
-            oldest.filter_map(|(_, line)| Some(line.waiting.get(line.oldest())?.0)).min()?;
+        let oldest = self.lines.iter().filter_map(|line| line.waiting.get(line.oldest()));
+        let joined = oldest.map(|&(joined, _)| joined).min()?;
         Some(now.saturating_duration_since(joined)).filter(|&wait| wait >= LONG)
     }
 

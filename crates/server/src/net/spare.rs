@@ -23,7 +23,6 @@ const BURST: Duration = Duration::from_millis(50);
 
 pub(crate) struct Spare {
     pub(super) threads: Handle,
-    is_wanted: Box<dyn Fn() -> bool + Send + Sync>,
     interval: Duration,
     turns: Arc<Semaphore>,
     /// When the handshakes so far are paid for.
@@ -31,15 +30,10 @@ pub(crate) struct Spare {
 }
 
 impl Spare {
-    /// While `is_wanted` says so, handshakes on `threads` may send `bytes_per_second`.
-    pub(crate) fn new(
-        threads: Handle,
-        bytes_per_second: u64,
-        is_wanted: impl Fn() -> bool + Send + Sync + 'static,
-    ) -> Self {
+    /// Handshakes on `threads` may send `bytes_per_second`.
+    pub(crate) fn new(threads: Handle, bytes_per_second: u64) -> Self {
         Self {
             threads,
-            is_wanted: Box::new(is_wanted),
             interval: Duration::from_secs_f64(HANDSHAKE_BYTES / bytes_per_second as f64),
             turns: Arc::new(Semaphore::new(TURNS)),
             paid_at: Instant::now().into(),
@@ -49,7 +43,7 @@ impl Spare {
     /// A turn for one handshake, if there is time and room on the link for it.
     pub(super) fn turn(&self, now: Instant) -> Option<OwnedSemaphorePermit> {
         let mut paid_at = self.paid_at.lock();
-        if *paid_at > now + BURST || !(self.is_wanted)() {
+        if *paid_at > now + BURST {
             return None;
         }
         let turn = self.turns.clone().try_acquire_owned().ok()?;
@@ -61,7 +55,7 @@ impl Spare {
 #[cfg(test)]
 #[tokio::test]
 async fn spare_handshakes_keep_to_their_share_of_the_link_and_stop_when_the_threads_do() {
-    let spare = Spare::new(Handle::current(), 3_000_000, || true);
+    let spare = Spare::new(Handle::current(), 3_000_000);
     let start = Instant::now();
     let in_ten_seconds = (0..100_000).map(|tick| start + tick * Duration::from_micros(100));
     let served = in_ten_seconds.filter_map(|now| spare.turn(now)).count();

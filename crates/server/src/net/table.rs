@@ -17,7 +17,7 @@ use super::accounts::Standing;
 /// An evicted connection holds its descriptor until its task has run. Beyond the limit, one in this many may be
 /// such connections.
 const LEAVING_SHARE: usize = 8;
-/// A handshake and a request take less than this.
+/// A handshake and a request take less than this, on all but the slowest links.
 const UNDER_WAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Table {
@@ -36,9 +36,9 @@ struct Places {
     leaving: usize,
     tickets: u64,
     /// The connections that wait for their clients, the next to be evicted first.
-    idle: BTreeMap<Rank, Arc<Notify>>,
-    /// How many were evicted although they stood well and had only just begun.
-    cut_short: u64,
+    idle: BTreeMap<Rank, (Standing, Arc<Notify>)>,
+    /// The standings of those that were evicted although they had only just begun.
+    cut_short: Vec<Standing>,
 }
 
 /// One open connection, counted against the limit until it is dropped.
@@ -94,10 +94,12 @@ impl Table {
                 if grace_ends > now + grace(standing) {
                     return None;
                 }
-                oldest.remove().notify_one();
+                let (stood, evicted) = oldest.remove();
+                evicted.notify_one();
                 places.leaving += 1;
-                places.cut_short +=
-                    u64::from(grace_ends + UNDER_WAY > now + grace(Standing::Fresh));
+                if grace_ends + UNDER_WAY > now + grace(stood) {
+                    places.cut_short.push(stood);
+                }
             }
             places.open += 1;
         }
@@ -107,8 +109,8 @@ impl Table {
         Some(place)
     }
 
-    /// How many connections that may have been members' were evicted while under way, since the last call.
-    pub(super) fn take_cut_short(&self) -> u64 {
+    /// How the connections stood that were evicted while under way, since the last call.
+    pub(super) fn take_cut_short(&self) -> Vec<Standing> {
         std::mem::take(&mut self.places.lock().cut_short)
     }
 }
@@ -132,7 +134,7 @@ impl Place {
             let mut places = self.table.places.lock();
             places.tickets += 1;
             let rank = (now + grace(standing), places.tickets);
-            places.idle.insert(rank, self.evicted.clone());
+            places.idle.insert(rank, (standing, self.evicted.clone()));
             *state = State::Idle(rank, standing);
         }
     }
@@ -182,7 +184,7 @@ mod tests {
         for (number, place) in taken.iter().enumerate() {
             assert_eq!(is_evicted(place), number < 10, "{number}");
         }
-        assert_eq!(table.take_cut_short(), 10);
+        assert_eq!(table.take_cut_short(), [Standing::Fresh; 10]);
     }
 
     #[test]
@@ -193,6 +195,7 @@ mod tests {
         taken[1].waits_for_node();
         let newcomer = table.take(Standing::Fresh, now).unwrap();
         assert_eq!(taken.each_ref().map(is_evicted), [false, false, true, false]);
+        assert_eq!(table.take_cut_short(), [Standing::Bad]);
 
         taken.iter().chain([&newcomer]).for_each(Place::waits_for_node);
         assert!(table.take(Standing::Fresh, now).is_none());

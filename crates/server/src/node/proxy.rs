@@ -1,120 +1,109 @@
-//! Watching a proxy in front of the public port. Its own line of callers does not show at the port, so the node joins
-//! that line just before the cutoff, and times its wait.
+//! Watching a proxy in front of the public port. Whom it turns away does not show at the port, so the node calls its
+//! own public URL all through the closing period, as a member would. It is busy whenever a call fails.
+//!
+//! A node that cannot reach that URL knows nothing of its members, so it is busy too.
 
 use std::{sync::Arc, time::Duration};
 
-use parmix_protocol::Stage;
 use reqwest::StatusCode;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Node;
 use crate::Error;
 
-/// A wait is cause for an extension only this soon before the cutoff.
-const LAST_CALL_MS: u64 = 5000;
 const PAUSE: Duration = Duration::from_millis(100);
-/// Earlier than that, calls only find out how long one usually takes.
+/// Before the closing period, calls only warn the operator.
 const LONG_PAUSE: Duration = Duration::from_secs(60);
-/// A call is given up once it has taken this much longer than usual.
-const LATE: Duration = Duration::from_millis(250);
-const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+/// The three round trips to a proxy on the same continent, and the wait that the port itself may impose.
+const PATIENCE: Duration = Duration::from_millis(750);
 
 impl Node {
-    /// Calls this server's public URL until the seal, and reports when the proxy has fallen behind.
+    /// Calls this server's public URL until the seal.
     pub(crate) async fn watch_proxy(self: Arc<Self>) -> Result<(), Error> {
-        let Some(mut caller) = self.round().node(self.me).and_then(|me| Caller::new(&me.url))
-        else {
-            return Ok(());
-        };
-        let mut next_call = Instant::now();
-        loop {
+        let Some(url) = self.round().node(self.me).map(|me| &me.url) else { return Ok(()) };
+        let (caller, times) = (Caller::new(url), self.round().manifest().times);
+        let mut next_warning = Instant::now();
+        while !self.ledger.snapshot().progress.closed() {
             sleep(PAUSE).await;
-            let progress = self.ledger.snapshot().progress;
-            if progress.closed() {
-                return Ok(());
-            }
-            let (began_ms, cutoff_ms) = (self.clock.now_ms(), self.ledger.cutoff_ms());
-            let is_last_call = (began_ms..began_ms + LAST_CALL_MS).contains(&cutoff_ms);
-            if progress.stage() != Stage::Intake || (!is_last_call && Instant::now() < next_call) {
+            let began_ms = self.clock.now_ms();
+            let is_closing =
+                (began_ms..=began_ms + times.closing_ms()).contains(&self.ledger.cutoff_ms());
+            let may_warn = Instant::now() >= next_warning;
+            // The port answers "not now" until the node has caught up, whatever the proxy does.
+            if !self.may_answer() || !(is_closing || may_warn) {
                 continue;
             }
-            next_call = Instant::now() + LONG_PAUSE;
-            if caller.is_behind().await {
-                self.turned_away.note_wait(self.clock.now_ms(), LATE.as_millis() as u64, cutoff_ms);
+            let outcome = async { caller.as_ref().map_err(String::clone)?.call().await }.await;
+            if may_warn {
+                next_warning = Instant::now() + LONG_PAUSE;
+            }
+            let Err(error) = outcome else { continue };
+            let now_ms = self.clock.now_ms();
+            self.turned_away.note_wait(now_ms, now_ms.saturating_sub(began_ms));
+            if may_warn {
+                tracing::warn!(
+                    url,
+                    error,
+                    "this node's own call through its proxy failed; if that is so at the close, it will ask for an extension"
+                );
             }
         }
+        Ok(())
     }
 }
 
 struct Caller {
     http: reqwest::Client,
-    url: reqwest::Url,
-    /// The quickest call so far.
-    usual: Option<Duration>,
+    url: String,
 }
 
 impl Caller {
-    fn new(public_url: &str) -> Option<Self> {
-        // A look-up goes the way that a ballot does, and so waits for no reader.
-        let url = reqwest::Url::parse(&format!("{public_url}/v1/members/0")).ok()?;
-        let mut http = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
-        if url.scheme() == "http" {
+    fn new(public_url: &str) -> Result<Self, String> {
+        let mut http =
+            reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(PATIENCE);
+        if public_url.starts_with("http:") {
             // A machine with no CA certificates can still use plain HTTP.
             http = http.tls_certs_only([]);
         }
-        Some(Self { http: http.build().ok()?, url, usual: None })
+        // A look-up goes the way that a ballot does, and so waits for no reader. This member has no receipt to read.
+        let url = format!("{public_url}/v1/members/{}", u32::MAX);
+        Ok(Self { http: http.build().map_err(describe)?, url })
     }
 
-    /// Calls on a new connection, as a member does. A failure says nothing until a call has got through, since many
-    /// machines cannot reach their own public address.
-    async fn is_behind(&mut self) -> bool {
-        let (began, patience) =
-            (Instant::now(), self.usual.map_or(FIRST_PATIENCE, |usual| usual + LATE));
-        let answer = timeout(patience, self.http.get(self.url.clone()).send()).await;
-        // A proxy that is full turns its callers away at once.
-        let is_served = |status: StatusCode| {
-            !status.is_server_error() && status != StatusCode::TOO_MANY_REQUESTS
-        };
-        if !matches!(answer, Ok(Ok(answer)) if is_served(answer.status())) {
-            return self.usual.is_some();
+    /// Calls on a new connection. Only the node's own answer counts, and not a proxy's refusal.
+    async fn call(&self) -> Result<(), String> {
+        match self.http.get(&self.url).send().await.map_err(describe)?.status() {
+            StatusCode::NOT_FOUND => Ok(()),
+            status => Err(status.to_string()),
         }
-        self.usual = Some(self.usual.unwrap_or(patience).min(began.elapsed()));
-        false
     }
 }
 
+fn describe(error: reqwest::Error) -> String {
+    let first: &dyn std::error::Error = &error;
+    std::iter::successors(Some(first), |error| error.source()).last().unwrap_or(first).to_string()
+}
+
 #[tokio::test]
-async fn a_proxy_is_behind_only_if_it_once_answered_and_now_does_not() {
+async fn a_call_fails_if_the_proxy_keeps_it_waiting_though_none_has_ever_got_through() {
+    // Callers wait in the kernel's backlog, where the node's own port sees nothing of them.
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    listener.set_nonblocking(true).unwrap();
-    let url = format!("http://{}/rounds/a", listener.local_addr().unwrap());
-    let mut caller = Caller::new(&url).unwrap();
-    assert!(!caller.is_behind().await);
-
-    let served = tokio::net::TcpListener::from_std(listener.try_clone().unwrap()).unwrap();
-    let proxy = tokio::spawn(async { axum::serve(served, axum::Router::new()).await });
-    let answered = async {
-        while caller.usual.is_none() {
-            assert!(!caller.is_behind().await);
-        }
-    };
-    timeout(Duration::from_secs(60), answered).await.expect("a call was answered");
-
-    // Callers now wait in the kernel's backlog, where the node's own port sees nothing of them.
-    proxy.abort();
-    assert!(proxy.await.is_err() && caller.is_behind().await);
+    let caller = Caller::new(&format!("http://{}/rounds/a", listener.local_addr().unwrap()));
+    assert!(caller.unwrap().call().await.is_err());
 }
 
 #[tokio::test]
-async fn a_proxy_that_turns_a_call_away_at_once_is_behind() {
+async fn a_call_fails_if_the_proxy_turns_it_away() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let answer = async |axum::extract::Path(code)| StatusCode::from_u16(code).unwrap();
-    let proxy = axum::Router::new().route("/{code}/v1/members/0", axum::routing::get(answer));
+    let path = format!("/{{code}}/v1/members/{}", u32::MAX);
+    let proxy = axum::Router::new().route(&path, axum::routing::get(answer));
     tokio::spawn(async { axum::serve(listener, proxy).await });
-    for (code, is_behind) in [(200, false), (404, false), (429, true), (502, true), (503, true)] {
-        let mut caller = Caller::new(&format!("http://{address}/{code}")).unwrap();
-        caller.usual = Some(Duration::from_secs(60));
-        assert_eq!(caller.is_behind().await, is_behind, "{code}");
+    for (code, is_served) in [(404, true), (403, false), (429, false), (502, false), (503, false)] {
+        let url = Caller::new(&format!("http://{address}/{code}")).unwrap().url;
+        // A crowded host must not make this call late.
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        assert_eq!(Caller { http, url }.call().await.is_ok(), is_served, "{code}");
     }
 }

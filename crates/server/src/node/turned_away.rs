@@ -1,8 +1,8 @@
 //! The record of when this node dropped connections or turned ballots away, for its status and its log.
 //!
-//! A node cannot tell whose connection it dropped, and anyone can make it drop some for a moment. So it says that it
-//! was overloaded, which is cause for an extension, only if it had no room for a ballot or the trouble lasted.
-//! Briefer trouble is passed to the core too, for which it is cause just before the cutoff.
+//! A node cannot tell whose connection it dropped. So it is *busy* whenever it drops anyone or keeps anyone waiting,
+//! and the core is told of each such moment. It is *overloaded* only if it had no room for a ballot, or the trouble
+//! lasted and no small flood explains it (specification, 3.11).
 
 use std::collections::VecDeque;
 
@@ -16,10 +16,6 @@ const MAX_SPELLS: usize = 16;
 /// shorter costs no ballot while the page has time to try again.
 const OVERLOADED_SECONDS: usize = 5;
 const SECONDS_WATCHED: u64 = 10;
-/// A ballot that is begun this long before the cutoff must count.
-const SPARE_MS: u64 = 250;
-/// The margin on that, for a caller's time before and after the queue, which the queue does not show.
-const UNSEEN_MS: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Spells(Mutex<Inner>);
@@ -29,11 +25,11 @@ struct Inner {
     /// The latest, oldest first.
     spells: VecDeque<TurnedAway>,
     /// The latest seconds of the node's clock in which the port could not keep up.
-    busy_seconds: Vec<u64>,
+    strained_seconds: Vec<u64>,
     last_overloaded_ms: Option<u64>,
-    /// When the port could not keep up, however briefly, if the core has not been told yet.
+    /// The earliest moment at which the node was busy, of those that the core has not been told.
     busy_ms: Option<u64>,
-    /// When a caller last waited for [`SPARE_MS`] or more.
+    /// When a caller last had a long wait.
     kept_waiting_ms: Option<u64>,
 }
 
@@ -44,39 +40,35 @@ impl Spells {
         self.0.lock().note(now_ms, ballots, 0, true);
     }
 
-    /// Notes that `connections` were dropped unread. `is_busy` says that a small flood would not explain it.
-    pub(crate) fn note_connections(&self, now_ms: u64, connections: u64, is_busy: bool) {
+    /// Notes that callers were dropped unread, of which `connections` had addresses that are not known only to cost.
+    /// `is_strained` says that a small flood would not explain it.
+    pub(crate) fn note_connections(&self, now_ms: u64, connections: u64, is_strained: bool) {
+        self.note_busy(now_ms);
+        if connections == 0 {
+            return;
+        }
         let (mut inner, second) = (self.0.lock(), now_ms / 1000);
-        inner.busy_seconds.retain(|&earlier| earlier.abs_diff(second) < SECONDS_WATCHED);
-        if is_busy && !inner.busy_seconds.contains(&second) {
-            inner.busy_seconds.push(second);
+        inner.strained_seconds.retain(|&earlier| earlier.abs_diff(second) < SECONDS_WATCHED);
+        if is_strained && !inner.strained_seconds.contains(&second) {
+            inner.strained_seconds.push(second);
         }
-        if is_busy {
-            inner.busy_ms.get_or_insert(now_ms);
-        }
-        let is_overloaded = is_busy && inner.busy_seconds.len() >= OVERLOADED_SECONDS;
+        let is_overloaded = is_strained && inner.strained_seconds.len() >= OVERLOADED_SECONDS;
         inner.note(now_ms, 0, connections, is_overloaded);
     }
 
-    /// Notes that a caller has been waiting for its handshake for `wait_ms`, which is a tenth of a second or more.
-    pub(crate) fn note_wait(&self, now_ms: u64, wait_ms: u64, cutoff_ms: u64) {
-        if wait_ms >= SPARE_MS {
-            self.0.lock().kept_waiting_ms = Some(now_ms);
-        }
-        let is_long = wait_ms >= SPARE_MS || now_ms + SPARE_MS - UNSEEN_MS >= cutoff_ms;
-        // A port that stood still over the cutoff finds its timely callers only afterwards.
-        let was_timely = now_ms.saturating_sub(wait_ms) + UNSEEN_MS < cutoff_ms;
-        if is_long && was_timely {
-            self.note_busy(now_ms.min(cutoff_ms - 1));
-        }
+    /// Notes that a caller has been waiting for `wait_ms`, which is long.
+    pub(crate) fn note_wait(&self, now_ms: u64, wait_ms: u64) {
+        self.0.lock().kept_waiting_ms = Some(now_ms);
+        self.note_busy(now_ms.saturating_sub(wait_ms));
     }
 
-    /// Notes that the port could not keep up, though it may have turned nobody away.
-    fn note_busy(&self, at_ms: u64) {
-        // The first since the last tick is kept, since a later one may be past the cutoff.
-        self.0.lock().busy_ms.get_or_insert(at_ms);
+    /// Notes that a member may have been turned away.
+    pub(crate) fn note_busy(&self, at_ms: u64) {
+        let busy_ms = &mut self.0.lock().busy_ms;
+        *busy_ms = Some(busy_ms.unwrap_or(at_ms).min(at_ms));
     }
 
+    /// Since when members may have been kept out, if that was so at any time after the last call.
     pub(crate) fn take_busy_ms(&self) -> Option<u64> {
         self.0.lock().busy_ms.take()
     }
@@ -162,8 +154,7 @@ fn a_quiet_gap_ends_a_spell_and_only_the_latest_are_kept() {
 }
 
 #[test]
-fn dropped_connections_are_cause_for_an_extension_only_if_the_port_was_busy_in_five_of_ten_seconds()
-{
+fn dropped_connections_are_an_overload_only_if_the_port_was_strained_in_five_of_ten_seconds() {
     let spells = Spells::default();
     // A small flood all the time, and in each ten seconds a burst that takes four.
     for now_ms in (0..60_000).step_by(100) {
@@ -175,39 +166,21 @@ fn dropped_connections_are_cause_for_an_extension_only_if_the_port_was_busy_in_f
 }
 
 #[test]
-fn the_core_is_told_once_of_each_moment_at_which_the_port_could_not_keep_up() {
+fn the_core_is_told_when_anyone_at_all_was_dropped() {
     let spells = Spells::default();
-    spells.note_connections(1000, 5, false);
-    assert_eq!(spells.take_busy_ms(), None);
+    spells.note_connections(1000, 0, false);
+    assert_eq!((spells.take_busy_ms(), spells.all()), (Some(1000), vec![]));
     spells.note_connections(2000, 1, true);
+    spells.note_connections(2002, 5, false);
     spells.note_ballots(2005, 1);
     assert_eq!([spells.take_busy_ms(), spells.take_busy_ms()], [Some(2000), None]);
-    spells.note_ballots(3000, 1);
-    assert_eq!(spells.take_busy_ms(), Some(3000));
 }
 
 #[test]
-fn a_short_wait_counts_only_if_it_may_make_a_timely_ballot_late() {
-    const C: u64 = 100_000;
-    let cases = [
-        (C - 1000, 240, None),
-        (C - 1000, 250, Some(C - 1000)),
-        (C - 100, 100, Some(C - 100)),
-        (C + 10, 200, Some(C - 1)),
-        (C + 1000, 1050, None),
-    ];
-    for (now_ms, wait_ms, busy_ms) in cases {
-        let spells = Spells::default();
-        spells.note_wait(now_ms, wait_ms, C);
-        assert_eq!(spells.take_busy_ms(), busy_ms, "{wait_ms} ms until {now_ms}");
-    }
-}
-
-#[test]
-fn a_slow_line_is_shown_as_a_wait_and_not_as_members_turned_away() {
+fn a_wait_is_busy_from_its_start_and_is_not_shown_as_members_turned_away() {
     let spells = Spells::default();
-    spells.note_wait(1000, 100, 100_000);
-    assert_eq!(spells.kept_waiting_ms(), None);
-    spells.note_wait(2000, 1000, 100_000);
+    spells.note_busy(1900);
+    spells.note_wait(2000, 300);
+    assert_eq!(spells.take_busy_ms(), Some(1700));
     assert_eq!((spells.kept_waiting_ms(), spells.all()), (Some(2000), vec![]));
 }

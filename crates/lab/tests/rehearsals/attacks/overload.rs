@@ -80,8 +80,8 @@ async fn read_answer(stream: &mut TcpStream) -> io::Result<Answer> {
     Ok(Answer { status: head[9..12].parse().unwrap(), body })
 }
 
-/// Starts a thousand attackers, and returns once they have been turned away ten thousand times.
-fn flood(nodes: &Nodes, attack: impl Fn(u32) -> (Ipv4Addr, Bytes)) -> JoinSet<()> {
+/// Starts a thousand attackers, and returns once they have been dropped, or answered with `status`, ten thousand times.
+fn flood(nodes: &Nodes, status: u16, attack: impl Fn(u32) -> (Ipv4Addr, Bytes)) -> JoinSet<()> {
     parmix_server::make_room_for_files();
     let (mut attackers, turned_away) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
     for number in 0..1000 {
@@ -89,7 +89,7 @@ fn flood(nodes: &Nodes, attack: impl Fn(u32) -> (Ipv4Addr, Bytes)) -> JoinSet<()
             (Port::of(nodes), attack(number), turned_away.clone());
         let attacker = async move {
             loop {
-                let is_served = port.ask(from, &request).await.is_ok_and(|it| it.status != 503);
+                let is_served = port.ask(from, &request).await.is_ok_and(|it| it.status != status);
                 turned_away.fetch_add(usize::from(!is_served), Relaxed);
                 sleep(Duration::from_millis(20)).await;
             }
@@ -132,7 +132,8 @@ fn a_flood_from_a_thousand_addresses_keeps_out_neither_lone_members_nor_those_wh
         port.request("/v1/submissions", "", &old),
         port.request("/v1/members/0", "", &[]),
     ];
-    let attackers = flood(&nodes, |n| (address(ATTACKERS, n), requests[n as usize % 3].clone()));
+    let attackers =
+        flood(&nodes, 503, |n| (address(ATTACKERS, n), requests[n as usize % 3].clone()));
     for number in 1..=20 {
         visit(&nodes, address(MEMBERS, number), "");
         visit(&nodes, MEMBERS, "");
@@ -176,7 +177,7 @@ fn strangers_who_read_without_pause_get_only_their_share_of_the_uplink_and_membe
 }
 
 #[test]
-fn behind_a_named_proxy_the_limits_apply_to_each_clients_own_address() {
+fn behind_a_named_proxy_forgeries_keep_out_no_member_even_at_the_forgers_own_address() {
     let mut nodes = Nodes::new();
     let mut settings = nodes.settings(0);
     settings.port.proxies = vec![format!("{PROXY}/32").parse().unwrap()];
@@ -186,9 +187,30 @@ fn behind_a_named_proxy_the_limits_apply_to_each_clients_own_address() {
     // The attackers claim to be the member, and the proxy adds who they are.
     let claim = |n| format!("x-forwarded-for: {MEMBERS}, {}\r\n", address(ATTACKERS, n % 10));
     let _attackers =
-        flood(&nodes, |n| (PROXY, port.request("/v1/submissions", &claim(n), &forged)));
-    (0..10).for_each(|_| visit(&nodes, PROXY, &format!("x-forwarded-for: {MEMBERS}\r\n")));
+        flood(&nodes, 422, |n| (PROXY, port.request("/v1/submissions", &claim(n), &forged)));
+    for number in 0..10 {
+        for from in [MEMBERS, address(ATTACKERS, number)] {
+            visit(&nodes, PROXY, &format!("x-forwarded-for: {from}\r\n"));
+        }
+    }
     assert_eq!(nodes.until_status(0, |_| true).turned_away, []);
+}
+
+#[test]
+fn one_credential_holds_only_a_few_of_the_connections_that_wait_for_the_board() {
+    let mut nodes = Nodes::new();
+    nodes.open();
+    let (port, ballot) = (Port::of(&nodes), nodes.ballot());
+    (1..3).for_each(|node| nodes.kill(node));
+    let request = port.request("/v1/submissions", "", &ballot);
+    let ask = async |number| {
+        // A request that waits is answered after ten seconds.
+        let began = std::time::Instant::now();
+        assert_eq!(port.ask(address(MEMBERS, number), &request).await.unwrap().status, 503);
+        began.elapsed() >= Duration::from_secs(10)
+    };
+    let has_waited = nodes.runtime.block_on(futures::future::join_all((0..40).map(ask)));
+    assert_eq!(has_waited.into_iter().filter(|&it| it).count(), 4);
 }
 
 #[test]

@@ -3,8 +3,6 @@
 use std::{
     fs,
     net::{IpAddr, TcpListener},
-    path::Path,
-    process::{Child, Command},
     time::Instant,
 };
 
@@ -12,6 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parmix_api::Mirror;
 use parmix_crypto::{MemberId, ServerId};
+use parmix_lab::Front;
 use parmix_protocol::ballot::Ballot;
 use parmix_server::folder::{Moderation, Settings};
 use reqwest::{Client, Method, StatusCode, header::HeaderMap};
@@ -212,7 +211,7 @@ fn addresses_that_ask_and_never_read_keep_nobody_from_the_record() {
 
 /// The real nginx, with the shipped file and only its addresses and paths changed.
 struct Nginx {
-    process: Child,
+    _front: Front,
     /// The round's address on it.
     url: String,
 }
@@ -222,41 +221,14 @@ impl Nginx {
         let dir = nodes.path("nginx");
         fs::create_dir(&dir).unwrap();
         let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
-        fs::write(dir.join("fullchain.pem"), certified.cert.pem()).unwrap();
-        fs::write(dir.join("privkey.pem"), certified.signing_key.serialize_pem()).unwrap();
+        fs::write(dir.join("chain.pem"), certified.cert.pem()).unwrap();
+        fs::write(dir.join("chain.key"), certified.signing_key.serialize_pem()).unwrap();
         // No other test listens on this address, so the port stays free.
         let address = TcpListener::bind("127.2.1.1:0").unwrap().local_addr().unwrap();
-        let site = include_str!("../../../../../deploy/nginx.conf")
-            .replace(
-                "server 127.0.0.1:8080",
-                &format!("server {}", nodes.settings(node).listen.http),
-            )
-            .replace("listen 443", &format!("listen {address}"))
-            .replace("/etc/parmix", dir.to_str().unwrap())
-            .replace("/var/cache", dir.to_str().unwrap());
-        let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-        let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
-        let main =
-            "daemon off; master_process off; pid nginx.pid; events { worker_connections 900; }";
-        fs::write(dir.join("nginx.conf"), format!("{main}\nhttp {{ {temporary}\n{site}}}"))
-            .unwrap();
-
-        let program =
-            if Path::new("/usr/sbin/nginx").exists() { "/usr/sbin/nginx" } else { "nginx" };
-        let mut command = Command::new(program);
-        let process =
-            command.arg("-p").arg(&dir).args(["-c", "nginx.conf", "-e", "stderr"]).spawn();
-        let process = process.expect("this test needs nginx: run scripts/install.sh nginx");
-        let nginx = Self { process, url: format!("https://{address}{}", nodes.prefix()) };
+        let front = Front::start(&dir, address, nodes.settings(node).listen.http, 1).unwrap();
+        let nginx = Self { _front: front, url: format!("https://{address}{}", nodes.prefix()) };
         get_until(nodes, &format!("{}/", nginx.url), "nginx answered", |it| it.status.is_success());
         nginx
-    }
-}
-
-impl Drop for Nginx {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
     }
 }
 
@@ -289,7 +261,7 @@ fn assert_crowd_is_absorbed(nodes: &Nodes, nginx: &Nginx, node: usize) {
     assert!((1..=most).contains(&asked), "{asked} of 1,800 reached the node in {seconds} s");
 }
 
-/// The proxy's own address has no limit. So if a reader is told "busy", the node has seen theirs.
+/// The proxy's own address has no limit. So if a reader is told "busy" after the seal, the node has seen theirs.
 fn assert_limits_go_by_the_members_address(nodes: &Nodes, nginx: &Nginx) {
     let look_up = async |reader: &Client, claimed: &str| {
         let forged = [("x-forwarded-for", claimed)];
@@ -320,10 +292,10 @@ fn nginx_absorbs_a_crowd_and_soon_forgets_a_hidden_comment_and_a_withdrawn_resul
     let nginx = Nginx::before(&nodes, 2);
     let [result, comments] = ["/v1/result", "/v1/comments"].map(|path| nginx.url.clone() + path);
     assert_crowd_is_absorbed(&nodes, &nginx, 2);
-    assert_limits_go_by_the_members_address(&nodes, &nginx);
 
     nodes.close();
     get_until(&nodes, &result, "nginx had the result", |it| it.status.is_success());
+    assert_limits_go_by_the_members_address(&nodes, &nginx);
     get_until(&nodes, &comments, "nginx had the comments", |it| it.has(RUDE));
     assert_crowd_is_absorbed(&nodes, &nginx, 2);
 

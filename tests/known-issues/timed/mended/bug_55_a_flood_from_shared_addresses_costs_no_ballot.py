@@ -1,4 +1,5 @@
-"""A flood of handshakes, with no credential, from the twenty addresses that members share. Three servers have one core for their ports."""
+"""A flood of handshakes, with no credential, from the twenty addresses that members share. Three servers have one core for their ports,
+and each has nginx in front, on the other cores."""
 
 import os
 
@@ -6,7 +7,7 @@ from rig import promise
 from rig.strangers import Rehearsal
 
 flood = {"after": "open", "at_ms": 8000, "for_ms": 40_000, "do": "flood", "as": "handshakes", "among_members": True, "addresses": 20}
-shape = "-n 4500 --window-s 45 --servers 3 --tolerate 1 --steady --tidy --browsers --think-s 4 --give-up-s 120"
+shape = "-n 4500 --window-s 45 --servers 3 --tolerate 1 --steady --tidy --browsers --think-s 4 --give-up-s 120 --front-workers 4"
 run = Rehearsal(shape, [flood], f"--no-mirror --port-core {max(os.sched_getaffinity(0))}")
 run.finish()
 early, lost = run.lost()

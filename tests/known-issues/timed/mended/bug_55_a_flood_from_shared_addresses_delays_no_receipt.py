@@ -1,4 +1,5 @@
-"""A flood of handshakes from the twenty addresses that members share, and no fault. The bound on receipts exempts no flood."""
+"""A flood of handshakes from the twenty addresses that members share, and no fault. The bound on receipts exempts no flood.
+Each server has nginx in front, off the core of the ports."""
 
 import json
 import os
@@ -7,7 +8,7 @@ from rig import promise
 from rig.strangers import Rehearsal
 
 flood = {"after": "open", "at_ms": 8000, "for_ms": 40_000, "do": "flood", "as": "handshakes", "among_members": True, "addresses": 20}
-shape = "-n 4500 --window-s 45 --servers 3 --tolerate 1 --steady --tidy --browsers --think-s 4 --give-up-s 120"
+shape = "-n 4500 --window-s 45 --servers 3 --tolerate 1 --steady --tidy --browsers --think-s 4 --give-up-s 120 --front-workers 4"
 run = Rehearsal(shape, [flood], f"--no-mirror --port-core {max(os.sched_getaffinity(0))}")
 run.finish()
 history = map(json.loads, (run.out / "history.jsonl").open())
