@@ -76,6 +76,12 @@ groups:
         labels: {severity: warn}
         annotations: {summary: "The clock of {{ $labels.instance }} differs from the other nodes', or from that of Prometheus."}
 
+      - alert: TimeNotAuthenticated
+        expr: parmix_time_unauthenticated == 1 and parmix_phase < 6
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has lost its authenticated time. parmix preflight says why."}
+
       - alert: SecretOverdue
         expr: parmix_secret_overdue == 1
         for: 10m

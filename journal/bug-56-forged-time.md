@@ -1,6 +1,6 @@
 # Bug 56: forged time seals the board early, and no node warns
 
-2027-01-06. In force. Fixed for a clock that jumps while its machine runs. The rest is open.
+2027-01-06. Replaced by [authenticated time](authenticated-time.md).
 
 **How it showed.** A tester of the port stepped every clock 30 s ahead, as whoever holds the network can with plain NTP. The board sealed 30 s early, and 497 timely ballots were lost. The same could end an embargo.
 

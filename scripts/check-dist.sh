@@ -33,7 +33,7 @@ round() {
     [[ $(id -u) == 0 ]] || exec sudo --preserve-env=SUITE,DEBIAN_MIRROR scripts/check-dist.sh round
     root=$work/debian
     # No compiler. Pebble stands in for Let's Encrypt.
-    debootstrap --variant=minbase --include=systemd,ca-certificates,procps,curl,man-db,sudo,pebble \
+    debootstrap --variant=minbase --include=systemd,ca-certificates,procps,chrony,tzdata,curl,man-db,sudo,pebble \
         "${SUITE:-bookworm}" "$root" ${DEBIAN_MIRROR:+"$DEBIAN_MIRROR"} >"$work/log" || { cat "$work/log" && exit 1; }
     cp dist/*.deb dist/*.tar.gz scripts/round-in-debian.sh "$root/srv"
     cat >"$root/etc/systemd/system/check.service" <<END

@@ -27,7 +27,7 @@ tree=$work/$name
 # The tarball's tree, which fits both /usr and /usr/local.
 put() { install -D --mode=644 "$1" "$tree/$2"; }
 install -D --strip "$program" "$tree/bin/parmix"
-put deploy/parmix.service lib/systemd/system/parmix.service
+for unit in parmix.service parmix-time.socket parmix-time@.service; do put "deploy/$unit" "lib/systemd/system/$unit"; done
 put deploy/parmix.sysusers lib/sysusers.d/parmix.conf
 put deploy/parmix.tmpfiles lib/tmpfiles.d/parmix.conf
 "$program" completions bash | put /dev/stdin share/bash-completion/completions/parmix
@@ -37,7 +37,7 @@ mkdir -p "$tree/share/man/man1"
 "$program" manual-pages "$tree/share/man/man1"
 doc=share/doc/parmix
 git ls-files docs | while read -r file; do put "$file" "$doc/${file#docs/}"; done
-for file in deploy/alerts.yml deploy/nginx.conf CHANGELOG.md SECURITY.md LICENSE-*; do put "$file" "$doc/${file##*/}"; done
+for file in deploy/alerts.yml deploy/chrony.conf deploy/nginx.conf CHANGELOG.md SECURITY.md LICENSE-*; do put "$file" "$doc/${file##*/}"; done
 # Those files now lie side by side. A link to the source code becomes plain text.
 sed -i -E 's#\]\((docs/|\.\./deploy/)#](#g; s#\]\(\.\./(CHANGELOG|SECURITY)#](\1#g;
     s#\[([^]]*)\]\((\.\./|journal/)[^)]*\)#\1#g' "$tree/$doc"/*.md
@@ -50,10 +50,12 @@ tar --create --directory="$work" --format=ustar --sort=name --mtime="@$SOURCE_DA
 debian=$work/source/debian
 mkdir -p "$debian"
 cp deploy/debian/* deploy/parmix.{service,sysusers,tmpfiles} "$debian"
+install -D --mode=644 --target-directory="$work/source/lib/systemd/system" deploy/parmix-time*
+install -D --mode=644 deploy/chrony.conf "$work/source/etc/chrony/conf.d/parmix.conf"
 rm -r "${tree:?}/lib" "$tree/$doc"/LICENSE-*
 mv "$tree/share/zsh/site-functions" "$tree/share/zsh/vendor-completions"
 mv "$tree" "$work/source/usr"
-echo usr >"$debian/install"
+printf '%s\n' etc lib usr >"$debian/install"
 control=$(<deploy/debian/control)
 echo "${control/@MAINTAINER@/"$maintainer"}" >"$debian/control"
 sed -n '/^Permission/,$ {s/^$/./; s/^/ /; p}' LICENSE-MIT >>"$debian/copyright"

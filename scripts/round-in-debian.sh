@@ -31,6 +31,18 @@ DEBIAN_FRONTEND=noninteractive apt-get install --quiet=2 --no-install-recommends
 man --where parmix-init
 ls /usr/share/doc/parmix/operator.md
 
+step "Have chrony take the time with NTS, from a server on this machine"
+# Neither daemon sets the clock, which is the host's.
+printf '%s\n' 'local stratum 3' 'allow 127.0.0.0/8' 'bindaddress 127.0.0.2' 'cmdport 0' 'bindcmdaddress /' 'pidfile /run/nts.pid' \
+    'ntsservercert /srv/nts.crt' 'ntsserverkey /srv/nts.key' >nts.conf
+openssl req -x509 -newkey rsa:2048 -noenc -keyout nts.key -out nts.crt -subj /CN=nts -addext subjectAltName=IP:127.0.0.2 2>/dev/null
+trust nts.crt
+systemd-run --quiet chronyd -x -d -u root -f /srv/nts.conf
+echo 'server 127.0.0.2 iburst nts' >/etc/chrony/sources.d/local.sources
+systemctl stop chrony
+systemd-run --quiet --property RuntimeDirectory=chrony --property RuntimeDirectoryMode=0700 --property User=root chronyd -x -d -u root
+retry chronyc waitsync 1
+
 step "Set up the federation"
 north init --name North --host vote.north.test --acme-directory https://127.0.0.1:14000/dir
 cp /var/lib/parmix/node/public.json north.json

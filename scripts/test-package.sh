@@ -19,6 +19,25 @@ dpkg-deb --raw-extract first/*.deb deb
 mkdir tar && tar --extract --file first/*.tar.gz --strip-components=1 --directory tar
 cmp {deb/usr,tar}/bin/parmix
 cmp "$(find deb -name parmix.service)" tar/lib/systemd/system/parmix.service
+for unit in parmix-time.socket parmix-time@.service; do cmp "$(find deb -name $unit)" tar/lib/systemd/system/$unit; done
+grep -qx 'authselectmode require' deb/etc/chrony/conf.d/parmix.conf || fail "The package does not set up NTS."
+[[ $(dpkg-deb --field first/*.deb Depends) == *chrony*tzdata* ]] || fail "The package lacks chrony or tzdata."
+! grep -q timesyncd deb/DEBIAN/control || fail "The package names a time daemon that has no NTS."
+
+# An upgrade of a node with one round, which has this version and these marks, and of which `parmix status` says this.
+upgrade() {
+    local round=$work/root/var/lib/parmix/node/rounds/0123
+    rm -rf "$work/root" && mkdir -p "$round" "$work/root/bin"
+    printf '{\n  "version": %s,\n' "$1" >"$round/manifest.json"
+    for mark in $2; do touch "$round/$mark"; done
+    printf '#!/bin/sh\necho %q\n' "$3" >"$work/root/bin/setpriv" && chmod +x "$work/root/bin/setpriv"
+    DPKG_ROOT=$work/root PATH=$work/root/bin:$PATH deb/DEBIAN/preinst upgrade 0.3.0 2>&1
+}
+for status in '' '{"phase":"intake"}' '{"phase":"answers-published"}'; do
+    ! said=$(upgrade 3 approved "$status") && [[ $said == *"round 0123"* ]] || fail "The package replaces a running round: $status"
+done
+upgrade 3 approved '{"given_up":true}' && upgrade 3 approved '{"phase":"published"}' && upgrade 3 'approved ended.json' '' &&
+    upgrade 3 'approved retired' '' && upgrade 3 '' '' && upgrade 4 approved '' || fail "The package refuses an upgrade that is safe."
 
 commands=$(tar/bin/parmix --help | sed -n '/^Commands:/,/^$/ s/^  \([a-z-]\+\).*/\1/p' | grep -vx help)
 for root in deb/usr tar; do

@@ -193,7 +193,7 @@ pub struct Status {
     /// How far its clock is ahead of most other nodes' (behind, if negative), if that is more than
     /// half the manifest's tolerance.
     pub clock_error_ms: Option<i64>,
-    /// Whether it found no NTP daemon, when it started, that takes the time only from authenticated sources.
+    /// Whether its time daemon does not follow an authenticated source at present. A trial on one machine needs none.
     #[serde(default)]
     pub time_unauthenticated: bool,
     /// When a caller, or a proxy's caller, last had to wait a quarter of a second for the port, by its clock.

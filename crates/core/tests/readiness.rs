@@ -1,4 +1,4 @@
-//! When a node votes, serves, calls itself ready and may retire.
+//! When a node votes, serves and calls itself ready.
 
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
@@ -9,12 +9,11 @@ use parmix_core::{
     Event, Health, Now, Vitals,
     disk::Disk,
     gossip::{Gossip, Heartbeat},
-    peers::Appeal,
     tuning::presence::{BOARD_STALLED_MS, HEARTBEAT_MS},
 };
 use parmix_crypto::ServerId;
 use parmix_protocol::{
-    GiveUp, Loss, Signed, State,
+    GiveUp, Signed, State,
     chain::{FinalHeader, Fork, Header, NodeId, Verdict},
 };
 use support::Node;
@@ -61,29 +60,6 @@ fn a_server_that_lacks_blobs_which_it_signed_for_votes_fetches_them_and_is_not_r
 
     give_back_owed_blobs(&node, &play);
     assert!(health(&node).is_ready());
-}
-
-#[test]
-fn a_server_keeps_its_secret_while_it_lacks_a_blob_or_a_remix_runs() {
-    let mut play = Play::new(Plan::SMALL);
-    let node = node_after(play.finish());
-    assert!(!health(&node).may_retire);
-    give_back_owed_blobs(&node, &play);
-    assert!(health(&node).may_retire);
-    assert!(!node.core.health(false, node.now(0)).may_retire, "it may have missed a remix");
-
-    let remixing = node_after(play.clone().remix(0));
-    give_back_owed_blobs(&remixing, &play);
-    assert!(!health(&remixing).may_retire);
-
-    // Another server names a blob that this one never signed for.
-    let progress = node.snapshot().progress;
-    let lacked = progress.record_blobs().into_iter().find(|held| !node.disk.holds(held.blob));
-    let missing =
-        Vec::from_iter(lacked.map(|held| Loss { batch: held.task.batch(), blob: held.blob }));
-    assert!(node.hear(NodeId(1), Gossip::Appeal(Appeal { missing, consents: Vec::new() }), 0));
-    let _ = node.core.plan(&node.core.contact(true, node.now(0)), node.now(0));
-    assert!(!health(&node).may_retire);
 }
 
 #[test]
@@ -206,7 +182,7 @@ fn a_notice_of_giving_up_lapses_can_be_renewed_and_permits_no_retiring() {
     let (first_ms, later_ms) = (TIMES.open_ms, TIMES.open_ms + GiveUp::LIFE_MS);
 
     assert!((0..7).all(|server| is_taken(notice(server, first_ms), first_ms)));
-    assert!(shown(later_ms).len() == 7 && !health(&node).may_retire);
+    assert!(shown(later_ms).len() == 7 && !node.snapshot().progress.is_key_retired());
     // A replay of the earlier notice does not displace the renewed one.
     assert!(is_taken(notice(2, later_ms), later_ms) && is_taken(notice(2, first_ms), later_ms));
     assert!(!is_taken(notice(3, first_ms), later_ms + 1));

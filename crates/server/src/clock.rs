@@ -12,17 +12,22 @@ use std::{
 use parking_lot::Mutex;
 use parmix_core::Now;
 
-use crate::{Error, time_source::is_time_authenticated};
+use crate::{
+    Error,
+    folder::Settings,
+    time_source::{TimeFault, check_time},
+};
 
 /// A longer gap between readings means that the node itself was stopped.
 const LONGEST_GAP: Duration = Duration::from_millis(250);
 const OFFSET_POLL: Duration = Duration::from_millis(50);
+const SOURCE_POLL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Clock {
     /// What a rehearsal adds to the time of day. The board reads it too.
     pub(crate) offset_ms: Arc<AtomicI64>,
-    /// As of the node's start.
-    pub(crate) is_authenticated: bool,
+    /// What the time daemon last showed to be wrong.
+    pub(crate) fault: Mutex<Option<TimeFault>>,
     steady: Mutex<(Instant, Duration)>,
     started: Instant,
 }
@@ -32,7 +37,7 @@ impl Clock {
         let started = Instant::now();
         Self {
             offset_ms: Arc::default(),
-            is_authenticated: is_time_authenticated(),
+            fault: Mutex::default(),
             steady: Mutex::new((started, Duration::ZERO)),
             started,
         }
@@ -56,6 +61,22 @@ impl Clock {
                 tokio::time::sleep(OFFSET_POLL).await;
                 read();
             }
+        }
+    }
+
+    /// Keeps asking where the time comes from. A fault is an alarm, and stops nothing.
+    pub(crate) async fn watch_source(self: Arc<Self>, settings: Settings) -> Result<(), Error> {
+        let settings = Arc::new(settings);
+        loop {
+            let settings = settings.clone();
+            let fault = tokio::task::spawn_blocking(move || check_time(&settings)).await?.err();
+            let before = std::mem::replace(&mut *self.fault.lock(), fault.clone());
+            match fault {
+                _ if fault == before => {}
+                Some(fault) => tracing::warn!("{fault}"),
+                None => tracing::info!("the time is authenticated again"),
+            }
+            tokio::time::sleep(SOURCE_POLL).await;
         }
     }
 

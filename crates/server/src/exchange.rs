@@ -4,16 +4,13 @@
 //! A proposal travels as its length, its JSON, the manifest and the roll. The signed JSON is checked before any
 //! more is read, and gives the lengths of the rest. Nodes ask on the port for blobs, with a pass.
 //!
-//! That port is plain HTTP, and a node destroys secrets by the time that its peers tell it. So news travels behind its
+//! That port is plain HTTP, and a node destroys secrets when its peers say that a key is retired. So news travels behind its
 //! author's signature, which covers a nonce that the asker has just drawn.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -46,7 +43,7 @@ use crate::{
     Error,
     clock::Clock,
     disk::free_bytes,
-    folder::{Folder, FolderError, Membership, RoundState, Settings, Today, is_over, random_seed},
+    folder::{Folder, FolderError, Membership, RoundState, Settings, random_seed},
     net::Quota,
     transfer::{self, PASS_HEADER},
 };
@@ -64,10 +61,6 @@ const NONCE_HEADER: &str = "parmix-nonce";
 const MOST_AT_A_TIME: usize = 512;
 /// The disk space that a proposal must leave for the rounds that are running.
 const SPARE_DISK_BYTES: u64 = 1 << 30;
-/// A peer whose clock is at most this far from this node's agrees on the date.
-const SAME_DATE_MS: u64 = 3_600_000;
-/// A node whose clock has lacked its peers' agreement for so long believes it all the same, since they may be gone.
-const ALONE_AFTER_MS: u64 = 24 * 3_600_000;
 
 pub(crate) struct Exchange {
     folder: Folder,
@@ -79,10 +72,8 @@ pub(crate) struct Exchange {
     /// The one-time keys that each node offers, as JSON for the organiser.
     box_keys: parking_lot::Mutex<Bytes>,
     serving: Quota<NodeId>,
-    /// What each peer's clock said in its last news.
-    peers_clocks: parking_lot::Mutex<BTreeMap<NodeId, u64>>,
-    /// The node's uptime when they last agreed with its own.
-    agreed_at_ms: AtomicU64,
+    /// The rounds whose keys each peer called retired, in its last news.
+    retired_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RoundId>>>,
     /// Why each proposal that the log has told of was refused. Peers offer it again with every news.
     refusals: parking_lot::Mutex<BTreeMap<RoundId, String>>,
 }
@@ -92,9 +83,9 @@ pub(crate) struct Exchange {
 struct News {
     box_keys: Vec<OneTimeKey>,
     proposals: Vec<RoundId>,
-    /// Its time of day.
+    /// Those of them whose boards have retired the key.
     #[serde(default)]
-    now_ms: u64,
+    retired: BTreeSet<RoundId>,
 }
 
 /// Why a proposal was not stored.
@@ -112,19 +103,8 @@ impl Exchange {
     pub(crate) fn new(folder: Folder, membership: Membership, clock: Arc<Clock>) -> Self {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
-        let (serving, peers_clocks) = (Quota::new(usize::MAX, 3), Default::default());
-        let (agreed_at_ms, refusals) = (AtomicU64::new(0), Default::default());
-        Self {
-            folder,
-            membership,
-            clock,
-            receiving,
-            box_keys,
-            serving,
-            peers_clocks,
-            agreed_at_ms,
-            refusals,
-        }
+        let (serving, (retired_by, refusals)) = (Quota::new(usize::MAX, 3), Default::default());
+        Self { folder, membership, clock, receiving, box_keys, serving, retired_by, refusals }
     }
 
     /// Starts the tasks that tidy the folder and ask each peer.
@@ -204,14 +184,7 @@ impl Exchange {
             return Err(io::Error::other("it is another round's").into());
         }
         let store = move |it: &Self| {
-            // Storing a proposal that is over destroys its key. A peer offers it again with its next news.
-            let now_ms = it.clock.now_ms();
-            let is_approved = it.folder.round(id).is_approved();
-            if !is_approved && is_over(&proposal.terms, now_ms) && !it.is_sure_of(now_ms) {
-                proposal.check(&it.membership.federation)?;
-                return Err(FolderError::Stale);
-            }
-            let stored = it.folder.store_proposal_on(&proposal, it.today(now_ms))?;
+            let stored = it.folder.store_proposal(&proposal, it.clock.now_ms())?;
             it.offer_keys().map(|()| stored)
         };
         let (folder, _turn) =
@@ -258,54 +231,37 @@ impl Exchange {
     }
 
     pub(crate) fn tidy(&self) -> Result<(), FolderError> {
-        self.folder.tidy_on(self.today(self.clock.now_ms())).and(self.offer_keys())
+        let followed = self.follow_retired_keys();
+        self.folder.tidy(self.clock.now_ms()).and(self.offer_keys()).and(followed)
+    }
+
+    /// Retires each round whose key T+1 servers call retired, so that an honest one has seen the board say so (spec 3.18).
+    ///
+    /// This is for a node that cannot see that board: it has not approved the round, or its peers have removed it.
+    fn follow_retired_keys(&self) -> Result<(), FolderError> {
+        let (federation, mut outcome) = (&self.membership.federation, Ok(()));
+        for round in self.folder.rounds()?.iter().filter(|round| !round.is_key_retired()) {
+            // The witnesses may lie beside T servers.
+            let says_so = |(peer, retired): &(&NodeId, &BTreeSet<RoundId>)| {
+                peer.index() < federation.server_count() && retired.contains(&round.id())
+            };
+            let servers = self.retired_by.lock().iter().filter(says_so).count();
+            if servers > federation.tolerate.into() {
+                outcome = outcome.and(round.follow_retired_key());
+            }
+        }
+        outcome
     }
 
     /// What this node tells a peer that asks: its signature, and then the JSON.
     pub(crate) fn news(&self, asker: NodeId, nonce: Digest) -> Result<Vec<u8>, FolderError> {
-        let now_ms = self.clock.now_ms();
-        let proposals = self.folder.recent_proposals(now_ms)?;
-        let news = News { box_keys: self.folder.unused_keys()?, proposals, now_ms };
+        let proposals = self.folder.recent_proposals(self.clock.now_ms())?;
+        let is_retired = |id: &RoundId| self.folder.round(*id).is_key_retired();
+        let retired = proposals.iter().copied().filter(is_retired).collect();
+        let news = News { box_keys: self.folder.unused_keys()?, proposals, retired };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
         Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
-    }
-
-    fn today(&self, now_ms: u64) -> Today {
-        if self.is_sure_of(now_ms) { Today::sure(now_ms) } else { Today::unsure(now_ms) }
-    }
-
-    /// Whether secrets may be destroyed by this reading of the clock.
-    fn is_sure_of(&self, now_ms: u64) -> bool {
-        let uptime_ms = self.clock.uptime_ms();
-        if self.peers_agree_with(now_ms) {
-            self.agreed_at_ms.store(uptime_ms, Relaxed);
-            return true;
-        }
-        uptime_ms >= self.agreed_at_ms.load(Relaxed) + ALONE_AFTER_MS
-    }
-
-    /// Whether T+1 other servers agree with this reading of the clock, so that an honest one does.
-    pub(crate) fn peers_agree_with(&self, now_ms: u64) -> bool {
-        let clocks_ms = self.servers_clocks_ms();
-        let agreeing = clocks_ms.iter().filter(|ms| ms.abs_diff(now_ms) <= SAME_DATE_MS);
-        agreeing.count() >= self.enough_peers()
-    }
-
-    /// The clocks that can confirm a date. The witnesses may lie beside T servers, so theirs count only for a server
-    /// that has nobody else to ask.
-    fn servers_clocks_ms(&self) -> Vec<u64> {
-        let Membership { federation, me, .. } = &self.membership;
-        let is_server = |node: &NodeId| node.index() < federation.server_count();
-        let is_only_server = federation.server_count() == 1 && is_server(me);
-        let clocks = self.peers_clocks.lock();
-        let counted = clocks.iter().filter(|(peer, _)| is_server(peer) || is_only_server);
-        counted.map(|(_, &ms)| ms).collect()
-    }
-
-    fn enough_peers(&self) -> usize {
-        let federation = &self.membership.federation;
-        (usize::from(federation.tolerate) + 1).min(federation.nodes.len() - 1)
     }
 
     fn offer_keys(&self) -> Result<(), FolderError> {
@@ -357,13 +313,13 @@ impl Exchange {
                     }
                 }
             }
-            let is_awaited = self.clock.uptime_ms() < STARTING_MS
-                && !self.peers_clocks.lock().contains_key(&peer);
+            let is_awaited =
+                self.clock.uptime_ms() < STARTING_MS && !self.retired_by.lock().contains_key(&peer);
             sleep(if is_awaited { pause / 10 } else { pause }).await;
         }
     }
 
-    /// Keeps the peer's time and keys, and returns the proposals that it lists and this node lacks. `nonce` is the one
+    /// Keeps the peer's keys and its word on retired ones, and returns the proposals that it lists and this node lacks. `nonce` is the one
     /// that this node sent with its question.
     pub(crate) async fn read_news(
         self: &Arc<Self>,
@@ -375,8 +331,8 @@ impl Exchange {
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
-        let News { box_keys, proposals, now_ms } = serde_json::from_slice(json)?;
-        self.peers_clocks.lock().insert(peer, now_ms);
+        let News { box_keys, proposals, retired } = serde_json::from_slice(json)?;
+        self.retired_by.lock().insert(peer, retired);
         self.blocking(move |it| {
             if let Some(node) = it.membership.federation.nodes.get(peer.index()) {
                 // They are only a copy, and are tried again with the next news.

@@ -43,5 +43,5 @@ pub use node::{Driver, Node, WatchedLedger};
 pub use open_files::make_room_for_files;
 pub use parmix_board::can_be_called;
 pub use parmix_board::listen;
-pub use time_source::is_time_authenticated;
+pub use time_source::{TimeFault, check_time, is_real, is_trial};
 pub use transfer::PASS_HEADER;

@@ -23,10 +23,11 @@ use parmix_record::Size;
 use parmix_server::{
     MOST_IO_THREADS,
     capacity::{self, Capacity},
+    check_time,
     disk::free_bytes,
     durable::write_durably,
     folder::{Folder, FolderError, Joined, Listen, Membership, RoundFolder, RoundState, Settings},
-    is_time_authenticated,
+    is_trial,
     memory::Budget,
     tls::{Certificate, Validity},
     unix_ms,
@@ -92,7 +93,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         ("peers", Ok(peers(&membership, &settings).await)),
         ("sync", sync(&folder)),
         ("files", Ok(open_files())),
-        ("time", Ok(time_source())),
+        ("time", Ok(time_source(&membership, &settings))),
         ("members", members(&folder, &settings).await),
     ];
     for round in folder.rounds()? {
@@ -163,12 +164,17 @@ fn grade(is_well: bool, otherwise: Grade, fact: String, advice: &str) -> Finding
     if is_well { (Grade::Ok, fact) } else { (otherwise, format!("{fact}; {advice}")) }
 }
 
-fn time_source() -> Finding {
-    if is_time_authenticated() {
-        return (Grade::Ok, "NTP is set to take the time only from authenticated sources".into());
+fn time_source(node: &Membership, settings: &Settings) -> Finding {
+    let nodes = node.federation.nodes.iter().map(|node| (&*node.board, &*node.url));
+    match check_time(settings) {
+        Ok(fact) => (Grade::Ok, fact),
+        Err(_) if is_trial(nodes) => (
+            Grade::Warn,
+            "the time is not authenticated, which only a trial on one machine can do without"
+                .into(),
+        ),
+        Err(fault) => (Grade::Fail, fault.to_string()),
     }
-    let advice = "the time is not authenticated, so whoever holds the network can move it; in chrony, put `nts` after each server";
-    (Grade::Warn, advice.into())
 }
 
 fn secrets(folder: &RoundFolder, node: &Joined) -> Finding {

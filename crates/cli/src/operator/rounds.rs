@@ -11,10 +11,11 @@ use futures::future::join_all;
 use parmix_api::standing;
 use parmix_client::{Client, Options};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Round, Stage, chain::Extent, federation::Terms};
+use parmix_protocol::{Round, Stage, chain::Extent, federation::Terms, manifest::VERSION};
 use parmix_server::{
+    check_time,
     folder::{Folder, FolderError, RoundFolder, RoundState},
-    unix_ms,
+    is_real, unix_ms,
 };
 use serde_json::{Value, json};
 
@@ -81,12 +82,18 @@ pub async fn list(args: &List) -> Result<ExitCode> {
     let replaced = folder.replaced_rounds()?;
     for (round, stage) in rounds.iter().zip(join_all(rounds.iter().map(stage)).await) {
         let state = round.state();
+        let is_overdue = round.manifest().is_ok_and(|it| {
+            let times = it.manifest().times;
+            let has_ended = stage.is_some_and(|stage| stage >= Stage::Published);
+            round.is_secret_overdue(times, has_ended.then_some(times.cutoff_ms), unix_ms())
+        });
         let line = json!({
             "round": round.id(),
             "state": state,
             "stage": stage,
             "folder": round.path(),
             "secret_gone": round.is_secret_gone(),
+            "secret_overdue": is_overdue,
         });
         let is_corrected = state == RoundState::Proposed && folder.is_corrected(round.id())?;
         let name = if is_corrected {
@@ -104,6 +111,7 @@ pub async fn list(args: &List) -> Result<ExitCode> {
             }
             (None, None) => name,
         };
+        let words = if is_overdue { format!("{words}; SECRET OVERDUE: retire it") } else { words };
         args.output.print(line, line_with(round, &format!("{words:<22}")))?;
     }
     if rounds.is_empty() {
@@ -159,6 +167,10 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         );
     }
     round.check_witnesses().context("do not approve it, and tell the organiser")?;
+    ensure!(round.manifest().version == VERSION, FolderError::OldVersion(id));
+    if is_real(&round) {
+        check_time(&folder.settings()?).context("nothing was approved")?;
+    }
     let terms = proposed.proposal().context("its proposal is missing; let the node run")?.terms;
     refuse_to_replace_a_used_round(&folder, &terms)?;
     let lacks_secret = !folder.identity()?.witness && !proposed.has_secret();

@@ -1,13 +1,10 @@
-//! Whether a node is ready, and whether it may destroy its round secret.
+//! Whether a node is ready.
 
 use parmix_crypto::Digest;
 use parmix_protocol::{GiveUp, Held, Signed, chain::NodeId};
 
 use super::{Core, Now};
 use crate::{closing::SealWait, fork, mixer::owed};
-
-/// A node whose peers are gone never catches up. After this long it goes by the blocks that it has.
-const ALONE_MS: u64 = 60_000;
 
 /// What is amiss with a node, and with the others as it sees them.
 #[derive(Debug)]
@@ -20,8 +17,6 @@ pub struct Health {
     pub is_behind: bool,
     /// How far its clock is ahead of most nodes' (behind, if negative), if that is too far.
     pub clock_error_ms: Option<i64>,
-    /// How far its clock is ahead of most nodes', if that is too far. Unlike the above, this outlasts the round.
-    pub clock_lead_ms: u64,
     /// The blobs of the record that it signed for and does not hold.
     pub owed_blobs: Vec<Held>,
     /// The blobs that some server has named as lost, and that this one lacks. A remix may follow.
@@ -36,8 +31,6 @@ pub struct Health {
     pub seal_wait: Option<SealWait>,
     /// Servers' notices that they expect no result, unless they have lapsed.
     pub gave_up: Vec<Signed<GiveUp>>,
-    /// Whether the round has ended, and no remix is under way or in sight. Until then the round secret may be needed.
-    pub may_retire: bool,
 }
 
 impl Health {
@@ -64,12 +57,9 @@ impl Core {
             let notices = self.notices.lock();
             (notices.missing_blobs.clone(), notices.all(now.clock_ms))
         };
-        let error_ms = self.clocks.lock().error_ms();
-        let clock_error_ms = error_ms.filter(|_| is_running);
+        let clock_error_ms = self.clocks.lock().error_ms().filter(|_| is_running);
         let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());
         let seal_wait = self.ledger.seal_wait(now.clock_ms);
-        let knows_the_board = caught_up || now.steady_ms > ALONE_MS;
-        let lacks_blobs = !owed_blobs.is_empty() || !missing_blobs.is_empty();
 
         let (peers, steady_ms) = self.peers(now);
         let mut catching_up = peers.presence.catching_up();
@@ -84,7 +74,6 @@ impl Core {
                 && clock_error_ms.is_none()
                 && peers.presence.is_behind(steady_ms, now.uptime_ms),
             clock_error_ms,
-            clock_lead_ms: error_ms.unwrap_or(0).max(0).unsigned_abs(),
             owed_blobs,
             missing_blobs,
             forked_at,
@@ -92,7 +81,6 @@ impl Core {
             catching_up,
             seal_wait,
             gave_up,
-            may_retire: !is_running && knows_the_board && !lacks_blobs,
         }
     }
 }

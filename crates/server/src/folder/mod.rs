@@ -36,15 +36,12 @@ pub use files::Lock;
 pub(crate) use files::random_seed;
 pub use moderation::Moderation;
 pub(crate) use moderation::ModerationStamp;
-pub(crate) use one_time_keys::Today;
 pub use parmix_api::RoundState;
 use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{
     chain::NodeId,
     federation::{Federation, Identity, OneTimeKey},
 };
-pub use proposals::KEPT_AFTER_CUTOFF_MS;
-pub(crate) use proposals::is_over;
 pub use round::{Joined, Opened, RoundFolder};
 use serde::{Deserialize, Serialize};
 pub use settings::{LETS_ENCRYPT, Listen, Peer, Settings, Tls};
@@ -123,7 +120,7 @@ impl Folder {
         now_ms: u64,
     ) -> Result<Identity, FolderError> {
         let node = self.init_from_seed(new, settings, &random_seed())?;
-        self.renew_keys(Today::sure(now_ms))?;
+        self.renew_keys(now_ms)?;
         let public = PublicFile { node, box_keys: self.unused_keys()? };
         write_json(&self.public_file(), &public).map(|()| public.node)
     }

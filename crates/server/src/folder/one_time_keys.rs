@@ -24,25 +24,6 @@ use crate::durable::write_secret;
 /// is away.
 const FRESH_KEYS: usize = 8;
 
-/// The time, for work that destroys secrets. A machine can start with any date, until NTP mends it.
-#[derive(Clone, Copy)]
-pub(crate) struct Today {
-    /// What the node's clock says.
-    pub(super) now_ms: u64,
-    /// A time that has certainly come. Nothing is destroyed by a later one.
-    pub(super) sure_ms: u64,
-}
-
-impl Today {
-    pub(crate) fn sure(now_ms: u64) -> Self {
-        Self { now_ms, sure_ms: now_ms }
-    }
-
-    pub(crate) fn unsure(now_ms: u64) -> Self {
-        Self { now_ms, sure_ms: 0 }
-    }
-}
-
 impl Folder {
     /// The keys that this node offers, those that last longest first.
     pub fn unused_keys(&self) -> Result<Vec<OneTimeKey>, FolderError> {
@@ -54,10 +35,9 @@ impl Folder {
     }
 
     /// Destroys the keys that have expired or are damaged, and makes new ones until there are enough.
-    pub(super) fn renew_keys(
-        &self,
-        Today { now_ms, sure_ms, .. }: Today,
-    ) -> Result<(), FolderError> {
+    ///
+    /// A date is enough for that, since a key that no round has taken opens nothing.
+    pub(super) fn renew_keys(&self, now_ms: u64) -> Result<(), FolderError> {
         let _lock = self.lock_rounds()?;
         let mut fresh = 0;
         for path in list(&self.keys_dir())? {
@@ -68,7 +48,7 @@ impl Folder {
                 Err(error) => return Err(error),
             };
             match read_name(&path) {
-                Some((expires_ms, key)) if expires_ms >= sure_ms && held == Some(key) => {
+                Some((expires_ms, key)) if expires_ms >= now_ms && held == Some(key) => {
                     fresh += usize::from(expires_ms.saturating_sub(now_ms) > KEY_LIFE_MS / 2);
                 }
                 _ => _ = destroy_seed(&path)?,

@@ -19,6 +19,7 @@ use parmix_crypto::RoundId;
 use parmix_protocol::{
     Roll, Round,
     federation::{BadProposal, KEY_LIFE_MS, RoundProposal, Terms, round_name},
+    manifest::VERSION,
 };
 use parmix_store::{Alarm, DiskRoll};
 
@@ -26,13 +27,12 @@ use super::{
     Folder, Membership, create_private_dir,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    one_time_keys::Today,
     round::{APPROVED, PROPOSAL, REMOVED, RoundFolder},
 };
 use crate::durable::{Draft, create_dir_durably, move_durably};
 
-/// So long after its latest cutoff, a round that has ended is retired, and one that was not approved is removed.
-pub const KEPT_AFTER_CUTOFF_MS: u64 = 7 * 24 * 3_600_000;
+/// So long after its latest cutoff, a proposal is over. That only makes room: it costs no secret.
+const OVER_AFTER_MS: u64 = 7 * 24 * 3_600_000;
 /// The most proposals that wait for approval: not corrected, and with their cutoffs ahead.
 pub(super) const MOST_WAITING: usize = 8;
 /// The most unapproved proposals that keep a manifest and a roll, whether or not they still wait.
@@ -44,20 +44,12 @@ const MOST_REMEMBERED: usize = 4 * MOST_UNAPPROVED;
 
 impl Folder {
     /// Checks a proposal and stores it, unless it is known already. Its round is then
-    /// [`Fetching`](RoundState::Fetching), or [`Removed`](RoundState::Removed) if it is over, or its correction is approved.
+    /// [`Fetching`](RoundState::Fetching), or [`Removed`](RoundState::Removed) if its correction is approved, or it is over
+    /// and the node has no secret of it.
     pub fn store_proposal(
         &self,
         proposal: &RoundProposal,
         now_ms: u64,
-    ) -> Result<RoundFolder, FolderError> {
-        self.store_proposal_on(proposal, Today::sure(now_ms))
-    }
-
-    /// As [`Folder::store_proposal`], for a node whose clock may be wrong.
-    pub(crate) fn store_proposal_on(
-        &self,
-        proposal: &RoundProposal,
-        today: Today,
     ) -> Result<RoundFolder, FolderError> {
         let (membership, terms) = (self.membership()?, &proposal.terms);
         proposal.check(&membership.federation)?;
@@ -66,7 +58,7 @@ impl Folder {
         if round.read_proposal()?.is_none() {
             // A restored round is approved before its proposal is here.
             if !round.was_approved()? {
-                let room = self.check_room(&membership, terms, today.now_ms);
+                let room = self.check_room(&membership, terms, now_ms);
                 // The organiser will not take this key again, so it must make way for a new one.
                 if let (Err(FolderError::KeyTaken(..)), Some(unused)) =
                     (&room, self.own_unused_key(&membership, terms)?)
@@ -83,7 +75,8 @@ impl Folder {
         let mut concerned = known
             .iter()
             .filter(|(_, it)| it.round == terms.round || Some(it.round) == terms.replaces);
-        concerned.try_for_each(|(round, it)| self.settle(&membership, round, it, &known, today))?;
+        concerned
+            .try_for_each(|(round, it)| self.settle(&membership, round, it, &known, now_ms))?;
         Ok(round)
     }
 
@@ -117,12 +110,15 @@ impl Folder {
     pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
-        let terms = self.check_proposed(&round, &round.manifest()?)?;
+        let manifest = round.manifest()?;
+        let terms = self.check_proposed(&round, &manifest)?;
+        if manifest.manifest().version < VERSION && !round.was_approved()? {
+            return Err(FolderError::OldVersion(id));
+        }
         let known = self.proposals()?;
-        self.settle(&membership, &round, &terms, &known, Today::unsure(now_ms))?;
+        self.settle(&membership, &round, &terms, &known, now_ms)?;
         round.sync()?;
-        let is_late = !round.was_approved()? && is_surely_over(&round, &terms, now_ms)?;
-        if round.is_retired() || is_late {
+        if round.is_retired() {
             return Err(FolderError::Stale);
         }
         // The removals come first, since nobody runs `approve` again once the mark is there.
@@ -191,17 +187,12 @@ impl Folder {
     /// Does what time has made due, and finishes what a crash cut short. Trouble with one round does not keep
     /// the others from being tidied.
     pub fn tidy(&self, now_ms: u64) -> Result<(), FolderError> {
-        self.tidy_on(Today::sure(now_ms))
-    }
-
-    /// As [`Folder::tidy`], for a node whose clock may be wrong.
-    pub(crate) fn tidy_on(&self, today: Today) -> Result<(), FolderError> {
         let (membership, lock) = (self.membership()?, self.lock_rounds()?);
         let (known, mut outcome) = (self.proposals()?, Ok(()));
         for (round, terms) in &known {
-            outcome = outcome.and(self.settle(&membership, round, terms, &known, today));
+            outcome = outcome.and(self.settle(&membership, round, terms, &known, now_ms));
             let never_approved = round.was_approved().is_ok_and(|was| !was);
-            if round.is_retired() && never_approved && is_old(terms, today.sure_ms) {
+            if round.is_retired() && never_approved && is_old(terms, now_ms) {
                 outcome = outcome.and(fs::remove_dir_all(round.path()).at(round.path()));
             }
         }
@@ -209,7 +200,7 @@ impl Folder {
             outcome = outcome.and(round.clear());
         }
         drop(lock);
-        outcome.and(self.renew_keys(today))
+        outcome.and(self.renew_keys(now_ms))
     }
 
     fn proposals(&self) -> Result<Vec<(RoundFolder, Terms)>, FolderError> {
@@ -279,18 +270,24 @@ impl Folder {
         round: &RoundFolder,
         terms: &Terms,
         known: &[(RoundFolder, Terms)],
-        today: Today,
+        now_ms: u64,
     ) -> Result<(), FolderError> {
         if round.was_approved()? {
             return Ok(());
         }
-        if !round.try_has(REMOVED)?
-            && (has_approved_correction(round.id(), known)
-                || is_surely_over(round, terms, today.sure_ms)?)
+        let unused = self.own_unused_key(node, terms)?;
+        // A clock may be wrong, so it takes nothing from a node that could still play its part.
+        let is_useless = || -> Result<bool, FolderError> {
+            Ok(is_surely_over(round, terms, now_ms)?
+                && unused.is_none()
+                && round.is_secret_gone()
+                && !round.has_journal()?)
+        };
+        if !round.try_has(REMOVED)? && (has_approved_correction(round.id(), known) || is_useless()?)
         {
             round.remove_locked()?;
         }
-        let Some(unused) = self.own_unused_key(node, terms)? else { return Ok(()) };
+        let Some(unused) = unused else { return Ok(()) };
         if round.is_retired() {
             return destroy_seed(&unused).map(drop);
         }
@@ -326,8 +323,8 @@ impl RoundFolder {
 }
 
 /// Whether a proposal's round is over, unless it has an embargo.
-pub(crate) fn is_over(terms: &Terms, now_ms: u64) -> bool {
-    now_ms > terms.latest_cutoff_ms.saturating_add(KEPT_AFTER_CUTOFF_MS)
+fn is_over(terms: &Terms, now_ms: u64) -> bool {
+    now_ms > terms.latest_cutoff_ms.saturating_add(OVER_AFTER_MS)
 }
 
 /// As [`is_over`]. Under an embargo the round may still need this node, so the week counts from the embargo's end.

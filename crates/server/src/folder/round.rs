@@ -275,14 +275,20 @@ impl RoundFolder {
     }
 
     /// Retires the round because its board has retired the key, and keeps a mark of that to tell peers.
+    /// A round that was never approved here is removed.
     pub(crate) fn follow_retired_key(&self) -> Result<(), FolderError> {
-        if self.retire()? {
-            tracing::info!(
-                "round {:.12} is retired: its secret is destroyed; now destroy the paper with its backup's key",
-                self.id
-            );
-        }
         let _lock = self.node.lock_rounds()?;
+        if self.was_approved()? {
+            self.mark(RETIRED)?;
+            if self.destroy_secret()? {
+                tracing::info!(
+                    "round {:.12} is retired: its secret is destroyed; now destroy the paper with its backup's key",
+                    self.id
+                );
+            }
+        } else {
+            self.remove_locked()?;
+        }
         self.mark(KEY_RETIRED)
     }
 
@@ -327,7 +333,7 @@ impl RoundFolder {
         if self.was_approved()? && (self.try_has(REMOVED)? || self.try_has(RETIRED)?) {
             return Err(FolderError::RetiredBackup);
         }
-        for path in [RETIRED, REMOVED].map(|step| self.dir.join(step)) {
+        for path in [KEY_RETIRED, RETIRED, REMOVED].map(|step| self.dir.join(step)) {
             unless_missing(remove_durably(&path)).at(&path)?;
         }
         Ok(())

@@ -25,6 +25,10 @@ pub struct Settings {
     pub threads: Option<usize>,
     /// The memory that the node may use, in MiB. By default, what its cgroup allows, or three quarters of the machine's.
     pub memory_mib: Option<u64>,
+    /// The operator's word that the time comes from this trusted source, which the node cannot see. It is off, since the
+    /// node then asks no daemon and raises no alarm. Set it for PTP, a receiver or a container's host. See
+    /// journal/authenticated-time.md.
+    pub time_source: Option<String>,
     /// Where it listens.
     pub listen: Listen,
     /// Who may do more on the public port than a member may.
@@ -90,6 +94,7 @@ impl Settings {
             verify: true,
             threads: None,
             memory_mib: None,
+            time_source: None,
             listen,
             port: Access::default(),
             tls: None,

@@ -116,6 +116,7 @@ async fn run(
     if let Some(file) = options.clock_offset_file.clone() {
         tasks.spawn(resources.clock.follow_offset(file));
     }
+    tasks.spawn(resources.clock.clone().watch_source(settings.clone()));
     let certificate = resources.site.certificate.clone();
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::Start)?;
 

@@ -127,6 +127,11 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
             "1 while it differs from most nodes'",
             flag(status.clock_error_ms.is_some()),
         ),
+        (
+            "time_unauthenticated",
+            "1 while its time daemon follows no authenticated source",
+            flag(status.time_unauthenticated),
+        ),
         ("board_height", "The last block applied", status.height as f64),
         ("inputs", "The turnout so far", status.inputs.into()),
         ("absent_nodes", "Nodes not heard from lately", status.absent.len() as f64),

@@ -4,7 +4,7 @@ use parmix_api::Happened;
 use parmix_protocol::{Stage, Task};
 use serde_json::json;
 
-use super::nodes::{HOUR_MS, Nodes, SERVERS, WITNESS, eventually};
+use super::nodes::{HOUR_MS, Nodes, SERVERS, WITNESS};
 
 const DAY_MS: u64 = 24 * HOUR_MS;
 /// How far the clocks are set forward to end the embargo.

@@ -107,7 +107,7 @@ fn a_round_that_fails_leaves_the_other_alone_and_starts_again_once_mended() {
 
 #[test]
 fn an_archived_round_loses_its_secret_and_no_other_does() {
-    let (mut nodes, second, issuer) = with_two_rounds();
+    let (nodes, second, issuer) = with_two_rounds();
     nodes.vote(8);
     let secret_of =
         |round: &Round, node| Folder::new(nodes.path(node)).round(round.id()).has_secret();

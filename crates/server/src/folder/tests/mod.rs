@@ -135,9 +135,10 @@ impl Bodies {
         [&key.sign(&Digest::tagged("parmix v3 news", &parts).0).0[..], json].concat()
     }
 
-    /// `asker` gets the news of `peer`, whose clock says `now_ms`.
-    async fn tell_time(&self, asker: &Arc<Exchange>, peer: u16, now_ms: u64) {
-        let news = self.exchange_at(peer.into(), now_ms).news(asker.membership.me, NONCE).unwrap();
+    /// `asker` gets the news of `peer`.
+    async fn tell_news(&self, asker: &Arc<Exchange>, peer: u16) {
+        let news =
+            self.exchange_at(peer.into(), self.now_ms).news(asker.membership.me, NONCE).unwrap();
         asker.read_news(NodeId(peer), NONCE, &news[..]).await.unwrap();
     }
 }

@@ -1,6 +1,6 @@
 //! What a dishonest organiser, or someone who poses as it, can make a node store.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 
 use parmix_crypto::RoundSecret;
 use parmix_protocol::federation::{BadProposal, KEY_LIFE_MS};
@@ -189,6 +189,8 @@ fn a_restored_node_takes_a_new_round_after_a_busy_year() {
     let mut bodies = Bodies::new();
     let last_years = Vec::from_iter((0..256).map(|_| bodies.propose()));
     bodies.now_ms += 30 * DAY_MS;
+    // Their keys have expired, as good as lost.
+    bodies.folders[0].tidy(bodies.now_ms).unwrap();
     for sent in &last_years {
         bodies.folders[0].store_proposal(&sent.proposal, bodies.now_ms).unwrap();
     }
@@ -300,26 +302,20 @@ fn a_restored_node_takes_a_new_round_though_many_have_just_ended() {
     assert_eq!(folder.waiting_proposals(bodies.now_ms).unwrap(), 1);
 }
 
-#[tokio::test]
-async fn a_date_that_too_few_peers_share_destroys_no_secret() {
+#[test]
+fn a_date_takes_nothing_from_a_node_that_could_still_join_a_round() {
     let bodies = Bodies::new();
-    let (folder, waiting, unheard) = (&bodies.folders[0], bodies.propose(), bodies.propose());
-    let (round, keys) = (bodies.deliver(&waiting, folder).unwrap(), folder.unused_keys().unwrap());
-    let (clock, ahead_ms) = (Arc::new(Clock::new()), KEY_LIFE_MS + DAY_MS);
-    clock.offset_ms.store(ahead_ms as i64, Ordering::Relaxed);
-    let exchange = Arc::new(Exchange::new(folder.clone(), folder.membership().unwrap(), clock));
-    let hear = async |peer, now_ms| bodies.tell_time(&exchange, peer, now_ms).await;
-    hear(1, bodies.now_ms + ahead_ms).await;
-    hear(2, bodies.now_ms).await;
-    exchange.tidy().unwrap();
-    assert!(folder.approve(waiting.id(), bodies.now_ms + ahead_ms).is_err());
-    assert!(exchange.receive(unheard.id(), &mut &unheard.proposal.framed()[..]).await.is_err());
-    assert!(round.has_secret() && keys.iter().all(|key| folder.unused_key_file(key).exists()));
-    assert!(bodies.deliver(&unheard, folder).unwrap().has_secret());
-
-    hear(2, unix_ms() + ahead_ms).await;
-    exchange.tidy().unwrap();
-    assert!(!round.has_secret() && keys.iter().all(|key| !folder.unused_key_file(key).exists()));
+    let (waiting, unheard) = (bodies.propose(), bodies.propose());
+    for node in [0, WITNESS] {
+        let (folder, late_ms) = (&bodies.folders[node], bodies.now_ms + 30 * DAY_MS);
+        bodies.deliver(&waiting, folder).unwrap();
+        folder.store_proposal(&unheard.proposal, late_ms).unwrap();
+        folder.tidy(late_ms + 2 * KEY_LIFE_MS).unwrap();
+        for sent in [&waiting, &unheard] {
+            let round = bodies.approve(sent, node);
+            assert!(round.has_journal().unwrap() && round.has_secret() == (node != WITNESS));
+        }
+    }
 }
 
 #[test]

@@ -48,23 +48,33 @@ fn a_round_secret_is_in_one_private_file_until_the_round_is_retired() {
 }
 
 /// The others may have encrypted its share to that key all the same.
-#[test]
-fn a_server_that_never_takes_part_erases_its_key_whenever_it_hears_of_the_round_or_never_does() {
+#[tokio::test]
+async fn a_server_that_never_takes_part_erases_its_key_whenever_it_hears_of_the_round_or_never_does()
+ {
     let bodies = Bodies::new();
-    let sent = bodies.propose_with(bodies.offered(), None, |_| ());
-    let (over_ms, [ignores, late, never, ..]) = (bodies.now_ms + 10 * DAY_MS, &bodies.folders[..])
-    else {
-        unreachable!()
-    };
-    bodies.deliver(&sent, ignores).unwrap();
-    ignores.tidy(over_ms - 2 * DAY_MS).unwrap();
-    assert_eq!(copies(ignores, &sent).len(), 1);
-    ignores.tidy(over_ms).unwrap();
-    late.store_proposal(&sent.proposal, over_ms).unwrap();
-    never.tidy(over_ms + KEY_LIFE_MS).unwrap();
-    for folder in [ignores, late, never] {
-        assert!(copies(folder, &sent).is_empty() && !folder.unused_keys().unwrap().is_empty());
+    let [ignored, late, never] = [(); 3].map(|()| bodies.propose());
+    let (folder, exchange) = (&bodies.folders[0], bodies.exchange_at(0, bodies.now_ms));
+    bodies.deliver(&ignored, folder).unwrap();
+    for peer in [1, 2] {
+        for sent in [&ignored, &late] {
+            bodies.approve(sent, peer.into()).follow_retired_key().unwrap();
+        }
+        assert_eq!(copies(folder, &ignored).len(), 1);
+        bodies.tell_news(&exchange, peer).await;
+        exchange.tidy().unwrap();
     }
+    folder.store_proposal(&late.proposal, bodies.now_ms).unwrap();
+    exchange.tidy().unwrap();
+    for sent in [&ignored, &late] {
+        assert!(copies(folder, sent).is_empty());
+        assert_eq!(folder.round(sent.id()).state(), RoundState::Removed);
+    }
+    let corrected = bodies.propose();
+    bodies.approve(&bodies.propose_with(bodies.new_keys(), Some(corrected.id()), |_| ()), 0);
+    folder.store_proposal(&corrected.proposal, bodies.now_ms).unwrap();
+    assert!(copies(folder, &corrected).is_empty());
+    folder.tidy(bodies.now_ms + KEY_LIFE_MS).unwrap();
+    assert!(copies(folder, &never).is_empty() && !folder.unused_keys().unwrap().is_empty());
 }
 
 #[test]
@@ -212,14 +222,32 @@ fn a_round_whose_approval_cannot_be_read_or_is_lost_is_not_removed() {
 }
 
 #[test]
-fn a_proposal_is_kept_until_a_week_after_its_embargo() {
+fn a_secret_is_overdue_a_day_after_the_round_should_have_ended_or_its_embargo_has() {
     let bodies = Bodies::new();
-    let folder = &bodies.folders[0];
-    let round = bodies.deliver(&embargoed(&bodies), folder).unwrap();
-    folder.tidy(bodies.now_ms + 38 * DAY_MS).unwrap();
-    assert!(round.has_secret());
-    folder.tidy(bodies.now_ms + 40 * DAY_MS).unwrap();
-    assert!(!round.has_secret());
+    let sent = embargoed(&bodies);
+    let (round, mut times) = (bodies.approve(&sent, 0), sent.manifest.times);
+    let overdue_from = |times, ended_cutoff_ms, from_ms| {
+        let at = |now_ms| round.is_secret_overdue(times, ended_cutoff_ms, now_ms);
+        !at(from_ms + DAY_MS) && at(from_ms + DAY_MS + 1)
+    };
+    assert!(overdue_from(times, None, times.reveal_ms));
+    (times.reveal_ms, times.latest_cutoff_ms) = (0, times.cutoff_ms + 9 * DAY_MS);
+    assert!(overdue_from(times, None, times.latest_cutoff_ms));
+    assert!(overdue_from(times, Some(times.cutoff_ms), times.cutoff_ms));
+    round.retire().unwrap();
+    assert!(!round.is_secret_overdue(times, None, u64::MAX));
+}
+
+#[test]
+fn a_node_approves_no_new_round_of_version_3_and_keeps_one_that_it_has() {
+    let bodies = Bodies::new();
+    let old = |it: &mut Manifest| (it.version, it.times.close_ms) = (3, 0);
+    let (folder, sent) = (&bodies.folders[0], bodies.propose_with(bodies.new_keys(), None, old));
+    let round = bodies.deliver(&sent, folder).unwrap();
+    assert!(matches!(folder.approve(sent.id(), bodies.now_ms), Err(FolderError::OldVersion(_))));
+    round.mark("approved").unwrap();
+    folder.approve(sent.id(), bodies.now_ms).unwrap();
+    assert!(round.open().unwrap().joined.round_secret.is_some());
 }
 
 #[test]
