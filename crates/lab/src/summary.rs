@@ -141,7 +141,7 @@ pub struct Requests {
     pub receipt: usize,
     /// A checked refusal.
     pub refused: usize,
-    /// Neither, within a minute.
+    /// Neither, until a minute after it was sent or after the last possible cutoff.
     pub unknown: usize,
     /// Whether so few nodes ever failed or lied that this cannot explain an unknown outcome.
     pub answers_owed: bool,

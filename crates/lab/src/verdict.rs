@@ -219,9 +219,11 @@ impl Rehearsal {
         let is_in_time = |line: &Line| line.at_ms as f64 <= closing.close_ms();
         let is_unserved = |&(line, answer): &(&Line, &Answer)| {
             let owed_by = |ms: f64| outages.owes_answer(answer.sent_ms, ms);
-            let gives_up_ms = answer.sent_ms + patience_ms;
-            (answer.outcome == Outcome::Unknown && owed_by(gives_up_ms))
-                || (is_left_out(line) && is_in_time(line) && owed_by(gives_up_ms.min(cutoff_ms)))
+            let due_ms = answer.sent_ms + patience_ms;
+            // The library's client goes on for longer here than it would by default.
+            let is_overdue = !self.workload.round.has_browsers() && answer.done_ms > due_ms;
+            ((answer.outcome == Outcome::Unknown || is_overdue) && owed_by(due_ms))
+                || (is_left_out(line) && is_in_time(line) && owed_by(due_ms.min(cutoff_ms)))
         };
         let was_held_up = |&(line, answer): &(&Line, &Answer)| {
             is_left_out(line) && is_owed(&closing, line, answer) && is_held_up(&closing, answer)

@@ -183,11 +183,15 @@ impl Played {
         text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    /// Asserts that there is a result, and that every fault struck and every client had an answer.
+    /// Asserts that there is a result, and that every fault struck and every client had an answer within a minute.
     #[track_caller]
     pub fn published(self) -> Self {
         assert_eq!(self.summary.outcome, RoundOutcome::Published, "{:?}", self.summary.waited_for);
         assert_eq!(self.summary.requests.unknown, 0);
+        for line in self.lines("history.jsonl") {
+            let wait_ms = line["done_ms"].as_f64().unwrap() - line["sent_ms"].as_f64().unwrap();
+            assert!(wait_ms <= 60_000.0, "{line}");
+        }
         assert_eq!(self.summary.close_to_verified_s.is_some(), self.has_auditor);
         for fault in &self.summary.faults {
             assert!(fault.applied_ms.is_some(), "the round ended before {:?}", fault.fault);
