@@ -10,7 +10,8 @@
 So the hash stays, and `cli/issuer/ids.rs` has the one rule: `bare` says what spellings share, and `spellings` lists those to try against the hashes.
 It covers leading zeros, a fraction of zeros, separators of thousands and a leading apostrophe.
 
-**Fix.** `issuer add` tries each spelling. Within a list, two spellings of a number are refused unless they are in one file and their other cells differ, since one export spells all its ids alike.
+**Fix.** `issuer add` tries each spelling. In the list that makes the roll, two spellings of a number are refused unless they differ only by leading zeros, are in one file, and have different other cells, since one export spells all its ids alike.
 `1.04E+15` has lost digits, and is refused outright.
+The first version refused twins in every list. A test of the desk then failed: its lists name members who are known to be two, and `add` has its own way out.
 
 **Tests.** `an_id_that_a_spreadsheet_has_changed_gives_no_second_vote` in `cli/tests/organiser/lists.rs`, and the test in `ids.rs`.

@@ -34,13 +34,22 @@ pub struct Member {
     pub id: Vec<u8>,
 }
 
+/// What becomes of two ids that are spellings of one number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Twins {
+    /// Each would get a vote, if this list made the roll.
+    Refused,
+    /// A desk's list names members who may well be two, and `parmix issuer add` judges each new one by itself.
+    Allowed,
+}
+
 impl List {
     pub fn read(path: &Path, id_column: &str) -> Result<Self> {
-        Self::read_all(&[path.to_owned()], id_column)
+        Self::read_all(&[path.to_owned()], id_column, Twins::Allowed)
     }
 
     /// One list from several files.
-    fn read_all(paths: &[PathBuf], id_column: &str) -> Result<Self> {
+    fn read_all(paths: &[PathBuf], id_column: &str, twins: Twins) -> Result<Self> {
         let advice = "name the one that tells members apart, such as a membership number, as id_column in round.toml";
         let read = |path| {
             Self::new(
@@ -56,15 +65,16 @@ impl List {
             list.table.append(&other.table)?;
             list.members.extend(other.members);
         }
-        list.refuse_repeats().map(|()| list)
+        list.refuse_repeats(twins).map(|()| list)
     }
 
     /// The members that `round.toml` names. The first issuer wrote that file, so it has no say in the second's list.
     pub fn of_issuer(plan: &Plan, issuer: IssuerId) -> Result<Self> {
+        let read = |paths: &[PathBuf]| Self::read_all(paths, &plan.id_column, Twins::Refused);
         let list = match plan.members.as_ref().filter(|_| issuer == IssuerId(0)) {
-            None => Self::read(&usual_file()?, &plan.id_column),
-            Some(Members::List(path)) => Self::read(path, &plan.id_column),
-            Some(Members::Lists(paths)) => Self::read_all(paths, &plan.id_column),
+            None => read(&[usual_file()?]),
+            Some(Members::List(path)) => read(std::slice::from_ref(path)),
+            Some(Members::Lists(paths)) => read(paths),
             Some(&Members::Numbered(count)) => {
                 Self::of_ids((1..=count).map(|id| id.to_string()), &plan.id_column)
             }
@@ -84,7 +94,7 @@ impl List {
     pub fn of_ids(ids: impl IntoIterator<Item: AsRef<str>>, id_column: &str) -> Result<Self> {
         let list =
             Self::new(Table::of_column("the list of ids", id_column, ids)?, id_column, false)?;
-        list.refuse_repeats().map(|()| list)
+        list.refuse_repeats(Twins::Allowed).map(|()| list)
     }
 
     /// These members, with the rows that `whole` has for them. One whom it lacks has only an id.
@@ -198,7 +208,7 @@ impl List {
     }
 
     /// Refuses an id that comes twice, also as a spreadsheet may have spelled it.
-    fn refuse_repeats(&self) -> Result<()> {
+    fn refuse_repeats(&self, twins: Twins) -> Result<()> {
         let heading =
             self.table.headings().get(self.id_column).map(|it| normalised(it)).unwrap_or_default();
         let id = |row: usize| self.members.get(row).map_or(&[][..], |member| &member.id);
@@ -212,7 +222,9 @@ impl List {
             let mut spellings = Vec::new();
             for &(_, row) in alike {
                 let is_twin = |&&first: &&usize| {
-                    ids::bare(id(first)) == ids::bare(id(row)) && !self.are_two_people(first, row)
+                    twins == Twins::Refused
+                        && ids::bare(id(first)) == ids::bare(id(row))
+                        && !self.are_two_people(first, row)
                 };
                 if let Some(&first) = spellings.iter().find(|&&first| id(first) == id(row)) {
                     problems.push((
@@ -223,7 +235,7 @@ impl List {
                     let [own, other] = [row, first].map(|row| self.given_id(row));
                     problems.push((row, format!(
                         "{own:?} is the same number as {other:?} on {}; take one out. If they are two people, \
-                         list them in one file, with their names",
+                         list them in one file, with their names, and with ids that differ at least by a leading zero",
                         self.table.place(first)
                     )));
                 } else {
@@ -244,7 +256,9 @@ impl List {
             return false;
         };
         let mut cells = own.cells().zip(theirs.cells()).enumerate();
+        let [own_id, their_id] = [one, other].map(|row| normalised(self.given_id(row)));
         self.table.file_of(one) == self.table.file_of(other)
+            && own_id.trim_start_matches('0') == their_id.trim_start_matches('0')
             && cells.any(|(at, (own, theirs))| at != self.id_column && !names::same(own, theirs))
     }
 }

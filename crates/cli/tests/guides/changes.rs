@@ -221,9 +221,7 @@ fn an_id_with_other_leading_zeros_is_added_only_as_another_person() {
     assert!(add(3, "315").contains("has a member 0315"));
     issuer(&organiser, 0, "paper 2");
     assert!(add(3, "02").contains("has a member 2"));
-    assert!(add(1, "44 044").contains("is the same number"));
-    add(0, "44");
-    assert!(add(3, "044").contains("044 FAILED: this round has a member 44"));
+    assert!(add(3, "44 044").contains("044 FAILED: this round has a member 44"));
     assert!(add(3, "44.0").contains("44.0 FAILED: this round has a member 44"));
 
     // A true late member has a way in, and that command can be run again.

@@ -95,6 +95,7 @@ fn an_id_that_a_spreadsheet_has_changed_gives_no_second_vote() {
         let complaint = refusal_of(&desk, &format!("{CLEAN}{twin},Åse Müller,1 High St\n"));
         assert!(complaint.contains("is the same number as \"1041\" on line 2"), "{complaint}");
     }
+    assert!(refusal_of(&desk, &format!("{CLEAN}1041.0,A. Müller,\n")).contains("the same number"));
     for lost in ["1.04E+15", "#N/A"] {
         assert!(
             refusal_of(&desk, &format!("{CLEAN}{lost},Dara,\n"))
