@@ -147,10 +147,11 @@ test("in an overload, both get the proof of the opening and send the ballot on t
   // This server alone gets through one handshake. The ballot must wait for the proof, and need no other.
   const server = 3;
   const lines = (taps: Tap[]) =>
-    taps[server]!.connections.map(({ requests }) =>
-      requests.map(({ line }) => line.replace(/members\/\d+/, "members/N")),
-    ).filter((requests) => requests.length > 0);
-  const expected = [["GET /v1/members/N?keep", "POST /v1/submissions"]];
+    taps[server]!.connections.flatMap(
+      ({ requests }) => requests.map(({ line }) => line).join(", ") || [],
+    ).join("\n");
+  // The pauses are random, so a second look-up may be waiting for that connection too.
+  const expected = /^(GET \/v1\/members\/\d+\?keep, ){1,2}POST \/v1\/submissions$/;
 
   const chromium = await silentTaps();
   const page = await openInChromium(t, chromium);
@@ -160,10 +161,10 @@ test("in an overload, both get the proof of the opening and send the ballot on t
   await until("the server is called", async () => chromium[server]!.connections[0]?.hello);
   chromium[server]!.wake();
   await heading(page, "Your ballot is cast");
-  assert.deepEqual(lines(chromium), expected);
+  assert.match(lines(chromium), expected);
 
   // The lab has asked every server 5 s after Cast. Nothing shows that, so this goes by the clock.
   const [lab, thinkMs] = [await silentTaps(), 8_000];
   await Promise.all([labVotes(t, lab, thinkMs), sleep(thinkMs + 6_000).then(lab[server]!.wake)]);
-  assert.deepEqual(lines(lab), expected);
+  assert.match(lines(lab), expected);
 });

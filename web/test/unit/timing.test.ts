@@ -201,8 +201,8 @@ test("a ballot cast at the close gets in through the one server that is not busy
 
 test("neither a slow device nor T slow servers keep a ballot from every server after the close", async (t) => {
   for (const slowMs of [0, 1_001, 9_000, HOUR_MS]) {
-    // The device's clock is right, or so slow that the page must take the servers' time.
-    for (const deviceSlowMs of [0, slowMs + 2_000, 2 * HOUR_MS]) {
+    // The device's clock is right, or too slow for the liars to bear it out. The next test has the other case.
+    for (const deviceSlowMs of [0, slowMs + 11_000, 2 * HOUR_MS]) {
       const visit = new Visit(t, deviceSlowMs + 500);
       visit.reply = (server) =>
         unused({ now_ms: Date.now() + deviceSlowMs - (server < 3 ? slowMs : 0) });
