@@ -41,7 +41,7 @@ another desk added. A slot that it cannot name stops it. A move that was begun w
 **What it costs.** A mistake that is found after the letters takes new letters, as it did, and now also a new export. Between the proposal and the letters, a member is added by editing the list, and the bodies approve again.
 A correction with two issuers always takes a trip to the second. A vote whose second issuer has lost its folder begins again as a new one. `issuer.secret` keeps late members' ids, as it did.
 
-**What it deleted.** `history.rs`, `earlier.rs`, `old_boards.rs` and `restore.rs` of the issuer, both `replaced.rs` of the server, the board's scan of stored blocks, four of the client's requests, and about sixty tests of them.
+**What it deleted.** `history.rs`, `earlier.rs`, `old_boards.rs` and `restore.rs` of the issuer, both `replaced.rs` of the server, the board's scan of stored blocks, four of the client's requests, and about seventy tests of them.
 The types of 0.3.0's notes stay in `old_notes.rs`, so that its `issuer.secret` opens.
 
 **Tests.** `corrections.rs` and `reruns.rs` of the guides' tests have a case for each row above. The random model now aborts, exports and holds the vote again, and compares each export with who may vote.

@@ -197,7 +197,7 @@ class Edges(BothVerifiers):
             "constituencies": [{"electorate": 2, "inputs": 0, "late_inputs": 0, "short": True}],
             "changes": {"reissued": [0, 0], "added": 0, "revoked": 0, "inputs": 0, "on_paper": 2},
         }
-        self.assert_both(0, None, self.record([(0, entries), END], p.text, **result))
+        self.assert_both(0, None, self.record([(10, entries), END], p.text, **result))
 
     def test_an_extension_keeps_the_round_open_until_its_time(self):
         p, late = Parties(min_inputs=2), 2 * CUTOFF

@@ -16,3 +16,9 @@ class Version3(BothVerifiers):
                 self.assertEqual(result["tally"]["questions"][0]["counts"], [3, 1])
                 self.assertEqual(result["comments"]["tally"]["comments"], 1)
                 self.assertEqual((len(result["extensions"]), result["changes"]["reissued"]), (1, [1]))
+
+    def test_a_mark_that_names_no_stub_verifies(self):
+        for verifier in VERIFIERS:
+            with self.subTest(verifier):
+                code, answer = verdict(verifier, STORED / "marked")
+                self.assertEqual((code, answer["valid"], answer["result"]["changes"]["on_paper"]), (0, True, 1))

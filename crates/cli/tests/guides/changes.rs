@@ -2,10 +2,10 @@
 
 use crate::{
     federation::Federation,
-    guide::{Desk, block, cell},
+    guide::{Desk, cell},
     office::{
-        await_all_servers, invited_vote, invited_vote_with_two_issuers, issuer, link, links,
-        lose_every_journal, new_vote, open, propose, start, votes,
+        await_all_servers, extend, invited_vote, invited_vote_with_two_issuers, issuer, link,
+        links, lose_every_journal, new_vote, open, propose, start, votes,
     },
 };
 use serde_json::Value;
@@ -174,14 +174,7 @@ fn a_move_keeps_its_places_until_they_are_taken_or_given_up() {
 #[test]
 fn a_letter_that_is_reissued_after_an_extension_gives_the_new_cutoff() {
     let (mut federation, organiser) = invited_vote(toml::Table::new());
-    let until = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(5);
-    for body in &mut federation.bodies[..3] {
-        body.set("UNTIL", until.strftime("%F %R[UTC]"));
-        body.expect(0, &format!("{} || test $? = 4", block("step=extend").trim()));
-    }
-    for body in &federation.bodies[..4] {
-        body.wait_for(r#"curl -f "$AT/v1/status" | grep '"extension":{'"#);
-    }
+    let until = extend(&mut federation);
     organiser.expect(0, "TZ=UTC parmix issuer reissue 1 --out again");
     let closes = until.strftime("%B %Y, %R UTC</b>").to_string();
     assert!(organiser.read("again/letters-00001.html").contains(&closes));

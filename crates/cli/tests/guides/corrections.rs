@@ -4,8 +4,8 @@ use crate::{
     federation::Federation,
     guide::{Desk, block},
     office::{
-        await_all_servers, correct, issuer, links, make_roll_with, new_vote, open, propose, start,
-        started_vote, started_vote_with_two_issuers, votes,
+        await_all_servers, correct, extend, issuer, links, make_roll_with, new_vote, open, propose,
+        start, started_vote, started_vote_with_two_issuers, votes,
     },
 };
 
@@ -294,14 +294,7 @@ fn an_aborted_round_gets_no_letters() {
 #[test]
 fn an_extension_of_a_round_that_has_since_been_aborted_is_not_called_certain() {
     let (mut federation, organiser) = started_vote(toml::Table::new());
-    let until = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(5);
-    for body in &mut federation.bodies[..3] {
-        body.set("UNTIL", until.strftime("%F %R[UTC]"));
-        body.expect(0, &format!("{} || test $? = 4", block("step=extend").trim()));
-    }
-    for body in &federation.bodies[..4] {
-        body.wait_for(r#"curl -f "$AT/v1/status" | grep '"extension":{'"#);
-    }
+    extend(&mut federation);
     federation.bodies[..3].iter().for_each(|body| _ = body.follow("abort"));
     organiser.expect(5, "parmix status --watch");
     await_all_servers(&federation);

@@ -168,3 +168,16 @@ pub fn lose_every_journal(federation: &mut Federation) {
         *node = Some(body.start("serve"));
     }
 }
+
+/// Has three servers move the cutoff by hours, and returns the new one once every server holds it.
+pub fn extend(federation: &mut Federation) -> jiff::Timestamp {
+    let until = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(5);
+    for body in &mut federation.bodies[..3] {
+        body.set("UNTIL", until.strftime("%F %R[UTC]"));
+        body.expect(0, &format!("{} || test $? = 4", block("step=extend").trim()));
+    }
+    for body in &federation.bodies[..4] {
+        body.wait_for(r#"curl -f "$AT/v1/status" | grep '"extension":{'"#);
+    }
+    until
+}

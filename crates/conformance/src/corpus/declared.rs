@@ -124,7 +124,10 @@ fn paper() -> Vec<Case> {
     let three = [11, 12, 13].map(|member| p.mark(member, 0, 0));
     let mut without = Play::new(Plan::SMALL);
     let mark = without.parties.mark(11, 0, 0);
+    let mut old = Play::new(Plan { version: 3, ..Plan::PAPER });
+    let new_mark = old.parties.mark(11, 0, 0);
     vec![
+        with_block(old.open())("mark-with-a-stub-in-version-3", "refused", &[new_mark]),
         case("ballot-after-a-mark", "on paper", &marked(ballot.clone())),
         case("mark-after-the-ballot", "already submitted", &[ballot, p.mark(11, 1, 0)]),
         case("reissue-after-the-other-issuers-mark", "on paper", &marked(p.issue(11, 0, 0))),

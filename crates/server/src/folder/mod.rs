@@ -156,9 +156,8 @@ impl Folder {
             self.check_peers(Federation::parse(&earlier).ok().as_ref(), federation)?;
             let (mut proposals, replaced) = (Vec::new(), self.replaced_rounds()?);
             for round in self.rounds()? {
-                if !round.was_approved()? {
-                    proposals.push(round);
-                } else if !round.is_retired() && replaced.contains(&round.id()) {
+                let is_left_over = !round.is_retired() && replaced.contains(&round.id());
+                if is_left_over || !round.was_approved()? {
                     proposals.push(round);
                 } else if !round.is_retired() {
                     return Err(FolderError::Unretired(round.id()));
