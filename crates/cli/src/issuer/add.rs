@@ -12,7 +12,7 @@ use super::{
     desk::{Desk, Found, changeable_halves, each, may_be_void},
     ids::spellings,
     map::{Pseudonym, SlotNote},
-    report::Setback,
+    setback::Setback,
 };
 
 /// The column in which the second issuer's list has the voter numbers that the first gave.

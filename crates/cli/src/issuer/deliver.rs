@@ -14,7 +14,8 @@ use super::{
     map::SlotNote,
     merge,
     out::Out,
-    report::{NOT_NOTED, Setback, conclude, show},
+    report::{NOT_NOTED, conclude, show},
+    setback::Setback,
 };
 
 #[derive(clap::Args)]

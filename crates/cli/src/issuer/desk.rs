@@ -21,7 +21,7 @@ use tokio::sync::OnceCell;
 use super::{
     list::List,
     map::{Map, Pseudonym},
-    report::Setback,
+    setback::Setback,
 };
 use crate::{
     files,

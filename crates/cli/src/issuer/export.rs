@@ -20,7 +20,7 @@ use super::{
     desk::{Desk, NOBODY, each, may_be_void},
     list::List,
     map::{Map, Pseudonym},
-    report::Setback,
+    setback::Setback,
 };
 use crate::{
     csv_file,

@@ -10,7 +10,8 @@ use serde_json::json;
 
 use super::{
     desk::{self, Desk, Found, each},
-    report::{Setback, add_stub, show, stub_in_words},
+    report::{add_stub, show},
+    setback::{Setback, stub_in_words},
 };
 use crate::terms::Terms;
 

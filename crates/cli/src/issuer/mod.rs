@@ -25,6 +25,7 @@ mod reissue;
 mod report;
 mod revoke;
 pub mod roll;
+mod setback;
 mod strays;
 
 use std::process::ExitCode;

@@ -16,7 +16,8 @@ use serde_json::json;
 use super::{
     desk::{self, Desk, Found, changeable_halves, each, may_be_void},
     map::{Pseudonym, SlotNote},
-    report::{Setback, add_stub, conclude, stub_in_words},
+    report::{add_stub, conclude},
+    setback::{Setback, stub_in_words},
 };
 
 #[derive(clap::Args)]

@@ -10,7 +10,7 @@ use super::{
     deliver::{IssueArgs, Issued},
     desk::{Desk, each},
     map::{Reissue, SlotNote},
-    report::Setback,
+    setback::Setback,
 };
 use crate::files;
 

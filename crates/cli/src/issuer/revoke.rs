@@ -11,7 +11,8 @@ use serde_json::json;
 use super::{
     add::next_free,
     desk::{self, Desk, NOBODY, each},
-    report::{Setback, conclude},
+    report::conclude,
+    setback::Setback,
 };
 use crate::output::count;
 
