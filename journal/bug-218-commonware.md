@@ -34,6 +34,6 @@ An error that an earlier process saw is covered already: each start copies the j
 The engine fetches only certificates of views that it has missed. Its scan asks for each once, so a lost fetch is made good only by a later final block or a proposal that names it. No safety rests on a fetch: a node without the certificate does not vote.
 With a node to spare, the next final block ends the matter. With none, the board needs that node's vote, and stops.
 
-So this one can touch us. `a_node_that_the_board_needs_returns_though_its_engine_loses_every_fetch` loses every fetch of a node that has missed 40 views, on a bare quorum.
+So this one can touch us. `a_node_that_the_board_needs_returns_though_its_engine_loses_every_fetch` loses every fetch of a node that has missed 40 views, on a bare quorum, and without the guard the board stops.
 Nodes now keep up to 4,096 certificates above the last final block. Once as many views as there are nodes have passed without a final block, they send those round again to each peer that has work, eight views for each heartbeat.
 That is slow, at 16 views a second, but it does not depend on how the fetch was lost, and a healthy board sends none of it.
