@@ -20,7 +20,7 @@ A credential shows only after the handshake. So there are three parts: make enou
 ## Measured
 
 The timed case: 4,500 browsers in 45 s, three servers whose ports share one core, and 40 s of replayed hellos from the twenty addresses that a fifth of the members share. Everything, the flood too, ran on four cores
-of a crowded host, in the `dev` profile, once each. Compilers of low priority shared those cores. So these figures choose between designs, and are no benchmark.
+of a crowded host, in the `dev` profile, once each. Compilers of low priority shared those cores. The plain run with no front, and those with 1 or 2 workers, were made before the new seal was merged, with the cutoff already 10 s after the close. So these figures choose between designs, and are no benchmark.
 
 | set-up | hellos a second, in all | cores of nginx | lost of 4,500 | receipts: p99, longest |
 |---|---|---|---|---|
