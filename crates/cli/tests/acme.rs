@@ -1,6 +1,6 @@
 //! A node gets its certificate from Pebble, the ACME server that Let's Encrypt makes for tests.
 
-#![allow(clippy::panic, clippy::unwrap_used, reason = "this is a test")]
+#![allow(clippy::indexing_slicing, clippy::panic, clippy::unwrap_used, reason = "this is a test")]
 
 use std::{
     fs::{self, File},
