@@ -49,6 +49,8 @@ A receipt, a replaced code or a sealed board takes over the screen.
 - The first port of the schedule hung a unit test. With pauses of 1 ms, the random factor rounds a pause down to nothing, and the loop that makes the due requests never ends. A manifest with a closing period of a few milliseconds
   would have done the same to a member. A pause is now at least 1 ms.
 - The public page was to take the time from its node's status. The overview leaves the time out, so that it can be cached. The page reads the answer's `Date` header instead.
+- We took the API's description to agree with the types that the pages had by hand. Generating them from it showed that it gave a count's steps the type of a mix's step, since the two had one name.
+  `openapi-typescript` needs TypeScript 5, so `json-schema-to-typescript` writes them. They are made before each check, and are not committed.
 
 ## Tests
 
