@@ -1,6 +1,6 @@
 # Bug 161: beside silent servers, browsers wait over a second for receipts
 
-2027-01-06. In force. Open.
+2027-01-06. Replaced by [one-client-policy](one-client-policy.md). Fixed: the hedge is 300 ms, and a look-up goes on until a server answers. The timed case passes, and is in `timed/mended`.
 
 **How it showed.** The checker once held browsers to 1 s for 99% of receipts, as it does other clients. `flooded-at-cutoff` missed that, and [the bound became 1.5 s](checking-version-3.md#what-did-not).
 With 1 s restored, seed 810471 missed it again: 15 of 1,427 receipts were late. Seeds 608472 and 918406 just kept it. A reviewer of the loosened limits raised it.
@@ -19,4 +19,4 @@ So that would meet the bound here. It is not in the page, because healthy receip
 Once they take a little longer, every page makes three more handshakes, which slows receipts further. That [has lost ballots](measuring-with-browsers.md), and a slow receipt loses none.
 The change needs runs at 4,000 a second, under overload and with distant nodes first, and we had no host for those.
 
-**Test.** `tests/known-issues/timed/bug_161_browsers_have_receipts_within_a_second.py` is expected to fail. The checker reports each run that misses 1 s as this known issue, and fails one that misses 1.5 s.
+**Test.** `bug_161_browsers_have_receipts_within_a_second.py` was expected to fail. The checker reports each run that misses 1 s as this known issue, and fails one that misses 1.5 s.
