@@ -30,6 +30,7 @@ use crate::{
     exchange::Exchange,
     folder::{Folder, Joined, Settings},
     http::Site,
+    is_trial,
     memory::Budget,
     net::{Door, Service},
     threads::{PortThreads, Threads},
@@ -116,7 +117,10 @@ async fn run(
     if let Some(file) = options.clock_offset_file.clone() {
         tasks.spawn(resources.clock.follow_offset(file));
     }
-    tasks.spawn(resources.clock.clone().watch_source(settings.clone()));
+    if !is_trial(exchange.membership.federation.nodes.iter().map(|node| (&*node.board, &*node.url)))
+    {
+        tasks.spawn(resources.clock.clone().watch_source(settings.clone()));
+    }
     let certificate = resources.site.certificate.clone();
     let mut terminate = signal(SignalKind::terminate()).map_err(Error::Start)?;
 

@@ -18,7 +18,7 @@ use parmix_protocol::{
 };
 
 use super::Node;
-use crate::{Error, is_real};
+use crate::Error;
 
 const STRANDED: &str = "they have lost their journals, and too few nodes remember the board for them to \
                         vote safely. Waiting will not help: start them from the disks that they last ran \
@@ -116,7 +116,7 @@ impl Node {
             waiting,
             stalled: self.stalled(&health),
             clock_error_ms: health.clock_error_ms,
-            time_unauthenticated: self.clock.fault.lock().is_some() && is_real(self.round()),
+            time_unauthenticated: self.clock.fault.lock().is_some(),
             kept_waiting_ms: self.turned_away.kept_waiting_ms(),
             turned_away: self.turned_away.all(),
             lost_blobs: self.lost_blobs(&health),
