@@ -40,3 +40,7 @@ A reference clock counted as safe in 0.3.0. Now it needs that line, since the da
 For the same reason the service waits only three minutes for the first synchronisation after a boot.
 
 **The upgrade.** The package's `preinst` refuses while the node has an approved round of version 3 that has not ended. It asks the program that it is about to replace, whose `status` knows whether the round is given up.
+
+**Types.** [Bug 29](bug-29-a-clock-put-back.md) and [bug 155](bug-155-a-mended-clock-leaves-cause.md) were the time of day used for a duration, and all three of the core's clocks were a `u64`. `Now` now holds a `WallTime`, which can be held
+against a deadline and has no subtraction, and two `Duration`s. The closing period and its timers take those types. The ledger, the mixer and the board still count in milliseconds, and get the time of day by `unix_ms()`, which is easy to search for.
+Two of those uses are still durations: how long a pooled ballot has waited before it is relayed again, and the age of a block. A step of the clock can mistime a relay or the node's readiness, and nothing else.

@@ -71,10 +71,12 @@ pub mod mixer;
 mod node;
 pub mod peers;
 pub mod scheduler;
+mod time;
 pub mod tuning;
 pub mod worker;
 
 pub use node::{
-    Assignments, Core, Effects, Event, ExtensionStatus, Health, Now, PENALTY_MS, Request, Setup,
+    Assignments, Core, Effects, Event, ExtensionStatus, Health, PENALTY_MS, Request, Setup,
     Unsaved, Vitals,
 };
+pub use time::{Now, WallTime};

@@ -4,6 +4,8 @@
 
 mod support;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use parmix_conformance::{Plan, Play};
 use parmix_core::{Now, gossip::Gossip, job::Job, peers::Contact};
@@ -35,7 +37,7 @@ fn a_deal_that_waits_for_a_block_is_sent_again_ever_more_rarely() {
     let contact = Contact { in_step: true, present, ..Contact::default() };
     let mut sent_ms = Vec::new();
     for steady_ms in (0..30_000).step_by(100) {
-        let now = Now { steady_ms, ..node.now(0) };
+        let now = Now { steady: Duration::from_millis(steady_ms), ..node.now(0) };
         let assignments = node.core.plan(&contact, now);
         if !assignments.effects.statements.is_empty() {
             sent_ms.push(steady_ms);

@@ -4,6 +4,8 @@
 
 mod support;
 
+use std::time::Duration;
+
 use parmix_conformance::{Parties, Plan, Play, TIMES};
 use parmix_core::{
     Event, Health, Now, Vitals,
@@ -83,7 +85,7 @@ fn a_node_that_hears_of_a_fork_serves_no_blob_and_tells_the_others_even_after_a_
 #[test]
 fn a_node_that_wakes_from_a_pause_is_not_ready_until_old_news_has_aged() {
     let node = node_after(Play::new(Plan::SMALL).open());
-    let mut now = Now { clock_ms: TIMES.open_ms, steady_ms: 0, uptime_ms: 0 };
+    let mut now = Now::from_ms(TIMES.open_ms, 0, 0);
     let beat_and_ask = |now: Now| {
         let vitals = Vitals { caught_up: true, board_rested_ago_ms: Some(0), shed_ms: None };
         let _ = node.core.handle(Event::Heartbeat(vitals), now).save(node.disk.as_ref()).unwrap();
@@ -91,12 +93,12 @@ fn a_node_that_wakes_from_a_pause_is_not_ready_until_old_news_has_aged() {
     };
     assert!(beat_and_ask(now));
 
-    now.uptime_ms += BOARD_STALLED_MS + 1;
+    now.uptime += Duration::from_millis(BOARD_STALLED_MS + 1);
     assert!(!node.core.health(true, now).is_ready(), "it is asked before its first heartbeat");
     for _ in 0..=BOARD_STALLED_MS / HEARTBEAT_MS {
         assert!(!beat_and_ask(now));
-        now.steady_ms += HEARTBEAT_MS;
-        now.uptime_ms += HEARTBEAT_MS;
+        now.steady += Duration::from_millis(HEARTBEAT_MS);
+        now.uptime += Duration::from_millis(HEARTBEAT_MS);
     }
     assert!(beat_and_ask(now));
 }
@@ -107,17 +109,13 @@ fn a_node_is_not_ready_until_it_has_the_blocks_that_it_missed_in_a_cut() {
     let mut play = Play::new(Plan::SMALL);
     let node = node_after(play.open());
     let first_missed = play.post([]).blocks.last().unwrap().clone();
-    let now = Now {
-        clock_ms: first_missed.header().time_ms + 36_000,
-        steady_ms: 36_000,
-        uptime_ms: 36_000,
-    };
+    let now = Now::from_ms(first_missed.header().time_ms + 36_000, 36_000, 36_000);
     assert!(!node.core.health(true, now).is_ready());
     node.core.finalize(&first_missed, now).unwrap();
     let is_ready = node.core.health(true, now).is_ready();
     assert!(!is_ready, "a node that is far behind says that it is ready");
 
-    play.now_ms = now.clock_ms;
+    play.now_ms = now.clock.unix_ms();
     node.core.finalize(play.post([]).blocks.last().unwrap(), now).unwrap();
     assert!(node.core.health(true, now).is_ready());
 }
@@ -126,7 +124,8 @@ fn a_node_is_not_ready_until_it_has_the_blocks_that_it_missed_in_a_cut() {
 fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
     let node = node_after(Play::new(Plan::SMALL).open());
     assert!(health(&node).is_ready());
-    let stalled = Now { steady_ms: BOARD_STALLED_MS + 1, ..node.now(TIMES.open_ms) };
+    let stalled =
+        Now { steady: Duration::from_millis(BOARD_STALLED_MS + 1), ..node.now(TIMES.open_ms) };
     assert!(!node.core.health(true, stalled).is_ready());
 
     let node = node_after(Play::new(Plan::SMALL).open());
@@ -148,7 +147,7 @@ fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
 fn a_node_is_not_ready_if_it_has_had_no_news_for_seconds_of_which_it_ran_few() {
     let node = node_after(Play::new(Plan::SMALL).open());
     let now = node.now(TIMES.open_ms);
-    let later = |ms| Now { steady_ms: now.steady_ms + 100, uptime_ms: now.uptime_ms + ms, ..now };
+    let later = |ms| Now::from_ms(TIMES.open_ms, now.steady_ms() + 100, now.uptime_ms() + ms);
     assert!(node.core.health(true, later(100)).is_ready());
     assert!(node.core.health(true, later(BOARD_STALLED_MS + 1)).is_behind);
 }
@@ -158,8 +157,8 @@ fn a_node_that_runs_for_a_moment_each_second_is_not_ready_though_the_board_seems
     let node = node_after(Play::new(Plan::SMALL).open());
     let mut now = node.now(TIMES.open_ms);
     let mut is_ready_after = |gap_ms: u64| {
-        now.uptime_ms += gap_ms;
-        now.steady_ms += gap_ms.min(HEARTBEAT_MS);
+        now.uptime += Duration::from_millis(gap_ms);
+        now.steady += Duration::from_millis(gap_ms.min(HEARTBEAT_MS));
         let vitals = Vitals { caught_up: true, board_rested_ago_ms: Some(0), shed_ms: None };
         drop(node.core.handle(Event::Heartbeat(vitals), now));
         node.core.health(true, now).is_ready()
@@ -170,7 +169,7 @@ fn a_node_that_runs_for_a_moment_each_second_is_not_ready_though_the_board_seems
 }
 
 #[test]
-fn a_notice_of_giving_up_lapses_can_be_renewed_and_permits_no_retiring() {
+fn a_notice_of_giving_up_lapses_can_be_renewed_and_retires_no_key() {
     let node = node_after(Play::new(Plan::SMALL).open());
     let notice = |server, time_ms| {
         let (server, reason) = (ServerId(server), "No quorum".into());

@@ -119,11 +119,8 @@ impl RoundClock {
     }
 
     pub(crate) fn now(&self) -> Now {
-        Now {
-            clock_ms: self.host.now_ms(),
-            steady_ms: self.host.steady_ms() - self.started_ms,
-            uptime_ms: self.host.uptime_ms(),
-        }
+        let steady_ms = self.host.steady_ms() - self.started_ms;
+        Now::from_ms(self.host.now_ms(), steady_ms, self.host.uptime_ms())
     }
 }
 

@@ -4,7 +4,8 @@
 
 use parmix_protocol::{Progress, manifest::Times};
 
-use super::{period_ms, timers::PATIENCE_MS};
+use super::{period_ms, timers::PATIENCE};
+use crate::WallTime;
 
 /// The rungs above one base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,13 +57,13 @@ impl Ladder {
     }
 
     /// Whether servers can still move `cutoff_ms` by themselves.
-    pub(super) fn has_allowance(self, cutoff_ms: u64, clock_ms: u64) -> bool {
-        self.top_ms > cutoff_ms.max(clock_ms)
+    pub(super) fn has_allowance(self, cutoff_ms: u64, clock: WallTime) -> bool {
+        self.top_ms > cutoff_ms && !clock.has_reached(self.top_ms)
     }
 
     /// The first rung that leaves time for the extension to reach the board and then a whole period, or else the top.
-    pub(super) fn next_rung(self, clock_ms: u64) -> u64 {
-        let earliest_ms = clock_ms + PATIENCE_MS + self.period_ms;
+    pub(super) fn next_rung(self, clock: WallTime) -> u64 {
+        let earliest_ms = clock.unix_ms() + PATIENCE.as_millis() as u64 + self.period_ms;
         self.rungs().find(|&rung_ms| rung_ms >= earliest_ms).unwrap_or(self.top_ms)
     }
 }

@@ -16,7 +16,7 @@ pub mod timers;
 mod wellness;
 mod words;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub(crate) use extensions::Extensions;
 pub use ladder::Ladder;
@@ -25,13 +25,13 @@ use parmix_protocol::{
     Consent, Progress, Round, Signed,
     manifest::{DEFAULT_CLOSING_MS, Times},
 };
-use timers::{HOLD_MS, PATIENCE_MS, PAUSE_MS, REPEAT_MS, SILENT_MS, Timer, WAKING_MS};
+use timers::{HOLD, PATIENCE, PAUSE, REPEAT_MS, SILENT_MS, Timer, WAKING};
 pub(crate) use wellness::Trouble;
 use wellness::Wellness;
 pub use words::Word;
 use words::Words;
 
-use crate::{Now, gossip::Gossip};
+use crate::{Now, WallTime, gossip::Gossip};
 
 /// The closing period of one cutoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,11 +90,11 @@ pub(crate) struct Closing {
     words: Words,
     last: Option<Reading>,
     /// When the node last woke from a pause, by its uptime.
-    woke_ms: Option<u64>,
+    woke: Option<Duration>,
     /// For how long it has had a quorum since the cutoff, without a break.
-    unbroken_ms: u64,
+    unbroken: Duration,
     /// The same in all.
-    waited_ms: u64,
+    waited: Duration,
     repeat: Timer,
 }
 
@@ -108,9 +108,9 @@ impl Closing {
             wellness: Wellness::default(),
             words: Words::new(&round),
             last: None,
-            woke_ms: None,
-            unbroken_ms: 0,
-            waited_ms: 0,
+            woke: None,
+            unbroken: Duration::ZERO,
+            waited: Duration::ZERO,
             repeat: Timer::default(),
             round,
         }
@@ -134,7 +134,7 @@ impl Closing {
         self.period = Period::until(cutoff_ms, self.round.manifest().times);
         self.wellness.restart(self.period);
         self.words = Words::new(&self.round);
-        (self.unbroken_ms, self.waited_ms) = (0, 0);
+        (self.unbroken, self.waited) = Default::default();
         // The extension may be in a race with the seal.
         self.repeat.expire();
     }
@@ -153,34 +153,35 @@ impl Closing {
 
     /// Accounts for the time since the last reading (spec: The word of a server that was well, rule 1).
     pub(crate) fn note_reading(&mut self, reading: Reading) {
-        let Now { clock_ms, uptime_ms, .. } = reading.now;
+        let Now { clock, uptime, .. } = reading.now;
         let Some(Reading { now: last, .. }) = self.last.replace(reading) else {
-            return self.note_trouble(Trouble::Absent, 0, clock_ms);
+            return self.note_trouble(Trouble::Absent, 0, clock.unix_ms());
         };
-        let elapsed_ms = uptime_ms.saturating_sub(last.uptime_ms);
-        let was_paused = elapsed_ms > PAUSE_MS;
+        let elapsed = uptime.saturating_sub(last.uptime);
+        let was_paused = elapsed > PAUSE;
         if was_paused {
-            self.woke_ms = Some(uptime_ms);
+            self.woke = Some(uptime);
         }
-        let was_stepped = clock_ms.abs_diff(last.clock_ms) > PAUSE_MS;
-        if was_stepped && clock_ms < last.clock_ms {
-            self.wellness.note_step_back(self.period, clock_ms);
+        let was_put_back = last.clock.is_beyond(clock, PAUSE);
+        let was_stepped = was_put_back || clock.is_beyond(last.clock, PAUSE);
+        if was_put_back {
+            self.wellness.note_step_back(self.period, clock);
         }
         let had_quorum = !was_paused && reading.caught_up && reading.silence_ms <= SILENT_MS;
         // By a clock that is this fast, the first half is over before clients have had their share of it.
         let is_fast = reading.clock_lead_ms > (self.period.middle_ms() - self.period.close_ms) / 2;
         if !had_quorum || was_stepped || is_fast {
-            self.note_trouble(Trouble::Absent, last.clock_ms.min(clock_ms), clock_ms);
+            self.note_trouble(Trouble::Absent, last.clock.min(clock).unix_ms(), clock.unix_ms());
         }
 
         // A consent cannot be taken back, so a clock that is ahead of most must not start the wait for one.
-        match clock_ms.checked_sub(self.period.cutoff_ms.saturating_add(reading.clock_lead_ms)) {
-            None => (self.unbroken_ms, self.waited_ms) = (0, 0),
-            Some(past_ms) if had_quorum => {
-                self.unbroken_ms += elapsed_ms.min(past_ms);
-                self.waited_ms += elapsed_ms.min(past_ms);
+        match clock.past(self.period.cutoff_ms.saturating_add(reading.clock_lead_ms)) {
+            None => (self.unbroken, self.waited) = Default::default(),
+            Some(past) if had_quorum => {
+                self.unbroken += elapsed.min(past);
+                self.waited += elapsed.min(past);
             }
-            Some(_) => self.unbroken_ms = 0,
+            Some(_) => self.unbroken = Duration::ZERO,
         }
     }
 
@@ -188,12 +189,12 @@ impl Closing {
     pub(crate) fn give_word(
         &mut self,
         key: &SigningKey,
-        clock_ms: u64,
+        clock: WallTime,
         is_first_half_decided: impl FnOnce() -> bool,
     ) {
         let Some(me) = self.me.filter(|&me| self.words.lacks(me)) else { return };
         let cutoff_ms = self.period.cutoff_ms;
-        if clock_ms >= cutoff_ms && self.wellness.was_well() && is_first_half_decided() {
+        if clock.has_reached(cutoff_ms) && self.wellness.was_well() && is_first_half_decided() {
             self.words.add(Signed::new(self.round.id(), me, key, Word { cutoff_ms }));
             self.repeat.expire();
         }
@@ -216,12 +217,12 @@ impl Closing {
     }
 
     /// Consents to the next rung, if this server has lacked words for long enough (spec: The allowance).
-    pub(crate) fn consent_if_due(&mut self, key: &SigningKey, board: &Progress, clock_ms: u64) {
-        let Some(me) = self.me.filter(|_| self.unbroken_ms >= PATIENCE_MS) else { return };
-        if board.cutoff_ms() < self.period.cutoff_ms || !self.needs_words(board, clock_ms) {
+    pub(crate) fn consent_if_due(&mut self, key: &SigningKey, board: &Progress, clock: WallTime) {
+        let Some(me) = self.me.filter(|_| self.unbroken >= PATIENCE) else { return };
+        if board.cutoff_ms() < self.period.cutoff_ms || !self.needs_words(board, clock) {
             return;
         }
-        let cutoff_ms = Ladder::of(board).next_rung(clock_ms);
+        let cutoff_ms = Ladder::of(board).next_rung(clock);
         if self.extensions.incomplete_of(me).any(|ms| ms == cutoff_ms) {
             return;
         }
@@ -236,8 +237,8 @@ impl Closing {
     }
 
     /// The consents that `board` lacks and the words, if it is time to send them.
-    pub(crate) fn gossip(&mut self, board: &Progress, steady_ms: u64) -> Option<Vec<Gossip>> {
-        if !self.repeat.is_due(steady_ms, self.round.spread_ms(REPEAT_MS)) {
+    pub(crate) fn gossip(&mut self, board: &Progress, steady: Duration) -> Option<Vec<Gossip>> {
+        if !self.repeat.is_due(steady, self.round.spread_ms(REPEAT_MS)) {
             return None;
         }
         let (mut gossip, mut consents) = (Vec::new(), self.extensions.consents());
@@ -252,12 +253,12 @@ impl Closing {
     }
 
     /// Why this node would not vote for the seal of `board`, whose cutoff has passed (spec: The seal).
-    pub(crate) fn voter_waits_for(&self, board: &Progress, clock_ms: u64) -> Option<SealWait> {
+    pub(crate) fn voter_waits_for(&self, board: &Progress, clock: WallTime) -> Option<SealWait> {
         if board.cutoff_ms() < self.period.cutoff_ms {
             Some(SealWait::Extension)
-        } else if self.needs_words(board, clock_ms) {
+        } else if self.needs_words(board, clock) {
             Some(SealWait::Words)
-        } else if self.holds_back(board, clock_ms) {
+        } else if self.holds_back(board, clock) {
             Some(SealWait::Operators)
         } else {
             None
@@ -266,31 +267,30 @@ impl Closing {
 
     /// The same of a leader, which also proposes no seal that would fail for the peers that hold back. Each view that
     /// fails lengthens the timeouts of the next, and each vote for a seal makes an extension less certain.
-    pub(crate) fn leader_waits_for(&self, board: &Progress, clock_ms: u64) -> Option<SealWait> {
+    pub(crate) fn leader_waits_for(&self, board: &Progress, clock: WallTime) -> Option<SealWait> {
         // Peers are believed for no longer than an honest one holds back.
-        let is_blocked =
-            self.waited_ms < HOLD_MS && self.last.is_some_and(|last| last.peers_block_seal);
-        self.voter_waits_for(board, clock_ms).or(is_blocked.then_some(SealWait::Operators))
+        let is_blocked = self.waited < HOLD && self.last.is_some_and(|last| last.peers_block_seal);
+        self.voter_waits_for(board, clock).or(is_blocked.then_some(SealWait::Operators))
     }
 
-    fn needs_words(&self, board: &Progress, clock_ms: u64) -> bool {
-        !self.words.are_enough() && Ladder::of(board).has_allowance(self.period.cutoff_ms, clock_ms)
+    fn needs_words(&self, board: &Progress, clock: WallTime) -> bool {
+        !self.words.are_enough() && Ladder::of(board).has_allowance(self.period.cutoff_ms, clock)
     }
 
     /// Whether this server waits for other operators to join its own (spec: Holding back).
-    pub(crate) fn holds_back(&self, board: &Progress, clock_ms: u64) -> bool {
-        let Some(me) = self.me.filter(|_| self.waited_ms < HOLD_MS) else { return false };
-        let is_by_hand = |ms| ms > clock_ms && !Ladder::of(board).has_rung(ms);
-        self.is_waking(clock_ms) || self.extensions.incomplete_of(me).any(is_by_hand)
+    pub(crate) fn holds_back(&self, board: &Progress, clock: WallTime) -> bool {
+        let Some(me) = self.me.filter(|_| self.waited < HOLD) else { return false };
+        let is_by_hand = |ms| !clock.has_reached(ms) && !Ladder::of(board).has_rung(ms);
+        self.is_waking(clock) || self.extensions.incomplete_of(me).any(is_by_hand)
     }
 
     /// Whether this server may have a consent of its operator's that it has not read yet. One that starts reads it
     /// before anything else.
-    fn is_waking(&self, clock_ms: u64) -> bool {
+    fn is_waking(&self, clock: WallTime) -> bool {
         let Some(Reading { now: last, .. }) = self.last else { return false };
         // A vote may be asked for before the first tick after a pause.
-        clock_ms > last.clock_ms + PAUSE_MS
-            || self.woke_ms.is_some_and(|woke_ms| last.uptime_ms < woke_ms + WAKING_MS)
+        clock.is_beyond(last.clock, PAUSE)
+            || self.woke.is_some_and(|woke| last.uptime < woke + WAKING)
     }
 
     /// Notes that this node proposes the seal or votes for it. That must be saved before it is sent.

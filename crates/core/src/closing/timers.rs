@@ -1,17 +1,19 @@
 //! Every duration that intake and the closing period use, each with its reason.
 
+use std::time::Duration;
+
 /// A node that took no reading for this long was paused, or its clock was stepped. It takes ten a second.
-pub const PAUSE_MS: u64 = 1000;
+pub const PAUSE: Duration = Duration::from_secs(1);
 /// A node that has not heard a quorum for this long has none: five heartbeats. The mix's failure detector allows more
 /// after heartbeats have been late, but a member's ballot cannot wait longer for that.
 pub const SILENT_MS: u64 = 1250;
 /// A server consents to an extension once it has lacked words for this long. That covers clocks which differ by the
 /// default tolerance, a last block, and a few lost messages. It is also what an extension gets to reach the board.
-pub const PATIENCE_MS: u64 = 2000;
+pub const PATIENCE: Duration = Duration::from_secs(2);
 /// A server that wakes from a pause has this long to find a consent that its operator gave meanwhile.
-pub const WAKING_MS: u64 = 2000;
+pub const WAKING: Duration = Duration::from_secs(2);
 /// The longest that a server holds back the seal, counted while it has a quorum. Other signers are back by then.
-pub const HOLD_MS: u64 = 60_000;
+pub const HOLD: Duration = Duration::from_secs(60);
 /// How often a node repeats the words and the consents that it has, since gossip can be lost.
 pub const REPEAT_MS: u64 = 250;
 /// A seal can overtake the words that justify it. A voter waits this long for them.
@@ -40,14 +42,14 @@ pub const LONG_GATHER_MS: u64 = 50;
 
 /// Says when a periodic action is next due, by the steady clock.
 #[derive(Default)]
-pub(crate) struct Timer(Option<u64>);
+pub(crate) struct Timer(Option<Duration>);
 
 impl Timer {
     /// True the first time, and then once in every `interval_ms`.
-    pub(crate) fn is_due(&mut self, steady_ms: u64, interval_ms: u64) -> bool {
-        let is_due = self.0.is_none_or(|last_ms| steady_ms >= last_ms + interval_ms);
+    pub(crate) fn is_due(&mut self, steady: Duration, interval_ms: u64) -> bool {
+        let is_due = self.0.is_none_or(|last| steady >= last + Duration::from_millis(interval_ms));
         if is_due {
-            self.0 = Some(steady_ms);
+            self.0 = Some(steady);
         }
         is_due
     }

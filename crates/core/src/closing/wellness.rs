@@ -1,6 +1,7 @@
 //! Whether a server could be reached all through the closing period (spec: The word of a server that was well).
 
 use super::Period;
+use crate::WallTime;
 
 /// What kept members from a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,9 +32,9 @@ impl Wellness {
     }
 
     /// Forgets the trouble that a fast clock dated in the future, or the mended clock would meet it again.
-    pub(super) fn note_step_back(&mut self, period: Period, clock_ms: u64) {
-        self.last_trouble_ms = clock_ms;
-        self.is_spoiled &= clock_ms >= period.close_ms;
+    pub(super) fn note_step_back(&mut self, period: Period, clock: WallTime) {
+        self.last_trouble_ms = clock.unix_ms();
+        self.is_spoiled &= clock.has_reached(period.close_ms);
     }
 
     /// Turns to the period of a later cutoff, which may have begun already.

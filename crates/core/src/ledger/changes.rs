@@ -4,6 +4,7 @@
 //! pool, and each issuer has its own share. A change has the same cutoff as a ballot, but the seal waits for none.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parmix_protocol::{Invalid, IssuerId, SignedChange, State};
 
@@ -71,13 +72,11 @@ impl ChangePool {
     }
 
     /// The changes that this server accepted and has not relayed, and now and then all that still wait.
-    pub(super) fn relay(&mut self, steady_ms: u64) -> Option<Outgoing> {
-        if self.queues.values().all(Vec::is_empty)
-            || !self.relay.is_due(steady_ms, RELAY_CHANGES_MS)
-        {
+    pub(super) fn relay(&mut self, steady: Duration) -> Option<Outgoing> {
+        if self.queues.values().all(Vec::is_empty) || !self.relay.is_due(steady, RELAY_CHANGES_MS) {
             return None;
         }
-        let again = self.relay_again.is_due(steady_ms, RELAY_AGAIN_MS);
+        let again = self.relay_again.is_due(steady, RELAY_AGAIN_MS);
         let mut changes = Vec::new();
         for waiting in self.queues.values_mut().flatten() {
             if waiting.is_own && (again || !waiting.is_relayed) {

@@ -11,6 +11,7 @@ use parmix_protocol::{
 };
 
 use super::{Ledger, Snapshot, above, draft_after, intake::Intake};
+use crate::WallTime;
 use crate::closing::Period;
 
 /// With this many submissions waiting, a block is made at once. So leaders who pass submissions over can
@@ -26,8 +27,10 @@ impl Ledger {
         let passed = |deadline| pending.clone().any(|block| block.header().time_ms >= deadline);
         let deadline = progress.next_deadline_ms().filter(|&deadline| !passed(deadline));
         // While the seal waits, a block could only be empty.
-        let is_held =
-            |deadline| deadline == progress.cutoff_ms() && self.seal_wait(now_ms).is_some();
+        let is_held = |deadline| {
+            deadline == progress.cutoff_ms()
+                && self.seal_wait(WallTime::from_unix_ms(now_ms)).is_some()
+        };
         let deadline = deadline.filter(|&deadline| !is_held(deadline));
         if deadline.is_some_and(|deadline| deadline <= now_ms) {
             return Work::Urgent;
@@ -69,7 +72,7 @@ impl Ledger {
         intake.closing.follow(draft.progress());
         let (board, mut time_ms) = (draft.progress(), now_ms);
         if !board.closed() && now_ms >= board.cutoff_ms() {
-            match intake.closing.leader_waits_for(board, now_ms) {
+            match intake.closing.leader_waits_for(board, WallTime::from_unix_ms(now_ms)) {
                 None => intake.closing.note_seal_vote(),
                 // A block dated at the cutoff or later would seal the inputs.
                 Some(_) => time_ms = board.cutoff_ms() - 1,

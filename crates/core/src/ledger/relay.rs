@@ -41,7 +41,7 @@ impl Relay {
 
     /// Once in every `interval_ms`, some of what this server accepted a while ago, in case its first relay was lost.
     pub(super) fn overdue(&mut self, pool: &Pool, interval_ms: u64, now: Now) -> Vec<Outgoing> {
-        if !self.relay_again.is_due(now.steady_ms, interval_ms) {
+        if !self.relay_again.is_due(now.steady, interval_ms) {
             return Vec::new();
         }
         let from = self.repeat_from;
@@ -51,7 +51,7 @@ impl Relay {
             if bytes >= MAX_RELAYED_AGAIN_BYTES {
                 break;
             }
-            if has_waited(pooled, interval_ms / 2, now.clock_ms) {
+            if has_waited(pooled, interval_ms / 2, now.clock.unix_ms()) {
                 submissions.push(&pooled.submission);
                 bytes += pooled.submission.bytes().len();
                 self.repeat_from = number + 1;

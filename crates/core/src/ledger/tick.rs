@@ -5,7 +5,7 @@ use parmix_protocol::{Signed, State, Statement};
 
 use super::{Ledger, intake::Intake, pool::Pooled};
 use crate::{
-    Now,
+    Now, WallTime,
     closing::{
         Reading, SealWait, Trouble,
         timers::{
@@ -47,25 +47,25 @@ impl Ledger {
     }
 
     /// Whether this server would refuse the seal, so that other operators can join its own.
-    pub(crate) fn holds_back(&self, clock_ms: u64) -> bool {
+    pub(crate) fn holds_back(&self, clock: WallTime) -> bool {
         let board = self.snapshot().progress;
-        !board.closed() && self.intake.lock().closing.holds_back(&board, clock_ms)
+        !board.closed() && self.intake.lock().closing.holds_back(&board, clock)
     }
 
     /// What the seal waits for, if the board's cutoff has passed.
-    pub(crate) fn seal_wait(&self, clock_ms: u64) -> Option<SealWait> {
+    pub(crate) fn seal_wait(&self, clock: WallTime) -> Option<SealWait> {
         let board = self.snapshot().progress;
-        if board.closed() || clock_ms < board.cutoff_ms() {
+        if board.closed() || !clock.has_reached(board.cutoff_ms()) {
             return None;
         }
-        self.intake.lock().closing.leader_waits_for(&board, clock_ms)
+        self.intake.lock().closing.leader_waits_for(&board, clock)
     }
 
     /// Takes a reading of how the node is doing, and returns the gossip that is due.
     pub(crate) fn tick(&self, reading: Reading, key: &SigningKey) -> Vec<Outgoing> {
         let (state, now) = (self.state.read(), reading.now);
         if state.progress().closed() {
-            return self.share_sightings(&state, key, now.clock_ms);
+            return self.share_sightings(&state, key, now.clock.unix_ms());
         }
         let mut intake = self.intake.lock();
         intake.closing.note_reading(reading);
@@ -73,11 +73,11 @@ impl Ledger {
         // A node that is behind the board might sign for a round that was sealed long ago.
         if reading.caught_up {
             relays = intake.tend_pool(&state, now);
-            intake.give_word(&state, key, now.clock_ms);
-            intake.closing.consent_if_due(key, state.progress(), now.clock_ms);
+            intake.give_word(&state, key, now.clock);
+            intake.closing.consent_if_due(key, state.progress(), now.clock);
         }
         // Consents are sent even by a node that has not caught up, since none can while the board is down.
-        let Some(mut gossip) = intake.closing.gossip(state.progress(), now.steady_ms) else {
+        let Some(mut gossip) = intake.closing.gossip(state.progress(), now.steady) else {
             return relays;
         };
         let held = intake.closing.extensions().complete().cloned();
@@ -104,26 +104,26 @@ impl Ledger {
 
 impl Intake {
     fn tend_pool(&mut self, state: &State, now: Now) -> Vec<Outgoing> {
-        if self.prune.is_due(now.steady_ms, PRUNE_MS) {
+        if self.prune.is_due(now.steady, PRUNE_MS) {
             self.pool.retain(|submission| state.refusal(submission).is_none());
         }
         let period = self.closing.period();
-        let is_closing = (period.close_ms..period.cutoff_ms).contains(&now.clock_ms);
+        let is_closing = (period.close_ms..period.cutoff_ms).contains(&now.clock.unix_ms());
         let again_ms = if is_closing { CLOSING_RELAY_AGAIN_MS } else { RELAY_AGAIN_MS };
-        let mut outgoing = self.relay.just_accepted(&self.pool, now.clock_ms);
+        let mut outgoing = self.relay.just_accepted(&self.pool, now.clock.unix_ms());
         outgoing.extend(self.relay.overdue(&self.pool, again_ms, now));
-        outgoing.extend(self.changes.relay(now.steady_ms));
+        outgoing.extend(self.changes.relay(now.steady));
         outgoing
     }
 
     /// Only what members gave this server can hold up its word. A liar could relay a ballot to it and to no leader
     /// (spec: The word of a server that was well, rule 3).
-    fn give_word(&mut self, state: &State, key: &SigningKey, clock_ms: u64) {
+    fn give_word(&mut self, state: &State, key: &SigningKey, clock: WallTime) {
         let middle_ms = self.closing.period().middle_ms();
         let is_owed = |pooled: &Pooled| {
             pooled.given_ms.is_some_and(|given_ms| given_ms < middle_ms)
                 && state.refusal(&pooled.submission).is_none()
         };
-        self.closing.give_word(key, clock_ms, || !self.pool.accepted().any(is_owed));
+        self.closing.give_word(key, clock, || !self.pool.accepted().any(is_owed));
     }
 }

@@ -8,6 +8,7 @@ use parmix_protocol::{
 };
 
 use super::{Ledger, draft_after, intake::Intake, pool::QueueId, statements::has_lapsed};
+use crate::WallTime;
 use crate::closing::{
     SealWait,
     timers::{DOUBT_MS, LOOK_AGAIN_MS},
@@ -118,7 +119,7 @@ impl Intake {
             return Verdict::NotBefore(deadline);
         }
         if applied.seals {
-            match self.closing.voter_waits_for(board, now_ms) {
+            match self.closing.voter_waits_for(board, WallTime::from_unix_ms(now_ms)) {
                 None => self.closing.note_seal_vote(),
                 Some(SealWait::Words) => return self.doubt(block, now_ms),
                 Some(SealWait::Extension | SealWait::Operators) => return Verdict::Reject,

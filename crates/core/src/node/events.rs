@@ -6,18 +6,6 @@ use parmix_protocol::{
     chain::{Fork, NodeId},
 };
 
-/// A node's three clocks, read at one moment.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Now {
-    /// The time of day, for the manifest's deadlines. It may be wrong, and may jump.
-    pub clock_ms: u64,
-    /// How long the round has run in this process, for timeouts. It stops while the process is paused, or a node
-    /// that wakes would conclude that all the others had fallen silent.
-    pub steady_ms: u64,
-    /// How long ago the process started, pauses included.
-    pub uptime_ms: u64,
-}
-
 /// Something that has happened to a node.
 #[derive(Debug)]
 pub enum Event {

@@ -55,11 +55,11 @@ impl Core {
         };
         let (missing_blobs, gave_up) = {
             let notices = self.notices.lock();
-            (notices.missing_blobs.clone(), notices.all(now.clock_ms))
+            (notices.missing_blobs.clone(), notices.all(now.clock.unix_ms()))
         };
         let clock_error_ms = self.clocks.lock().error_ms().filter(|_| is_running);
         let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());
-        let seal_wait = self.ledger.seal_wait(now.clock_ms);
+        let seal_wait = self.ledger.seal_wait(now.clock);
 
         let (peers, steady_ms) = self.peers(now);
         let mut catching_up = peers.presence.catching_up();
@@ -68,11 +68,11 @@ impl Core {
         }
         Health {
             stalled_for_ms: peers.presence.stalled_for_ms(steady_ms).filter(|_| is_running),
-            has_just_woken: is_running && peers.presence.has_just_woken(now.uptime_ms),
+            has_just_woken: is_running && peers.presence.has_just_woken(now.uptime_ms()),
             // By a wrong clock all blocks may look old.
             is_behind: is_running
                 && clock_error_ms.is_none()
-                && peers.presence.is_behind(steady_ms, now.uptime_ms),
+                && peers.presence.is_behind(steady_ms, now.uptime_ms()),
             clock_error_ms,
             owed_blobs,
             missing_blobs,

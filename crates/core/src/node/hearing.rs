@@ -96,7 +96,7 @@ impl Core {
     }
 
     pub(super) fn tick(&self, caught_up: bool, now: Now) -> Effects {
-        let now_ms = now.clock_ms;
+        let now_ms = now.clock.unix_ms();
         let (peers, steady_ms) = self.peers(now);
         let silence_ms = peers.presence.quorum_silence_ms(steady_ms);
         let peers_block_seal = peers.presence.is_seal_blocked(steady_ms);
@@ -127,8 +127,9 @@ impl Core {
     /// Keeps an operator's notice. This server's own then goes out with each heartbeat.
     pub(super) fn take_notice(&self, notice: Signed<GiveUp>, now: Now) -> Effects {
         let mut effects = Effects::default();
-        let is_fresh = notice.body.is_fresh(now.clock_ms);
-        if !is_fresh || !self.notices.lock().keep(self.ledger.round(), notice, now.clock_ms) {
+        let is_fresh = notice.body.is_fresh(now.clock.unix_ms());
+        if !is_fresh || !self.notices.lock().keep(self.ledger.round(), notice, now.clock.unix_ms())
+        {
             effects.liars.insert(self.ledger.me());
         }
         effects

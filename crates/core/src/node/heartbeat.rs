@@ -13,27 +13,27 @@ impl Core {
     pub(super) fn beat(&self, vitals: Vitals, now: Now) -> Effects {
         let Vitals { caught_up, board_rested_ago_ms, shed_ms } = vitals;
         let (mut peers, steady_ms) = self.peers(now);
-        peers.presence.running(now.uptime_ms);
+        peers.presence.running(now.uptime_ms());
         peers.link.sample(steady_ms);
         if let Some(ago_ms) = board_rested_ago_ms {
-            peers.presence.board_is_well(ago_ms, steady_ms, now.uptime_ms);
+            peers.presence.board_is_well(ago_ms, steady_ms, now.uptime_ms());
         }
         let in_step = peers.contact(caught_up, steady_ms).in_step;
         let announcement = peers.announcement(steady_ms);
         drop(peers);
         // A time in the future was read from a clock that has since been set back.
-        if let Some(shed_ms) = shed_ms.filter(|&ms| ms <= now.clock_ms) {
+        if let Some(shed_ms) = shed_ms.filter(|&ms| ms <= now.clock.unix_ms()) {
             self.ledger.note_trouble(Trouble::Absent, shed_ms, shed_ms);
         }
 
         let server = self.ledger.round().as_server(self.ledger.me());
-        let gave_up = server.and_then(|me| self.notices.lock().of(me, now.clock_ms));
+        let gave_up = server.and_then(|me| self.notices.lock().of(me, now.clock.unix_ms()));
         let heartbeat = Heartbeat {
             can_work: self.mixer.is_some() && in_step,
             catching_up: !caught_up,
             gave_up,
-            clock_ms: now.clock_ms,
-            holds_back: self.ledger.holds_back(now.clock_ms),
+            clock_ms: now.clock.unix_ms(),
+            holds_back: self.ledger.holds_back(now.clock),
             ahead: self.clocks.lock().peers_ahead(),
         };
         let mut send = vec![Outgoing::to_all(Gossip::Heartbeat(heartbeat))];
@@ -50,14 +50,14 @@ impl Core {
     /// Returns whether an honest node could have sent it.
     pub(super) fn hear_heartbeat(&self, from: NodeId, heartbeat: Heartbeat, now: Now) -> bool {
         let Heartbeat { can_work, catching_up, gave_up, clock_ms, holds_back, ahead } = heartbeat;
-        self.clocks.lock().hear(from, clock_ms, &ahead, now.clock_ms);
+        self.clocks.lock().hear(from, clock_ms, &ahead, now.clock.unix_ms());
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.note_catching_up(from, catching_up);
         peers.presence.note_holding_back(from, holds_back);
         peers.presence.heartbeat(from, can_work, steady_ms);
         drop(peers);
         gave_up.is_none_or(|notice| {
-            self.notices.lock().keep(self.ledger.round(), notice, now.clock_ms)
+            self.notices.lock().keep(self.ledger.round(), notice, now.clock.unix_ms())
         })
     }
 }

@@ -38,7 +38,7 @@ impl Inbox {
     /// Returns whether the message is kept.
     pub(super) fn push(&mut self, from: NodeId, message: Bytes, now: Now) -> bool {
         let Some(queue) = self.queues.get_mut(from.index()) else { return false };
-        if now.steady_ms < queue.shut_until_ms || queue.bytes >= QUEUE_BYTES {
+        if now.steady_ms() < queue.shut_until_ms || queue.bytes >= QUEUE_BYTES {
             return false;
         }
         queue.bytes += message.len() + OVERHEAD_BYTES;
@@ -65,7 +65,7 @@ impl Inbox {
     pub(super) fn penalize(&mut self, liars: &BTreeSet<NodeId>, now: Now) {
         for liar in liars {
             if let Some(queue) = self.queues.get_mut(liar.index()) {
-                *queue = Queue { shut_until_ms: now.steady_ms + PENALTY_MS, ..Queue::default() };
+                *queue = Queue { shut_until_ms: now.steady_ms() + PENALTY_MS, ..Queue::default() };
             }
         }
     }

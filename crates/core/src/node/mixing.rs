@@ -18,11 +18,11 @@ impl Core {
         };
         let mut mixer = mixer.lock();
         let progress = self.ledger.snapshot().progress;
-        if mixer.will_survey(now.steady_ms) {
+        if mixer.will_survey(now.steady_ms()) {
             mixer.expect(self.ledger.expected_mix());
         }
         let Plan { fetch, start, post, early_outputs, appeal, missing } =
-            mixer.poll(&progress, contact, now.steady_ms);
+            mixer.poll(&progress, contact, now.steady_ms());
         drop(mixer);
         self.notices.lock().missing_blobs = missing.iter().map(|held| held.blob.digest).collect();
 

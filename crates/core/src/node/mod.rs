@@ -15,7 +15,7 @@ mod unsaved;
 use std::{io, sync::Arc};
 
 pub use effects::{Assignments, Effects, ExtensionStatus};
-pub use events::{Event, Now, Request, Vitals};
+pub use events::{Event, Request, Vitals};
 pub use health::Health;
 use inbox::Inbox;
 pub use inbox::PENALTY_MS;
@@ -30,6 +30,7 @@ pub use unsaved::Unsaved;
 use unsaved::Write;
 
 use crate::{
+    Now,
     clock_check::ClockCheck,
     closing::Trouble,
     disk::Disk,
@@ -113,7 +114,7 @@ impl Core {
             Event::Tick { caught_up } => self.nothing_to_save(self.tick(caught_up, now)),
             Event::Heartbeat(vitals) => self.nothing_to_save(self.beat(vitals, now)),
             Event::Busy { at_ms } => {
-                self.ledger.note_trouble(Trouble::Busy, at_ms, now.clock_ms);
+                self.ledger.note_trouble(Trouble::Busy, at_ms, now.clock.unix_ms());
                 self.nothing_to_save(Effects::default())
             }
             Event::OwnConsent(consent) => {
@@ -203,16 +204,16 @@ impl Core {
         let (progress, time_ms) = (self.ledger.snapshot().progress, block.header().time_ms);
         // Until the seal no block is dated after the cutoff, however late it is made.
         let is_held_back = time_ms.saturating_add(1) == progress.cutoff_ms();
-        let age_ms = if is_held_back { 0 } else { now.clock_ms.saturating_sub(time_ms) };
+        let age_ms = if is_held_back { 0 } else { now.clock.unix_ms().saturating_sub(time_ms) };
         let (mut peers, steady_ms) = self.peers(now);
-        peers.presence.block(progress.inputs(), age_ms, steady_ms, now.uptime_ms);
+        peers.presence.block(progress.inputs(), age_ms, steady_ms, now.uptime_ms());
         Ok(entries)
     }
 
     /// What this node knows of the others. `caught_up` is the board's word on whether it has caught up.
     pub fn contact(&self, caught_up: bool, now: Now) -> Contact {
         let (peers, steady_ms) = self.peers(now);
-        Contact { clock_ms: now.clock_ms, ..peers.contact(caught_up, steady_ms) }
+        Contact { clock_ms: now.clock.unix_ms(), ..peers.contact(caught_up, steady_ms) }
     }
 
     /// The jobs to start and the blobs to fetch. Ask after each block, finished job and stored blob, and a few
@@ -235,7 +236,7 @@ impl Core {
     /// Locks the part that steers downloads, and returns it with the time to give to its methods.
     pub fn peers(&self, now: Now) -> (MutexGuard<'_, Peers>, u64) {
         let mut peers = self.peers.lock();
-        let steady_ms = peers.advance_to(now.steady_ms);
+        let steady_ms = peers.advance_to(now.steady_ms());
         (peers, steady_ms)
     }
 

@@ -2,13 +2,14 @@
 
 use parmix_conformance::TIMES;
 use parmix_core::{
-    closing::{Ladder, timers::PATIENCE_MS},
+    closing::{Ladder, timers::PATIENCE},
     ledger::Admission,
 };
 use parmix_protocol::manifest::Times;
 
 use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, HONEST, LIARS, MIDDLE, Net, TOP};
 
+const PATIENCE_MS: u64 = PATIENCE.as_millis() as u64;
 const FIRST_RUNG: u64 = C + 2 * G + 1;
 
 fn rungs(auto_extend_ms: u64, extensions_ms: &[u64]) -> Vec<u64> {

@@ -3,13 +3,14 @@
 use parmix_conformance::TIMES;
 use parmix_core::{
     Event,
-    closing::{SealWait, timers::HOLD_MS},
+    closing::{SealWait, timers::HOLD},
     gossip::Gossip,
 };
 use parmix_protocol::chain::Work;
 
 use crate::net::{ALL, C, G, HONEST, LIARS, Net};
 
+const HOLD_MS: u64 = HOLD.as_millis() as u64;
 const LATER: u64 = TIMES.latest_cutoff_ms;
 
 /// A healthy round in which the operators of servers 0 and 1 have signed.

@@ -112,7 +112,7 @@ fn a_peer_that_relays_a_forgery_is_ignored_for_a_while_and_no_other_is() {
     let (node, ballot) = (net.node(0), net.ballot(0, 0).bytes().to_vec());
     let is_queued = |from: u16, bytes: &[u8], steady_ms| {
         let message = Gossip::Submissions(bytes.to_vec()).to_bytes();
-        let now = Now { clock_ms: net.now_ms, steady_ms, uptime_ms: 0 };
+        let now = Now::from_ms(net.now_ms, steady_ms, 0);
         let queued = node.core.handle(Event::Gossip { from: NodeId(from), message }, now);
         queued.save(node.disk.as_ref()).unwrap().check_relays
     };

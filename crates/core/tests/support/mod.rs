@@ -56,11 +56,7 @@ impl Node {
     }
 
     pub fn now(&self, clock_ms: u64) -> Now {
-        Now {
-            clock_ms,
-            steady_ms: self.steady_ms.load(Relaxed),
-            uptime_ms: self.uptime_ms.load(Relaxed),
-        }
+        Now::from_ms(clock_ms, self.steady_ms.load(Relaxed), self.uptime_ms.load(Relaxed))
     }
 
     /// Moves its monotonic clocks. A longer time than between two heartbeats is a pause, which the steady one leaves out.

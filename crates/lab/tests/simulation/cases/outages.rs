@@ -1,6 +1,6 @@
 //! Blackouts and floods in the closing period, and the extensions that make up for them.
 
-use parmix_core::closing::timers::HOLD_MS;
+use parmix_core::closing::timers::HOLD;
 use parmix_lab::{lies::Name, workload::Disk};
 
 use super::{play_all, publish_all};
@@ -9,6 +9,7 @@ use crate::{
     scenario::{CLOSE_MS, CLOSING_MS, CUTOFF_MS, Cue, Demand, Harm, Restart, Scenario, Strike},
 };
 
+const HOLD_MS: u64 = HOLD.as_millis() as u64;
 const AUTO_EXTEND_MS: u64 = 40_000;
 
 fn round(seed: u64, auto_extend_ms: u64) -> Scenario {
