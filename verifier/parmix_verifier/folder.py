@@ -6,6 +6,13 @@ from .errors import Flaw
 from .hashing import digest
 
 FILES = {"manifest.json", "roll.bin", "board.log", "result.json"}
+LITTER = {".ds_store", "thumbs.db", "desktop.ini", ".directory"}
+
+
+def _is_litter(path: str) -> bool:
+    """Whether a file manager makes such a file by itself, in a folder that someone has looked at."""
+    name = os.path.basename(path).lower()
+    return name in LITTER or name.startswith("._")
 
 
 class Folder:
@@ -37,6 +44,8 @@ class Folder:
         if (self.path / "blobs").is_dir():
             found = found - {"blobs"} | {f"blobs/{name}" for name in os.listdir(self.path / "blobs")}
         if extra := found - wanted:
+            if _is_litter(min(extra)):
+                raise FileExistsError(f"a file manager has left {min(extra)!a} in it; remove that, and run this again")
             raise Flaw("files", f"{min(extra)!a} does not belong in the record")
         for name in sorted(wanted):
             self._file(name)

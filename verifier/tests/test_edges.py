@@ -1,12 +1,13 @@
 """Both verifiers on hand-made records, where two readers of the specification might part."""
 
 import os
+import subprocess
 
 from parmix_verifier.group import G
 
 from .forge import CUTOFF, abort, constituency, form, issuing, manifest_text, question, times, write_record
 from .parties import Parties, deal_part
-from .support import BothVerifiers
+from .support import VERIFIERS, BothVerifiers
 
 END = (CUTOFF, [(0, abort())])
 
@@ -271,7 +272,7 @@ class Edges(BothVerifiers):
             ("empty blobs", lambda record: (record / "blobs").mkdir(), None),
             ("blobs as a file", lambda record: (record / "blobs").touch(), "files"),
             ("a folder in blobs", lambda record: (record / "blobs" / "more").mkdir(parents=True), "files"),
-            ("a hidden file", lambda record: (record / ".DS_Store").touch(), "files"),
+            ("a hidden file", lambda record: (record / ".notes").touch(), "files"),
             ("a link", replaced("board.log", lambda path, original: path.symlink_to(original)), None),
             ("a folder for a file", replaced("roll.bin", lambda path, _: path.mkdir()), "files"),
             ("a pipe for a file", replaced("result.json", lambda path, _: os.mkfifo(path)), "files"),
@@ -280,3 +281,10 @@ class Edges(BothVerifiers):
                 record = self.record()
                 change(record)
                 self.assert_both(3 if check else 0, check, record)
+
+    def test_a_file_managers_litter_is_named_and_decides_nothing(self):
+        record = self.record()
+        (record / ".DS_Store").touch()
+        for verifier, command in VERIFIERS.items():
+            done = subprocess.run([*command, record], capture_output=True, text=True)
+            self.assertEqual((done.returncode, ".DS_Store" in done.stderr), (1, True), verifier)

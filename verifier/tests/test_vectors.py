@@ -97,8 +97,9 @@ class Vectors(unittest.TestCase):
 
     def test_every_file_has_a_test(self):
         for path in (ROOT / "vectors").glob("*.json"):
-            # Winners are not in the record (4.2).
-            self.assertTrue(path.stem == "stv" or hasattr(self, f"test_{path.stem}".replace("-", "_")), path)
+            # Winners are not in the record (4.2), and neither are links or the way that a client sends a ballot.
+            is_exempt = path.stem in ("stv", "links", "delivery")
+            self.assertTrue(is_exempt or hasattr(self, f"test_{path.stem}".replace("-", "_")), path)
 
     def test_encoding(self):
         v = vectors("encoding")

@@ -161,7 +161,7 @@ fn settings() -> Settings {
 #[test]
 fn a_node_listens_on_the_ports_that_it_published() {
     let Listen { board, blobs, http } = settings().listen;
-    assert_eq!(format!("{board} {blobs} {http}"), "0.0.0.0:7001 127.0.0.1:7002 0.0.0.0:443");
+    assert_eq!(format!("{board} {blobs} {http}"), "[::]:7001 127.0.0.1:7002 [::]:443");
 }
 
 #[test]
