@@ -1,5 +1,6 @@
 """What the benchmark scripts share: builds, sets of faults, and the line of CSV for a round."""
 
+import argparse
 import json
 import subprocess
 from pathlib import Path
@@ -65,6 +66,18 @@ class Build:
         subprocess.run([self.lab, "workload", folder, *shape.split()], check=True, capture_output=True)
         with open(folder / "faults.jsonl", "a") as file:
             file.writelines(json.dumps(fault) + "\n" for fault in faults)
+
+
+def comparing(description, experiments):
+    """The arguments of a script that plays experiments on one build, or on two in turn."""
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("experiments", nargs="+", choices=experiments)
+    add("--new", type=Build, default="target/release", metavar="FOLDER", help="the programs to measure")
+    add("--old", type=Build, metavar="FOLDER", help="other programs, to compare with")
+    add("--runs", type=int, default=3)
+    add("-n", type=int, help="so many ballots in every case, for a quick trial")
+    return parser
 
 
 def closing_s(out):

@@ -7,7 +7,6 @@ With --old, each case is also played on that build, with the same workload. Case
 drift of the machine falls on all of them alike.
 """
 
-import argparse
 import json
 import os
 import random
@@ -16,7 +15,7 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
-from rounds import COLUMNS, FAULTS, UNKNOWN_TO_VERSION_1, Build, anonymity, answers, figures, short, verify
+from rounds import COLUMNS, FAULTS, UNKNOWN_TO_VERSION_1, anonymity, answers, comparing, figures, short, verify
 
 # On one host, mirrors and an auditor take cores from the servers.
 LEAN = "--no-mirror --no-receipts --no-auditor"
@@ -104,14 +103,9 @@ def play(name, case, build, seed, workload, out):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = comparing(__doc__, EXPERIMENTS)
     add = parser.add_argument
-    add("experiments", nargs="+", choices=EXPERIMENTS)
-    add("--new", type=Build, default="target/release", metavar="FOLDER", help="the programs to measure")
-    add("--old", type=Build, metavar="FOLDER", help="other programs, to compare with")
-    add("--runs", type=int, default=3)
     add("--only", nargs="+", metavar="CASE", help="leave out the other cases")
-    add("-n", type=int, help="so many ballots in every case, for a quick trial")
     add("--no-header", action="store_true")
     args = parser.parse_args()
     cases = [case for name in args.experiments for case in EXPERIMENTS[name]]

@@ -9,7 +9,6 @@ With --old, that build plays the same files in turn with this one, unless it wou
 Release 0.3.0 has no closing period, so its close is its cutoff. The exit code is 1 if this build fails a round.
 """
 
-import argparse
 import csv
 import json
 import random
@@ -19,7 +18,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from rounds import Build, closing_s, short
+from rounds import closing_s, comparing, short
 
 SERVERS = 9
 COLUMNS = (
@@ -113,14 +112,8 @@ def figures(workload: Path, out: Path, surge_s: float) -> list[Any]:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    add = parser.add_argument
-    add("experiments", nargs="+", choices=EXPERIMENTS)
-    add("--new", type=Build, default="target/release", metavar="FOLDER", help="the programs to measure")
-    add("--old", type=Build, metavar="FOLDER", help="other programs, to compare with")
-    add("--runs", type=int, default=3)
-    add("-n", type=int, help="so many ballots in every case")
-    add("--pace", type=float, default=1.0, help="multiplies the times of a window that has idle time")
+    parser = comparing(__doc__, EXPERIMENTS)
+    parser.add_argument("--pace", type=float, default=1.0, help="multiplies the times of a window that has idle time")
     args = parser.parse_args()
     table, has_failed = csv.writer(sys.stdout, lineterminator="\n"), False
     table.writerow(COLUMNS.split(","))

@@ -12,9 +12,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use parmix_api::Status;
 use parmix_client::Outcome;
-use parmix_protocol::Receipt;
+use parmix_protocol::{Receipt, Stage};
 use parmix_server::Access;
+use serde_json::json;
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -22,7 +24,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::nodes::{MIB, Nodes, eventually};
+use super::nodes::{HOUR_MS, MIB, Nodes, SERVERS, WITNESS, eventually};
 use crate::harness::parmix;
 
 const ATTACKERS: Ipv4Addr = Ipv4Addr::new(127, 200, 0, 0);
@@ -258,6 +260,46 @@ fn more_members_than_the_port_holds_are_turned_away_it_says_so_and_all_get_in_wh
         "{said}"
     );
     nodes.finish(0);
+}
+
+/// More callers come to every server than its port holds, `after_ms` after the close, and a member votes among them.
+/// Returns by how much the cutoff then moves.
+fn moved_by_a_crowd_ms(after_ms: u64) -> u64 {
+    parmix_server::make_room_for_files();
+    let mut nodes = Nodes::with(json!({"auto_extend_s": 1800}));
+    nodes.prelude = "ulimit -n 600".into();
+    nodes.open();
+    let times = nodes.stage.round.manifest().times;
+    nodes.set_time(times.close_ms - 3000);
+    nodes.until_status(WITNESS, |status| status.now_ms >= times.close_ms + after_ms);
+
+    let mut crowd = Vec::new();
+    for server in 0..SERVERS {
+        let port = Port { target: nodes.settings(server).listen.http, prefix: nodes.prefix() };
+        let callers = (0..600).map(|number| port.send(address(MEMBERS, number), &[]));
+        crowd.extend(nodes.runtime.block_on(futures::future::join_all(callers)));
+    }
+    nodes.vote(1);
+    drop(crowd);
+    for server in 0..SERVERS {
+        nodes.until_status(server, |status| !status.turned_away.is_empty());
+    }
+    let is_decided = |it: &Status| it.extension.is_some() || it.stage > Stage::Intake;
+    let moved_ms = nodes.until_status(WITNESS, is_decided).cutoff_ms - times.cutoff_ms;
+    nodes.set_clocks(3 * HOUR_MS);
+    nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
+    nodes.finish(0);
+    moved_ms
+}
+
+#[test]
+fn ports_that_turn_callers_away_at_the_close_move_the_cutoff_to_the_first_rung() {
+    assert_eq!(moved_by_a_crowd_ms(0), 20_001);
+}
+
+#[test]
+fn ports_that_do_so_only_in_the_second_half_of_the_period_move_nothing() {
+    assert_eq!(moved_by_a_crowd_ms(6500), 0);
 }
 
 #[test]
