@@ -46,6 +46,8 @@ The checker has its own ladder, written from the specification. A wrong guess of
 | the two tests of `parmix extend` in an outage | unchanged |
 | `judged::a_run_that_loses_a_few_ballots_while_some_thread_waits_…` | `judged::a_run_that_sends_a_few_ballots_too_late_…`, with the same stop |
 | none | `closing`: every node down over the close, and over the cutoff; every node crawling over each; liars who withhold their word; three liars with the first three servers back; a hall whose busiest server is cut off |
+| none | `overload::ports_that_…`: ports that turn callers away at the close move the cutoff, and in the second half they do not |
+| `disks::a_failed_append_of_waiting_ballots_…` | none: there is no such file |
 | none | `outage::after_an_extension_by_hand_…`, at both moments, for bug 192 |
 | none | `judged::a_cutoff_that_moves_or_a_seal_that_waits_…`, which shows that the new rules can fail a run |
 | the checker's scenarios with a fault near the cutoff | each has a twin, `NAME-at-cutoff`. Their crowds reach the very close, fill the period, and stand at every rung |

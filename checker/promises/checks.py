@@ -26,17 +26,13 @@ PROMISES = {
 CHECKS, FEDERATED = [], []
 # The checks that assume a bound on delay, which an overloaded host does not keep.
 TIMED = set()
-# The checks that an open bug is expected to fail, each with its number. They are reported, and fail no run.
-KNOWN_ISSUES = {}
 
 
-def check(promise, timed=False, among=CHECKS, known_issue=None):
+def check(promise, timed=False, among=CHECKS):
     def register(function):
         among.append((promise, function))
         if timed:
             TIMED.add(function)
-        if known_issue:
-            KNOWN_ISSUES[function] = known_issue
         return function
 
     return register

@@ -8,8 +8,6 @@ from .rehearsal import DOCUMENTED_TOLERANCE_MS, is_good
 
 SEAL_MS, SEAL_WITH_FAULTS_MS = 1000, 15_000
 RECEIPT_P99_MS, SLOWEST_RECEIPT_MS = 1000, 2000
-# The page waits up to a second before it asks other servers, so one silent server costs its members that much.
-BROWSERS_WITH_FAULTS_P99_MS = 1500
 # The exit code of `parmix extend` when no seal can come before the new cutoff.
 CERTAIN = 0
 HOLD_MS = 60_000
@@ -195,25 +193,11 @@ def owed_receipts(run):
     return [line for line in prompt if run.outages.tolerable(line["sent_ms"], line["done_ms"])]
 
 
-def slowest_in_a_hundred(owed, limit_ms):
-    late = sum(line["done_ms"] - line["sent_ms"] >= limit_ms(line) for line in owed)
-    if late > len(owed) - ceil(0.99 * len(owed)):
-        yield f"the slowest 1% of receipts took too long: {late} of {len(owed)} were late"
-
-
 @check("D", timed=True)
 def receipts_come_soon(run):
-    def limit_ms(line):
-        is_hedging = run.has_browsers and run.outages.faulty_nodes(line["sent_ms"], line["done_ms"])
-        return BROWSERS_WITH_FAULTS_P99_MS if is_hedging else RECEIPT_P99_MS
-
-    owed = owed_receipts(run)
-    yield from slowest_in_a_hundred(owed, limit_ms)
-    if (slowest_ms := max((line["done_ms"] - line["sent_ms"] for line in owed), default=0)) >= SLOWEST_RECEIPT_MS:
+    """Also for browsers, and while nodes fail or lie."""
+    waits = [line["done_ms"] - line["sent_ms"] for line in owed_receipts(run)]
+    if (late := sum(ms >= RECEIPT_P99_MS for ms in waits)) > len(waits) - ceil(0.99 * len(waits)):
+        yield f"the slowest 1% of receipts took too long: {late} of {len(waits)} were late"
+    if (slowest_ms := max(waits, default=0)) >= SLOWEST_RECEIPT_MS:
         yield f"the slowest receipt took {slowest_ms:.0f} ms"
-
-
-@check("D", timed=True, known_issue=161)
-def browsers_have_receipts_within_a_second(run):
-    """Also while nodes fail or lie."""
-    return slowest_in_a_hundred(owed_receipts(run) if run.has_browsers else [], lambda _: RECEIPT_P99_MS)

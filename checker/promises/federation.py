@@ -164,6 +164,7 @@ class Round:
             approve_by = "{moment(approve_by_ms)}"
             open = "{moment(open_ms)}"
             cutoff = "{moment(cutoff_ms)}"
+            {'closing_period = "4s"' if cutoff_ms - open_ms < 10_000 else ""}
             auto_extend = "off"
             fewest_ballots = 1
             late_members = {self.members}

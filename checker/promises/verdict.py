@@ -10,7 +10,7 @@ from pathlib import Path
 from . import answers, cutoff, embargo, faults, intake, mixing, opening, outcomes, outputs, regions  # noqa: F401
 from . import remixes, secrecy, serving, status  # noqa: F401
 from .board import Invalid
-from .checks import CHECKS, KNOWN_ISSUES, PROMISES, TIMED
+from .checks import CHECKS, PROMISES, TIMED
 from .rehearsal import Rehearsal
 
 BROKEN = 3
@@ -64,11 +64,8 @@ def facts(run):
 
 def conclude(run, timed, among, facts):
     """Whether every promise held, and the lines that say so."""
-    found = breaches(run, timed, [each for each in among if each[1] not in KNOWN_ISSUES])
+    found = breaches(run, timed, among)
     report = [f"{name.replace('_', ' ')}: {len(all)} breaches, such as: {all[0][:200]}" for _, name, all in found]
-    for _, check in among:
-        if timed and check in KNOWN_ISSUES:
-            report += [f"KNOWN ISSUE {KNOWN_ISSUES[check]}: {words}" for words in check(run)]
     report += facts(run)
     broken, checked = {promise for promise, *_ in found}, {promise for promise, _ in among}
     report += [f"BROKEN: {key}, {title}" for key, title in PROMISES.items() if key in broken]

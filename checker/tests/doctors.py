@@ -512,7 +512,7 @@ def receipts_that_all_take_a_second(run):
         request["done_ms"] = request["sent_ms"] + 1001
 
 
-@caught_by(cutoff.browsers_have_receipts_within_a_second, "small-browsers")
+@caught_by(cutoff.receipts_come_soon, "small-browsers")
 def browsers_that_wait_a_second_beside_a_dead_server(run):
     run.summary["faults"] = [{"do": "kill", "server": 0, "applied_ms": 0}]
     receipts_that_all_take_a_second(run)

@@ -25,8 +25,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
     // A server could keep a message that is signed before the opening, so sign only with its proof.
-    let Opening::Proved { key, server } = client.opening(credential.member()).await? else {
-        return Err("the round is not open".into());
+    let (key, server) = loop {
+        match client.opening(credential.member()).await? {
+            Opening::Proved { key, server } => break (key, server),
+            // The block that opens the round comes a moment after its time.
+            Opening::NotYet { left } => tokio::time::sleep(left + Duration::from_secs(1)).await,
+            Opening::Closed => return Err("the round has closed".into()),
+        }
     };
     let submission = credential.submission(key, &plaintext, &seed)?;
     match client.cast(submission, server).await {

@@ -26,7 +26,7 @@ use parmix_server::{
 };
 use rayon::prelude::*;
 
-use crate::{NodeOptions, authority::Authority, cluster::Front, workload};
+use crate::{NodeOptions, authority::Authority, workload};
 
 /// The root certificate, in a front's folder.
 pub const AUTHORITY_FILE: &str = "authority.pem";
@@ -192,7 +192,7 @@ impl Bodies {
             let identity =
                 folder.init_from_seed(new, &settings, &seed.derive("node", node as i64))?;
             if site.front.is_some() {
-                let front = Front::folder(folder.path());
+                let front = front_folder(folder.path());
                 fs::create_dir_all(&front)?;
                 fs::write(front.join(AUTHORITY_FILE), authority.root())?;
                 authority.certify(host, &front)?;
@@ -313,6 +313,11 @@ impl<'a> Organiser<'a> {
         stored.set_moderation(&Moderation { show: true, ..<_>::default() })?;
         Ok(())
     }
+}
+
+/// The folder for the front of the node whose folder is `node`.
+pub fn front_folder(node: &Path) -> PathBuf {
+    node.with_extension("front")
 }
 
 /// A node's folder among those in `dir`.

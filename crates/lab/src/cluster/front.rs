@@ -3,7 +3,7 @@
 use std::{
     fs,
     net::{SocketAddr, TcpStream},
-    path::{Path, PathBuf},
+    path::Path,
     process::Command,
     thread,
     time::{Duration, Instant},
@@ -24,11 +24,6 @@ pub struct Front {
 }
 
 impl Front {
-    /// The folder for the front of the node whose folder is `node`.
-    pub fn folder(node: &Path) -> PathBuf {
-        node.with_extension("front")
-    }
-
     /// Serves `address` with the `chain.pem` and `chain.key` in `dir`, and returns once it listens.
     ///
     /// Each worker is an nginx of its own on the same port, since a master's workers would outlive a rehearsal that

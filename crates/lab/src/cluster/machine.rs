@@ -13,10 +13,13 @@ use parking_lot::Mutex;
 use rustix::thread::CpuSet;
 
 use super::{
-    Front, disk,
+    disk,
     process::{Process, Usage},
 };
-use crate::{setup::AUTHORITY_FILE, workload::Disk};
+use crate::{
+    setup::{AUTHORITY_FILE, front_folder},
+    workload::Disk,
+};
 
 /// How to run a node.
 pub struct Launch {
@@ -139,7 +142,7 @@ impl Machine {
         command.args(args).arg("--clock-offset-file").arg(self.clock_file());
         command.arg("--stop-on-failure").stderr(log);
         // A node calls its own front.
-        let authority = Front::folder(&self.launch.dir).join(AUTHORITY_FILE);
+        let authority = front_folder(&self.launch.dir).join(AUTHORITY_FILE);
         if authority.exists() {
             command.env("SSL_CERT_FILE", authority);
         }

@@ -162,7 +162,7 @@ impl Cluster {
         for (node, site) in self.sites.iter().enumerate() {
             let dir = setup::folder(&self.dir, node).path().to_owned();
             if let Some(address) = site.front {
-                let (dir, workers) = (Front::folder(&dir), workload.round.front_workers);
+                let (dir, workers) = (setup::front_folder(&dir), workload.round.front_workers);
                 self.fronts.push(Front::start(&dir, address, site.listen.http, workers)?);
             }
             let (program, args) = command(workload, options, node, &dir)?;

@@ -20,7 +20,6 @@ use crate::harness::parmix;
 
 const BLOCKS: &str = "/data/board/blocks";
 const BLOBS: &str = "/data/blobs/";
-const POOL: &str = "/data/submissions";
 const VOTES: &str = "/journal/board/votes/";
 const SHUFFLES: &str = "/journal/shuffles/";
 
@@ -161,20 +160,6 @@ fn a_node_starts_without_room_for_a_copy_of_its_journal() {
     nodes.until_status(0, |status| status.inputs == 4);
     assert!(!nodes.path("order").exists(), "no write failed");
     nodes.vote(4);
-}
-
-#[test]
-fn a_failed_append_of_waiting_ballots_leaves_nothing_in_their_file() {
-    let mut nodes = on_bad_disks();
-    let ballot = nodes.ballot();
-    // Without this server the board stands still, so the ballot waits and is saved.
-    nodes.kill(3);
-    let len = |nodes: &Nodes, node| nodes.in_round(node, POOL).metadata().unwrap().len();
-    order(&nodes, Harm::FailedSync, POOL, &ballot);
-    let (client, sent) = (nodes.client.clone(), ballot.clone());
-    nodes.runtime.spawn(async move { client.submit(sent, ServerId(1)).await });
-    let node = victim(&mut nodes, Harm::FailedSync, POOL);
-    assert_eq!(len(&nodes, node), 0);
 }
 
 #[test]
