@@ -16,7 +16,9 @@ fn a_board_that_has_taken_a_change_never_begins_again() {
     issuer(&organiser, 0, "revoke 3");
     lose_every_journal(&mut federation);
     for body in &federation.bodies {
-        body.wait_for(r#"curl "$AT/v1/status" | grep '"for_good":true'"#);
+        let is_stopped = r#"curl "$AT/v1/status" | grep '"for_good":true'"#;
+        body.wait_for(&format!(r#"{is_stopped} || curl -f "$AT/v1/key""#));
+        body.expect(0, is_stopped);
     }
     // Ten minutes are left until the opening, and each node has heard from all the others.
     organiser.expect(4, "parmix issuer look-up 3 --patience 5");
