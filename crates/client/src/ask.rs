@@ -1,7 +1,7 @@
 //! Putting one question to the servers by a [`Schedule`], and the clocks that say when the close comes.
 
 use std::{
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, SystemTime},
 };
 
@@ -13,15 +13,6 @@ use crate::{
     http::Answer,
     schedule::{Heard, Plan, Schedule},
 };
-
-/// How far the times that servers have told were from the device's clock.
-#[derive(Default)]
-pub(crate) struct ToldTimes {
-    /// At least 0.
-    most_ahead_ms: AtomicI64,
-    /// At most 0.
-    most_behind_ms: AtomicI64,
-}
 
 impl Client {
     /// Asks until there is an outcome or a final refusal. If `stop` comes first, says what each server did.

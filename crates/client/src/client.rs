@@ -1,6 +1,10 @@
 //! Getting from a round's id to its manifest and key.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::AtomicI64},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -13,11 +17,19 @@ use tokio::{
 
 use crate::{
     Error, Failures, NodeError, Options,
-    ask::ToldTimes,
     http::{Answer, Endpoint},
     outbox::Outbox,
     receipt_limit::ReceiptLimit,
 };
+
+/// How far the times that servers have told were from the device's clock.
+#[derive(Default)]
+pub(crate) struct ToldTimes {
+    /// At least 0.
+    pub most_ahead_ms: AtomicI64,
+    /// At most 0.
+    pub most_behind_ms: AtomicI64,
+}
 
 /// A client of one round. Clones share their connections and what they have checked.
 #[derive(Clone)]

@@ -3,14 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parmix_protocol::{
-    Consent, GiveUp, Signed, SignedChange, Statement, Submission,
+    Consent, GiveUp, Signed, SignedChange, Statement, Submission, Word,
     chain::{Fork, NodeId},
 };
 
-use crate::{
-    closing::Word,
-    peers::{Announcement, Appeal, EarlyOutput},
-};
+use crate::peers::{Announcement, Appeal, EarlyOutput};
 
 /// No honest message is longer, so a driver may drop those that are.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 18;

@@ -31,6 +31,17 @@ impl Signable for Consent {
     const TAG: &'static str = "parmix v3 extension";
 }
 
+/// A server's word that it was well all through the closing period of one cutoff.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Word {
+    /// That cutoff.
+    pub cutoff_ms: u64,
+}
+
+impl Signable for Word {
+    const TAG: &'static str = "parmix v4 well";
+}
+
 /// The consents of a majority of the servers to one cutoff.
 #[derive(
     Clone,

@@ -51,7 +51,7 @@ mod task;
 pub use ballot::{Track, constituency};
 pub use change::{Action, Change, IssuerId, MAX_VERSION, SignedChange, Stub};
 pub use entry::{DEAL_PART_BYTES, Entry, GiveUp, MAX_REASON_BYTES, Statement};
-pub use extension::{BadExtension, Consent, Extension, ExtensionState, ServerSignature};
+pub use extension::{BadExtension, Consent, Extension, ExtensionState, ServerSignature, Word};
 pub use invalid::{BadBlock, Invalid};
 pub use place::Place;
 pub use receipt::{Receipt, ReceiptError};

@@ -21,6 +21,7 @@ use std::{sync::Arc, time::Duration};
 pub(crate) use extensions::Extensions;
 pub use ladder::Ladder;
 use parmix_crypto::{ServerId, sign::SigningKey};
+pub use parmix_protocol::Word;
 use parmix_protocol::{
     Consent, Progress, Round, Signed,
     manifest::{DEFAULT_CLOSING_MS, Times},
@@ -28,7 +29,6 @@ use parmix_protocol::{
 use timers::{HOLD, PATIENCE, PAUSE, REPEAT_MS, SILENT_MS, Timer, WAKING};
 pub(crate) use wellness::Trouble;
 use wellness::Wellness;
-pub use words::Word;
 use words::Words;
 
 use crate::{Now, WallTime, gossip::Gossip};

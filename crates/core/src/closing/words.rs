@@ -1,19 +1,7 @@
 //! Servers' signed word that they were well (spec: The word of a server that was well).
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::ServerId;
-use parmix_protocol::{Round, Signable, Signed};
-
-/// A server's word that it was well all through the closing period of one cutoff.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Word {
-    /// That cutoff.
-    pub cutoff_ms: u64,
-}
-
-impl Signable for Word {
-    const TAG: &'static str = "parmix v4 well";
-}
+use parmix_protocol::{Round, Signed, Word};
 
 /// The authentic words that a node has for the cutoff in force. It keeps T + 1 at most, since no rule asks for more.
 pub(super) struct Words {
