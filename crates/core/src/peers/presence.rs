@@ -13,7 +13,6 @@ use parmix_crypto::ServerId;
 use parmix_protocol::{Blob, Loss, RemixConsent, Round, Signed, chain::NodeId};
 
 use super::{EarlyOutput, link::Link};
-use crate::closing::timers::SILENT_MS;
 use crate::tuning::presence::{
     ABSENT_MS, BOARD_STALLED_MS, DELAY_FACTOR, DELAY_MEMORY_MS, HEARTBEAT_MS, MAX_EXTRA_MS,
     ROWS_PER_EXTRA_MS,
@@ -151,7 +150,7 @@ impl Presence {
 
     /// Whether some peers hold back the seal, and too few others are heard to make a quorum without them.
     pub fn is_seal_blocked(&self, now_ms: u64) -> bool {
-        let since_ms = now_ms.saturating_sub(SILENT_MS);
+        let since_ms = now_ms.saturating_sub(ABSENT_MS);
         let heard = self.round.nodes().filter_map(|node| self.heard(node, since_ms));
         let (holding, willing): (Vec<&Peer>, Vec<&Peer>) = heard.partition(|peer| peer.holds_back);
         !holding.is_empty() && willing.len() < self.round.committee().quorum()
