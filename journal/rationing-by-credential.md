@@ -32,10 +32,11 @@ of a crowded host, in the `dev` profile, once each. Compilers of low priority sh
 | nginx on the other three cores, 1 worker a server | 6,900 | 1.9 | 0 | 1.16 s, 1.5 s |
 | the same, 2 workers | 7,000 | 2.0 | 0 | 0.74 s, 1.1 s |
 | the same, 4 workers (the two timed cases) | | | 0 and 0 | 1.10 s and 0.72 s, 1.4 s and 1.1 s |
+| the same, once browsers had the new policy | | | 0 and 0 | 0.46 s and 0.60 s, 0.7 s and 0.9 s |
 | 1 worker, and forgeries in place of hellos | 7,100 requests | 0.6 | 0 | 1.9 s, 2.2 s |
 
 **Read the second column.** The lab's flood keeps 8,192 connections open, and sends the next hello when one is answered or reset. A node resets, so the flood runs faster. nginx queues, so the flood slows to nginx's pace, and members
-wait in the same queue. A flood that does not wait would overflow it. So the front wins the timed cases with two cores that the ports never had, and against a flood that holds back. Even so, the bound of 1 s on receipts was missed in one run of those two.
+wait in the same queue. A flood that does not wait would overflow it. So the front wins the timed cases with two cores that the ports never had, and against a flood that holds back. Even so, the bound of 1 s on receipts was missed in one run of those four.
 
 To see the real limit, we sent one server hellos at a fixed rate from one address, with its port on one core:
 
