@@ -184,7 +184,7 @@ def stalled(random):
 
 def with_extension(operate, window_s, cutoff_s, voters, **settings):
     def more(clients):
-        for _ in range(voters // 20):
+        for _ in range(clients.settings["members"] // 25):
             clients.vote(1000 * clients.random.uniform(window_s, cutoff_s))["exact"] = True
         crowd_the_period(1000 * cutoff_s - closing_ms(clients.settings))(clients)
 
