@@ -35,6 +35,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [forks-after-a-lost-journal](forks-after-a-lost-journal.md): three forks by four liars and one restored node, the model that finds them, and rejoining after the seal
 - [board-rejoin-guard](board-rejoin-guard.md): coming back with an old or empty disk, and never voting twice
 - [forks](forks.md): how witnesses could read a ballot, and what strict secrecy needs besides seven signatures
+- [a-board-with-a-change-never-begins-again](a-board-with-a-change-never-begins-again.md): the fix that bug 61 was said not to have
+- [formats-of-version-4](formats-of-version-4.md): chains of sections, the early seal and static records, decided on paper
 
 ## The server
 
@@ -65,6 +67,10 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [backups](backups.md): a key on paper for each round, so that destroying it destroys every copy
 - [packaging](packaging.md): a reproducible Debian package, and a vote in a clean Debian
 - [public-port](public-port.md): the OpenAPI description, metrics, and searching comments without an index
+- [authenticated-time](authenticated-time.md): authenticated time in place of the older clock
+- [closing-period](closing-period.md): why the seal now needs T + 1 servers' word, and the drain is gone
+- [events-in-place-of-clocks](events-in-place-of-clocks.md): the board says when a round secret goes
+- [rationing-by-credential](rationing-by-credential.md): floods from members' own addresses, nginx in front, and what a server must know at the close
 
 ## Trade-offs, measured
 
@@ -100,6 +106,11 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-smaller-record](a-smaller-record.md): the answers' record without comments, plaintexts without padding, and what the rest consists of
 - [record-and-verifier](record-and-verifier.md): one certificate for the record, and a verifier that names the right culprit
 - [second-verifier](second-verifier.md): a verifier written from the specification alone, and what that lacked
+- [marks-with-stubs](marks-with-stubs.md): why a paper desk can always ask again
+- [nothing-between-boards](nothing-between-boards.md): a round gets letters or a correction, never both, and a rerun starts from an export
+- [one-client-policy](one-client-policy.md): one schedule for the page, the library and the lab; the proof of the opening; and whether hurrying at the close lets a backlog drain
+- [reading-lists](reading-lists.md): one reader for text and workbooks, what it refuses, and what it costs at 2.4 million
+- [what-a-page-knows](what-a-page-knows.md): one type with a case for no answer, look-ups that never give up, and no signature without the proof of the opening
 
 ## Testing
 
@@ -115,6 +126,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [read-errors-and-lost-blobs](read-errors-and-lost-blobs.md): a failed read deletes nothing, and a server that lacks a blob still votes
 - [rehearsing-the-remix](rehearsing-the-remix.md): losing a blob on purpose among real processes, and what the judges had wrong
 - [bad-disks-and-floods](bad-disks-and-floods.md): failed writes, floods and overload
+- [modelling-the-closing-period](modelling-the-closing-period.md): a model that begins with the member, and the configurations that must fail
+- [rehearsing-the-closing-period](rehearsing-the-closing-period.md): the window ends at the close, late requests are put off by a period, and a table of each old rule and test with its successor
+- [tests-of-the-closing-period](tests-of-the-closing-period.md): each test of the drain, and its successor
 
 ## Independent checks
 
@@ -142,7 +156,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 
 ## Bugs
 
-Those that are open are also in [the README](../README.md#known-issues).
+Those that are open are also in [the known issues](../docs/known-issues.md).
 
 - [01](bug-01-declined-correction.md), fixed: after a declined correction, the issuer revokes another member
 - [02](bug-02-reissue-loses-codes.md), fixed: `reissue` voids codes before it has kept the new ones
@@ -195,7 +209,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [49](bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency
 - [50](bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
 - [51](bug-51-strangers-hide-the-record.md), fixed: strangers kept everyone from the record
-- [52](bug-52-a-secret-that-stays.md), fixed in part: a round's secret outlived its time
+- [52](bug-52-a-secret-that-stays.md), fixed: a round's secret outlived its time
 - [53](bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
 - [54](bug-54-a-stranger-fills-the-node.md), fixed: a stranger filled the uplink and the kernel's memory
 - [55](bug-55-floods-from-shared-addresses.md), partly fixed: a flood from addresses that members share costs ballots
@@ -269,7 +283,7 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [121](bug-121-the-checker-bans-honest-servers.md), fixed: the checker stopped asking honest servers
 - [122](bug-122-a-slow-first-node.md), fixed: `fetch` never left a slow first node
 - [123](bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic
-- [124](bug-124-a-liar-and-a-fast-device.md), fixed in part: one liar had a fast device sign before the opening
+- [124](bug-124-a-liar-and-a-fast-device.md), fixed: one liar had a fast device sign before the opening
 - [125](bug-125-the-page-stops-sending.md), fixed: the ballot page stopped sending for good
 - [126](bug-126-padded-pages.md), fixed: one liar captured the audit page's download of the board
 - [127](bug-127-white-space-in-a-result.md), fixed: white space made a right result wrong
@@ -289,25 +303,25 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [141](bug-141-penalties-that-stay.md), fixed: a follower never forgot a node's failures
 - [142](bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
 - [143](bug-143-a-port-in-the-proxys-header.md), fixed: behind a proxy that adds ports, all members counted as one address
-- [144](bug-144-retired-by-a-jump.md), fixed in part: a clock that ran ahead destroyed a round's secret early
-- [145](bug-145-vouching-for-forged-time.md), fixed in part: three liars and one rebooted server vouched for forged time
+- [144](bug-144-retired-by-a-jump.md), fixed: a clock that ran ahead destroyed a round's secret early
+- [145](bug-145-vouching-for-forged-time.md), fixed: three liars and one rebooted server vouched for forged time
 - [146](bug-146-an-error-for-an-answer.md), fixed: a node took its proxy's quick errors for health
-- [147](bug-147-submit-on-a-fast-clock.md), fixed in part: `parmix submit` signed before the opening on a fast clock
+- [147](bug-147-submit-on-a-fast-clock.md), fixed: `parmix submit` signed before the opening on a fast clock
 - [148](bug-148-a-lost-packet.md), fixed: one lost packet on each of a few links extended a calm vote
 - [149](bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
 - [150](bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address
 - [151](bug-151-room-for-an-ended-round.md), fixed: `preflight` kept room for a full turnout in a round that had ended
-- [152](bug-152-the-fifth-server-waits.md), open: past four silent servers, a ballot waits up to 16 s for the fifth
+- [152](bug-152-the-fifth-server-waits.md), fixed: past four silent servers, a ballot waits up to 16 s for the fifth
 - [153](bug-153-two-pages-over-150-kb.md), open: the ballot page and the checker are over 150 KB
 - [154](bug-154-paper-in-a-correction.md), fixed: in a correction a revoked member got paper, and another got it from both issuers
-- [155](bug-155-a-mended-clock-leaves-cause.md), fixed in part: a fast clock that was mended long before the cutoff still moved it
+- [155](bug-155-a-mended-clock-leaves-cause.md), fixed: a fast clock that was mended long before the cutoff still moved it
 - [156](bug-156-a-late-finalization.md), fixed: single ballots were slow between distant nodes, with three down
 - [157](bug-157-a-neighbours-calls.md), fixed: a stranger near a peer used up its calls to the board's port
 - [158](bug-158-replayed-hellos.md), fixed: a replayed hello pushed out its signer's true call
 - [159](bug-159-one-side-of-a-resting-fork.md), fixed: one side of a resting fork got no evidence from the board
 - [160](bug-160-a-shuffle-redone-after-catching-up.md), fixed: a server that caught up slowly computed an accepted shuffle again
-- [161](bug-161-browsers-beside-silent-servers.md), open: beside silent servers, browsers wait over a second for receipts
-- [162](bug-162-a-replaced-round-on-an-absent-node.md), fixed in part: a replaced round stayed on a node that was away
+- [161](bug-161-browsers-beside-silent-servers.md), fixed: beside silent servers, browsers wait over a second for receipts
+- [162](bug-162-a-replaced-round-on-an-absent-node.md), fixed: a replaced round stayed on a node that was away
 - [163](bug-163-forget-after-the-nodes-are-gone.md), fixed: `forget` kept the issuer's secret after `finish`, once the nodes were gone
 - [164](bug-164-a-deleted-manifest.md), fixed: after a deleted manifest, the second issuer's marks vanished
 - [165](bug-165-a-void-letter.md), fixed: `invite` wrote a void letter for a member who had moved
@@ -315,10 +329,10 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [167](bug-167-empty-pages.md), fixed: a liar's empty pages kept a download from the board
 - [168](bug-168-a-liar-who-wins-each-race.md), fixed: one liar stalled the audit page by winning each race
 - [169](bug-169-a-drop-in-an-aborted-correction.md), fixed: a `drop` in an aborted correction cancelled the kept round's changes
-- [170](bug-170-paper-twice-after-a-drop.md), fixed in part: a second paper after a `drop`, or after the old folders were gone
-- [171](bug-171-a-round-that-never-started.md), open: a replaced round that never started stops its correction's changes
+- [170](bug-170-paper-twice-after-a-drop.md), fixed: a second paper after a `drop`, or after the old folders were gone
+- [171](bug-171-a-round-that-never-started.md), fixed: a replaced round that never started stops its correction's changes
 - [172](bug-172-two-shuffles-together.md), fixed: a slow server won back its delay by delivering two shuffles together
-- [173](bug-173-ballots-of-the-last-instant.md), open: beside three liars, a ballot of the last instant waits over 2 s
+- [173](bug-173-ballots-of-the-last-instant.md), fixed: beside three liars, a ballot of the last instant waits over 2 s
 - [174](bug-174-four-journals-in-turn.md), fixed: three journals lost while a fourth node rejoined stopped the board for good
 - [185](bug-185-two-results-of-one-vote.md), fixed: `finish` said to announce both a round and its correction
 - [186](bug-186-a-comparison-that-failed.md), fixed: `finish` said to announce though it could not compare the changes
@@ -329,11 +343,33 @@ Those that are open are also in [the README](../README.md#known-issues).
 - [179](bug-179-failed-after-the-seal.md), fixed: changes that had landed were called FAILED after the seal
 - [180](bug-180-an-id-without-its-zeros.md), fixed: `add 315` gave the member 0315 a second vote
 - [181](bug-181-a-restore-cut-short.md), fixed: a `restore` that was cut short could not be run again
-- [182](bug-182-a-move-keeps-no-place.md), fixed in part: `revoke --to` kept no place
-- [183](bug-183-paper-twice-after-the-letters.md), fixed in part: a second paper after `invite`, once an aborted round's folder was forgotten
+- [182](bug-182-a-move-keeps-no-place.md), fixed: `revoke --to` kept no place
+- [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten
 - [187](bug-187-a-padded-result.md), fixed: white space hid the servers' false result from the audit page
 - [184](bug-184-paper-after-an-uncertain-mark.md), fixed: after an uncertain `paper`, the member had a void code and the desk was told to give no paper
 - [188](bug-188-a-status-vouches-for-an-old-state.md), fixed: a starting node's status said "caught up" beside an old phase and turnout
 - [189](bug-189-all-restored-and-no-cure-in-the-guide.md), fixed: the guide omitted the cure when every node was restored before the start
-- [190](bug-190-errors-on-a-full-disk.md), open: a command that cannot write its errors exits with 101
-- [191](bug-191-receipts-across-an-extension.md), open: a ballot that is cast as the cutoff moves waits over 2 s
+- [190](bug-190-errors-on-a-full-disk.md), fixed: a command that cannot write its errors exits with 101
+- [191](bug-191-receipts-across-an-extension.md), fixed: a ballot that is cast as the cutoff moves waits over 2 s
+- [192](bug-192-an-extension-by-hand-ends-the-allowance.md), fixed: the ladder was counted from the manifest's cutoff
+- [193](bug-193-a-second-tap-casts.md), fixed: a second tap on Review cast the ballot unread
+- [194](bug-194-an-id-with-a-decimal-point.md), fixed: a member voted as 1041, and again as 1041.0
+- [195](bug-195-a-row-of-totals.md), fixed: a row of totals became a member
+- [196](bug-196-an-abstention-counted-against.md), fixed: a motion was carried by 3 to 5
+- [197](bug-197-a-constituency-in-two-spellings.md), fixed: a second spelling made a constituency of one
+- [198](bug-198-a-letter-to-the-employer.md), fixed: a code went to the employer, or to no town
+- [199](bug-199-a-date-without-a-time.md), fixed: a date alone closed the vote a day early
+- [200](bug-200-no-byte-order-mark.md), fixed: exports had no byte order mark
+- [201](bug-201-a-look-up-that-gave-up.md), fixed: a member who had voted was shown a blank ballot
+- [202](bug-202-you-can-still-vote.md), fixed: "You can still vote" after the end
+- [203](bug-203-a-good-record-called-altered.md), fixed: a good record was called altered
+- [204](bug-204-a-seat-won-by-lot.md), fixed: a seat won by lot was not told as such
+- [205](bug-205-time-called-authenticated.md), fixed: `preflight` called plain NTP authenticated
+- [206](bug-206-a-returning-member-is-accused.md), fixed: a member who came back was warned of a thief
+- [207](bug-207-one-desk-undoes-another.md), fixed: one desk undid another's work
+- [212](bug-212-links-with-additions.md), fixed: a link's check finds it among whatever a mail program has added
+- [213](bug-213-acme-orders.md), fixed: a node threw its certificate orders away
+- [215](bug-215-a-restored-node-takes-no-proposal.md), fixed: a restored node took no new proposal after a busy week
+- [216](bug-216-ready-while-behind.md), fixed: a node that hardly ran said "ready"
+- [217](bug-217-ports.md), fixed: a taken board port panicked, and a host name meant IPv4 only
+- [218](bug-218-commonware.md), fixed: three faults that a later commonware mends
