@@ -55,6 +55,16 @@ The checker has its own ladder, written from the specification. A wrong guess of
 
 Most rehearsals have a period of 4 s, the least that `round.toml` takes, to keep the suite short. That is also the harder case.
 
+## What the first runs showed
+
+All were on four cores of a crowded host, so they say nothing of speed.
+
+- In a meeting of 400 with the busiest server cut off, 0.3.0 lost 20 ballots and this version none, on the same files. Both runs were void, since Cast was pressed up to 134 ms late.
+- With the ports' one core taken by other work from the window into the period, the cutoff moved by two periods and all 600 browsers were counted.
+- **A failure.** With 4,000 browsers in 4 s, the browsers' own processes ran out of cores and files, at 137 connections a member. The servers used 0.9 s of CPU each, saw no overload, and sealed without
+  3,480 ballots. The run was void. From the close on a browser calls every server in each half period, so the timed cases of bug 27 need more cores for the browsers than before. Neither has been played at full size.
+- The checker's `extended` fails: while four operators hold the seal back, every node says that it is ready and waits for nothing. The check was left as it is.
+
 ## Benchmarks
 
 A window of a few minutes leaves the servers no idle time, so it could not show what an early seal gains. `--idle-s` gives a quiet stretch and then the last 5.7% of the ballots, and 0.3.0 plays the same files.
