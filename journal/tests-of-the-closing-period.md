@@ -23,7 +23,7 @@ Its clients run the real `Schedule`, where they had timing of their own, and its
 | `drain::the_same_holds_while_the_issuer…` | the same name | at both times. A change may now get in until the whole tolerance has passed, and not half of it |
 | `drain::when_all_is_well…`, `an_extension_that_enough_nodes_hold…` | the same names | the first also with an allowance |
 | `known_issue_173_…` | `ballots_of_the_last_instant_have_their_outcome…` | it passes, at both times, and times the client |
-| `what_was_accepted_counts_after_a_power_cut…` | `what_was_cast_by_the_close_counts_after_a_stall_and_a_power_cut_everywhere` | at both times. **It needs an allowance,** since no pool is saved: with `auto_extend` off, that stall and power cut at the close lose ballots |
+| `what_was_accepted_counts_after_a_power_cut…` | `what_was_cast_by_the_close_counts_after_a_stall_and_a_power_cut_everywhere` | at both times. **It needs an allowance,** since no pool is saved: with `auto_extend` off, that stall and power cut at the close lose ballots. At the cutoff it is also played without one |
 | `outages::after_a_blackout…` | the same name | at both times, and it checks the ballots. The extension is no longer a fixed 40 s, so the seal is timed from the last one: 3 s, where it was 15 |
 | `three_silent_servers_extend_nothing…`, `restarts_in_the_last_minute…` | the same, and `restarts_before_the_close…` | 3 s for the seal, where it was 15 |
 | `an_outage_extends_the_cutoff_also_after_a_hiccup…` | `an_outage_in_the_period_extends…` | Two of the old cuts no longer extend: one ends before the close, and one lasts 0.9 s. All cases now check that no ballot is lost. Four are new |

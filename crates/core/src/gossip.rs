@@ -70,6 +70,8 @@ pub struct Heartbeat {
     pub clock_ms: u64,
     /// Whether it would refuse the seal, so that operators can join in an extension.
     pub holds_back: bool,
+    /// How many changes to the roll its final board has.
+    pub changes: u64,
     /// The nodes whose clocks it finds too far ahead of its own, and by how many milliseconds.
     pub ahead: Vec<(NodeId, u64)>,
 }

@@ -135,6 +135,7 @@ fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
         gave_up: None,
         clock_ms: TIMES.open_ms + TIMES.tolerance_ms,
         holds_back: false,
+        changes: 0,
         ahead: Vec::new(),
     };
     for peer in node.round().nodes().filter(|&peer| peer != ME) {

@@ -44,11 +44,6 @@ impl Period {
     pub(crate) fn until(cutoff_ms: u64, times: Times) -> Self {
         Self { close_ms: cutoff_ms.saturating_sub(period_ms(times)), cutoff_ms }
     }
-
-    /// When its first half ends.
-    pub(crate) fn middle_ms(self) -> u64 {
-        self.close_ms.midpoint(self.cutoff_ms)
-    }
 }
 
 /// A manifest of version 3 names no close.
@@ -61,6 +56,8 @@ fn period_ms(times: Times) -> u64 {
 pub(crate) struct Reading {
     pub(crate) now: Now,
     pub(crate) caught_up: bool,
+    /// Whether its roll is out of date, so that it turns away ballots under new codes.
+    pub(crate) lacks_changes: bool,
     /// For how long it has not heard from all of any quorum of nodes that have caught up.
     pub(crate) silence_ms: u64,
     /// How far its clock is ahead of most nodes'.
@@ -148,7 +145,18 @@ impl Closing {
 
     /// Notes trouble that lasted from one time to another, by the node's clock.
     pub(crate) fn note_trouble(&mut self, trouble: Trouble, from_ms: u64, until_ms: u64) {
-        self.wellness.note(self.period, trouble, from_ms, until_ms);
+        let end_ms = match trouble {
+            Trouble::Absent => self.period.cutoff_ms,
+            Trouble::Busy => self.middle_ms(),
+        };
+        self.wellness.note(self.period.close_ms..end_ms, from_ms, until_ms);
+    }
+
+    /// When the first half ends, by this node's clock. Clients have until most nodes' clocks show that.
+    pub(crate) fn middle_ms(&self) -> u64 {
+        let Period { close_ms, cutoff_ms } = self.period;
+        let lead_ms = self.last.map_or(0, |last| last.clock_lead_ms);
+        close_ms.midpoint(cutoff_ms).saturating_add(lead_ms).min(cutoff_ms)
     }
 
     /// Accounts for the time since the last reading (spec: The word of a server that was well, rule 1).
@@ -168,10 +176,14 @@ impl Closing {
             self.wellness.note_step_back(self.period, clock);
         }
         let had_quorum = !was_paused && reading.caught_up && reading.silence_ms <= SILENT_MS;
-        // By a clock that is this fast, the first half is over before clients have had their share of it.
-        let is_fast = reading.clock_lead_ms > (self.period.middle_ms() - self.period.close_ms) / 2;
-        if !had_quorum || was_stepped || is_fast {
+        // By a clock that is this fast, the cutoff comes too soon after clients have had their first half.
+        let is_fast = reading.clock_lead_ms > (self.period.cutoff_ms - self.period.close_ms) / 4;
+        if !had_quorum || was_stepped || is_fast || reading.lacks_changes {
             self.note_trouble(Trouble::Absent, last.clock.min(clock).unix_ms(), clock.unix_ms());
+        }
+        // The port is watched only until the cutoff, so a later period must not reach back into this time.
+        if clock.has_reached(self.period.cutoff_ms) {
+            self.note_trouble(Trouble::Absent, self.period.cutoff_ms, clock.unix_ms());
         }
 
         // A consent cannot be taken back, so a clock that is ahead of most must not start the wait for one.

@@ -1,5 +1,7 @@
 //! Whether a server could be reached all through the closing period (spec: The word of a server that was well).
 
+use std::ops::Range;
+
 use super::Period;
 use crate::WallTime;
 
@@ -21,13 +23,9 @@ pub(super) struct Wellness {
 }
 
 impl Wellness {
-    /// Notes trouble that lasted from one time to another, by the node's clock.
-    pub(super) fn note(&mut self, period: Period, trouble: Trouble, from_ms: u64, until_ms: u64) {
-        let end_ms = match trouble {
-            Trouble::Absent => period.cutoff_ms,
-            Trouble::Busy => period.middle_ms(),
-        };
-        self.is_spoiled |= from_ms < end_ms && until_ms >= period.close_ms;
+    /// Notes trouble that lasted from one time to another, by the node's clock. Its kind counts in `counts_ms`.
+    pub(super) fn note(&mut self, counts_ms: Range<u64>, from_ms: u64, until_ms: u64) {
+        self.is_spoiled |= from_ms < counts_ms.end && until_ms >= counts_ms.start;
         self.last_trouble_ms = self.last_trouble_ms.max(until_ms);
     }
 

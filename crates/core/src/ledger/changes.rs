@@ -94,6 +94,13 @@ impl Ledger {
         decision(&self.state.read(), change)
     }
 
+    /// How many changes the final board has.
+    pub(crate) fn change_count(&self) -> u64 {
+        let board = self.snapshot().progress;
+        let reissued = board.credentials().changes().into_iter().flat_map(|all| all.reissued);
+        reissued.chain(board.credentials().alterations()).map(u64::from).sum()
+    }
+
     /// Checks and pools an issuer's change.
     pub(crate) fn admit_change(&self, change: &SignedChange) -> Admission {
         if self.round.as_server(self.me).is_none() {

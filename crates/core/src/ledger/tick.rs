@@ -119,7 +119,7 @@ impl Intake {
     /// Only what members gave this server can hold up its word. A liar could relay a ballot to it and to no leader
     /// (spec: The word of a server that was well, rule 3).
     fn give_word(&mut self, state: &State, key: &SigningKey, clock: WallTime) {
-        let middle_ms = self.closing.period().middle_ms();
+        let middle_ms = self.closing.middle_ms();
         let is_owed = |pooled: &Pooled| {
             pooled.given_ms.is_some_and(|given_ms| given_ms < middle_ms)
                 && state.refusal(&pooled.submission).is_none()

@@ -97,12 +97,15 @@ impl Core {
 
     pub(super) fn tick(&self, caught_up: bool, now: Now) -> Effects {
         let now_ms = now.clock.unix_ms();
+        let changes = self.ledger.change_count();
         let (peers, steady_ms) = self.peers(now);
+        let lacks_changes = peers.presence.lacks_changes(changes, steady_ms);
         let silence_ms = peers.presence.quorum_silence_ms(steady_ms);
         let peers_block_seal = peers.presence.is_seal_blocked(steady_ms);
         drop(peers);
         let clock_lead_ms = self.clocks.lock().error_ms().unwrap_or(0).max(0).unsigned_abs();
-        let reading = Reading { now, caught_up, silence_ms, clock_lead_ms, peers_block_seal };
+        let reading =
+            Reading { now, caught_up, lacks_changes, silence_ms, clock_lead_ms, peers_block_seal };
         let work_before = self.ledger.work(&[], now_ms);
         let send = self.ledger.tick(reading, &self.key);
         // A tick can pool the node's own statements, and can end the wait for the seal.

@@ -34,6 +34,7 @@ impl Core {
             gave_up,
             clock_ms: now.clock.unix_ms(),
             holds_back: self.ledger.holds_back(now.clock),
+            changes: self.ledger.change_count(),
             ahead: self.clocks.lock().peers_ahead(),
         };
         let mut send = vec![Outgoing::to_all(Gossip::Heartbeat(heartbeat))];
@@ -49,11 +50,14 @@ impl Core {
 
     /// Returns whether an honest node could have sent it.
     pub(super) fn hear_heartbeat(&self, from: NodeId, heartbeat: Heartbeat, now: Now) -> bool {
-        let Heartbeat { can_work, catching_up, gave_up, clock_ms, holds_back, ahead } = heartbeat;
+        let Heartbeat { can_work, catching_up, gave_up, clock_ms, holds_back, changes, ahead } =
+            heartbeat;
+        let own_changes = self.ledger.change_count();
         self.clocks.lock().hear(from, clock_ms, &ahead, now.clock.unix_ms());
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.note_catching_up(from, catching_up);
         peers.presence.note_holding_back(from, holds_back);
+        peers.presence.note_changes(from, changes, own_changes, steady_ms);
         peers.presence.heartbeat(from, can_work, steady_ms);
         drop(peers);
         gave_up.is_none_or(|notice| {

@@ -71,6 +71,8 @@ pub struct Presence {
 struct Peer {
     /// When its last heartbeat came, or 0.
     heartbeat_ms: u64,
+    /// A count of changes to the roll that it has told, and when. That stays until this node's board has as many.
+    changes: (u64, u64),
     can_work: bool,
     /// When it last said that it could work.
     could_work_ms: Option<u64>,
@@ -146,6 +148,22 @@ impl Presence {
     /// Notes whether a node says that it would refuse the seal.
     pub fn note_holding_back(&mut self, from: NodeId, holds_back: bool) {
         self.peers.entry(from).and_modify(|peer| peer.holds_back = holds_back);
+    }
+
+    /// Notes how many changes to the roll a node says that its board has. This node's has `own`.
+    pub fn note_changes(&mut self, from: NodeId, theirs: u64, own: u64, now_ms: u64) {
+        if let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.changes.0 <= own) {
+            peer.changes = (theirs, now_ms);
+        }
+    }
+
+    /// Whether T + 1 nodes, and so an honest one, have long had more changes to the roll than this node's `own`.
+    pub fn lacks_changes(&self, own: u64, now_ms: u64) -> bool {
+        let is_ahead = |peer: &&Peer| {
+            let (theirs, told_ms) = peer.changes;
+            theirs > own && now_ms.saturating_sub(told_ms) > ABSENT_MS
+        };
+        self.peers.values().filter(is_ahead).count() >= self.round.threshold()
     }
 
     /// Whether some peers hold back the seal, and too few others are heard to make a quorum without them.

@@ -2,6 +2,7 @@
 
 use parmix_conformance::Plan;
 use parmix_core::{
+    Event,
     gossip::Gossip,
     ledger::{Admission, Retry},
 };
@@ -220,5 +221,55 @@ fn trouble_counts_for_a_later_cutoff_only_if_it_falls_in_that_period() {
         net.shed([0]);
         assert!(net.consent(0, 0..5, later_ms));
         assert_eq!(gives_word(&mut net), is_given);
+    }
+}
+
+/// Liars can keep their consents until a rung's period is nearly over. No port was watched for that period.
+#[test]
+fn an_extension_that_comes_after_the_cutoff_and_its_own_close_gets_no_word() {
+    for (held_ms, is_given) in [(C + G - 100, true), (C + G + 100, false), (C + 2 * G - 100, false)]
+    {
+        let mut net = Net::well_until(C - 100);
+        while net.now_ms < held_ms {
+            net.now_ms += 50;
+            ALL.iter().for_each(|&node| net.beat_only(node, &ALL));
+        }
+        assert!(net.consent(0, 0..5, C + 2 * G + 1));
+        assert_eq!(gives_word(&mut net), is_given, "held {} ms after the cutoff", held_ms - C);
+    }
+}
+
+/// Clients have until the true middle to reach this server.
+#[test]
+fn a_clock_that_is_somewhat_ahead_does_not_shorten_the_first_half() {
+    let in_first_half = |net: &mut Net, until_ms| {
+        net.skews_ms[0] = 2000;
+        net.run_until(until_ms, &ALL);
+    };
+    let cases = [(CLOSE - 3000, MIDDLE - 1, false), (CLOSE - 3000, MIDDLE, true)];
+    assert_words(&cases, |net, until_ms| {
+        in_first_half(net, until_ms);
+        net.node(0).admit(&net.ballot(0, 0), net.clock_ms(0));
+    });
+    assert_words(&cases, |net, until_ms| {
+        in_first_half(net, until_ms);
+        let at_ms = net.clock_ms(0);
+        let _ = net.node(0).handle(Event::Busy { at_ms }, at_ms);
+    });
+}
+
+/// Its disk hangs, say. Nobody can tell whether a ballot that it cannot check is authentic, so that is no trouble in itself.
+#[test]
+fn a_server_whose_roll_is_out_of_date_gives_no_word_unless_only_liars_say_so() {
+    for (ahead, lag_ms, is_given) in [(1..5, G / 2, false), (1..5, 1000, true), (6..9, G / 2, true)]
+    {
+        let mut net = Net::well_until(CLOSE);
+        let block = net.block(CLOSE, vec![net.play.parties.issue(0, 0, 0)]);
+        ahead.for_each(|node| drop(net.node(node).finalize(&block).unwrap()));
+        let ballot = Submission::parse(net.play.round(), net.play.submission_at(0, 1, &[1]));
+        assert_eq!(net.node(0).admit(&ballot.unwrap(), CLOSE), Admission::Retry(Retry::Early));
+        net.run_until(CLOSE + lag_ms, &ALL);
+        net.node(0).finalize(&block).unwrap();
+        assert_eq!(gives_word(&mut net), is_given, "behind for {lag_ms} ms");
     }
 }

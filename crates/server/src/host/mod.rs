@@ -130,6 +130,7 @@ async fn run(
     let public = site.public();
     let intake = public.intake.clone();
     tasks.spawn_on(listen(ports.http, site.connections(), public), &intake);
+    tasks.spawn(site.clone().watch_threads());
     tasks.spawn(listen(ports.blobs, transfer::connections(), site.for_peers()));
     tasks.spawn(keep_fresh(certificate).map_err(Error::Start));
     exchange.start(&settings, &mut tasks).map_err(Error::Start)?;

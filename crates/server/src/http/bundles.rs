@@ -20,7 +20,10 @@ use parmix_api::{
     Problem,
     bundle::{Frame, MOST_BYTES},
 };
-use parmix_core::ledger::{Admission, Decision};
+use parmix_core::{
+    closing::timers::PAUSE,
+    ledger::{Admission, Decision},
+};
 use parmix_protocol::Submission;
 use tokio::{sync::Semaphore, task::yield_now};
 
@@ -29,6 +32,7 @@ use super::{
     intake::{self, WITNESS},
     openapi::Binary,
 };
+use crate::net::report_while_waiting;
 
 /// The most submissions from bundles that are being checked, or wait for a block.
 pub(super) const MOST_WAITING: usize = 1 << 15;
@@ -119,7 +123,10 @@ pub(super) async fn submit(
     let parse = |bytes: &Bytes| Submission::parse(node.round(), bytes.clone());
     let parsed = Vec::from_iter(sent.iter().map(parse));
     let mut admissions = {
-        let _turn = api.port.turns.take(origin).await.ok_or_else(turn_away)?;
+        // Until its turn a bundle is in no pool, and so holds up no word.
+        let report = |_| node.turned_away.note_busy(arrived_ms);
+        let turn = report_while_waiting(api.port.turns.take(origin), PAUSE, report);
+        let _turn = turn.await.ok_or_else(turn_away)?;
         admit_all(&api, &Vec::from_iter(parsed.iter().flatten()), arrived_ms).await.into_iter()
     };
 

@@ -25,11 +25,13 @@ use super::{
     for_the_public,
 };
 use crate::{
+    Error,
     exchange::Exchange,
     folder::Settings,
     memory::Budget,
     net::{
         Access, Accounts, Lane, Origin, RequestBody, Rights, Route, Season, Service, Shed, Spare,
+        report_stalls,
     },
     node::Node,
     threads::PortThreads,
@@ -312,6 +314,12 @@ impl Site {
 
     fn season(&self) -> Season {
         self.running.read().values().map(|served| served.season()).max().unwrap_or(Season::Shut)
+    }
+
+    /// Tells the rounds whenever the public port's threads stand still. It must run on others.
+    pub(crate) async fn watch_threads(self: Arc<Self>) -> Result<(), Error> {
+        let report = |wait| self.note_shed(Shed::of_wait(wait));
+        match report_stalls(self.limits.intake.clone(), report).await {}
     }
 
     /// A connection that is dropped before its handshake has named no round, so it counts in each that is open.

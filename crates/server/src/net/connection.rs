@@ -41,6 +41,7 @@ use super::{
     socket::{Meter, Metered},
     spare::Spare,
     table::{Place, Table},
+    waits::report_while_waiting,
 };
 
 /// How long a client may take over its handshake, again over the head of a request, again over its body, and again
@@ -95,6 +96,10 @@ pub(crate) struct Shed {
 }
 
 impl Shed {
+    pub(crate) fn of_wait(wait: Duration) -> Self {
+        Self { long_wait: Some(wait), ..Self::default() }
+    }
+
     pub(super) fn add(&mut self, dropped: Dropped) {
         self.has_dropped = true;
         self.connections += u64::from(dropped != Dropped::Stranger);
@@ -343,16 +348,8 @@ impl Connection {
     /// Returns false if the line is full. A long wait is reported while it lasts, which may be until after the cutoff.
     async fn wait_in_back_line(&self) -> bool {
         self.meter.place().waits_for_node();
-        let (joined, mut turn) = (Instant::now(), pin!(self.tables.back_line.wait()));
-        loop {
-            match timeout(LONG, &mut turn).await {
-                Ok(turn) => return turn.is_some(),
-                Err(_) => (self.service.on_shed)(Shed {
-                    long_wait: Some(joined.elapsed()),
-                    ..Shed::default()
-                }),
-            }
-        }
+        let report = |wait| (self.service.on_shed)(Shed::of_wait(wait));
+        report_while_waiting(self.tables.back_line.wait(), LONG, report).await.is_some()
     }
 
     fn report_dropped(&self, origin: Origin) {

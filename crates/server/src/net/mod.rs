@@ -23,6 +23,7 @@ mod quota;
 mod socket;
 mod spare;
 mod table;
+mod waits;
 
 pub use access::Access;
 pub(crate) use access::Rights;
@@ -31,3 +32,4 @@ pub(crate) use connection::{Lane, RequestBody, Route, Season, Service, Shed};
 pub(crate) use door::{Door, connection_limit};
 pub(crate) use quota::{Permit, Quota};
 pub(crate) use spare::Spare;
+pub(crate) use waits::{report_stalls, report_while_waiting};

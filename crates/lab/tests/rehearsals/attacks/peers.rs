@@ -203,6 +203,7 @@ fn junk_and_replays_from_a_peer_cost_bounded_memory_and_do_not_stop_the_round() 
             gave_up: None,
             clock_ms: 0,
             holds_back: false,
+            changes: 0,
             ahead: vec![],
         })),
         says(0, Statement::Abort("in another's name".into())),

@@ -161,6 +161,8 @@ fn what_was_cast_by_the_close_counts_after_a_stall_and_a_power_cut_everywhere() 
     };
     let mut scenarios = at_both_edges(0..4, power_cut);
     scenarios.iter_mut().for_each(|scenario| scenario.auto_extend_ms = ALLOWANCE_MS);
+    // At the cutoff, the first half has been enough without one.
+    scenarios.extend((0..4).map(|seed| power_cut(seed, CUTOFF_MS)));
     assert!(publish_all(&scenarios).iter().all(|report| report.saw("input owed")));
 }
 
