@@ -1,6 +1,6 @@
 # Bug 196: a motion was carried by 3 to 5
 
-2027-01-08. In force. Fixed.
+2027-01-08. In force. Fixed. The rule for unknown titles is replaced by that of [bug 280](bug-280-against-counted-for.md).
 
 **How it showed.** With the options Yes, Abstain, No, three for, one abstention and five against gave "Carried".
 

@@ -1,6 +1,6 @@
 # Reading lists as people save them
 
-2027-01-08. In force. It replaces the refusal of cells that look like formulas.
+2027-01-08. In force. It replaces the refusal of cells that look like formulas. [Its review](reviewing-the-lists.md) has since changed how workbooks are read.
 
 **The problem.** Bugs 208 to 211 were ordinary files that were refused, mostly with advice about `id_column`: workbooks, UTF-16, tabs, a title, empty rows, a phone number with an extension.
 Bugs 194 to 200 were files that were accepted and misread. Members, candidates and hidden comments each drove the CSV parser by themselves, the letters parsed the mail-merge file once more,

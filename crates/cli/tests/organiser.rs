@@ -589,6 +589,32 @@ fn a_copy_of_a_folder_neither_repeats_its_codes_nor_adds_a_second_round() {
     assert!(!desk.has("letters"));
 }
 
+/// While the federation's folder is from a backup, a copy can propose a round that replaces none.
+#[test]
+fn secrets_that_have_given_letters_give_none_from_another_folder() {
+    let desk = Desk::with_manifest();
+    let copy = Desk(TempDir::new().unwrap());
+    for file in ["members.csv", "issuer.secret", "letters.secret"] {
+        fs::copy(desk.0.path().join(file), copy.0.path().join(file)).unwrap();
+    }
+    desk.letters(LIST).unwrap();
+    let federation = desk.0.path().join("federation");
+    for proposal in fs::read_dir(federation.join("proposed")).unwrap() {
+        fs::remove_file(proposal.unwrap().path()).unwrap();
+    }
+    let plan = PLAN.replace("\"federation\"", &format!("{federation:?}"));
+    assert!(!copy.propose(&plan).unwrap().contains("This replaces round"));
+    // This gives the federation's folder back what it has lost.
+    assert!(desk.propose(PLAN).unwrap().contains("It is unchanged"));
+
+    for complaint in
+        [copy.letters(LIST).unwrap_err(), copy.propose(&plan.replace("Vote", "Poll")).unwrap_err()]
+    {
+        assert!(complaint.contains("gave the letters of round"), "{complaint}");
+    }
+    assert!(!copy.has("letters"));
+}
+
 /// T liars and a server that lags can show a slot as it was before the last reissue. If the issuer then signed
 /// the same change, they could answer with its old receipt, and a stolen letter would pass for a new one.
 #[test]

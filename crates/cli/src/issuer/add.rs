@@ -43,6 +43,7 @@ struct Late {
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let (mut desk, hosts, out) = args.issue.open().await?;
+    desk.list.refuse_doubtful("add it from a list of its own")?;
     let (people, numbers) = (desk.people(), args.numbers(&desk)?);
     let (mut slots, mut untried) = (Vec::new(), HashMap::new());
     let ids = Vec::from_iter(desk.list.members().iter().map(|member| member.id.clone()));

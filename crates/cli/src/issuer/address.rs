@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use super::ids::is_destroyed;
 use crate::{
     names::{same, skeleton},
     plan::Plan,
@@ -64,6 +65,13 @@ impl Address {
 
     pub fn has(&self, column: usize) -> bool {
         self.columns.contains(&column)
+    }
+
+    /// Whether the list has addresses, and this row's is empty or has an error such as `#N/A`.
+    pub fn is_faulty(&self, row: Row<'_>) -> bool {
+        let mut cells = self.columns.iter().map(|&column| row.cell(column).trim());
+        let is_error = |cell: &str| cell.starts_with('#') && is_destroyed(&cell.to_lowercase());
+        !self.columns.is_empty() && (cells.clone().all(str::is_empty) || cells.any(is_error))
     }
 
     /// One member's, with a line for each cell that is filled in.

@@ -121,6 +121,15 @@ pub fn preview(plan: &Plan, list: &List) -> Result<String> {
     let lines = Vec::from_iter(lines.lines().filter(|line| !is_blank(line)).map(printable));
     let to = if lines.is_empty() { "no name or address".to_owned() } else { lines.join(" / ") };
     let mut words = format!("\nThe first printed letter goes to: {to}\n");
+    // Merged cells and a formula that failed leave a letter with nowhere to go.
+    let rows = list.table().rows().enumerate();
+    let faulty =
+        rows.filter(|&(_, row)| address.is_faulty(row)).map(|(at, _)| list.table().place(at));
+    let faulty = Vec::from_iter(faulty);
+    if !faulty.is_empty() {
+        let places = crate::output::some_of(&faulty);
+        words += &format!("The address is empty, or holds a spreadsheet's error, on {places}.\n");
+    }
     if !left_out.is_empty() {
         words += &format!(
             "Not printed: {}. If the address needs one, set address_columns.\n",

@@ -20,12 +20,15 @@ use crate::{
 
 /// The columns that the mail-merge file adds.
 pub const ADDED_COLUMNS: [&str; 5] = ["link", "code", "voter_number", "checker", "audit"];
+const STATE_THE_COUNT: &str = "set member_count in round.toml to the number in your register";
 
 /// A list in which every row is a member, with an id of its own.
 pub struct List {
     table: Table,
     id_column: usize,
     members: Vec<Member>,
+    /// The rows that look like a note or a total.
+    doubtful: Vec<usize>,
 }
 
 /// One row.
@@ -39,6 +42,8 @@ pub struct Member {
 enum Twins {
     /// Each would get a vote, if this list made the roll.
     Refused,
+    /// The register's count will refuse the list if it has a row too many.
+    Counted,
     /// A desk's list names members who may well be two, and `parmix issuer add` judges each new one by itself.
     Allowed,
 }
@@ -63,6 +68,7 @@ impl List {
         for path in others {
             let other = read(path)?;
             list.table.append(&other.table)?;
+            list.doubtful.extend(other.doubtful.iter().map(|row| row + list.members.len()));
             list.members.extend(other.members);
         }
         list.refuse_repeats(twins).map(|()| list)
@@ -70,7 +76,8 @@ impl List {
 
     /// The members that `round.toml` names. The first issuer wrote that file, so it has no say in the second's list.
     pub fn of_issuer(plan: &Plan, issuer: IssuerId) -> Result<Self> {
-        let read = |paths: &[PathBuf]| Self::read_all(paths, &plan.id_column, Twins::Refused);
+        let twins = if plan.member_count.is_some() { Twins::Counted } else { Twins::Refused };
+        let read = |paths: &[PathBuf]| Self::read_all(paths, &plan.id_column, twins);
         let list = match plan.members.as_ref().filter(|_| issuer == IssuerId(0)) {
             None => read(&[usual_file()?]),
             Some(Members::List(path)) => read(std::slice::from_ref(path)),
@@ -87,8 +94,22 @@ impl List {
                 list.table.name(),
                 list.members.len()
             );
+        } else {
+            list.refuse_doubtful(STATE_THE_COUNT)?;
         }
         Ok(list)
+    }
+
+    /// For a list whose rows will each get a vote. `way_out` says what to do about one that is a member after all.
+    pub fn refuse_doubtful(&self, way_out: &str) -> Result<()> {
+        let problems = self.doubtful.iter().map(|&row| {
+            format!(
+                "{}: {:?} looks like a note or a total, and not a member; take the row out. If it is a member, {way_out}",
+                self.table.place(row),
+                self.given_id(row)
+            )
+        });
+        self.table.refuse(&Vec::from_iter(problems))
     }
 
     pub fn of_ids(ids: impl IntoIterator<Item: AsRef<str>>, id_column: &str) -> Result<Self> {
@@ -108,6 +129,7 @@ impl List {
             table: whole.table.select(whole.id_column, picks)?,
             id_column: whole.id_column,
             members,
+            doubtful: Vec::new(),
         })
     }
 
@@ -181,6 +203,7 @@ impl List {
         let id_column = table.column(heading)?;
         let pattern = from_file.then(|| Pattern::of(&table, id_column));
         let (mut members, mut problems) = (Vec::with_capacity(table.rows().len()), Vec::new());
+        let mut doubtful = Vec::new();
         for (at, row) in table.rows().enumerate() {
             let id = normalised(row.cell(id_column));
             let problem = if id.is_empty() {
@@ -193,18 +216,19 @@ impl List {
                     row.cell(id_column)
                 ))
             } else {
-                pattern.as_ref().and_then(|it| it.objection(at, row, &id)).or_else(|| {
+                pattern.as_ref().and_then(|it| it.objection(row, &id)).or_else(|| {
                     id.contains(|it: char| it.is_ascii_control() || it == '"').then(|| {
                         format!("its {heading} has several lines, a quote or a control character")
                     })
                 })
             };
             problems.extend(problem.map(|problem| format!("{}: {problem}", table.place(at))));
+            doubtful.extend(pattern.iter().filter(|it| it.is_doubtful(at, row, &id)).map(|_| at));
             members.push(Member { id: id.into_bytes() });
         }
         table.refuse(&problems)?;
         ensure!(!members.is_empty(), "{} lists no members", table.name());
-        Ok(Self { table, id_column, members })
+        Ok(Self { table, id_column, members, doubtful })
     }
 
     /// Refuses an id that comes twice, also as a spreadsheet may have spelled it.
@@ -222,9 +246,12 @@ impl List {
             let mut spellings = Vec::new();
             for &(_, row) in alike {
                 let is_twin = |&&first: &&usize| {
-                    twins == Twins::Refused
-                        && ids::bare(id(first)) == ids::bare(id(row))
-                        && !self.are_two_people(first, row)
+                    let are_two = match twins {
+                        Twins::Refused => false,
+                        Twins::Counted => self.may_be_two_people(first, row),
+                        Twins::Allowed => true,
+                    };
+                    !are_two && ids::bare(id(first)) == ids::bare(id(row))
                 };
                 if let Some(&first) = spellings.iter().find(|&&first| id(first) == id(row)) {
                     problems.push((
@@ -235,7 +262,7 @@ impl List {
                     let [own, other] = [row, first].map(|row| self.given_id(row));
                     problems.push((row, format!(
                         "{own:?} is the same number as {other:?} on {}; take one out. If they are two people, \
-                         list them in one file, with their names, and with ids that differ at least by a leading zero",
+                         list them in one file, with their names, and {STATE_THE_COUNT}",
                         self.table.place(first)
                     )));
                 } else {
@@ -249,16 +276,14 @@ impl List {
         self.table.refuse(&Vec::from_iter(problems))
     }
 
-    /// Whether two rows whose ids are the same number show that they are different members. One export spells all
+    /// Whether two rows whose ids are the same number may be different members. One export spells all
     /// its ids one way, so there `01` and `1` can be two.
-    fn are_two_people(&self, one: usize, other: usize) -> bool {
+    fn may_be_two_people(&self, one: usize, other: usize) -> bool {
         let (Some(own), Some(theirs)) = (self.table.row(one), self.table.row(other)) else {
             return false;
         };
         let mut cells = own.cells().zip(theirs.cells()).enumerate();
-        let [own_id, their_id] = [one, other].map(|row| normalised(self.given_id(row)));
         self.table.file_of(one) == self.table.file_of(other)
-            && own_id.trim_start_matches('0') == their_id.trim_start_matches('0')
             && cells.any(|(at, (own, theirs))| at != self.id_column && !names::same(own, theirs))
     }
 }

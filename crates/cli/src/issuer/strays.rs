@@ -1,15 +1,16 @@
 //! Rows of a list that are no members: totals, footers, rules, and the headings of a list that was joined on.
 //!
 //! Each would get a code, and count towards every share of the roll. A member who is taken for one is refused with
-//! the way out, and never dropped.
+//! the way out, and never dropped. Looks are only a guess, so a `member_count` that agrees with the list overrules them.
 
+use super::ids;
 use crate::{
     names::normalised,
     table::{Row, Table},
 };
 
 /// How spreadsheets and reports begin a row of sums, in the languages that are most likely.
-const TOTALS: [&str; 20] = [
+const TOTALS: [&str; 21] = [
     "total",
     "totals",
     "subtotal",
@@ -25,13 +26,17 @@ const TOTALS: [&str; 20] = [
     "summa",
     "suma",
     "gesamt",
+    "insgesamt",
     "gesamtergebnis",
     "ergebnis",
     "anzahl",
     "i alt",
     "yhteensä",
 ];
-const FIX: &str = "take the row out";
+/// A count of the rows is looked for among so many at the end.
+const MAX_FOOTER_ROWS: usize = 3;
+/// Fewer rows than this show no pattern that a further one could break.
+const MIN_PATTERN_ROWS: usize = 3;
 
 /// What the rows of one file have in common.
 pub struct Pattern<'a> {
@@ -49,10 +54,9 @@ impl<'a> Pattern<'a> {
         Self { table, id_column, headings, has_codes: 2 * codes > table.rows().len() }
     }
 
-    /// Why the row at this position, which has this normalised id, is no member.
-    pub fn objection(&self, at: usize, row: Row<'_>, id: &str) -> Option<String> {
-        let (given, is_last) = (row.cell(self.id_column).trim(), at + 1 == self.table.rows().len());
-        let is_odd = self.has_codes && !is_code(id);
+    /// Why the row with this normalised id cannot be a member.
+    pub fn objection(&self, row: Row<'_>, id: &str) -> Option<String> {
+        let given = row.cell(self.id_column).trim();
         if self.repeats_headings(row, id) {
             return Some(
                 "it repeats the headings; take it out, or name each list's file in members".into(),
@@ -67,27 +71,42 @@ impl<'a> Pattern<'a> {
             );
         }
         if !id.contains(char::is_alphanumeric) {
-            return Some(format!("{given:?} is no id; {FIX}"));
+            return Some(format!("{given:?} is no id; take the row out"));
         }
-        let is_labelled = || row.cells().any(|cell| is_total(&normalised(cell)));
-        if ((is_odd || !self.has_words(row)) && begins_with_total(id))
-            || (is_last && self.has_only_a_label(row) && is_labelled())
-        {
-            return Some(format!("{given:?} looks like a total, and not a member; {FIX}"));
-        }
-        let lacks_what_all_have = || {
-            at > 1
-                && !self.has_words(row)
-                && self.table.rows().take(at).all(|it| self.has_words(it))
+        let is_total = (self.is_odd(id) || !self.has_words(row)) && begins_with_total(id);
+        is_total
+            .then(|| format!("{given:?} looks like a total, and not a member; take the row out"))
+    }
+
+    /// Whether the row at this position looks like a note or a total, as a member's may too.
+    pub fn is_doubtful(&self, at: usize, row: Row<'_>, id: &str) -> bool {
+        let (rows_left, above) = (self.table.rows().len() - at, self.table.rows().take(at));
+        let id_of = |row: Row<'_>| number(&normalised(row.cell(self.id_column)));
+        let count = number(id).filter(|&count| count <= at);
+
+        let is_note = self.is_odd(id) && (is_phrase(id) || !self.has_words(row));
+        let is_labelled =
+            || self.has_only_a_label(row) && row.cells().any(|cell| is_label(&normalised(cell)));
+        // Among consecutive numbers, an id may well equal its position.
+        let counts_the_rows = || {
+            let is_neighbour = |row| id_of(row).is_some_and(|other| other.abs_diff(at) == 1);
+            at >= MIN_PATTERN_ROWS && count == Some(at) && !self.table.rows().any(is_neighbour)
         };
-        if (is_odd && (is_phrase(id) || !self.has_words(row))) || (is_last && lacks_what_all_have())
-        {
-            return Some(format!(
-                "{given:?} looks like a note or a total, and not a member; {FIX}. If it is a member, give it an id \
-                 of one word, and a name in another column"
-            ));
-        }
-        None
+        let lacks_words =
+            || at > 1 && !self.has_words(row) && above.clone().all(|it| self.has_words(it));
+        let lacks_a_number = || {
+            at >= MIN_PATTERN_ROWS
+                && number(id).is_none()
+                && above.clone().all(|it| id_of(it).is_some())
+        };
+        is_note
+            || ((rows_left == 1 || count.is_some()) && is_labelled())
+            || (rows_left <= MAX_FOOTER_ROWS && counts_the_rows())
+            || (rows_left == 1 && (lacks_words() || lacks_a_number()))
+    }
+
+    fn is_odd(&self, id: &str) -> bool {
+        self.has_codes && !is_code(id)
     }
 
     /// The cells besides the id that have a letter, as a name or an address has.
@@ -135,6 +154,17 @@ fn is_phrase(id: &str) -> bool {
 
 fn is_total(cell: &str) -> bool {
     TOTALS.contains(&cell.trim_end_matches([':', ' ']))
+}
+
+/// Whether a cell names a sum, as "Total members" and the subtotal "North Count" do.
+fn is_label(cell: &str) -> bool {
+    is_total(cell)
+        || cell.starts_with("total ")
+        || [" total", " count", " result"].iter().any(|it| cell.ends_with(it))
+}
+
+fn number(id: &str) -> Option<usize> {
+    str::from_utf8(&ids::bare(id.as_bytes())).ok()?.parse().ok()
 }
 
 fn begins_with_total(id: &str) -> bool {

@@ -31,32 +31,35 @@ impl Role {
         match self {
             Self::For => {
                 "yes for aye yea infavour infavor agree accept approve oui pour ja dafur voor si sim afavor \
-                 favorevole kylla tak za ano да"
+                 favorevole kylla tak za ano igen evet да за ναι υπερ 賛成 赞成"
             }
             Self::Against => {
                 "no against nay oppose opposed disagree reject non contre nein dagegen nee tegen nei nej mot imot \
-                 imod nao contra encontra contrario ei nie przeciw ne нет"
+                 imod nao contra encontra contrario ei nie przeciw ne nem hayır нет против οχι κατα 反対 反对"
             }
             Self::Abstain => {
                 "abstain abstention abstentions abstaining blank neither neutral noopinion dontknow undecided blanc \
                  abstiens enthaltung onthouding blanco avsta avstar avholdende abstencion abstencao astenuto \
-                 astensione tyhja"
+                 astensione tyhja nopreference nosabe neseprononcepas"
             }
         }
     }
 
-    /// The role that a title states, as "No" and "No, I reject it" do.
+    /// The role that a title states by its opening, as "No opinion" does, or else by its first word, as "No thanks" does.
     fn stated_by(title: &str) -> Option<Self> {
-        let opening = skeleton(title.split([',', ':', '(', '–', '—']).next()?.split(" - ").next()?);
-        let opening = [opening.as_str(), opening.strip_prefix('i').unwrap_or_default()];
-        Self::ALL.into_iter().find(|role| role.titles().split(' ').any(|it| opening.contains(&it)))
+        let title = title.trim_start_matches(|it: char| !it.is_alphabetic());
+        let title = title.strip_prefix("I ").unwrap_or(title);
+        let opening = title.split([',', ':', '(', '–', '—']).next()?.split(" - ").next()?;
+        [opening, opening.split_whitespace().next()?].map(skeleton).iter().find_map(|words| {
+            Self::ALL.into_iter().find(|role| role.titles().split(' ').any(|it| it == words))
+        })
     }
 }
 
-/// A motion's options in the manifest's order. Without `roles` they must be in that order already, and a title that
-/// leaves doubt of it is refused.
+/// A motion's options in the manifest's order. Without `roles` they must be in that order already, and the titles
+/// must say so: the first two must state their roles, and none may state another.
 pub fn in_order(options: Vec<Choice>, roles: Option<&[Role]>) -> Result<Vec<Choice>> {
-    const FIX: &str = "say what each option counts as, in their order, as in roles = [\"for\", \"abstain\", \"against\"]";
+    const FIX: &str = "say what each option counts as, in their order, as in roles = [\"against\", \"for\"]; a third is \"abstain\"";
     if let Some(roles) = roles {
         ensure!(roles.len() == options.len(), "roles must give one role for each option");
         let mut paired = Vec::from_iter(roles.iter().copied().zip(options));
@@ -67,8 +70,9 @@ pub fn in_order(options: Vec<Choice>, roles: Option<&[Role]>) -> Result<Vec<Choi
         );
         return Ok(Vec::from_iter(paired.into_iter().map(|(_, option)| option)));
     }
-    let mut is_certain = options.len() != Role::ALL.len();
+    let mut unstated = None;
     for (option, role) in options.iter().zip(Role::ALL) {
+        let mut is_certain = role == Role::Abstain;
         for (_, title) in option.title.wordings() {
             match Role::stated_by(title) {
                 Some(stated) if stated != role => bail!(
@@ -76,11 +80,14 @@ pub fn in_order(options: Vec<Choice>, roles: Option<&[Role]>) -> Result<Vec<Choi
                      abstain, or {FIX}",
                     role.in_words()
                 ),
-                stated => is_certain |= stated.is_some() && role != Role::For,
+                stated => is_certain |= stated.is_some(),
             }
         }
+        unstated = unstated.or((!is_certain).then_some((&*option.title, role)));
     }
-    ensure!(is_certain, "it is not certain which option is the abstention; {FIX}");
+    if let Some((title, role)) = unstated {
+        bail!("it is not certain that {title:?} is {}; {FIX}", role.in_words());
+    }
     Ok(options)
 }
 
@@ -103,15 +110,24 @@ mod tests {
             "Yes/I abstain",
             "Merge/Wait/No, stay",
             "Igen/Tartózkodom/Nem",
+            "Against the motion/For the motion",
+            "1. No/2. Yes",
+            "لا/نعم",
+            "No confidence/Confidence",
+            "Stay/Merge/Abstain",
         ] {
             assert!(
                 ordered(titles, None).unwrap_err().to_string().contains("roles = "),
                 "{titles}"
             );
         }
-        for titles in
-            ["Yes/No/Abstain", "Oui/Non", "No confidence/Confidence", "Merge/Stay/Abstain"]
-        {
+        for titles in [
+            "Yes/No/Abstain",
+            "Oui/Non/Ne se prononce pas",
+            "Yes/No/No opinion",
+            "Ναι/Όχι/Αποχή",
+            "I accept the offer/I reject it",
+        ] {
             assert_eq!(ordered(titles, None).unwrap(), titles);
         }
     }

@@ -69,6 +69,9 @@ fn a_total_a_footer_or_a_rule_is_refused_at_its_line() {
         "Page 1 of 1",
         "Made by Ann, 1 May,",
         "Summe:,,",
+        "3,members,",
+        "2,Total members,",
+        "Printed,8 January,by Sam",
     ] {
         let complaint = refusal_of(&desk, &format!("{CLEAN}{stray}\n"));
         assert!(complaint.contains("line 5: "), "{stray}: {complaint}");
@@ -77,6 +80,7 @@ fn a_total_a_footer_or_a_rule_is_refused_at_its_line() {
         ("id\n1\n2\n(2 rows)\n", 4),
         ("id,name\n1,Ada\nNorth,\n2,Bo\n", 3),
         ("id,name\nada,Ada\nTotal,1\nbo,Bo\n", 3),
+        ("id,name,branch\n11,Ada,N\n12,Bo,N\n2,,N Count\n13,Cy,S\n", 4),
         ("id,name\n--,----\n1,Ada\n", 2),
         ("1,Ada\nid,name\n2,Bo\n", 1),
         ("1,\nid,name\n2,Bo\n", 1),
@@ -102,8 +106,45 @@ fn an_id_that_a_spreadsheet_has_changed_gives_no_second_vote() {
                 .contains("line 5: a spreadsheet has turned")
         );
     }
-    desk.write("members.csv", &format!("{CLEAN}07,Dara,\n"));
-    assert!(desk.preview(PLAN).unwrap().contains("Members         4,"));
+    assert!(refusal_of(&desk, &format!("{CLEAN}01041,A. Müller,\n")).contains("the same number"));
+}
+
+#[test]
+fn a_member_who_looks_like_none_passes_only_with_the_registers_count() {
+    let desk = desk();
+    let counted = |count| desk.preview(&format!("{PLAN}member_count = {count}"));
+    for member in ["07,Dara,", "Flat 5,Dara,", "9,,", "3,Dara,"] {
+        assert!(refusal_of(&desk, &format!("{CLEAN}{member}\n")).contains("set member_count"));
+        assert!(counted(3).unwrap_err().contains("member_count says 3"), "{member}");
+        assert!(counted(4).unwrap().contains("Members         4,"), "{member}");
+    }
+    for stray in ["Total,3,", "07,Chen,3 High St"] {
+        desk.write("members.csv", &format!("{CLEAN}{stray}\n"));
+        assert!(counted(4).unwrap_err().contains("line 5: "), "{stray}");
+    }
+}
+
+#[test]
+fn a_workbook_gives_what_it_shows_or_says_what_it_cannot_give() {
+    let desk = desk();
+    let preview = |bytes: &[u8]| {
+        save(&desk, "members.xlsx", bytes);
+        desk.preview(PLAN)
+    };
+    _ = fs::remove_file(desk.0.path().join("members.csv"));
+    // A postcode with the format 00000, two merged addresses, and an address that is #N/A.
+    let shown = preview(include_bytes!("formats.xlsx")).unwrap();
+    assert!(shown.contains("Ann / 1 High St / 02134"), "{shown}");
+    assert!(
+        shown.contains("a spreadsheet's error, on line 3") && shown.contains("line 4"),
+        "{shown}"
+    );
+    // A last row of formulas, as a script writes them.
+    let complaint = preview(include_bytes!("not-calculated.xlsx")).unwrap_err();
+    assert!(complaint.contains("line 5: the formula in column 1 has no value"), "{complaint}");
+    // A stray cell in the last row and column.
+    let complaint = preview(include_bytes!("far-cell.xlsx")).unwrap_err();
+    assert!(complaint.contains("line 1048576: it has a cell in column 16384"), "{complaint}");
 }
 
 #[test]
