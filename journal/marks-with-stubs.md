@@ -8,7 +8,7 @@ So each mark had a fresh nonce, no second run ever said HAND OUT, and the clerk 
 **The cause.** Handing out a paper is an act outside the computer, and no answer can make it happen exactly once. It needs a token in the world that can be used only once.
 
 **The design.** The mark carries a desk's name, of 24 bytes, and the number of a stub. The board takes one mark for a slot, so one stub stands for that member's paper. The signature is deterministic:
-the same desk and stub get the same receipt from any folder, even after the close. Any other is refused, and a look-up shows which stub it was. The clerk hands out a paper if that stub is not signed off.
+the same desk and stub get the same receipt from any folder, even after the close. Any other is refused, and a look-up shows which stub it was. The clerk hands out a paper if that stub is not signed off for that member.
 The number goes on no ballot, since the board links it to a slot.
 
 **The defaults,** for `parmix issuer paper ID` as 0.3.0 documented it.
@@ -19,7 +19,7 @@ The number goes on no ballot, since the board links it to a slot.
   So once a line has been shown, the next run takes it for a second visit, and names the stub. `--stub` asks again.
 
 **Its limits.** A command that is killed between showing its line and noting that repeats the line, with the same stub. Two desks that are given one name and one stub for one member both hear HAND OUT.
-The board does not refuse one stub for two members: each still gets one paper, and the desk's own notes catch the slip. The board shows which desk served which slot, and in what order.
+The board does not refuse one stub for two members: the desk's own notes catch the slip unless they were restored, and [each still gets one paper](review-of-the-desks.md). The board shows which desk served which slot, and in what order.
 
 **What it costs.** A mark has 100 bytes, where it had 72. It is a new action, valid from version 4. The old one is valid only before that, so old records verify.
 

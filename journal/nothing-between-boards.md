@@ -16,6 +16,7 @@ and it does not matter whether it runs. A vote that must be held again is an unr
 | one folder | `letters.secret`, as before. `--unapproved` counts as letters |
 | a copy of the folder, or `--replaces` from another | the federation's folder, which notes either under a lock and refuses the other. `invite` used to ask whether the bodies had turned the correction down, and now refuses |
 | the second issuer makes letters first | a correction needs a new roll from the very folder that made the last. That refuses if it has letters, and otherwise notes that it never will |
+| only the federation's folder put back | the note in the round's own folder, if that is where it was |
 | both folders put back from before the letters | `propose` and `approve` refuse once T+1 servers show a ballot or a change. Before that only the organiser knows, and `propose` asks |
 
 At first the first issuer gave its round up as soon as it wrote the correction's handover. If the second then refused, the round had the second's letters and could get neither the first's nor a correction.

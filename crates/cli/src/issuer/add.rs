@@ -9,7 +9,7 @@ use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 
 use super::{
     deliver::{IssueArgs, Issued},
-    desk::{Desk, Found, changeable_halves, each, may_be_void},
+    desk::{CATCH_UP_PAUSES_MS, Desk, Found, changeable_halves, each, may_be_void},
     ids::spellings,
     map::{Pseudonym, SlotNote},
     setback::Setback,
@@ -73,8 +73,12 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         slots.push((who, slot));
     }
     desk.announce()?;
-    let issued = each(slots, async |(who, slot)| {
-        Ok(Issued { credential: desk.add(who, slot?).await?, is_left_over: false })
+    let added = each(slots, async |(who, slot)| Ok((who, desk.add(who, slot?).await?))).await;
+    desk.refresh();
+    let issued = each(added, async |added: Result<_, Setback>| {
+        let (who, credential) = added?;
+        withdraw_if_added_twice(&desk, who, credential.member()).await?;
+        Ok(Issued { credential, is_left_over: false })
     });
     let issued = issued.await;
     let news = match (desk.client.round().issuer_count(), desk.map.id) {
@@ -83,6 +87,26 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     };
     let list = desk.list_digest("add");
     args.issue.deliver(&mut desk, &hosts, out, issued, list, news)
+}
+
+/// The board does not know who has a slot, so two desks at once can give a person two. Each looks again once its own
+/// addition is on the board, and before it shows the code. The later one then sees the earlier, and both may.
+async fn withdraw_if_added_twice(
+    desk: &Desk,
+    who: &Pseudonym,
+    slot: MemberId,
+) -> Result<(), Setback> {
+    if desk.find_unnoted(who).await?.is_none_or(|(_, state)| desk.has_revoked(&state)) {
+        return Ok(());
+    }
+    let withdraw = async {
+        let state = desk.look_up(slot).await?;
+        desk.revoke(slot, &changeable_halves(slot, state)?).await
+    };
+    match withdraw.await {
+        Err(unknown @ Setback::Unknown(_)) => Err(unknown),
+        outcome => Err(Setback::AddedTwice { is_withdrawn: outcome.is_ok() }),
+    }
 }
 
 /// A caller or a spreadsheet may have written an id's number another way, and its member must not get a second vote.
@@ -192,7 +216,7 @@ async fn is_free(desk: &Desk, slot: MemberId) -> Result<bool, Setback> {
 
 /// Servers may be a moment behind the first issuer's receipt, so a missing key is never a refusal.
 async fn await_first_issuer(desk: &Desk, slot: MemberId) -> Result<(), Setback> {
-    for pause_ms in [0, 100, 200, 400, 800, 1600] {
+    for pause_ms in CATCH_UP_PAUSES_MS {
         tokio::time::sleep(std::time::Duration::from_millis(pause_ms)).await;
         if let Slot::Unused { halves, .. } = desk.look_up(slot).await?
             && let Some(first) = halves.first().filter(|half| half.version > 0)

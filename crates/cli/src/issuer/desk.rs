@@ -1,7 +1,7 @@
 //! What the commands for single members share: finding a person's slot, and sending a change.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::HashSet,
     future::ready,
     path::{Path, PathBuf},
@@ -32,6 +32,8 @@ use crate::{
 
 /// How many members are worked on at once. A server takes 256 changes from one address.
 const AT_ONCE: usize = 64;
+/// How long to wait between tries for servers that are a moment behind a receipt.
+pub const CATCH_UP_PAUSES_MS: [u64; 6] = [0, 100, 200, 400, 800, 1600];
 /// The salt of a key whose credential is never shown.
 pub const NOBODY: &[u8] = b"nobody";
 
@@ -59,6 +61,8 @@ pub struct Desk {
     pub plan: Plan,
     /// The changes that this command has found on the board, or put there.
     confirmed: RefCell<Vec<SignedChange>>,
+    /// The latest block of which this command has a receipt.
+    height: Cell<u64>,
     /// See [`Self::unnoted_slots`].
     unnoted: OnceCell<Result<Vec<(MemberId, Slot)>, Setback>>,
 }
@@ -97,6 +101,7 @@ impl Desk {
             list,
             plan,
             confirmed: RefCell::default(),
+            height: Cell::default(),
             unnoted: OnceCell::new(),
         })
     }
@@ -104,6 +109,11 @@ impl Desk {
     /// As [`Self::open`], for a command that changes the roll.
     pub async fn open_to_change(args: &Args) -> Result<Self> {
         let desk = Self::open(args)?;
+        // Such a board takes no stub and may lose changes, and the program that copes with that cannot read newer notes.
+        ensure!(
+            desk.client.round().manifest().version >= 4,
+            "parmix 0.3.0 proposed this round, so change its roll with that version; nothing was changed"
+        );
         // A round can be corrected until it has letters, and its correction would lack the change.
         ensure!(
             desk.map.has_letters(),
@@ -189,9 +199,24 @@ impl Desk {
     pub async fn has_noted_all(&self) -> bool {
         let members = self.client.round().manifest().members;
         let noted = self.map.confirmed().iter().filter(|it| !it.body.is_reissue(members)).count();
-        let statuses = self.client.statuses().await.into_iter();
-        let counts = statuses.map(|it| it.ok()?.roll_changes.get(self.map.id.index()).copied());
-        self.client.attested(counts).is_some_and(|count| count as usize <= noted)
+        for pause_ms in CATCH_UP_PAUSES_MS {
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+            // A count that lacks a change of this command's would hide one of another desk's.
+            let counts = self.client.statuses().await.into_iter().map(|status| {
+                let status = status.ok().filter(|it| it.height >= self.height.get())?;
+                status.roll_changes.get(self.map.id.index()).copied()
+            });
+            if let Some(count) = self.client.attested(counts) {
+                return count as usize <= noted;
+            }
+        }
+        false
+    }
+
+    /// Has later searches ask the board again what other desks have added.
+    pub fn refresh(&mut self) {
+        self.map.note_confirmed(self.confirmed.take());
+        self.unnoted = OnceCell::new();
     }
 
     /// Whether this issuer has revoked its half of a late slot after giving it a key that nobody has.
@@ -213,15 +238,28 @@ impl Desk {
     }
 
     pub async fn find(&self, who: &Pseudonym) -> Result<Found, Setback> {
-        let mut found = self.find_in_notes(who).await?;
+        let found = self.find_in_notes(who).await?;
         if found.slot.as_ref().is_some_and(|(_, state)| !self.has_revoked(state)) {
             return Ok(found);
         }
         // The notes may be from a backup, or another desk may have added this person.
+        Ok(match self.find_unnoted(who).await? {
+            // To finish an addition now would give the person a second vote.
+            Some(live) if !self.has_revoked(&live.1) => {
+                Found { slot: Some(live), unfinished: None }
+            }
+            revoked => Found { slot: revoked.or(found.slot), ..found },
+        })
+    }
+
+    /// A slot that the board has given this person, and of which these notes know nothing. One that this issuer has
+    /// not revoked comes first.
+    pub async fn find_unnoted(&self, who: &Pseudonym) -> Result<Option<(MemberId, Slot)>, Setback> {
+        let mut found = None;
         for (slot, state) in self.unnoted_slots().await? {
             // The slot is filled, so this only asks whether this very addition has a receipt.
             match self.client.change(&self.addition(who, *slot).1).await {
-                Outcome::Receipt(_) => found.slot = Some((*slot, state.clone())),
+                Outcome::Receipt(_) => found = Some((*slot, state.clone())),
                 Outcome::Refused(_) => continue,
                 Outcome::Unknown(failures) => return Err(Setback::Unknown(failures.to_string())),
             }
@@ -232,7 +270,7 @@ impl Desk {
         Ok(found)
     }
 
-    fn has_revoked(&self, state: &Slot) -> bool {
+    pub fn has_revoked(&self, state: &Slot) -> bool {
         matches!(state, Slot::Unused { halves, .. } if self.own(halves).revoked)
     }
 
@@ -328,6 +366,30 @@ impl Desk {
         self.send(&change).await.map(|()| credential)
     }
 
+    /// Revokes this issuer's half. Returns whether it is void, as [`Self::is_void`] means it.
+    pub async fn revoke(&self, slot: MemberId, halves: &[HalfState]) -> Result<bool, Setback> {
+        let own = self.own(halves);
+        if own.revoked {
+            let is_void = self.is_void(slot, own).await?;
+            // The run that made it may have had no answer.
+            self.confirm(self.map.issuer.revoke(self.client.round().id(), slot, own.version));
+            return Ok(is_void);
+        }
+        let mut version = own.version;
+        // The second issuer cannot revoke a late slot that it has not filled, and may yet fill it. A key that nobody
+        // has keeps that slot from ever voting.
+        let is_late = slot.0 >= self.client.round().manifest().members;
+        if is_late && halves.iter().any(|half| half.version == 0) {
+            match self.issue(slot, version, NOBODY).await {
+                Ok(_) => version += 1,
+                Err(Setback::Refused(_)) => return Err(Setback::HalfAdded(self.place(slot))),
+                Err(setback) => return Err(setback),
+            }
+        }
+        self.send(&self.map.issuer.revoke(self.client.round().id(), slot, version)).await?;
+        Ok(version > own.version)
+    }
+
     /// This issuer's half.
     pub fn own(&self, halves: &[HalfState]) -> HalfState {
         halves.get(self.map.id.index()).copied().unwrap_or_default()
@@ -336,7 +398,8 @@ impl Desk {
     /// Succeeds once the change is on the board.
     pub async fn send(&self, change: &SignedChange) -> Result<(), Setback> {
         match self.client.change(change).await {
-            Outcome::Receipt(_) => {
+            Outcome::Receipt(receipt) => {
+                self.height.set(self.height.get().max(receipt.inclusion.header.height));
                 self.confirm(change.clone());
                 Ok(())
             }

@@ -19,7 +19,7 @@ use serde_json::json;
 use super::{
     desk::{Desk, NOBODY, each, may_be_void},
     list::List,
-    map::{Map, Pseudonym},
+    map::{self, Map, Pseudonym},
     setback::Setback,
 };
 use crate::{
@@ -34,6 +34,8 @@ use crate::{
 };
 
 const PATIENCE_S: u16 = 60;
+const IF_LOST: &str =
+    "If the board is lost for good, --from-notes goes by what was confirmed to this folder";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,14 +44,27 @@ pub struct Args {
     /// A list of late members, as given to `parmix issuer add`. Their rows are copied from it
     #[arg(long, value_name = "FILE")]
     late: Vec<PathBuf>,
+    // Gives a list when every node has lost the board. Off, since the notes lack what other desks did, and changes that
+    // had no answer. Use it when the board is gone for good. See journal/bug-286-an-export-drops-a-moved-member.md.
+    /// The board is lost for good: go by the changes that were confirmed to this folder, and ask no server
+    #[arg(long)]
+    from_notes: bool,
     #[command(flatten)]
     output: Output,
 }
 
-/// The round's verified record, or else its servers.
 struct Board<'a> {
     desk: &'a Desk,
-    record: Option<&'a Progress>,
+    source: Source<'a>,
+}
+
+/// What says which changes are on the board.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Record(&'a Progress),
+    Servers,
+    /// Those that were confirmed to this folder. Any other issuer is taken to have made the same.
+    Notes,
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
@@ -63,28 +78,53 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             return Ok(Exit::Wrong.into());
         };
         Some(verified)
+    } else if args.from_notes {
+        eprintln!(
+            "Warning: this list lacks what other desks did, and any change that had no certain answer."
+        );
+        None
     } else {
         eprintln!(
             "There is no folder {RECORD}, so this asks the servers. If the round is still open, the list can change."
         );
         None
     };
-    let issuer = Map::open(&round)?.id;
+    let (issuer, has_letters) = Map::open(&round).map(|map| (map.id, map.has_letters()))?;
+    // That version made a correction's letters only once its board had the changes of the round before.
+    if !has_letters && map::has_confirmed_a_change()? {
+        eprintln!(
+            "Warning: parmix 0.3.0 changed the roll before the letters. If the round was corrected since, this list lacks \
+             the changes that were not made again."
+        );
+    }
     let late = args.late.iter().map(|path| List::read(path, &plan.id_column));
     let (list, late) = (List::of_issuer(&plan, issuer)?, late.collect::<Result<Vec<_>>>()?);
-    let record = verified.as_ref().map(|verified| verified.record().progress());
+    let source = match &verified {
+        Some(verified) => Source::Record(verified.record().progress()),
+        None if args.from_notes => Source::Notes,
+        None => Source::Servers,
+    };
     block_on(async {
         let mut desk = Desk::with(plan, list, PATIENCE_S)?;
         desk.map.unlock();
-        write(args, &Board { desk: &desk, record }, &late).await
+        if let Source::Servers = source {
+            // Nodes that have all lost the board would show a roll that nobody has changed.
+            let heights = desk.client.statuses().await.into_iter().map(|it| Some(it.ok()?.height));
+            ensure!(
+                desk.client.attested(heights).is_some_and(|height| height > 0),
+                "nothing was written: too few servers show a block of this round. `parmix status --nodes` says why. {IF_LOST}"
+            );
+        }
+        write(args, &Board { desk: &desk, source }, &late).await
     })
 }
 
 async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<ExitCode> {
     let Board { desk, .. } = board;
     let (round, map, people) = (desk.client.round(), &desk.map, desk.people());
-    let in_words =
-        |setback: Setback| anyhow!("nothing was written: {}", setback.in_words(desk.terms()));
+    let in_words = |setback: Setback| {
+        anyhow!("nothing was written: {}. {IF_LOST}", setback.in_words(desk.terms()))
+    };
     let slots = Vec::from_iter(people.iter().filter_map(|who| map.people.slot(round, who)));
     ensure!(
         slots.len() == people.len() && slots.len() == round.manifest().members as usize,
@@ -118,10 +158,13 @@ async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<Ex
     // A move that the abort cut in half must not cost its member the vote.
     let (mut late, placed) =
         (Vec::from_iter(late.clone()), HashSet::<_>::from_iter(late.into_values()));
-    for (who, &to) in map.moving() {
+    for (who, &to) in map.moving().iter().chain(map.moved()) {
         let is_off_roll = map.people.slot(round, who).is_none_or(|slot| revoked.contains(&slot));
         if is_off_roll && !placed.contains(who) && candidates.contains(who) {
-            late.push((to, *who));
+            // Another desk may have revoked the member where they had moved to.
+            let has_left = map.moved().contains_key(who)
+                && board.has_revoked(who, to).await.map_err(in_words)?;
+            late.extend((!has_left).then_some((to, *who)));
         }
     }
     late.sort_unstable();
@@ -133,7 +176,7 @@ async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<Ex
     for (row, _) in table.rows().zip(&slots).filter(|(_, slot)| !revoked.contains(slot)) {
         csv.row(row.cells())?;
     }
-    let mut bare = Vec::new();
+    let (mut bare, mut half_moved) = (Vec::new(), Vec::new());
     for &(slot, ref who) in &late {
         let mut row = Vec::new();
         for heading in table.headings() {
@@ -161,6 +204,10 @@ async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<Ex
         if let Some(column) = &desk.plan.constituency_column {
             set(column, map.people.home_of(round, slot));
         }
+        if !placed.contains(who) {
+            let id = table.position(&desk.plan.id_column)?.and_then(|at| row.get(at));
+            half_moved.extend(id.map(|id| printable(id)));
+        }
         csv.row(&row)?;
     }
     files::create_secret(&args.file, &csv.finish()?)?;
@@ -169,6 +216,13 @@ async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<Ex
         eprintln!(
             "Warning: only the ids of these late members are known, so fill in their rows: {}.",
             some_of(&bare)
+        );
+    }
+    if !half_moved.is_empty() {
+        eprintln!(
+            "Warning: these were revoked with --to and not added, and are listed where they were to go: {}. Take out \
+             any who have left since.",
+            some_of(&half_moved)
         );
     }
     let members = slots.len() - revoked.len() + late.len();
@@ -187,15 +241,38 @@ async fn write(args: &Args, board: &Board<'_>, late_lists: &[List]) -> Result<Ex
 }
 
 impl Board<'_> {
-    /// Whether a slot's member is entitled to vote, or has voted.
-    async fn has_vote(&self, slot: MemberId) -> Result<bool, Setback> {
-        let halves = match self.record {
-            Some(record) => record.credentials().halves(slot).map(HalfState::from).collect(),
-            None => match self.desk.look_up(slot).await? {
-                Slot::Used(_) => return Ok(true),
+    /// A slot's halves, unless the servers show its ballot instead.
+    async fn halves(&self, slot: MemberId) -> Result<Option<Vec<HalfState>>, Setback> {
+        Ok(Some(match self.source {
+            Source::Record(record) => {
+                record.credentials().halves(slot).map(HalfState::from).collect()
+            }
+            Source::Servers => match self.desk.look_up(slot).await? {
+                Slot::Used(_) => return Ok(None),
                 Slot::Unused { halves, .. } => halves,
             },
-        };
+            Source::Notes => {
+                let mut own = HalfState::default();
+                for SignedChange { body, .. } in self.desk.map.confirmed_in(slot) {
+                    own.version = own
+                        .version
+                        .max(body.version + u8::from(matches!(body.action, Action::Issue(_))));
+                    own.revoked |= body.action == Action::Revoke;
+                }
+                vec![own; self.desk.client.round().issuer_count()]
+            }
+        }))
+    }
+
+    /// Whether this issuer has added this person to a late slot, and revoked it.
+    async fn has_revoked(&self, who: &Pseudonym, slot: MemberId) -> Result<bool, Setback> {
+        let is_revoked = self.halves(slot).await?.is_some_and(|it| self.desk.own(&it).revoked);
+        Ok(is_revoked && self.holds(&self.desk.addition(who, slot).1).await?)
+    }
+
+    /// Whether a slot's member is entitled to vote, or has voted.
+    async fn has_vote(&self, slot: MemberId) -> Result<bool, Setback> {
+        let Some(halves) = self.halves(slot).await? else { return Ok(true) };
         let (round, own) = (self.desk.client.round(), self.desk.own(&halves));
         let is_late = slot.0 >= round.manifest().members;
         if halves.iter().all(|half| half.revoked)
@@ -209,27 +286,29 @@ impl Board<'_> {
 
     /// Whether the board has this very change. Its half must be past the change's version, so that asking makes none.
     async fn holds(&self, change: &SignedChange) -> Result<bool, Setback> {
-        if let Some(record) = self.record {
-            return Ok(record.credentials().place_of(change).is_some());
-        }
-        match self.desk.send(change).await {
-            Err(unknown @ Setback::Unknown(_)) => Err(unknown),
-            sent => Ok(sent.is_ok()),
+        match self.source {
+            Source::Record(record) => Ok(record.credentials().place_of(change).is_some()),
+            Source::Servers => match self.desk.send(change).await {
+                Err(unknown @ Setback::Unknown(_)) => Err(unknown),
+                sent => Ok(sent.is_ok()),
+            },
+            Source::Notes => Ok(self.desk.map.confirmed_in(change.body.member).contains(change)),
         }
     }
 
     async fn revoked_on_roll(&self) -> Result<HashSet<MemberId>, Setback> {
         let members = self.desk.client.round().manifest().members;
         // A revocation takes every issuer, and asking the servers about a whole roll takes hours.
-        let doubtful: Vec<_> = if self.record.is_none() && self.desk.has_noted_all().await {
-            let noted = self.desk.map.confirmed().iter().map(|it| it.body);
-            noted
-                .filter(|it| it.action == Action::Revoke && it.member.0 < members)
-                .map(|it| it.member)
-                .collect()
-        } else {
-            (0..members).map(MemberId).collect()
-        };
+        let doubtful: Vec<_> =
+            if matches!(self.source, Source::Servers) && self.desk.has_noted_all().await {
+                let noted = self.desk.map.confirmed().iter().map(|it| it.body);
+                noted
+                    .filter(|it| it.action == Action::Revoke && it.member.0 < members)
+                    .map(|it| it.member)
+                    .collect()
+            } else {
+                (0..members).map(MemberId).collect()
+            };
         self.slots_where(doubtful, false).await.map(HashSet::from_iter)
     }
 

@@ -216,6 +216,12 @@ pub fn note_replaced(rounds: &[RoundId]) -> Result<()> {
     notebook.append(&Vec::from_iter(rounds.iter().copied().map(Note::Replaced)))
 }
 
+/// Whether any round's board has confirmed a change to this folder.
+pub fn has_confirmed_a_change() -> Result<bool> {
+    let secrets: Secrets = notebook::read(Path::new(FILE))?;
+    Ok(secrets.notes.iter().any(|note| matches!(note, Note::Confirmed(..))))
+}
+
 /// What the file says of one round. It is locked: one command at a time may use it.
 pub struct Map {
     /// Signs changes, and is the source of the credentials that they issue.
@@ -231,6 +237,8 @@ pub struct Map {
     set_aside: HashMap<MemberId, Pseudonym>,
     /// With a late slot of the constituency that each is moving to.
     moving: HashMap<Pseudonym, MemberId>,
+    /// With the slot that has since been set aside for each.
+    moved: HashMap<Pseudonym, MemberId>,
     undelivered: HashMap<MemberId, Vec<Reissue>>,
     shown: HashMap<MemberId, (u8, Digest)>,
     /// With the number of reissues that had been delivered by then.
@@ -306,6 +314,7 @@ impl Map {
             late: HashMap::new(),
             set_aside: HashMap::new(),
             moving: HashMap::new(),
+            moved: HashMap::new(),
             undelivered: HashMap::new(),
             shown: HashMap::new(),
             done_in: HashMap::new(),
@@ -394,6 +403,11 @@ impl Map {
         &self.moving
     }
 
+    /// Each member who was moving and has had a slot set aside since, and that slot. The board may not have agreed.
+    pub fn moved(&self) -> &HashMap<Pseudonym, MemberId> {
+        &self.moved
+    }
+
     /// The members for whom a place is kept among these `late` slots, until they are added.
     pub fn moving_to(&self, late: &Range<u32>) -> HashSet<Pseudonym> {
         let moving = self.moving.iter().filter(|(_, slot)| late.contains(&slot.0));
@@ -402,7 +416,7 @@ impl Map {
 
     /// Keeps a place for a member in the constituency of the late slot `to`, or nowhere.
     pub fn keep_place(&mut self, who: Pseudonym, to: Option<MemberId>) {
-        match (to, self.moving.get(&who).copied()) {
+        match (to, self.moving.get(&who).or(self.moved.get(&who)).copied()) {
             (Some(slot), _) => self.note(slot, SlotNote::Moving(who)),
             (None, Some(slot)) => self.note(slot, SlotNote::NotMoving(who)),
             (None, None) => {}
@@ -483,11 +497,13 @@ impl Map {
                 if let Entry::Vacant(free) = self.set_aside.entry(slot) {
                     free.insert(who);
                     self.late.entry(who).or_default().push(slot);
-                    self.moving.remove(&who);
+                    if self.moving.remove(&who).is_some() || self.moved.contains_key(&who) {
+                        self.moved.insert(who, slot);
+                    }
                 }
             }
-            SlotNote::Moving(who) => _ = self.moving.insert(who, slot),
-            SlotNote::NotMoving(who) => _ = self.moving.remove(&who),
+            SlotNote::Moving(who) => _ = (self.moved.remove(&who), self.moving.insert(who, slot)),
+            SlotNote::NotMoving(who) => _ = (self.moved.remove(&who), self.moving.remove(&who)),
             SlotNote::Reissuing(reissue) => self.undelivered.entry(slot).or_default().push(reissue),
             SlotNote::Showing { version, list } => {
                 self.shown.insert(slot, (version, list));

@@ -1,8 +1,8 @@
 //! `parmix issuer paper`.
 //!
 //! A mark names a desk and one of its numbered stubs, and the board takes one mark for a member. So one stub in the
-//! world stands for that member's paper. The desk hands the paper out if it has not yet used that stub, and can ask
-//! any number of times.
+//! world stands for that member's paper. The desk hands the paper out if it has not yet signed that stub off for that
+//! member, and can ask any number of times. A restored folder may give a number to a second member, who is owed a paper too.
 
 use std::{fs, path::Path, process::ExitCode};
 
@@ -75,7 +75,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         add_stub(&mut json, stub);
         let words = format!(
             "is marked for good, and the code is void. HAND OUT one paper ballot against {}, unless that stub is \
-             signed off already. Write \"Round {:.12}\" on the ballot, and no number",
+             signed off for this member already. Write \"Round {:.12}\" on the ballot, and no number",
             stub_in_words(stub),
             round.id()
         );

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::{
     add::next_free,
-    desk::{self, Desk, NOBODY, each},
+    desk::{self, Desk, each},
     report::conclude,
     setback::Setback,
 };
@@ -35,8 +35,13 @@ pub async fn run(Args { desk: args, to }: &Args) -> Result<ExitCode> {
     let vote = desk.terms().vote;
     let mut found = each(desk.people(), async |who| desk.changeable(&who).await).await;
     refuse_past_allowance(&desk, &mut found);
-    for (who, _) in desk.people().into_iter().zip(&found).filter(|(_, found)| found.is_ok()) {
-        desk.map.keep_place(who, to);
+    for (who, found) in desk.people().into_iter().zip(&found) {
+        // After the close, this still decides whether an export has the member.
+        let is_revoked =
+            matches!(found, Err(Setback::Sealed(_, halves)) if desk.own(halves).revoked);
+        if found.is_ok() || is_revoked {
+            desk.map.keep_place(who, to);
+        }
     }
     desk.announce()?;
     let reports = each(found, async |found| {
@@ -44,7 +49,7 @@ pub async fn run(Args { desk: args, to }: &Args) -> Result<ExitCode> {
             Err(Setback::Sealed(slot, halves)) if desk.own(&halves).revoked => (slot, halves, true),
             found => found.map(|(slot, halves)| (slot, halves, false))?,
         };
-        let is_void = revoke_half(&desk, slot, &halves).await?;
+        let is_void = desk.revoke(slot, &halves).await?;
         let mut others = halves.iter().enumerate().filter(|&(at, _)| at != desk.map.id.index());
         let (state, words) = if is_void || others.all(|(_, half)| half.revoked) {
             ("revoked", "is revoked".to_owned())
@@ -61,7 +66,9 @@ pub async fn run(Args { desk: args, to }: &Args) -> Result<ExitCode> {
     let reports = reports.await;
     for (who, report) in desk.people().into_iter().zip(&reports) {
         // A member whose revocation is refused cannot move.
-        if report.as_ref().is_err_and(|setback| !matches!(setback, Setback::Unknown(_))) {
+        let is_refused =
+            report.as_ref().is_err_and(|setback| !matches!(setback, Setback::Unknown(_)));
+        if is_refused && desk.map.moving().contains_key(&who) {
             desk.map.keep_place(who, None);
         }
     }
@@ -113,28 +120,4 @@ async fn refuse_without_places(desk: &Desk, name: &str) -> Result<MemberId> {
         }
     }
     Ok(MemberId(late.start))
-}
-
-/// Returns whether the half is void, as [`Desk::is_void`] means it.
-async fn revoke_half(desk: &Desk, slot: MemberId, halves: &[HalfState]) -> Result<bool, Setback> {
-    let own = desk.own(halves);
-    if own.revoked {
-        let is_void = desk.is_void(slot, own).await?;
-        // The run that made it may have had no answer.
-        desk.confirm(desk.map.issuer.revoke(desk.client.round().id(), slot, own.version));
-        return Ok(is_void);
-    }
-    let mut version = own.version;
-    // The second issuer cannot revoke a late slot that it has not filled, and may yet fill it. A key that nobody
-    // has keeps that slot from ever voting.
-    let is_late = slot.0 >= desk.client.round().manifest().members;
-    if is_late && halves.iter().any(|half| half.version == 0) {
-        match desk.issue(slot, version, NOBODY).await {
-            Ok(_) => version += 1,
-            Err(Setback::Refused(_)) => return Err(Setback::HalfAdded(desk.place(slot))),
-            Err(setback) => return Err(setback),
-        }
-    }
-    desk.send(&desk.map.issuer.revoke(desk.client.round().id(), slot, version)).await?;
-    Ok(version > own.version)
 }

@@ -40,6 +40,10 @@ pub enum Setback {
     ReissuedElsewhere,
     /// The member has this late slot, and its code may have been handed over. That is no failure.
     AddedBefore(MemberId),
+    /// Another desk has given the member another slot. This desk's has a code that nobody has seen.
+    AddedTwice {
+        is_withdrawn: bool,
+    },
     /// An earlier run for the same list gave this slot its new code. That is no failure.
     DoneBefore(MemberId),
     /// The other issuer may have voided this late slot.
@@ -65,7 +69,7 @@ impl Setback {
             ),
             Self::OnPaper(Some(stub)) => format!(
                 "this member is marked as voting on paper already, and can get no new code. Their paper goes with {}, \
-                 and only that desk may hand it out. If that stub is unused, it can ask again, naming both with --desk and --stub",
+                 and only that desk may hand it out. If it has not, it can ask again, naming both with --desk and --stub",
                 stub_in_words(*stub)
             ),
             Self::OnPaper(None) => "this member is marked as voting on paper already, and can get no new code. \
@@ -113,6 +117,13 @@ impl Setback {
                 "was added before ({number} {slot}). Their code may have been handed over, so it is not shown again. \
                  If they lack it, use `parmix issuer reissue`"
             ),
+            Self::AddedTwice { is_withdrawn: true } => "another desk added this member in the same moment, so this \
+                desk's addition is revoked. Run this again at one desk, which says whether they have a vote"
+                .into(),
+            Self::AddedTwice { is_withdrawn: false } => "another desk added this member in the same moment, and this \
+                desk's addition could not be revoked. Nobody has its code. Give this member no code or paper from \
+                this folder, or they would have two votes"
+                .into(),
             Self::DoneBefore(_) => {
                 "got a new code from an earlier run for this list, and keeps that one. To replace it, name this \
                  member apart"

@@ -429,7 +429,12 @@ impl Office {
     /// sides of that rule.
     pub fn refuse_to_correct_letters(&self, old: RoundId) -> Result<()> {
         for round in [vec![old], self.replaced_by(old)?].concat() {
-            ensure!(!self.proposed(round)?.has_letters, "{}", too_late_to_correct(round));
+            let proposed = self.proposed(round)?;
+            // This folder may be from before the letters, while the round's own is where it was.
+            let copy = Path::new(&proposed.folder).join(PROPOSED).join(round.to_string());
+            let has_letters =
+                proposed.has_letters || read_json(&copy).is_ok_and(|it: Proposed| it.has_letters);
+            ensure!(!has_letters, "{}", too_late_to_correct(round));
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use parmix_api::Status;
-use parmix_client::{Client, Options};
+use parmix_client::{Client, Options, printable};
 use parmix_protocol::{IssuerId, Round, Stage};
 use parmix_server::unix_ms;
 use serde_json::json;
@@ -96,11 +96,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if key_receipt.is_empty() && !unapproved {
         eprintln!("Asking the nodes whether the round has started...");
         let Some(receipt) = block_on(fetch_key_receipt(&round))? else {
-            let status = block_on(fetch_status(&round, Duration::ZERO));
-            if status.is_ok_and(|status| status.stage == Stage::Aborted) {
-                return Ok(aborted());
+            match block_on(fetch_status(&round, Duration::ZERO)) {
+                Ok(status) if status.stage == Stage::Aborted => return Ok(aborted()),
+                Ok(Status { stalled: Some(stalled), .. }) if stalled.for_good => eprintln!(
+                    "Nothing was written. A node says that {}.\nCheck that with `parmix status --nodes`. For a new \
+                     round, change a time in {}, and run `parmix propose`.",
+                    printable(&stalled.message),
+                    plan::FILE
+                ),
+                _ => eprintln!("{}", waiting(&round)),
             }
-            eprintln!("{}", waiting(&round));
             return Ok(Exit::Unavailable.into());
         };
         key_receipt = receipt;

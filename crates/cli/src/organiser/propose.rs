@@ -30,6 +30,7 @@ use crate::{
     issuer::{
         letters,
         list::List,
+        map,
         roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
     },
     output::{Output, confirm, count, node_name, node_names, utc},
@@ -88,6 +89,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             round
         }
         Some(round) if letters_are_made => {
+            ensure!(
+                round.manifest().version >= 4,
+                "parmix 0.3.0 proposed this round, so only that version can send it again; nothing was sent"
+            );
             bail!(
                 "{} has changed; undo that, since {}",
                 plan::FILE,
@@ -101,6 +106,14 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             let replaces = to_replace(&office, earlier.as_ref().map(Round::id), replaces)?;
             if let Some(old) = replaces {
                 office.refuse_to_correct_letters(old)?;
+            }
+            if earlier.is_some() {
+                ensure!(
+                    !map::has_confirmed_a_change()?,
+                    "parmix 0.3.0 has changed the roll from this folder, and a correction would undo that. Go on with \
+                     that version. Or have the bodies abort the round, put those changes in the list, and begin a new \
+                     vote with `parmix new FOLDER`"
+                );
             }
             // This folder and the federation's may both be from before the letters.
             if let Some(round) = earlier {

@@ -5,7 +5,7 @@ use crate::{
     guide::{Desk, cell},
     office::{
         await_all_servers, extend, invited_vote, invited_vote_with_two_issuers, issuer, link,
-        links, lose_every_journal, new_vote, open, propose, start, votes,
+        links, lose_every_journal, new_vote, open, propose, restart_all, start, votes,
     },
 };
 use serde_json::Value;
@@ -191,10 +191,7 @@ fn an_addition_that_was_cut_short_does_not_fill_a_slot_that_the_other_issuer_has
     federation.nodes[2..].fill_with(|| None);
     issuer(&second, 4, &format!("{add} --patience 5"));
     // The two servers that took the addition forget it.
-    federation.nodes.fill_with(|| None);
-    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
-        *node = Some(body.start("serve"));
-    }
+    restart_all(&mut federation);
     assert_eq!(issuer(&first, 0, "revoke eve --patience 500")["state"], "revoked");
     await_all_servers(&federation);
     issuer(&second, 3, &add);

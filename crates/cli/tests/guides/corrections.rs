@@ -73,7 +73,9 @@ fn a_backup_of_both_folders_from_before_the_letters_replaces_no_round_that_is_in
     organiser.expect(0, "cp -r .. ../../backup && parmix invite");
     let in_backup =
         "cd ../../backup/vote && sed -i s/Annual/Annual,/ round.toml && echo yes | parmix propose";
-    // Only the organiser's yes is in the way while the board is blank.
+    assert!(organiser.expect(1, in_backup).contains(TOO_LATE));
+    // With the round's own folder out of reach, only the organiser's yes is in the way while the board is blank.
+    organiser.expect(0, "mv proposed elsewhere");
     let said = organiser.expect(
         0,
         &format!("cp -r ../../backup ../../again && {}", in_backup.replace("backup", "again")),
@@ -84,6 +86,42 @@ fn a_backup_of_both_folders_from_before_the_letters_replaces_no_round_that_is_in
     assert!(organiser.expect(1, in_backup).contains(TOO_LATE));
     let approve = format!("echo yes | parmix approve node --round {correction}");
     assert!(federation.bodies[0].expect(1, &approve).contains("whose letters are in use"));
+}
+
+#[test]
+fn a_round_with_a_receipt_is_not_replaced_and_is_kept_by_a_node_that_cannot_see_it() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.expect(0, "cp -r .. ../../backup && parmix invite && mv proposed elsewhere");
+    let mut backup = old.clone();
+    backup.dir = old.dir.join("../../backup/vote");
+    correct(&backup);
+    propose(&mut backup, 0, "");
+    assert!(votes(&old, &[&links(&old, "letters")["1"]]));
+    await_all_servers(&federation);
+    let approve = format!("echo yes | parmix approve node --round {}", backup.get("ROUND"));
+    assert!(federation.bodies[0].expect(1, &approve).contains("whose letters are in use"));
+
+    federation.nodes.fill_with(|| None);
+    let body = &federation.bodies[0];
+    body.expect(0, &format!("rm -r node/rounds/$ROUND/data && {approve}"));
+    body.expect(0, "cd node/rounds/$ROUND && test ! -e removed -a -e secrets/round.secret");
+}
+
+#[test]
+fn what_version_0_3_0_did_to_a_roll_is_neither_undone_nor_added_to() {
+    let federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
+    propose(&mut organiser, 0, "");
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/issuer-0.3.0");
+    organiser.expect(0, &format!("cp {fixture}/issuer.secret ."));
+    assert!(propose(&mut organiser, 1, "").contains("a correction would undo that"));
+
+    organiser.expect(0, &format!("cp {fixture}/issuer.secret {fixture}/manifest.json ."));
+    for command in ["paper 4", "add fay --constituency North"] {
+        let said = organiser.expect(1, &format!("parmix issuer {command} --patience 1"));
+        assert!(said.contains("with that version"), "{said}");
+    }
+    organiser.expect(0, &format!("cmp {fixture}/issuer.secret issuer.secret"));
 }
 
 #[test]
@@ -108,10 +146,14 @@ fn a_correction_needs_the_second_issuer_who_then_makes_no_letters_for_the_old_ro
 fn a_round_for_which_only_the_second_issuer_has_made_letters_is_not_corrected() {
     let (federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
     second.follow("invite");
+    let seconds_link = links(&second, "letters")["1"].clone();
     let (plan, roll) = (first.read("round.toml"), "roll.bin roll.json");
     first.expect(0, &format!("cp {roll} .."));
     correct(&first);
     assert!(propose(&mut first, 0, "").contains("to the second issuer"));
+    first.send("for-second-issuer.secret", &second, "for-second-issuer.secret");
+    assert!(second.expect(1, block("step=second-issuer")).contains("cannot be corrected"));
+    second.answer(0, "forget", "yes");
     first.send("for-second-issuer.secret", &second, "for-second-issuer.secret");
     assert!(second.expect(1, block("step=second-issuer")).contains("cannot be corrected"));
 
@@ -127,7 +169,7 @@ fn a_round_for_which_only_the_second_issuer_has_made_letters_is_not_corrected() 
     assert!(first.answer(4, "invite", "no").contains("Has it refused"));
     first.answer(0, "invite", "yes");
     open(&federation);
-    assert!(votes(&first, &[&links(&first, "letters")["1"], &links(&second, "letters")["1"]]));
+    assert!(votes(&first, &[&links(&first, "letters")["1"], &seconds_link]));
 }
 
 #[test]
@@ -325,4 +367,16 @@ fn a_round_that_was_aborted_before_it_had_a_key_is_not_waited_for() {
     }
     organiser.expect(5, "parmix status --watch");
     assert!(organiser.expect(5, "parmix invite").contains("was aborted"));
+}
+
+#[test]
+fn a_federation_s_folder_from_before_the_letters_lets_no_other_folder_correct_their_round() {
+    let (federation, organiser) = started_vote(toml::Table::new());
+    organiser.expect(0, "cp -r ../federation ../backup && cp -r . ../copy && parmix invite");
+    organiser.expect(0, "rm -r ../federation && mv ../backup ../federation");
+    let mut new = begin_again(&federation, &organiser, "again");
+    let replaces = format!("--replaces {}", organiser.get("ROUND"));
+    assert!(propose(&mut new, 1, &replaces).contains(TOO_LATE));
+    let in_copy = "cp round.toml ../copy && cd ../copy && echo yes | parmix propose";
+    assert!(new.expect(1, in_copy).contains(TOO_LATE));
 }

@@ -6,6 +6,7 @@
 mod casting;
 mod changes;
 mod corrections;
+mod desks;
 mod ending;
 mod extending;
 mod federation;

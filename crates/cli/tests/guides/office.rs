@@ -181,3 +181,22 @@ pub fn extend(federation: &mut Federation) -> jiff::Timestamp {
     }
     until
 }
+
+/// Leaves enough servers to answer a look-up, and too few nodes to take a change.
+pub fn stall(federation: &mut Federation) {
+    federation.nodes[3..].fill_with(|| None);
+}
+
+/// Starts the nodes that are down, and waits until all are ready.
+pub fn resume(federation: &mut Federation) {
+    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
+        node.get_or_insert_with(|| body.start("serve"));
+    }
+    federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/readyz""#));
+}
+
+/// The nodes forget the changes that were waiting for a block.
+pub fn restart_all(federation: &mut Federation) {
+    federation.nodes.fill_with(|| None);
+    resume(federation);
+}

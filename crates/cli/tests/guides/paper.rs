@@ -73,3 +73,12 @@ fn of_desks_that_ask_at_once_one_hands_out_each_paper() {
         assert_eq!((count("HAND OUT"), count("Their paper goes with stub")), (1, 2), "{lines:?}");
     }
 }
+
+#[test]
+fn a_member_who_gets_another_s_stub_from_a_restored_folder_is_still_owed_a_paper() {
+    let (_federation, organiser) = invited_vote(toml::Table::new());
+    organiser
+        .expect(0, "cp issuer.secret backup && parmix issuer paper 3 && cp backup issuer.secret");
+    let said = organiser.expect(0, "parmix issuer paper 4");
+    assert!(said.contains("stub 1 ") && said.contains("signed off for this member"), "{said}");
+}
