@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use fast_qr::{ECL, QRBuilder};
 use jiff::{Timestamp, tz::TimeZone};
@@ -241,7 +241,14 @@ impl Printer<'_> {
             latest => Some(latest_ms).filter(|&ms| ms > self.cutoff_ms).map(|ms| self.time(ms)).transpose()?,
         };
         let html = self.layout.templates.get_template(TEMPLATE_FILE)?.render(values);
-        html.context("letter.html cannot be filled in; is a column missing?")
+        let html = html.context("letter.html cannot be filled in; is a column missing?")?;
+        let words = Vec::from_iter(self.layout.template.split(|it: char| !it.is_alphanumeric()));
+        ensure!(
+            ["code", "link", "qr"].iter().any(|it| words.contains(it)),
+            "letter.html prints none of letter.code, letter.link and letter.qr, so nobody could vote by it; put one \
+             back, or delete the file to get the usual letter"
+        );
+        Ok(html)
     }
 
     /// The close. If the organiser chose the cutoff and not the close, the letter keeps the hour that was chosen.

@@ -284,3 +284,13 @@ fn a_plan_saved_on_windows_is_the_same_plan() {
             .contains("line 2: it cannot be read as text; save the file as UTF-8")
     );
 }
+
+#[test]
+fn a_letter_that_gives_no_way_to_vote_is_refused() {
+    let desk = Desk::with_manifest();
+    desk.write("letter.html", "");
+    assert!(desk.run(INVITE).unwrap_err().contains("nobody could vote by it"));
+    assert!(!desk.has("letters"));
+    desk.write("letter.html", "{% for it in letters %}{{ it.code }}{% endfor %}");
+    desk.run(INVITE).unwrap();
+}
