@@ -196,6 +196,12 @@ impl<'a> Layout<'a> {
     fn new(plan: &Plan, list: &'a List) -> Result<Self> {
         let (own, table) = (Path::new(TEMPLATE_FILE), list.table());
         let template = if own.exists() { files::read_text(own)? } else { TEMPLATE.into() };
+        let mut words = template.split(|it: char| !it.is_alphanumeric());
+        ensure!(
+            words.any(|word| ["code", "link", "qr"].contains(&word)),
+            "letter.html prints none of letter.code, letter.link and letter.qr, so nobody could vote by it; put one \
+             back, or delete the file to get the usual letter"
+        );
         for heading in table.headings().iter().filter(|it| address::prints(&template, it)) {
             // This refuses a heading that comes twice, as when an employer's name follows the member's.
             table.position(heading)?;
@@ -241,14 +247,7 @@ impl Printer<'_> {
             latest => Some(latest_ms).filter(|&ms| ms > self.cutoff_ms).map(|ms| self.time(ms)).transpose()?,
         };
         let html = self.layout.templates.get_template(TEMPLATE_FILE)?.render(values);
-        let html = html.context("letter.html cannot be filled in; is a column missing?")?;
-        let words = Vec::from_iter(self.layout.template.split(|it: char| !it.is_alphanumeric()));
-        ensure!(
-            ["code", "link", "qr"].iter().any(|it| words.contains(it)),
-            "letter.html prints none of letter.code, letter.link and letter.qr, so nobody could vote by it; put one \
-             back, or delete the file to get the usual letter"
-        );
-        Ok(html)
+        html.context("letter.html cannot be filled in; is a column missing?")
     }
 
     /// The close. If the organiser chose the cutoff and not the close, the letter keeps the hour that was chosen.

@@ -201,7 +201,8 @@ fn an_addition_that_was_cut_short_does_not_fill_a_slot_that_the_other_issuer_has
 #[test]
 fn an_id_with_other_leading_zeros_is_added_only_as_another_person() {
     let mut federation = Federation::set_up();
-    let mut organiser = new_vote(&federation, "vote", toml::toml! { late_members = 20 });
+    let mut organiser =
+        new_vote(&federation, "vote", toml::toml! { late_members = 20 member_count = 12 });
     let more = "0315,A,North\n007,B,North\n";
     organiser.write("members.csv", &(organiser.read("members.csv") + more));
     propose(&mut organiser, 0, "");

@@ -315,7 +315,7 @@ fn the_second_issuer_reads_its_own_list_whatever_the_first_names() {
     let federation = Federation::set_up();
     let settings = toml::toml! { second_issuer = "The scrutineers" members = "theirs.csv" };
     let (mut first, second) = (new_vote(&federation, "vote", settings), federation.desk("second"));
-    first.write("theirs.csv", &(first.read("members.csv") + "made-up,Nobody,North\n"));
+    first.write("theirs.csv", &(first.read("members.csv") + "99,Nobody,North\n"));
     propose(&mut first, 0, "");
     for file in ["for-second-issuer.secret", "round.toml", "members.csv", "theirs.csv"] {
         first.send(file, &second, file);

@@ -31,8 +31,10 @@ fn a_reissue_whose_codes_were_not_delivered_gives_them_again_and_spends_no_more(
 fn a_reissue_that_could_not_write_its_letters_voids_no_code() {
     let (federation, organiser) = invited_vote(toml::Table::new());
     organiser.expect(1, "trap '' XFSZ; ulimit -f 0; parmix issuer reissue 1 --out again");
-    organiser
-        .write("letter.html", "{% for letter in letters %}Dear {{ letter.nickname }}{% endfor %}");
+    organiser.write(
+        "letter.html",
+        "{% for letter in letters %}{{ letter.nickname }}: {{ letter.code }}{% endfor %}",
+    );
     organiser.expect(1, "parmix issuer reissue 2 --out again");
     organiser.expect(0, "test ! -e again -a ! -e .unfinished-letters");
     open(&federation);
