@@ -1,6 +1,6 @@
 # Bug 193: a second tap on Review cast the ballot unread
 
-2027-01-08. In force. Fixed.
+2027-01-08. In force. Fixed. The fix bred [bug 275](bug-275-a-tap-dropped-in-silence.md).
 
 **How it showed.** On a phone, with one question and the button low on the screen, Cast appeared where Review had been. A second tap 450 ms after the first cast the ballot, three times in three.
 

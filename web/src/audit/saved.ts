@@ -47,7 +47,10 @@ export function fromFolder(chosen: Iterable<File>): SavedFiles | Mischoice {
 export function withoutStrays(files: SavedFiles | Mischoice | undefined): SavedFiles | Mischoice {
   if (!Array.isArray(files)) return files ?? { cause: "notARecord", names: [] };
   const names = files.map(([name]) => name).filter((name) => !RECORD_FILE.test(name));
-  return names.length > 0 ? { cause: "strayFiles", names } : files;
+  if (names.length === 0) return files;
+  // In an archive of a folder above the record, the record's own files would be named as strays.
+  const hasBoard = files.some(([name]) => name === BOARD);
+  return hasBoard ? { cause: "strayFiles", names } : { cause: "notARecord", names: [] };
 }
 
 /** `undefined` unless it is a tar file that has files, and that unpacks to exactly those. */

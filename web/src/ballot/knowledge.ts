@@ -31,6 +31,7 @@ export class Knowledge {
   known: Known = UNKNOWN;
   #askAtMs = soon(ASK_MS);
   #waitMs = ASK_MS;
+  #askedAtMs = 0;
   #epochMs = Date.now() - performance.now();
   readonly #ticking = setInterval(() => this.#tick(), TICK_MS);
 
@@ -52,6 +53,7 @@ export class Knowledge {
   /** It takes the place of any look-up that is under way. */
   async ask(manner: Manner, failed?: (reply: Reply) => void): Promise<void> {
     const { credential } = this;
+    this.#askedAtMs = performance.now();
     const known = await this.servers.lookUp(credential.member, manner, { credential, failed });
     if (known.is !== "unknown") this.known = known;
     this.changed();
@@ -63,6 +65,12 @@ export class Knowledge {
     this.servers.stopLooking();
   }
 
+  /** Past the cutoff, an old "open, and no ballot" stands only as long as the servers repeat it. */
+  get #isUnanswered(): boolean {
+    const { isLooking, timing } = this.servers;
+    return isLooking && performance.now() - this.#askedAtMs > timing.lookUpMs;
+  }
+
   #tick(): void {
     const { clock, cutoff } = this.servers;
     const epochMs = Date.now() - performance.now();
@@ -70,6 +78,7 @@ export class Knowledge {
     this.#epochMs = epochMs;
     if (hasJumped) clock.forget();
     if (clock.nowMs() < cutoff.atMs) [this.#waitMs, this.#askAtMs] = [ASK_MS, soon(ASK_MS)];
+    else if (this.#isUnanswered) this.known = UNKNOWN;
     this.changed();
     if (this.servers.isLooking) return;
     if (hasJumped || (this.outlook === "due" && !document.hidden)) {

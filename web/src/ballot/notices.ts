@@ -56,6 +56,13 @@ export class Notices {
     });
   }
 
+  /** For a member who pressed Cast too early, and may wait on that screen. */
+  whenToReturn(): HTMLElement {
+    return this.#follow(h("p", { role: "status" }), () =>
+      t(this.knowledge.servers.hasOpened ? "early.opened" : "early.text"),
+    );
+  }
+
   /** The time left. It is empty unless a server has borne out the time, and names the clock unless T+1 have. */
   timer(): HTMLElement {
     return this.#follow(h("p", { role: "timer", class: "timer" }), () => {

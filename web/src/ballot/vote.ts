@@ -242,7 +242,7 @@ class Visit {
       back: change,
       body: [
         this.#notices.warning(),
-        h("p", {}, t("early.text")),
+        this.#notices.whenToReturn(),
         actions(button("primary", t("early.back"), change)),
       ],
     }));

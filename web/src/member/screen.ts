@@ -7,7 +7,7 @@ import type { Text } from "../protocol/api.ts";
 import { type Child, type Tone, button, fill, h } from "../ui/dom.ts";
 import { masthead } from "../ui/masthead.ts";
 import { prose } from "../ui/wording.ts";
-import { settle } from "./settling.ts";
+import { droppedTap, settle } from "./settling.ts";
 import { t } from "./text.ts";
 
 const TONES = {
@@ -44,7 +44,7 @@ const status = h("p", { role: "status", id: "standing" });
 const beside = h("div");
 const banner = h("div", {}, h("div", { class: "column" }, status, beside));
 const main = h("main", { class: "column" });
-fill(document.body, h("header", {}, top, banner), main);
+fill(document.body, h("header", {}, top, banner, droppedTap), main);
 
 let help: Text | undefined;
 let owner: ((isSending: boolean) => Child) | undefined;
@@ -88,6 +88,8 @@ export function show(draw: () => Screen): void {
     const { standing, title, body, aside, isSending = false, back } = draw();
     fill(top, masthead(t("brand"), t("language"), render));
     fill(beside, aside);
+    fill(droppedTap);
+    banner.style.minHeight = "";
     const heading = h("h1", { tabindex: -1, dir: "auto" }, title);
     fill(main, owner?.(isSending), heading, body, helpCard());
     restate(standing);
@@ -104,6 +106,8 @@ export function show(draw: () => Screen): void {
 export function amend(change: () => void): void {
   const place = () => main.querySelector("button.primary")?.getBoundingClientRect().top;
   const before = place();
+  // The countdown's words get shorter at the close, which is the worst moment to hold up Cast.
+  banner.style.minHeight = `${banner.getBoundingClientRect().height}px`;
   change();
   if (place() !== before) settle(main);
 }

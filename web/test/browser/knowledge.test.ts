@@ -39,6 +39,11 @@ test("a page that was opened early finds out by itself that voting has opened", 
   await page.goto(linkOf(4));
   await page.getByText("Voting opens on").waitFor();
   await fillIn(page, BALLOT);
+  const eager = (await fresh(t)).page;
+  await eager.goto(linkOf(3));
+  await review(eager, BALLOT);
+  await press(eager, "Cast my ballot");
+  await eager.getByText("Come back once it has opened").waitFor();
   await page.route("**/v1/**", (route) => route.abort());
   await cluster.open();
   await keepTime(page);
@@ -47,6 +52,11 @@ test("a page that was opened early finds out by itself that voting has opened", 
   await page.getByRole("timer").getByText("left").waitFor();
   assert.doesNotMatch(await page.innerText("main"), /opens on|opening was/);
   assert.ok(await page.getByLabel("Reject").isChecked());
+
+  // So does a member who pressed Cast too early, and has waited on that screen.
+  await keepTime(eager);
+  await eager.getByText("Voting has opened since").waitFor();
+  assert.doesNotMatch(await eager.innerText("main"), /Come back|opens on/);
 });
 
 test("a member whose first three servers are dead is told that their ballot is in, and not accused", async (t) => {
@@ -130,7 +140,11 @@ test("the countdown runs to the close, and a ballot that is cast after it still 
 });
 
 test("after the close, a page that is blocked does not say that the member can vote", async (t) => {
-  const { page } = await fresh(t);
+  const [{ page }, { page: leftOpen }] = [await fresh(t), await fresh(t)];
+  await keepTime(leftOpen);
+  await leftOpen.goto(linkOf(11));
+  await leftOpen.getByText("your code has not been used").waitFor();
+  await leftOpen.route("**/v1/**", (route) => route.abort());
   cluster.close();
   await cluster.reach(3, ({ mirror }) => mirror.state === "verified");
   await keepTime(page);
@@ -141,6 +155,11 @@ test("after the close, a page that is blocked does not say that the member can v
   await inspect(page, "over");
   await page.unrouteAll();
   await heading(page, "Voting has closed");
+
+  // Nor does one that was told so before the close. Its member may have voted elsewhere since.
+  await keepTime(leftOpen);
+  await leftOpen.getByText("Too few servers have answered").waitFor();
+  assert.doesNotMatch(await leftOpen.innerText("body"), /can still|Not cast yet|not been used/);
 });
 
 test("nor does it once the nodes no longer have the round", async (t) => {
@@ -155,4 +174,13 @@ test("nor does it once the nodes no longer have the round", async (t) => {
   await page.goto(linkOf(10));
   await heading(page, "Voting is probably over");
   assert.doesNotMatch(await page.innerText("body"), CLAIMS);
+
+  // These servers can be reached, so the page must not blame the connection alone.
+  await press(page, "Fill in a ballot anyway");
+  await review(page, BALLOT);
+  await press(page, "Cast my ballot");
+  await press(page, "Ask the servers why");
+  await page.getByText("or none has this round").waitFor();
+  await page.goto(`${cluster.checkerUrl}audit.html`);
+  await page.getByText("or none still has this round").waitFor();
 });

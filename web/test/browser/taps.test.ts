@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, after, before, test } from "node:test";
 import { setTimeout as pause } from "node:timers/promises";
 import type { Browser, BrowserContextOptions, Page } from "playwright-core";
-import { DESKTOP, PHONE, device, heading, launch, read } from "../support/browser.ts";
+import { DESKTOP, PHONE, device, heading, inspect, launch, read } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
 import * as either from "../support/either.ts";
 import { submissions } from "../support/member.ts";
@@ -19,7 +19,7 @@ let browser: Browser;
 
 before(async () => {
   const round = { servers: ["North", "South", "East", "West"], witnesses: [], tolerate: 1 };
-  await cluster.start({ ...round, members: 12, comments: "apart", wording: WORDING });
+  await cluster.start({ ...round, members: 16, comments: "apart", wording: WORDING });
   browser = await launch();
 });
 after(() => Promise.all([cluster.stop(), browser?.close()]));
@@ -74,6 +74,51 @@ for (const gapsMs of [[450], [100, 400, 400, 400, 400]]) {
     await heading(page, "Your ballot is cast");
   });
 }
+
+test("a member whose tap on Cast came too soon is told that it did nothing", async (t) => {
+  const { page, sent, x, y } = await aligned(t, PHONE);
+  const told = page.getByText("That tap did nothing");
+  await page.touchscreen.tap(x, y);
+  await heading(page, "Review your ballot");
+  // The moment is stretched, so that a slow host cannot miss it.
+  await page.evaluate(`document.getAnimations().forEach((it) => it.updatePlaybackRate(0.001))`);
+  const title = (await page.locator("h1").boundingBox())!;
+  await page.touchscreen.tap(title.x + 5, title.y + 5);
+  assert.equal(await told.count(), 0);
+  await page.touchscreen.tap(x, y);
+  assert.ok(await told.isVisible());
+  await hasSettled(page);
+  await inspect(page, "tap-dropped");
+  assert.deepEqual(submissions(sent), []);
+  await page.touchscreen.tap(x, y);
+  await heading(page, "Your ballot is cast");
+  assert.equal(await told.count(), 0);
+});
+
+test("on a narrow phone, the end of the countdown neither moves Cast nor holds it up", async (t) => {
+  const narrow = { ...PHONE, viewport: { width: 320, height: 740 } };
+  const { page } = await device(t, browser, cluster.origins, narrow);
+  const closeMs = cluster.round.manifest.times.close_ms!;
+  await page.goto(cluster.link());
+  await (await read(page, named(page, "Review my ballot"))).tap();
+  await page.getByRole("timer").getByText("by this device’s clock").waitFor();
+  // A clock that is set makes the page forget the time, so this one runs on.
+  await page.route("**/v1/members/*", (route) => route.abort());
+  const leap = (toMs: number) =>
+    page.evaluate(`{
+      const [wall, steady, ms] = [Date.now, performance.now.bind(performance), ${toMs} - Date.now()];
+      Date.now = () => wall() + ms;
+      performance.now = () => steady() + ms;
+    }`);
+  await leap(closeMs - 50_000);
+  await page.getByText("Under a minute left").waitFor();
+  const cast = await read(page, named(page, "Cast my ballot"));
+  const place = await cast.boundingBox();
+  await leap(closeMs);
+  await page.getByText("Time is up").waitFor();
+  assert.deepEqual(await cast.boundingBox(), place);
+  assert.equal(await page.evaluate("document.getAnimations().length"), 0);
+});
 
 test("neither a double click nor a second click that is held down casts", async (t) => {
   const { page, sent, x, y } = await aligned(t, DESKTOP);
