@@ -12,7 +12,7 @@ import { type Reply, busy, no, ok, serve, wordOf } from "../support/serve.ts";
 
 const { FORM, certify, credential, key, manifest, opened, refusal, round } = pretend;
 
-const [TICK_MS, HOUR_MS] = [25, 3_600_000];
+const [TICK_MS, HEDGE_MS, HOUR_MS] = [25, 300, 3_600_000];
 const [CLOSE_MS, CUTOFF_MS] = [manifest.times.close_ms!, manifest.times.cutoff_ms];
 const PERIOD_MS = CUTOFF_MS - CLOSE_MS;
 
@@ -202,7 +202,9 @@ test("a ballot cast at the close gets in through the one server that is not busy
 test("neither a slow device nor T slow servers keep a ballot from every server after the close", async (t) => {
   for (const slowMs of [0, 1_001, 9_000, HOUR_MS]) {
     // The device's clock is right, or too slow for the liars to bear it out. The next test has the other case.
-    for (const deviceSlowMs of [0, slowMs + 11_000, 2 * HOUR_MS]) {
+    // That takes over 1 s if it shows the last minute, and otherwise over 10 s.
+    const beyondMs = slowMs < HOUR_MS ? 2_000 : 11_000;
+    for (const deviceSlowMs of [0, slowMs + beyondMs, 2 * HOUR_MS]) {
       const visit = new Visit(t, deviceSlowMs + 500);
       visit.reply = (server) =>
         unused({ now_ms: Date.now() + deviceSlowMs - (server < 3 ? slowMs : 0) });
@@ -214,17 +216,31 @@ test("neither a slow device nor T slow servers keep a ballot from every server a
   }
 });
 
+test("a device that is slow in the last minute learns the time from T+1 servers", async (t) => {
+  for (const slowMs of [2_000, HOUR_MS]) {
+    const visit = new Visit(t, slowMs + 250);
+    visit.reply = () => unused({ now_ms: CLOSE_MS - 250 });
+    assert.deepEqual((await visit.lookUp()).asked, [0, 1, 2, 3]);
+    assert.equal(visit.servers.clock.nowMs(), CLOSE_MS - 250);
+  }
+});
+
 test("a slow device that a liar bears out still asks T+1 servers in every period", async (t) => {
   const visit = new Visit(t, HOUR_MS);
   await visit.lookUp();
-  const { times } = await visit.cast(silent, 6 * PERIOD_MS);
-  assert.ok(times.slice(4).every((ms, n) => ms - times[n]! <= PERIOD_MS));
+  const { times, asked } = await visit.cast(silent, 6 * PERIOD_MS);
+  for (let fromMs = 0; fromMs <= 5 * PERIOD_MS; fromMs += TICK_MS) {
+    const inSpan = asked.filter((_, n) => times[n]! >= fromMs && times[n]! <= fromMs + PERIOD_MS);
+    assert.ok(new Set(inSpan).size >= round.threshold, `from ${fromMs} ms: ${inSpan}`);
+  }
 });
 
 test("silent servers do not delay a refusal that two have signed", async (t) => {
   const reply = (server: number) =>
     [0, 1, 7, 8].includes(server) ? no(refusal(server, submission, "closed")) : "silent";
-  assert.equal((await new Visit(t).cast(reply, 1_000)).outcome?.kind, "refused");
+  const { outcome, times } = await new Visit(t).cast(reply, HEDGE_MS);
+  assert.equal(outcome?.kind, "refused");
+  assert.deepEqual(times, [0, 0, 0, ...Array(6).fill(HEDGE_MS)]);
 });
 
 test("a reset counts as busy, and after T+1 the pauses grow to a (T+1)th of the period", async (t) => {
@@ -240,12 +256,12 @@ test("a server that refuses again and again does not hurry a page that the other
   assert.ok(asked.length <= (await new Visit(t).cast(down, 200_000)).asked.length + 1);
 });
 
-test("a ballot that an overload kept out gets its T+1 refusals within half a period", async (t) => {
+test("a ballot that an overload kept out gets its T+1 refusals in two turns and a hedge", async (t) => {
   const overMs = CUTOFF_MS + 10_000;
   const reply = (server: number) =>
     Date.now() > overMs ? no(refusal(server, submission, "closed")) : "down";
   assert.equal((await new Visit(t, 30_000).cast(reply)).outcome?.kind, "refused");
-  assert.ok(Date.now() < overMs + PERIOD_MS / 2);
+  assert.ok(Date.now() <= overMs + (2 * PASS_MS) / 9 + HEDGE_MS + TICK_MS);
 });
 
 test("a ballot is tried past the cutoff, and gets in during an extension that it never heard of", async (t) => {

@@ -9,7 +9,7 @@ mod remixes;
 mod status;
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     time::{Duration, SystemTime},
 };
 
@@ -301,9 +301,16 @@ async fn assert_all_receipts(client: &Client) -> usize {
 
 #[tokio::test]
 async fn many_submissions_get_past_silent_servers_in_few_requests() {
-    let nodes = Nodes::start(|it| if it.node < 2 { None } else { bundled(it, honest_frame) }).await;
-    let client = nodes.client_with(hedging());
-    assert!(assert_all_receipts(&client).await > 8);
+    static SENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+    let nodes = Nodes::start(|request| {
+        SENT_BYTES.fetch_add(request.body.len(), SeqCst);
+        if request.node < 2 { None } else { bundled(request, honest_frame) }
+    })
+    .await;
+    let inputs = assert_all_receipts(&nodes.client_with(hedging())).await;
+    assert!(inputs > 8);
+    let copies = SENT_BYTES.load(SeqCst) / input(0).len();
+    assert!(copies <= inputs * PLAY.round().threshold(), "{copies} copies of {inputs}");
     assert!(nodes.asked().iter().all(|&count| count <= 3), "{:?}", nodes.asked());
 }
 
