@@ -1,10 +1,10 @@
 //! Whether a node is ready.
 
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{GiveUp, Held, Signed, chain::NodeId};
 
 use super::{Core, Now};
-use crate::{closing::SealWait, fork, mixer::owed};
+use crate::{closing::SealWait, fork, mixer::owed, tuning::presence::BOARD_STALLED_MS};
 
 /// What is amiss with a node, and with the others as it sees them.
 #[derive(Debug)]
@@ -29,6 +29,10 @@ pub struct Health {
     pub catching_up: Vec<NodeId>,
     /// What the seal waits for, if the cutoff has passed.
     pub seal_wait: Option<SealWait>,
+    /// Whether the seal has been due for as long as a board may stand still. One that waits for it rests, and so is not stalled.
+    pub is_seal_overdue: bool,
+    /// The servers that have consented to a later cutoff than the board's, which is still ahead.
+    pub consenting: Vec<ServerId>,
     /// Servers' notices that they expect no result, unless they have lapsed.
     pub gave_up: Vec<Signed<GiveUp>>,
 }
@@ -37,6 +41,7 @@ impl Health {
     /// Whether nothing here keeps a node that has caught up from calling itself ready.
     pub fn is_ready(&self) -> bool {
         self.stalled_for_ms.is_none()
+            && !self.is_seal_overdue
             && !self.is_behind
             && !self.has_just_woken
             && self.clock_error_ms.is_none()
@@ -60,6 +65,10 @@ impl Core {
         let clock_error_ms = self.clocks.lock().error_ms().filter(|_| is_running);
         let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());
         let seal_wait = self.ledger.seal_wait(now.clock);
+        let is_overdue = now.clock.has_reached(progress.cutoff_ms() + BOARD_STALLED_MS);
+        let passed_ms = progress.cutoff_ms().max(now.clock.unix_ms());
+        let mut consents = self.ledger.consents();
+        consents.retain(|consent| consent.body.cutoff_ms > passed_ms);
 
         let (peers, steady_ms) = self.peers(now);
         let mut catching_up = peers.presence.catching_up();
@@ -80,6 +89,8 @@ impl Core {
             absent: peers.absent(steady_ms),
             catching_up,
             seal_wait,
+            is_seal_overdue: is_running && is_overdue && !progress.closed(),
+            consenting: consents.iter().map(|consent| consent.server).collect(),
             gave_up,
         }
     }

@@ -68,6 +68,22 @@ fn no_leader_proposes_a_seal_that_is_held_back_and_every_node_knows_why_it_waits
     }
 }
 
+/// The board rests, so nothing else would tell an operator.
+#[test]
+fn no_node_is_ready_once_the_seal_has_been_held_back_for_five_seconds() {
+    let mut net = with_two_signers(LATER);
+    for (held_ms, is_overdue) in [(4900, false), (5000, true)] {
+        net.run_until(C + held_ms, &HONEST);
+        for node in HONEST.map(|node| net.node(node)) {
+            let mut health = node.core.health(true, node.now(net.now_ms));
+            assert_eq!(health.consenting.len(), 2);
+            // No board runs here to say that it rests.
+            (health.stalled_for_ms, health.is_behind) = (None, false);
+            assert_eq!(health.is_ready(), !is_overdue, "{health:?}");
+        }
+    }
+}
+
 #[test]
 fn liars_that_say_that_they_hold_back_do_not_delay_the_seal() {
     let mut net = Net::well_until(C + 50);

@@ -91,7 +91,7 @@ impl Node {
         let missing = self.missing(&health);
         let batches = progress.mix().map(|mix| batch_statuses(progress, mix));
         let lost_secret = self.lost_secret();
-        let waiting = waiting(progress, &missing, health.seal_wait).map(|(need, waiting)| {
+        let waiting = waiting(progress, &missing, &health).map(|(need, waiting)| {
             let recent =
                 self.wait.lock().is_recent((progress.stage(), need), self.clock.steady_ms());
             Waiting { recent, ..waiting }
@@ -156,6 +156,17 @@ impl Node {
         let behind = health
             .is_behind
             .then(|| "this node is catching up on blocks that it missed".to_owned());
+        let seal = health.is_seal_overdue.then(|| {
+            match waiting(&self.ledger.snapshot().progress, &self.missing(&health), &health) {
+                Some((_, Waiting { message, .. })) => {
+                    format!("the seal is overdue, and is {message}")
+                }
+                None => "the cutoff has passed, and the board has neither sealed nor moved it"
+                    .to_owned(),
+            }
+        });
+        // A board that has stopped explains a late seal.
+        let stalled = stalled.or(seal);
         let troubles =
             Vec::from_iter([clock, stalled, woken, behind, secret, blobs].into_iter().flatten());
         (!troubles.is_empty()).then(|| troubles.join("; "))
@@ -179,7 +190,7 @@ impl Node {
 
     fn time_wait(&self) {
         let (progress, health) = (self.ledger.snapshot().progress, self.health());
-        let waiting = waiting(&progress, &self.missing(&health), health.seal_wait);
+        let waiting = waiting(&progress, &self.missing(&health), &health);
         self.wait
             .lock()
             .note(waiting.map(|(need, _)| (progress.stage(), need)), self.clock.steady_ms());
@@ -283,11 +294,7 @@ fn waiting_for_quorum(round: &Round, missing: &Missing) -> Option<Waiting> {
     })
 }
 
-fn waiting(
-    progress: &Progress,
-    missing: &Missing,
-    seal_wait: Option<SealWait>,
-) -> Option<(Need, Waiting)> {
+fn waiting(progress: &Progress, missing: &Missing, health: &Health) -> Option<(Need, Waiting)> {
     let (round, keygen) = (progress.round(), progress.keygen());
     if progress.ending().is_some() {
         return None;
@@ -310,7 +317,7 @@ fn waiting(
             let why = "the key needs their deals".to_owned();
             (Need::Deals, servers(&|it| !keygen.dealt().contains(it)), why)
         }
-        Stage::Intake if seal_wait == Some(SealWait::Words) => {
+        Stage::Intake if health.seal_wait == Some(SealWait::Words) => {
             let why = format!(
                 "the seal needs the word of {} servers that were well in the closing period, or \
                  else {} must consent to a later cutoff",
@@ -319,10 +326,14 @@ fn waiting(
             );
             (Need::Words, absent_servers()?, why)
         }
-        Stage::Intake if seal_wait == Some(SealWait::Operators) => {
+        // A server that has just woken holds back too, for a moment and for nobody.
+        Stage::Intake
+            if health.seal_wait == Some(SealWait::Operators) && !health.consenting.is_empty() =>
+        {
             let why = "some servers have consented to a later cutoff, and hold up the seal in case \
                        others join them, for a minute at most";
-            (Need::HeldSeal, absent_servers()?, why.to_owned())
+            let may_join = || servers(&|server| !health.consenting.contains(server));
+            (Need::HeldSeal, absent_servers().unwrap_or_else(may_join), why.to_owned())
         }
         _ if progress.seal().is_some() && servers(&|it| !out(it)).len() < round.threshold() => {
             let why = format!("mixing needs {} servers that can work", round.threshold());
