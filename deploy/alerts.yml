@@ -82,6 +82,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has lost its authenticated time. parmix preflight says why."}
 
+      - alert: OwnCallFails
+        expr: parmix_own_call_failed == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} gets no answer when it calls itself, and will ask to extend the vote. Its log says why."}
+
       - alert: SecretOverdue
         expr: parmix_secret_overdue == 1
         for: 10m

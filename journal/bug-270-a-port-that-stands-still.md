@@ -16,4 +16,4 @@ the server is busy from when the wait began. The same round then moved its cutof
 
 We chose a second, which is what a pause of the whole node gets, and not the 250 ms of a caller's wait. The probe runs when no member is there, and a crowded host should not extend a vote for that. We did not measure the shorter limit.
 
-**Tests.** `threads_that_stand_still_are_reported_while_they_do_and_those_that_run_are_not`, and `stalled-port-unnoticed.patch`. The lab has no fault that stops some threads of a node, so no test covers the two lines that start the probe and report a bundle.
+**Tests.** `threads_that_stand_still_are_reported_while_they_do_and_those_that_run_are_not`, and `stalled-port-unnoticed.patch`. `bug_270_a_port_that_stands_still_extends_the_cutoff` stops the threads on real nodes. No test covers the line that reports a bundle.

@@ -196,8 +196,11 @@ pub struct Status {
     /// Whether its time daemon does not follow an authenticated source at present. A trial on one machine needs none.
     #[serde(default)]
     pub time_unauthenticated: bool,
-    /// When a caller, or a proxy's caller, last had to wait a quarter of a second for the port, by its clock.
+    /// When a caller last had to wait a quarter of a second for the port, by its clock.
     pub kept_waiting_ms: Option<u64>,
+    /// Whether its last call to itself, through its proxy, failed. If that is so at the close, it asks for an extension.
+    #[serde(default)]
+    pub own_call_failed: bool,
     /// The latest spells in which it was too busy for some members, oldest first.
     pub turned_away: Vec<TurnedAway>,
     /// Set while it lacks blobs of the record that it signed for. It votes all the same.

@@ -21,6 +21,8 @@ use crate::{
 };
 
 const PAUSE: Duration = Duration::from_secs(1);
+const OWN_CALL_FAILED: &str = "It gets no answer when it calls itself through its proxy. If that is so at the close, it \
+    asks for a later cutoff. Its log has the reason.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -149,12 +151,14 @@ async fn show(args: Args) -> Result<ExitCode> {
     }
 }
 
-/// What a node says that it has lost, or has kept too long. Only that node knows it, so the overview would not show it.
+/// What a node says that it has lost, has kept too long, or cannot reach. The overview would not show it.
 fn losses(status: &Status) -> impl Iterator<Item = String> {
     let secret = status.lost_secret.then(|| LOST_SECRET.to_owned());
     let overdue = status.secret_overdue.then(|| SECRET_OVERDUE.to_owned());
+    let unreached = status.own_call_failed.then(|| OWN_CALL_FAILED.to_owned());
     secret
         .into_iter()
+        .chain(unreached)
         .chain(status.lost_blobs.as_ref().map(|lost| excerpt(&lost.message)))
         .chain(overdue)
 }

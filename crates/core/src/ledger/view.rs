@@ -73,6 +73,11 @@ impl LedgerView {
         }
     }
 
+    /// When the closing period of that cutoff begins.
+    pub fn close_ms(&self) -> u64 {
+        crate::closing::Period::until(self.cutoff_ms(), self.round().manifest().times).close_ms
+    }
+
     /// For each digest, the submission or large statement that waits here for a block, if one does.
     pub fn pooled(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
         let statements = self.0.statements.lock().named();

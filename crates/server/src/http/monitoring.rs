@@ -132,6 +132,7 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
             "1 while its time daemon follows no authenticated source",
             flag(status.time_unauthenticated),
         ),
+        ("own_call_failed", "1 if its last call to itself failed", flag(status.own_call_failed)),
         ("board_height", "The last block applied", status.height as f64),
         ("inputs", "The turnout so far", status.inputs.into()),
         ("absent_nodes", "Nodes not heard from lately", status.absent.len() as f64),

@@ -102,11 +102,10 @@ impl Served {
     }
 
     fn season(&self) -> Season {
-        let lead_ms = self.round.manifest().times.closing_ms() + BEFORE_CLOSE_MS;
-        let now_ms = self.node.clock.now_ms();
+        let from_ms = self.node.ledger.close_ms().saturating_sub(BEFORE_CLOSE_MS);
         if self.need() != Need::Ballots {
             Season::Shut
-        } else if (now_ms..now_ms + lead_ms).contains(&self.node.ledger.cutoff_ms()) {
+        } else if (from_ms..=self.node.ledger.cutoff_ms()).contains(&self.node.clock.now_ms()) {
             Season::Closing
         } else {
             Season::Open

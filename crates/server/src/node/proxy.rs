@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use parmix_api::NoBallot;
 use reqwest::StatusCode;
 use tokio::time::{Instant, sleep};
 
@@ -21,13 +22,12 @@ impl Node {
     /// Calls this server's public URL until the seal.
     pub(crate) async fn watch_proxy(self: Arc<Self>) -> Result<(), Error> {
         let Some(url) = self.round().node(self.me).map(|me| &me.url) else { return Ok(()) };
-        let (caller, times) = (Caller::new(url), self.round().manifest().times);
+        let caller = Caller::new(url);
         let mut next_warning = Instant::now();
         while !self.ledger.snapshot().progress.closed() {
             sleep(PAUSE).await;
             let began_ms = self.clock.now_ms();
-            let is_closing =
-                (began_ms..=began_ms + times.closing_ms()).contains(&self.ledger.cutoff_ms());
+            let is_closing = (self.ledger.close_ms()..=self.ledger.cutoff_ms()).contains(&began_ms);
             let may_warn = Instant::now() >= next_warning;
             // The port answers "not now" until the node has caught up, whatever the proxy does.
             if !self.may_answer() || !(is_closing || may_warn) {
@@ -37,10 +37,8 @@ impl Node {
             if may_warn {
                 next_warning = Instant::now() + LONG_PAUSE;
             }
-            let Err(error) = outcome else { continue };
-            let now_ms = self.clock.now_ms();
-            self.turned_away.note_wait(now_ms, now_ms.saturating_sub(began_ms));
-            if may_warn {
+            self.turned_away.note_own_call(began_ms, outcome.is_ok());
+            if may_warn && let Err(error) = outcome {
                 tracing::warn!(
                     url,
                     error,
@@ -70,12 +68,12 @@ impl Caller {
         Ok(Self { http: http.build().map_err(describe)?, url })
     }
 
-    /// Calls on a new connection. Only the node's own answer counts, and not a proxy's refusal.
+    /// Calls on a new connection. Only the node's own answer counts, and not a proxy's refusal or "not found".
     async fn call(&self) -> Result<(), String> {
-        match self.http.get(&self.url).send().await.map_err(describe)?.status() {
-            StatusCode::NOT_FOUND => Ok(()),
-            status => Err(status.to_string()),
-        }
+        let response = self.http.get(&self.url).send().await.map_err(describe)?;
+        let (status, body) = (response.status(), response.bytes().await.map_err(describe)?);
+        let is_nodes = serde_json::from_slice::<NoBallot>(&body).is_ok();
+        if status == StatusCode::NOT_FOUND && is_nodes { Ok(()) } else { Err(status.to_string()) }
     }
 }
 
@@ -96,14 +94,17 @@ async fn a_call_fails_if_the_proxy_keeps_it_waiting_though_none_has_ever_got_thr
 async fn a_call_fails_if_the_proxy_turns_it_away() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let answer = async |axum::extract::Path(code)| StatusCode::from_u16(code).unwrap();
+    let answer = async |axum::extract::Path(code)| match StatusCode::from_u16(code) {
+        Ok(status) => (status, r#"{"voting": "open", "halves": [], "now_ms": 1}"#),
+        Err(_) => (StatusCode::NOT_FOUND, "<h1>Another site's page</h1>"),
+    };
     let path = format!("/{{code}}/v1/members/{}", u32::MAX);
     let proxy = axum::Router::new().route(&path, axum::routing::get(answer));
     tokio::spawn(async { axum::serve(listener, proxy).await });
-    for (code, is_served) in [(404, true), (403, false), (429, false), (502, false), (503, false)] {
+    for code in [404, 403, 429, 502, 503, 0] {
         let url = Caller::new(&format!("http://{address}/{code}")).unwrap().url;
         // A crowded host must not make this call late.
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        assert_eq!(Caller { http, url }.call().await.is_ok(), is_served, "{code}");
+        assert_eq!(Caller { http, url }.call().await.is_ok(), code == 404, "{code}");
     }
 }

@@ -118,6 +118,7 @@ impl Node {
             clock_error_ms: health.clock_error_ms,
             time_unauthenticated: self.clock.fault.lock().is_some(),
             kept_waiting_ms: self.turned_away.kept_waiting_ms(),
+            own_call_failed: self.turned_away.own_call_failed() && !progress.closed(),
             turned_away: self.turned_away.all(),
             lost_blobs: self.lost_blobs(&health),
             lost_secret,

@@ -31,6 +31,7 @@ struct Inner {
     busy_ms: Option<u64>,
     /// When a caller last had a long wait.
     kept_waiting_ms: Option<u64>,
+    own_call_failed: bool,
 }
 
 impl Spells {
@@ -60,6 +61,18 @@ impl Spells {
     pub(crate) fn note_wait(&self, now_ms: u64, wait_ms: u64) {
         self.0.lock().kept_waiting_ms = Some(now_ms);
         self.note_busy(now_ms.saturating_sub(wait_ms));
+    }
+
+    /// Notes the outcome of a call that the node began to make to itself at `began_ms`.
+    pub(crate) fn note_own_call(&self, began_ms: u64, was_answered: bool) {
+        self.0.lock().own_call_failed = !was_answered;
+        if !was_answered {
+            self.note_busy(began_ms);
+        }
+    }
+
+    pub(crate) fn own_call_failed(&self) -> bool {
+        self.0.lock().own_call_failed
     }
 
     /// Notes that a member may have been turned away.
@@ -183,4 +196,13 @@ fn a_wait_is_busy_from_its_start_and_is_not_shown_as_members_turned_away() {
     spells.note_wait(2000, 300);
     assert_eq!(spells.take_busy_ms(), Some(1700));
     assert_eq!((spells.kept_waiting_ms(), spells.all()), (Some(2000), vec![]));
+}
+
+#[test]
+fn a_failed_call_to_itself_makes_a_node_busy_and_shows_until_one_is_answered() {
+    let spells = Spells::default();
+    spells.note_own_call(1000, false);
+    assert_eq!((spells.take_busy_ms(), spells.own_call_failed()), (Some(1000), true));
+    spells.note_own_call(2000, true);
+    assert_eq!((spells.take_busy_ms(), spells.own_call_failed()), (None, false));
 }
