@@ -292,10 +292,17 @@ impl List {
 fn usual_file() -> Result<PathBuf> {
     let usual = Path::new(MEMBERS_FILE);
     if !files::exists(usual)? {
-        let mut workbooks =
-            WORKBOOK_EXTENSIONS.iter().map(|it| usual.with_extension(it)).filter(|it| it.exists());
-        if let (Some(only), None) = (workbooks.next(), workbooks.next()) {
-            return Ok(only);
+        // The first kinds are those that can be read, so a workbook that was saved again as one of them wins.
+        for kinds in WORKBOOK_EXTENSIONS {
+            let mut workbooks =
+                kinds.iter().map(|it| usual.with_extension(it)).filter(|it| it.exists());
+            match (workbooks.next(), workbooks.next()) {
+                (Some(only), None) => return Ok(only),
+                (Some(one), Some(other)) => {
+                    bail!("name {} or {} as members in round.toml", one.display(), other.display())
+                }
+                _ => {}
+            }
         }
     }
     Ok(usual.to_owned())

@@ -8,7 +8,7 @@ use calamine::{Data, DataRef, Reader, SheetType, SheetVisible, Xlsx, open_workbo
 use super::{CELL_BREAK, Key, MOST_ROWS_ABOVE, Rows};
 use crate::csv_file::Dialect;
 
-pub const EXTENSIONS: [&str; 5] = ["xlsx", "xlsm", "xlsb", "xls", "ods"];
+pub const EXTENSIONS: [&[&str]; 2] = [&READABLE, &["xlsb", "xls", "ods"]];
 /// Of the other kinds, the library gives no formats, and holds every cell of a sheet in memory, empty ones too.
 const READABLE: [&str; 2] = ["xlsx", "xlsm"];
 /// A spreadsheet keeps 15 digits of a number, and turns the rest to zeros.
@@ -25,7 +25,7 @@ fn has_extension(path: &Path, extensions: &[&str]) -> bool {
 }
 
 pub fn is_named(path: &Path) -> bool {
-    has_extension(path, &EXTENSIONS)
+    EXTENSIONS.iter().any(|kinds| has_extension(path, kinds))
 }
 
 pub fn read(path: &Path, key: Key<'_>) -> Result<(Rows, Dialect)> {

@@ -132,6 +132,8 @@ fn a_workbook_gives_what_it_shows_or_says_what_it_cannot_give() {
         desk.preview(PLAN)
     };
     _ = fs::remove_file(desk.0.path().join("members.csv"));
+    save(&desk, "members.ods", b"");
+    assert!(desk.preview(PLAN).unwrap_err().contains("save it as .xlsx"));
     // A postcode with the format 00000, two merged addresses, and an address that is #N/A.
     let shown = preview(include_bytes!("formats.xlsx")).unwrap();
     assert!(shown.contains("Ann / 1 High St / 02134"), "{shown}");
