@@ -153,6 +153,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-federations-first-year](a-federations-first-year.md): the package and its guides, tried independently over four rounds
 - [a-first-annual-meeting](a-first-annual-meeting.md): regions, paper, an embargo and votes in the room, tried independently from the guides
 - [reading-as-a-newcomer](reading-as-a-newcomer.md): version 2 read independently: what was hard to understand, and which aims of the rearrangement are met
+- [promises-of-version-4](promises-of-version-4.md): the promises that version 4 changes
+- [verdicts-of-version-3](verdicts-of-version-3.md): the checks of the promises, up to 0.3.0
 
 ## Bugs
 
@@ -184,7 +186,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [24](bug-24-second-issuers-list.md), fixed: the second issuer never reads its own list
 - [25](bug-25-liars-take-turns.md), fixed: three liars held up the mix for ever
 - [26](bug-26-compressed-answer.md), partly fixed: one liar kept a member in Chromium from voting
-- [27](bug-27-overload-at-the-cutoff.md), partly fixed: overload at the cutoff loses timely ballots
+- [27](bug-27-overload-at-the-cutoff.md), fixed while the allowance lasts: overload at the cutoff loses timely ballots
 - [28](bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
 - [29](bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
 - [30](bug-30-blocks-that-are-not-final.md), fixed: liars who let no block become final keep an absent node from ever catching up
@@ -212,15 +214,15 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [52](bug-52-a-secret-that-stays.md), fixed: a round's secret outlived its time
 - [53](bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
 - [54](bug-54-a-stranger-fills-the-node.md), fixed: a stranger filled the uplink and the kernel's memory
-- [55](bug-55-floods-from-shared-addresses.md), partly fixed: a flood from addresses that members share costs ballots
-- [56](bug-56-forged-time.md), partly fixed: forged time seals the board early, and no node warns
+- [55](bug-55-floods-from-shared-addresses.md), fixed while the allowance lasts: a flood from addresses that members share costs ballots
+- [56](bug-56-forged-time.md), fixed: forged time seals the board early, and no node warns
 - [57](bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
 - [58](bug-58-link-in-history.md), open: an unused link survives "Start afresh" in the browser's history
 - [59](bug-59-liars-delay-relays.md), fixed: liars delay relays, or fill thin links in the drain
 - [60](bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
 - [61](bug-61-aborted-record.md), fixed: an aborted round's record could become unverifiable
 - [61](bug-61-already-submitted.md), fixed: `submit` said "already submitted" of a counted ballot
-- [61](bug-61-lost-changes.md), partly fixed: journals lost before the opening undo confirmed changes to the roll
+- [61](bug-61-lost-changes.md), fixed: journals lost before the opening undo confirmed changes to the roll
 - [62](bug-62-failed-syncs.md), fixed: after a failed sync a node signed blocks that its disk lacked
 - [63](bug-63-late-slots-of-another-round.md), fixed: after a correction a moved member votes twice
 - [64](bug-64-correction-undoes-changes.md), fixed: a correction undoes every revocation, paper mark and addition
@@ -372,4 +374,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [215](bug-215-a-restored-node-takes-no-proposal.md), fixed: a restored node took no new proposal after a busy week
 - [216](bug-216-ready-while-behind.md), fixed: a node that hardly ran said "ready"
 - [217](bug-217-ports.md), fixed: a taken board port panicked, and a host name meant IPv4 only
-- [218](bug-218-commonware.md), fixed: three faults that a later commonware mends
+- [218](bug-218-commonware.md), guarded against: three faults that a later commonware mends

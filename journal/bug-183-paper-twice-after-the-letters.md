@@ -35,7 +35,7 @@ although `invite` had warned in that folder. Two restored nodes of five did the 
 - Tellers are counted for each round. One liar could list a true revocation under a round of its own making, and so stop every HAND OUT. The note would have made that last.
 
 **Tests.** `a_mark_that_could_not_be_named_is_remembered_when_too_few_nodes_tell_of_it`, `a_liar_who_lists_true_changes_under_another_round_keeps_nobody_from_a_paper_ballot`,
-and for the wait [a case with real processes](../tests/known-issues/mended/bug_183_slower_nodes_are_heard_before_a_second_paper.py).
+and for the wait a case with real processes.
 
 **Cost.** One liar beside a silent node can add 3 s to each command that reads the old boards. A tester of the repair found worse, which is open and has no test: liars who answer with 32 MB of made-up marks
 make each `paper` in a correction take 30 to 40 s, probably for checking their signatures. It still says HAND OUT. Up to eleven answers are held in memory, where seven were. Older versions call an `issuer.secret` with the new note damaged.
