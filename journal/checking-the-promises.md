@@ -188,7 +188,7 @@ minute. Our first version set no bound on them, and used up the host's threads.
 
 **It found a false refusal,** once in 48 late members (seed 70733, at `373065f`). The first issuer had its receipt for adding a member. The second, asking in the same
 millisecond, was told with exit code 3 that the first had not added them. It had believed T + 1 servers that were a block behind.
-The command now answers "try again", and that seed [passed](../docs/promises.md#earlier-checks) with the same rule.
+The command now answers "try again", and that seed [passed](verdicts-of-version-3.md#earlier-checks) with the same rule.
 
 **One rule was too strict.** It demanded blame for any two shuffles in one slot. No record can name an offer that is first seen after its last block, and
 [the documents](late-lies.md#what-cannot-be-named) now say so. The rule excuses a liar's offer only if no honest node saw it until one had seen the ending. It takes that from
