@@ -155,6 +155,10 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [reading-as-a-newcomer](reading-as-a-newcomer.md): version 2 read independently: what was hard to understand, and which aims of the rearrangement are met
 - [promises-of-version-4](promises-of-version-4.md): the promises that version 4 changes
 - [verdicts-of-version-3](verdicts-of-version-3.md): the checks of the promises, up to 0.3.0
+- [checking-the-members-pages](checking-the-members-pages.md): what held in two browsers and `parmix submit`, and why a slow device's gap is stated and not closed
+- [review-of-the-desks](review-of-the-desks.md): what broke, what held, and what two restored folders cost
+- [reviewing-the-closing-period](reviewing-the-closing-period.md): what held on real nodes, five bugs, and which tests are as strict as the drain's
+- [reviewing-the-lists](reviewing-the-lists.md): real workbooks and exports; what held and what stays
 
 ## Bugs
 
@@ -375,3 +379,12 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [216](bug-216-ready-while-behind.md), fixed: a node that hardly ran said "ready"
 - [217](bug-217-ports.md), fixed: a taken board port panicked, and a host name meant IPv4 only
 - [218](bug-218-commonware.md), guarded against: three faults that a later commonware mends
+- [270](bug-270-a-port-that-stands-still.md), fixed: a port that could not run could not report either, and 50 timely ballots were lost
+- [271](bug-271-words-for-what-was-not-watched.md), fixed: bugs 271 to 273, three ways to an honest word that was not true
+- [275](bug-275-a-tap-dropped-in-silence.md), fixed: a tap on Cast was dropped, and nothing said so
+- [276](bug-276-an-old-answer-outlives-the-vote.md), fixed: a page that was left open said "Not cast yet" after the round was removed
+- [280](bug-280-against-counted-for.md), fixed: "Against the motion" counted as a vote for
+- [281](bug-281-a-count-taken-for-a-member.md), fixed: a count got a code, and a member could not
+- [282](bug-282-a-workbook-misread.md), fixed: a workbook gave other letters than its CSV file
+- [285](bug-285-two-desks-add-one-member.md), fixed: two desks gave one late member two votes
+- [286](bug-286-an-export-drops-a-moved-member.md), fixed: an export dropped a member who was being moved
