@@ -12,6 +12,9 @@ whatever it found. Two desks that add the same list choose the same slots and se
 Of two additions one is later, and its desk sees the other. Both may, and then the person has no vote until one desk runs the command again. The count of changes that spares the search is taken only from servers that have
 reached the desk's own receipt, since a count that lacked its own change could hide another's.
 
+Three desks added overlapping lists of 42 people, and marked, reissued and revoked others. About 115 commands were killed at random and run again, while one or two of five nodes kept restarting. Then every code was tried.
+In one run before the fix, 12 people had two votes, and no desk could export. In one after it, each had one, desks had reported 16 withdrawals, and the three exports agreed with the votes.
+
 *Rejected: the lower slot wins.* The desk with the higher may have been first, seen nothing, and sent its letter.
 
 **Its limits.** A withdrawal spends a revocation. The search goes by T+1 servers, which may lag. A desk that is killed between the addition and the search, and then reissues instead of adding again, gives a second code.

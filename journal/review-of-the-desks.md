@@ -15,7 +15,8 @@ A second reader tried [the rule of letters or a correction](nothing-between-boar
 | A revocation that 0.3.0 still owed to a correction was dropped in silence, by a further correction or an export | The first is refused, and the second warns |
 
 **What held.** A paper desk asked again after an abort, on nodes that had retired the round. Look-ups and an export from those nodes were right, and so was an export of a running round of 0.3.0. One issuer alone could not mark a late member.
-Two of five nodes that were restored before a round ten minutes away had started did not stop it.
+Two of five nodes that were restored before a round ten minutes away had started did not stop it. In the run of bug 285, with commands and nodes killed, no member had two stubs, or a stub and a ballot, and no revoked member voted.
+Twelve mutations of these rules were played, and each was caught.
 
 **Both folders from before the letters.** That stays open. It takes both to be put back, the original to be out of reach, the organiser to say yes against the warning, and the bodies to approve again before any ballot or change.
 Until five minutes before `approve_by` the first round is then removed: its letters are dead, and members need new ones. Later both rounds run, and the vote can have two results. The simple cure would be to correct no round that has its key.
