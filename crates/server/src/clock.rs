@@ -4,7 +4,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicI64, Ordering},
+        atomic::{AtomicBool, AtomicI64, Ordering},
     },
     time::{Duration, Instant, SystemTime},
 };
@@ -28,6 +28,8 @@ pub(crate) struct Clock {
     pub(crate) offset_ms: Arc<AtomicI64>,
     /// What the time daemon last showed to be wrong.
     pub(crate) fault: Mutex<Option<TimeFault>>,
+    /// Whether the daemon is watched, and has not answered yet.
+    is_unchecked: AtomicBool,
     steady: Mutex<(Instant, Duration)>,
     started: Instant,
 }
@@ -38,6 +40,7 @@ impl Clock {
         Self {
             offset_ms: Arc::default(),
             fault: Mutex::default(),
+            is_unchecked: AtomicBool::new(false),
             steady: Mutex::new((started, Duration::ZERO)),
             started,
         }
@@ -64,13 +67,27 @@ impl Clock {
         }
     }
 
-    /// Keeps asking where the time comes from. A fault is an alarm, and stops nothing.
-    pub(crate) async fn watch_source(self: Arc<Self>, settings: Settings) -> Result<(), Error> {
+    /// Doubts the time at once, and returns a task that keeps asking where it comes from. A fault is an alarm, and stops no round.
+    pub(crate) fn watch_source(
+        self: Arc<Self>,
+        settings: Settings,
+    ) -> impl Future<Output = Result<(), Error>> {
+        self.is_unchecked.store(true, Ordering::SeqCst);
+        self.keep_asking(settings)
+    }
+
+    /// Whether the time is known to be authenticated, or need not be.
+    pub(crate) fn is_trusted(&self) -> bool {
+        !self.is_unchecked.load(Ordering::SeqCst) && self.fault.lock().is_none()
+    }
+
+    async fn keep_asking(self: Arc<Self>, settings: Settings) -> Result<(), Error> {
         let settings = Arc::new(settings);
         loop {
             let settings = settings.clone();
             let fault = tokio::task::spawn_blocking(move || check_time(&settings)).await?.err();
             let before = std::mem::replace(&mut *self.fault.lock(), fault.clone());
+            self.is_unchecked.store(false, Ordering::SeqCst);
             match fault {
                 _ if fault == before => {}
                 Some(fault) => tracing::warn!("{fault}"),

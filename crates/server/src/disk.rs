@@ -251,7 +251,7 @@ fn hash_file(path: &Path) -> io::Result<Digest> {
     Ok(Digest(hasher.finalize().into()))
 }
 
-fn note_path(journal_dir: &Path, note: Note) -> PathBuf {
+pub(crate) fn note_path(journal_dir: &Path, note: Note) -> PathBuf {
     journal_dir.join(match note {
         Note::Confirmations => "confirmations".to_owned(),
         Note::Extensions => "extensions".to_owned(),

@@ -171,6 +171,10 @@ impl Exchange {
         self.blocking(|it| it.folder.waiting_proposals(it.clock.now_ms())).await.ok()?.ok()
     }
 
+    pub(crate) async fn idle_overdue_secrets(self: &Arc<Self>) -> Option<Vec<RoundId>> {
+        self.blocking(|it| it.folder.idle_overdue_secrets(it.clock.now_ms())).await.ok()?.ok()
+    }
+
     async fn store(
         self: &Arc<Self>,
         id: RoundId,
@@ -232,7 +236,12 @@ impl Exchange {
 
     pub(crate) fn tidy(&self) -> Result<(), FolderError> {
         let followed = self.follow_retired_keys();
-        self.folder.tidy(self.clock.now_ms()).and(self.offer_keys()).and(followed)
+        let now_ms = self.clock.now_ms();
+        let mut tidied = self.folder.tidy(now_ms);
+        if self.clock.is_trusted() {
+            tidied = tidied.and(self.folder.expire_keys(now_ms));
+        }
+        tidied.and(self.offer_keys()).and(followed)
     }
 
     /// Retires each round whose key T+1 servers call retired, so that an honest one has seen the board say so (spec 3.18).
@@ -246,7 +255,7 @@ impl Exchange {
                 peer.index() < federation.server_count() && retired.contains(&round.id())
             };
             let servers = self.retired_by.lock().iter().filter(says_so).count();
-            if servers > federation.tolerate.into() {
+            if servers > federation.tolerate.into() && !round.knows_of_fork() {
                 outcome = outcome.and(round.follow_retired_key());
             }
         }

@@ -25,3 +25,5 @@ with Cluster() as cluster:
         is_destroyed = within(seconds, lambda: not all(secret.exists() for secret in secrets))
         promise(not is_destroyed, "a server destroyed a secret by the date")
     promise(cluster.status("n0", "vote")["secret_overdue"], "a server does not say that its secret is overdue")
+    alarm = f'parmix_secret_overdue{{round="{proposal[:12]}"}} 1'
+    promise(alarm in cluster.get("n0", "/metrics").decode(), "no alarm for the secret of a proposal that was never approved")

@@ -297,11 +297,13 @@ impl Liar {
 
     fn new_unprompted(&self, progress: &Progress) -> Vec<Statement> {
         let (mut sent_unprompted, mut fresh) = (self.sent_unprompted.lock(), Vec::new());
-        for statement in self.lies(progress).flat_map(|name| name.lie().unprompted(self, progress))
-        {
-            if !sent_unprompted.contains(&statement) {
-                sent_unprompted.push(statement.clone());
-                fresh.push(statement);
+        for name in self.lies(progress) {
+            for statement in name.lie().unprompted(self, progress) {
+                if !sent_unprompted.contains(&statement) {
+                    self.note_told(name);
+                    sent_unprompted.push(statement.clone());
+                    fresh.push(statement);
+                }
             }
         }
         fresh

@@ -162,3 +162,14 @@ fn time_without_a_quorum_does_not_count_towards_a_remix() {
     let played = play(&shape(), faults, LONG_WAIT_MS, MIRRORS);
     assert_eq!((played.summary.remixes, played.summary.mirrors_verified), (0, 11));
 }
+
+#[test]
+fn three_liars_who_say_that_they_hold_the_record_prevent_no_remix_and_a_record_with_their_word_verifies()
+ {
+    let mut faults = loss("result");
+    faults.extend(THREE.map(|liar| lie(liar, "false-archive", "setup")));
+    let played = play(&shape(), faults, SHORT_WAIT_MS, NO_COPIES);
+    assert!(remixes(&played)[0].decrypted);
+    let log = fs::read_to_string(played.path("logs/node-3.log")).unwrap();
+    assert!(log.contains("told the lie false-archive"));
+}

@@ -34,9 +34,19 @@ impl Folder {
         Ok(keys.into_iter().take(FRESH_KEYS).map(sign).collect())
     }
 
-    /// Destroys the keys that have expired or are damaged, and makes new ones until there are enough.
-    ///
-    /// A date is enough for that, since a key that no round has taken opens nothing.
+    /// Destroys the keys that have expired. The date must be right: a proposal that this node has yet to hear of may have
+    /// taken one, which is then its round secret.
+    pub(crate) fn expire_keys(&self, now_ms: u64) -> Result<(), FolderError> {
+        let _lock = self.lock_rounds()?;
+        for path in list(&self.keys_dir())? {
+            if read_name(&path).is_some_and(|(expires_ms, _)| expires_ms < now_ms) {
+                destroy_seed(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Destroys the keys that are damaged, and makes new ones until there are enough.
     pub(super) fn renew_keys(&self, now_ms: u64) -> Result<(), FolderError> {
         let _lock = self.lock_rounds()?;
         let mut fresh = 0;
@@ -48,7 +58,7 @@ impl Folder {
                 Err(error) => return Err(error),
             };
             match read_name(&path) {
-                Some((expires_ms, key)) if expires_ms >= now_ms && held == Some(key) => {
+                Some((expires_ms, key)) if held == Some(key) => {
                     fresh += usize::from(expires_ms.saturating_sub(now_ms) > KEY_LIFE_MS / 2);
                 }
                 _ => _ = destroy_seed(&path)?,

@@ -7,6 +7,7 @@ use std::{
 };
 
 use parmix_api::RoundState;
+use parmix_core::disk::Note;
 use parmix_crypto::{RoundId, RoundSecret, sign::SigningKey};
 use parmix_protocol::{
     Consent, Roll, Round, Signed, chain::NodeId, federation::RoundProposal, manifest::Times,
@@ -23,7 +24,10 @@ use super::{
     },
     settings::Settings,
 };
-use crate::durable::{create_dir_durably, move_durably, remove_durably, sync_parent};
+use crate::{
+    disk::note_path,
+    durable::{create_dir_durably, move_durably, remove_durably, sync_parent},
+};
 
 pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";
@@ -94,6 +98,16 @@ impl Folder {
         let mut ids = Vec::from_iter(list(&self.rounds_dir())?.iter().filter_map(id));
         ids.sort();
         Ok(ids.into_iter().map(|id| self.round(id)).collect())
+    }
+
+    /// The rounds whose secrets are overdue, and which have no status to say so: above all, those never approved here.
+    pub(crate) fn idle_overdue_secrets(&self, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
+        let is_overdue = |round: &&RoundFolder| {
+            round.state() != RoundState::Approved
+                && round.has_secret()
+                && round.is_idle_secret_overdue(now_ms)
+        };
+        Ok(self.rounds()?.iter().filter(is_overdue).map(RoundFolder::id).collect())
     }
 }
 
@@ -297,6 +311,11 @@ impl RoundFolder {
         self.has(KEY_RETIRED)
     }
 
+    /// Whether the node has evidence of a fork. No board's word is then the only one, so the operator decides about the secret.
+    pub(crate) fn knows_of_fork(&self) -> bool {
+        note_path(&self.journal_dir(), Note::Fork).exists()
+    }
+
     /// Whether the round secret is still here a day after the round should have ended. `ended_cutoff_ms` is the cutoff
     /// of a round that has.
     pub fn is_secret_overdue(
@@ -307,6 +326,16 @@ impl RoundFolder {
     ) -> bool {
         let end_ms = ended_cutoff_ms.unwrap_or(times.latest_cutoff_ms).max(times.reveal_ms);
         now_ms > end_ms + OVERDUE_AFTER_MS && self.has_secret()
+    }
+
+    /// As [`is_secret_overdue`](Self::is_secret_overdue), for a round that does not run here, and may lack its manifest.
+    fn is_idle_secret_overdue(&self, now_ms: u64) -> bool {
+        match self.manifest() {
+            Ok(round) => self.is_secret_overdue(round.manifest().times, None, now_ms),
+            Err(_) => self.proposal().is_some_and(|it| {
+                now_ms > it.terms.latest_cutoff_ms.saturating_add(OVERDUE_AFTER_MS)
+            }),
+        }
     }
 
     /// Destroys the round secret, and with it the key share and every permutation. A running node starts the

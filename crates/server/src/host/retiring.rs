@@ -72,8 +72,7 @@ pub(super) async fn destroy_secret(
     if blocks.wait_for(|now| now.progress.is_key_retired()).await.is_err() {
         return Ok(());
     }
-    // After a fork this board's word is not the only one, so the operator decides.
-    if node.health().forked_at.is_some() {
+    if node.folder.knows_of_fork() {
         return Ok(());
     }
     mixing.inspect(|mixing| mixing.drop_worker());

@@ -222,6 +222,12 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
             ("parmix_proposals_waiting", "Proposals that wait for `parmix approve`.");
         pages.push(format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {waiting}\n"));
     }
+    for id in site.exchange.idle_overdue_secrets().await.unwrap_or_default() {
+        let (name, help) = ("parmix_secret_overdue", super::monitoring::SECRET_OVERDUE_HELP);
+        pages.push(format!(
+            "# HELP {name} {help}.\n# TYPE {name} gauge\n{name}{{round=\"{id:.12}\"}} 1\n"
+        ));
+    }
     if let Some(certificate) = &site.certificate {
         let name = "parmix_certificate_renewal_seconds";
         let help = "When two thirds of the TLS certificate's life have passed; 0 if there is none.";

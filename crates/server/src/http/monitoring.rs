@@ -24,6 +24,9 @@ use prometheus_client::{
 
 use super::{Api, Shared, Unavailable};
 
+pub(super) const SECRET_OVERDUE_HELP: &str =
+    "1 while it has its secret a day after the round should have ended";
+
 pub(super) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Alerts about missing approvals begin this long before they are due, which leaves time to ring the others.
 const APPROVALS_NOTICE_MS: u64 = 3_600_000;
@@ -149,11 +152,7 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
             flag(matches!(status.mirror, Mirror::Refuted(_))),
         ),
         ("key_retired", "1 once the board has retired the round's key", flag(status.key_retired)),
-        (
-            "secret_overdue",
-            "1 while it has its secret a day after the round should have ended",
-            flag(status.secret_overdue),
-        ),
+        ("secret_overdue", SECRET_OVERDUE_HELP, flag(status.secret_overdue)),
         ("clock_seconds", "This node's clock", status.now_ms as f64 / 1e3),
         ("cutoff_seconds", "The round's cutoff", status.cutoff_ms as f64 / 1e3),
         (

@@ -54,6 +54,10 @@ fn an_embargo_outlasts_forged_time_on_a_server_and_the_witness_even_after_a_rest
         let later = nodes.until_status(0, |status| status.now_ms > forged.now_ms + 3000);
         assert_eq!(later.stage, Stage::Embargoed);
     }
+    // The round must still end when the other clocks get there.
+    fs::remove_file(nodes.path("fast")).unwrap();
+    nodes.set_clocks(3 * HOUR_MS);
+    nodes.until_status(1, |status| status.stage == Stage::Published);
 }
 
 #[test]

@@ -54,6 +54,17 @@ fn a_blob_that_is_lost_mid_mix_during_decryption_or_after_the_result_leads_to_on
 }
 
 #[test]
+fn liars_who_say_that_they_hold_the_record_cannot_stop_a_remix_after_the_result() {
+    let archived =
+        |seed| (0..3).fold(round(seed), |it, liar| it.with_lie(liar, Name::FalseArchive));
+    let rounds = [3, 4].map(|seed| lose(archived(seed), 0, (Cue::Start, LATE_MS), false));
+    for report in publish_all(&rounds) {
+        assert!(report.told.contains(&Name::FalseArchive));
+        assert_eq!(decrypted(&report), [true]);
+    }
+}
+
+#[test]
 fn a_server_waits_the_whole_ten_minutes() {
     let round = Scenario { batches: 1, ..Scenario::calm(0, 9, 2, 3) };
     let report = publish_all(&[lose(round, 0, (Cue::Accepted(2), 0), true)]).remove(0);

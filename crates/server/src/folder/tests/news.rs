@@ -1,5 +1,7 @@
 //! Whose word a node takes that a round's key is retired. It destroys its secret on that word.
 
+use parmix_core::disk::{Disk, Note};
+
 use super::*;
 
 /// Node 0 has a round, and asks `peers`. Returns whether `answer(bodies, peer, round)` makes it destroy the secret.
@@ -55,6 +57,20 @@ async fn an_answer_to_another_question_retires_no_round() {
     }
     let relayed = |bodies: &Bodies, _, sent: &Sent| true_news(bodies, 1, sent);
     assert!(!is_retired_by([1, 2], relayed).await, "the news of one node in the name of both");
+    let reflected = |bodies: &Bodies, _, sent: &Sent| bodies.signed_by(0, &bare_news(&[sent.id()]));
+    assert!(!is_retired_by([1, 2], reflected).await, "the asker's own news");
+}
+
+/// T liars and an honest server on the other branch are T + 1.
+#[tokio::test]
+async fn a_node_that_knows_of_a_fork_keeps_its_secret_whatever_its_peers_say() {
+    let forked = |bodies: &Bodies, peer, sent: &Sent| {
+        let round = bodies.folders[0].round(sent.id());
+        let files = crate::disk::Files::open(&round.data_dir(), &round.journal_dir()).unwrap();
+        files.write_note(Note::Fork, b"evidence").unwrap();
+        true_news(bodies, peer, sent)
+    };
+    assert!(!is_retired_by([1, 2], forked).await);
 }
 
 #[tokio::test]

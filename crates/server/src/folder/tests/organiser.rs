@@ -190,7 +190,7 @@ fn a_restored_node_takes_a_new_round_after_a_busy_year() {
     let last_years = Vec::from_iter((0..256).map(|_| bodies.propose()));
     bodies.now_ms += 30 * DAY_MS;
     // Their keys have expired, as good as lost.
-    bodies.folders[0].tidy(bodies.now_ms).unwrap();
+    bodies.folders[0].expire_keys(bodies.now_ms).unwrap();
     for sent in &last_years {
         bodies.folders[0].store_proposal(&sent.proposal, bodies.now_ms).unwrap();
     }

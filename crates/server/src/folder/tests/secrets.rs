@@ -73,8 +73,38 @@ async fn a_server_that_never_takes_part_erases_its_key_whenever_it_hears_of_the_
     bodies.approve(&bodies.propose_with(bodies.new_keys(), Some(corrected.id()), |_| ()), 0);
     folder.store_proposal(&corrected.proposal, bodies.now_ms).unwrap();
     assert!(copies(folder, &corrected).is_empty());
-    folder.tidy(bodies.now_ms + KEY_LIFE_MS).unwrap();
+    bodies.exchange_at(0, bodies.now_ms + KEY_LIFE_MS).tidy().unwrap();
     assert!(copies(folder, &never).is_empty() && !folder.unused_keys().unwrap().is_empty());
+}
+
+/// The node was away when the round was proposed, and comes back with a wrong date.
+#[test]
+fn a_date_that_is_not_authenticated_expires_no_key_that_a_proposal_may_have_taken() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let (unasked, unsynchronised) = (Arc::new(Clock::new()), Arc::new(Clock::new()));
+    drop(unasked.clone().watch_source(settings()));
+    *unsynchronised.fault.lock() = Some(crate::time_source::TimeFault::NotSynchronised("chrony"));
+    for clock in [unasked, unsynchronised] {
+        clock.offset_ms.store(2 * KEY_LIFE_MS as i64, Ordering::Relaxed);
+        Exchange::new(folder.clone(), folder.membership().unwrap(), clock).tidy().unwrap();
+    }
+    assert!(bodies.approve(&sent, 0).has_secret());
+}
+
+#[test]
+fn a_secret_is_overdue_too_in_a_round_that_does_not_run() {
+    let bodies = Bodies::new();
+    let (folder, [proposed, fetching, running]) =
+        (&bodies.folders[0], [(); 3].map(|()| bodies.propose()));
+    bodies.deliver(&proposed, folder).unwrap();
+    folder.store_proposal(&fetching.proposal, bodies.now_ms).unwrap();
+    bodies.approve(&running, 0);
+    let due_ms = proposed.manifest.times.latest_cutoff_ms + DAY_MS;
+    assert_eq!(folder.idle_overdue_secrets(due_ms).unwrap(), []);
+    assert_eq!(folder.idle_overdue_secrets(due_ms + 1).unwrap().len(), 2);
+    folder.round(proposed.id()).remove().unwrap();
+    assert_eq!(folder.idle_overdue_secrets(due_ms + 1).unwrap(), [fetching.id()]);
 }
 
 #[test]
