@@ -38,7 +38,7 @@ With M = 2T + 1 only one copy is certain. Such a federation has no server to spa
 and it would be one more timer. The rehearsals that lose a blob after the result turned out to run with no mirrors already, so they needed no hook.
 
 **What a date still does.** It warns: a secret that is there a day after the round should have ended is *overdue* in the status, the metrics and `parmix rounds`. That covers a round that never ends,
-and every round of version 3, whose board has no such statement. A date also expires one-time keys that no proposal has taken, and clears away an old proposal for which the node holds no secret.
+and every round of version 3, whose board has no such statement. A date also expires unused one-time keys, [if it is authenticated](bug-295-secrets-that-the-board-did-not-decide.md), and clears away an old proposal for which the node holds no secret.
 
 **The price.** A blob that is lost from all of at least three honest disks after the key is retired cannot be mended, where version 3 had a week. A round that never ends needs its operators, as before.
 
