@@ -1,6 +1,6 @@
 # One policy for every client
 
-2027-01-08. In force.
+2027-01-08. In force. [A review](review-of-the-port.md) repeated the run with 12,000 browsers, and corrects our guess about it.
 
 ## The problem
 

@@ -309,6 +309,7 @@ impl Connection {
         if !(is_kept && has_place) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
+        self.meter.place().note_answered();
         // A stranger who reads gets a later place by taking data, and not by asking.
         if is_protected || caller.is_listed() {
             self.meter.place().waits_for_client(standing, now);

@@ -368,6 +368,8 @@ impl Door {
             self.members_shed.add(if is_fresh { Dropped::LikelyMember } else { Dropped::Stranger });
         }
         self.members_shed.has_dropped |= !self.tables.spare.take_cut_short().is_empty();
+        self.members_shed.has_dropped |=
+            self.tables.intake.take_cut_start() | self.tables.spare.take_cut_start();
         // No member waits among the readers.
         self.tables.readers.take_cut_short();
         if self.members_shed.has_dropped || self.members_shed.long_wait.is_some() {
@@ -457,6 +459,27 @@ mod tests {
             door.accepted_in_a_row = accepted.into();
             door.watch_backlog(false, Instant::now());
             assert_eq!((door.members_shed.has_dropped, door.accepted_in_a_row), (wanted, 0));
+        }
+    }
+
+    #[tokio::test]
+    async fn evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_silent() {
+        for (silent_s, is_answered, wanted) in
+            [(9, false, true), (9, true, false), (10, false, false)]
+        {
+            let (mut door, began) = (door(Season::Closing), Instant::now());
+            let (send, reports) = std::sync::mpsc::channel();
+            Arc::get_mut(&mut door.service).unwrap().on_shed =
+                Box::new(move |shed| send.send((shed.has_dropped, shed.is_overload)).unwrap());
+            let places = [(); 8].map(|()| door.tables.intake.take(Standing::Bad, began).unwrap());
+            for place in places.iter().filter(|_| is_answered) {
+                place.note_answered();
+                place.waits_for_client(Standing::Bad, began);
+            }
+            let now = began + Duration::from_secs(silent_s);
+            door.tables.intake.take(Standing::Bad, now).unwrap();
+            door.report(now);
+            assert_eq!(reports.try_recv().ok(), wanted.then_some((true, false)), "{silent_s} s");
         }
     }
 

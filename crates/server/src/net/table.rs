@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -19,6 +22,8 @@ use super::accounts::Standing;
 const LEAVING_SHARE: usize = 8;
 /// A handshake and a request take less than this, on all but the slowest links.
 const UNDER_WAY: Duration = Duration::from_secs(1);
+/// A member on such a link may be silent for this long before a first answer, and still be in time.
+const SLOWEST_START: Duration = Duration::from_secs(10);
 
 pub(super) struct Table {
     capacity: usize,
@@ -36,15 +41,24 @@ struct Places {
     leaving: usize,
     tickets: u64,
     /// The connections that wait for their clients, the next to be evicted first.
-    idle: BTreeMap<Rank, (Standing, Arc<Notify>)>,
+    idle: BTreeMap<Rank, Idler>,
     /// The standings of those that were evicted although they had only just begun.
     cut_short: Vec<Standing>,
+    /// Whether one was evicted that may have been a slow member's.
+    has_cut_a_start: bool,
+}
+
+struct Idler {
+    standing: Standing,
+    is_answered: bool,
+    evicted: Arc<Notify>,
 }
 
 /// One open connection, counted against the limit until it is dropped.
 pub(super) struct Place {
     table: Arc<Table>,
     state: Mutex<State>,
+    is_answered: AtomicBool,
     evicted: Arc<Notify>,
 }
 
@@ -94,17 +108,19 @@ impl Table {
                 if grace_ends > now + grace(standing) {
                     return None;
                 }
-                let (stood, evicted) = oldest.remove();
+                let Idler { standing: stood, is_answered, evicted } = oldest.remove();
                 evicted.notify_one();
                 places.leaving += 1;
-                if grace_ends + UNDER_WAY > now + grace(stood) {
+                let silence = (now + grace(stood)).saturating_duration_since(grace_ends);
+                if silence < UNDER_WAY {
                     places.cut_short.push(stood);
                 }
+                places.has_cut_a_start |= !is_answered && silence < SLOWEST_START;
             }
             places.open += 1;
         }
-        let place =
-            Place { table: self.clone(), state: State::Busy.into(), evicted: Arc::default() };
+        let (is_answered, evicted) = Default::default();
+        let place = Place { table: self.clone(), state: State::Busy.into(), is_answered, evicted };
         place.waits_for_client(standing, now);
         Some(place)
     }
@@ -112,6 +128,11 @@ impl Table {
     /// How the connections stood that were evicted while under way, since the last call.
     pub(super) fn take_cut_short(&self) -> Vec<Standing> {
         std::mem::take(&mut self.places.lock().cut_short)
+    }
+
+    /// Whether a slow member may have been evicted before any answer, since the last call.
+    pub(super) fn take_cut_start(&self) -> bool {
+        std::mem::take(&mut self.places.lock().has_cut_a_start)
     }
 }
 
@@ -134,9 +155,15 @@ impl Place {
             let mut places = self.table.places.lock();
             places.tickets += 1;
             let rank = (now + grace(standing), places.tickets);
-            places.idle.insert(rank, (standing, self.evicted.clone()));
+            let (is_answered, evicted) = (self.is_answered.load(Relaxed), self.evicted.clone());
+            places.idle.insert(rank, Idler { standing, is_answered, evicted });
             *state = State::Idle(rank, standing);
         }
+    }
+
+    /// Notes that a request has its answer. A client that finds such a connection closed opens another at once.
+    pub(super) fn note_answered(&self) {
+        self.is_answered.store(true, Relaxed);
     }
 
     /// Notes that the client has taken more of an answer, so that a long download does not count as idle.
