@@ -20,6 +20,9 @@ So the servers answered, and the browsers' processes were too starved to finish 
 But the servers were not right to call themselves well. Their tables were full, and at that rate of arrivals they evicted a connection after about nine seconds, unreported. That is [bug 290](bug-290-slow-members-evicted-unnoticed.md).
 Its fix cannot rescue clients that do not run, and we have no run of this size with enough cores for its browsers.
 
+The hall's timed case fails in the same way beside ten busy loops: 1,262 of 3,000 were refused, and the cutoff did not move. At most 28 connections had bytes that a server had not read, and 3,000 had bytes that a browser had not.
+The lab called that run void, but only just: it measures the lateness of Cast, which was 91 ms, while its browsers took 4 to 9 s after the seal to collect their refusals.
+
 When the ports were what was short, the servers knew it, extended, and lost nothing. The first run went on extending after its last receipt. We take it that the kernel was still delivering connections that browsers had given up.
 
 We also stopped the ports' threads across the close, and lost 55 of 200 ballots. That is [bug 270](bug-270-a-port-that-stands-still.md), which was mended at the same time in another way.
@@ -41,6 +44,7 @@ We found no fault in the guards for bug 218. They resend only certificates that 
 
 ## Left open
 
+- The lab should measure how late its browsers read their sockets. A starved generator can otherwise pass for servers that lose ballots.
 - A `net.core.somaxconn` under 4,096 hides a brief overflow of the backlog, and a front that turns away a few callers in a hundred can pass the node's own calls.
 - A browser has at most six connections to a server in the making, and after a long overload the kernel retries each at long intervals. So it might miss a server in a calm first half. No run showed a loss from that.
 - A crash between storing a certificate and clearing its order leaves the order on disk. An authority that still served it at the next renewal would hand out the old certificate.
