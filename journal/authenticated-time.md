@@ -18,7 +18,7 @@ The price is that false time from an authenticated source, or from root, is now 
 | one NTS source among the others is enough | With `authselectmode ignore`, chrony selected the plain source beside a dead NTS one | Every selected or combined source must be authenticated. The package sets `authselectmode require`, which disables the pool and DHCP's sources |
 | `ntpq` is like that too | Any local user sees `auth ok` and `sys.peer` in `associations` | It is asked directly |
 
-An ntpsec that may not steer the clock stays at `leap=11`, so we never saw its synchronised state. The test takes the real report, with `leap=00` put in.
+An ntpsec that may not steer the clock stays at `leap=11`, so the test takes that report, with `leap=00` put in. [The review](reviewing-events-and-time.md) saw the synchronised state too.
 A daemon that knows the clock to be over 250 ms off is still slewing it, and does not pass.
 
 **Asking chrony without being root.**

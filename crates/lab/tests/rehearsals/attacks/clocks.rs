@@ -58,6 +58,7 @@ fn an_embargo_outlasts_forged_time_on_a_server_and_the_witness_even_after_a_rest
     fs::remove_file(nodes.path("fast")).unwrap();
     nodes.set_clocks(3 * HOUR_MS);
     nodes.until_status(1, |status| status.stage == Stage::Published);
+    nodes.finish(1);
 }
 
 #[test]

@@ -107,12 +107,12 @@ fn a_round_that_fails_leaves_the_other_alone_and_starts_again_once_mended() {
 
 #[test]
 fn an_archived_round_loses_its_secret_and_no_other_does() {
-    let (nodes, second, issuer) = with_two_rounds();
+    let (mut nodes, second, issuer) = with_two_rounds();
     nodes.vote(8);
-    let secret_of =
-        |round: &Round, node| Folder::new(nodes.path(node)).round(round.id()).has_secret();
+    let folders = Vec::from_iter((0..SERVERS).map(|node| Folder::new(nodes.path(node))));
+    let secret_of = |round: &Round, node: usize| folders[node].round(round.id()).has_secret();
     assert!((0..SERVERS).all(|node| secret_of(&nodes.stage.round, node)));
-    nodes.close();
+    nodes.finish(0);
     for node in 0..SERVERS {
         eventually("the secret was destroyed", || {
             (!secret_of(&nodes.stage.round, node)).then_some(())
