@@ -35,6 +35,9 @@ Our fix had every server call its own port, as one behind a proxy does. It passe
 | One address sends two of three servers a burst of hellos, just after the close | 4,000 in 0.2 s moved nothing. 6,000 moved the cutoff. So about 300 a second on average, in bursts, use up the allowance. A budget would not prevent it: any drop counts. |
 | One credential sends 170 new ballots and 28,700 repeats across the close | One counted, four other members got in, and nothing moved. |
 | No server can reach its own URL through its proxy | A calm vote ran its whole allowance. `preflight` failed, but a status showed only "kept callers waiting". Now `parmix status`, a metric and an alert say what is wrong. |
+| The hall's timed case, without the busy loops | All 3,000 counted, with nginx and without. p99 was 0.41 and 0.49 s. |
+| Hellos from members' addresses, no front, ending before the cutoff and after it | All 4,500 counted both times. The second moved the cutoff by 20 s. p99 was 31 and 38 s. |
+| The first of those behind nginx, with no `auto_extend` | **506 refused,** in a run that the lab called void. Twelve workers, the flood and the browsers shared three cores with other work. We did not find the cause, and it needs an idle machine. |
 | A calm vote behind nginx | No extension. |
 | `serve` with each of its three ports taken | It names the port, and exits with 1. |
 | `[::]` with IPv6 switched off in the namespace | It serves IPv4. We had no kernel without IPv6. |
