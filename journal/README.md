@@ -159,6 +159,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [review-of-the-desks](review-of-the-desks.md): what broke, what held, and what two restored folders cost
 - [reviewing-the-closing-period](reviewing-the-closing-period.md): what held on real nodes, five bugs, and which tests are as strict as the drain's
 - [reviewing-the-lists](reviewing-the-lists.md): real workbooks and exports; what held and what stays
+- [review-of-the-port](review-of-the-port.md): the 12,000 browsers again, the cheapest flood that extends a vote, and how a starved generator looks from the servers
+- [reviewing-events-and-time](reviewing-events-and-time.md): reviewing the retiring of keys, the upgrade and authenticated time
 
 ## Bugs
 
@@ -388,3 +390,5 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [282](bug-282-a-workbook-misread.md), fixed: a workbook gave other letters than its CSV file
 - [285](bug-285-two-desks-add-one-member.md), fixed: two desks gave one late member two votes
 - [286](bug-286-an-export-drops-a-moved-member.md), fixed: an export dropped a member who was being moved
+- [290](bug-290-slow-members-evicted-unnoticed.md), fixed: a full table evicted slow members, and the server said that it was well
+- [295](bug-295-secrets-that-the-board-did-not-decide.md), fixed: two ways in which a secret went without its board's word
