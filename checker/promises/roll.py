@@ -20,7 +20,7 @@ from .tracks import tracks
 
 check = partial(check, among=FEDERATED)
 DONE, REFUSED = 0, 3
-ISSUE, REVOKE, MARK = 0, 1, 3
+ISSUE, REVOKE, MARK, ADD = 0, 1, 3, 4
 VOIDED = ("replaced", "revoked", "on-paper")
 CROCKFORD = str.maketrans("0123456789ABCDEFGHJKMNPQRSTVWXYZ", "0123456789abcdefghijklmnopqrstuv", "-")
 # A look-up believes T+1 servers, which may not have the newest block yet.
@@ -120,6 +120,7 @@ class Held:
         members, issuers = self.manifest["members"], self.manifest["issuing"]["issuers"]
         roll = (self.record.folder / "roll.bin").read_bytes()
         self.slots, self.flaws = defaultdict(lambda: Slot([Half([None]) for _ in issuers])), []
+        self.named = {}  # the halves that each issuer's pseudonym has had
         for member in range(members):
             places = (32 * (issuer * members + member) for issuer in range(len(issuers)))
             self.slots[member] = Slot([Half([roll[at : at + 32]]) for at in places])
@@ -142,10 +143,15 @@ class Held:
         issuer, version, action = entry[5:8]
         half, key = slot.halves[issuer], bytes.fromhex(self.manifest["issuing"]["issuers"][issuer]["key"])
         valid = version == half.version and not half.revoked and (action != MARK or slot.is_issued)
-        valid &= action in (ISSUE, REVOKE, MARK)
+        valid &= action in (ISSUE, REVOKE, MARK, ADD)
+        valid &= (action == ADD) == (version == 0 and int.from_bytes(entry[1:5], "little") >= self.manifest["members"])
+        if action == ADD:
+            earlier = self.named.setdefault((issuer, entry[40:56]), [])
+            valid &= int.from_bytes(entry[56:60], "little") == len(earlier) and all(it.revoked for it in earlier)
+            earlier.append(half)
         half.revoked |= action == REVOKE
         half.marked |= action == MARK
-        half.keys += [entry[8:40]] if action == ISSUE else []
+        half.keys += [entry[8:40]] if action in (ISSUE, ADD) else []
         return valid and is_signed(key, tagged("change", self.record.round + entry[1:-64]), entry[-64:])
 
     def _submit(self, slot, entry):

@@ -70,6 +70,8 @@ class Change(NamedTuple):
     version: int
     action: str
     key: bytes | None
+    pseudonym: bytes | None = None
+    earlier: int = 0
 
 
 def read_change(manifest, entry):
@@ -77,8 +79,13 @@ def read_change(manifest, entry):
     reader = Reader(entry)
     require(reader.u8() == 3, "it is not a change")
     member, issuer, version = reader.u32(), reader.u8(), reader.u8()
-    action = reader.choice(["issue", "revoke", "mark without a stub", "mark"])
-    key = reader.take(32) if action == "issue" else None
+    action = reader.choice(["issue", "revoke", "mark without a stub", "mark", "add"])
+    key = reader.take(32) if action in ("issue", "add") else None
+    pseudonym, earlier = (reader.take(16), reader.u32()) if action == "add" else (None, 0)
+    if key is not None:
+        needs_pseudonym = manifest.version >= 4 and version == 0 and member >= manifest.members
+        require((action == "add") == needs_pseudonym, "additions from version 4 on have a pseudonym, and nothing else")
+        action = "issue"
     if action == "mark":
         reader.take(24 + 4)  # the desk and the stub, which are not checked
     if action.startswith("mark"):
@@ -88,7 +95,7 @@ def read_change(manifest, entry):
     require(issuer < len(manifest.issuers), f"there is no issuer {issuer}")
     message = tagged("parmix v3 change", manifest.round + entry[1:-64])
     require(signatures.is_valid(manifest.issuers[issuer], message, signature), "the issuer's signature is false")
-    return Change(member, issuer, version, action, key)
+    return Change(member, issuer, version, action, key, pseudonym, earlier)
 
 
 def receipted(manifest, receipt):

@@ -16,6 +16,7 @@ class Roll:
         require(len(data) == 32 * len(self.issuers) * manifest.members, "it does not have each member's keys")
         require(digest(data) == manifest.roll, "it is not the roll that the manifest names")
         self.issued = defaultdict(list)  # the keys of versions 1, 2, …
+        self.named = defaultdict(list)  # the slots that each issuer's pseudonym has had
         self.revoked, self.on_paper = set(), set()  # halves, and slots
         self.reissues, self.marks = [0 for _ in self.issuers], [0 for _ in self.issuers]
         self.revocations = [0 for _ in self.issuers]
@@ -50,18 +51,26 @@ class Roll:
         require(member not in self.on_paper, f"member {member} votes on paper")
 
     def apply(self, change):
-        member, issuer, version, action, key = change
+        member, issuer, version, action, key, pseudonym, earlier = change
         require(self._is_slot(member), f"there is no slot {member}")
         require(action == "issue" or self.is_possible(member, version), "it names a version that is not possible")
         require(member not in self.on_paper, f"member {member} votes on paper")
         require(version == self.version(member, issuer), "it does not name the version that the half has")
         require((member, issuer) not in self.revoked, "the half is revoked")
+        if pseudonym is not None:
+            self._name(member, issuer, pseudonym, earlier)
         if action == "issue":
             self._issue(member, issuer, version, key)
         elif action == "revoke":
             self._revoke(member, issuer)
         else:
             self._mark(member, issuer)
+
+    def _name(self, member: int, issuer: int, pseudonym: bytes, earlier: int) -> None:
+        slots = self.named[issuer, pseudonym]
+        require(earlier == len(slots), "it miscounts the earlier additions with its pseudonym")
+        require(not slots or (slots[-1], issuer) in self.revoked, "a half that is not revoked has its pseudonym")
+        slots.append(member)
 
     def _issue(self, member, issuer, version, key):
         if version > 0 or not self.is_late(member):

@@ -86,7 +86,10 @@ class Parties:
         signature = sign(MEMBER_SEED, signed_message(self.round, unsigned, len(versions)))[1]
         return unsigned + signature * len(versions)
 
-    def change(self, member, version, issuer=0, action=b"\x00" + MEMBER_KEY):
+    def change(self, member, version, issuer=0, action=None):
+        if action is None:
+            is_addition = version == 0 and member >= self.manifest.members
+            action = b"\x04" + MEMBER_KEY + u32(member) * 4 + u32(0) if is_addition else b"\x00" + MEMBER_KEY
         body = u32(member) + bytes([issuer, version]) + action
         return b"\x03" + body + sign(ISSUER_SEEDS[issuer], tagged("parmix v3 change", self.round + body))[1]
 

@@ -81,7 +81,7 @@ class Rules(BothVerifiers):
         half_voted = [p.opening(), (0, [p.revocation(0, 0, issuer=1), p.submission(0, versions=[0, 0])])]
         cases = [
             ("version 128", at_the_last_version, p.change(0, 127)),
-            ("an unknown action", [], p.change(0, 0, action=b"\x04")),
+            ("an unknown action", [], p.change(0, 0, action=b"\x05")),
             ("a mark with no paper", [], p.mark(0, 0)),
             ("a second revocation", [(0, [p.revocation(0, 0)])], p.revocation(0, 0)),
             ("the other revocation after the ballot", half_voted, p.revocation(0, 0)),

@@ -299,6 +299,7 @@ class Vectors(unittest.TestCase):
         self.assertEqual(manifest.round, x(v["round"]))
         roll = Roll(manifest, x(v["roll"]))
         self.assertEqual(entries.read_change(manifest, x(v["revocation"])).action, "revoke")
+        self.assertEqual(entries.read_change(manifest, x(v["addition"]))[-2:], (b"\x07".ljust(16, b"\0"), 0))
         self.assertEqual(entries.read_change(manifest, x(v["mark"])).action, "mark")
         self.assertEqual(entries.submission_failure(manifest, roll, x(v["key"]), submission), "early")
         roll.apply(entries.read_change(manifest, x(v["reissue"])))

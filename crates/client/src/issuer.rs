@@ -61,8 +61,7 @@ impl Issuer {
 
     /// A new credential for a half that is at `version`, and the change that makes it valid.
     ///
-    /// The same arguments give the same bytes. To add a member, let `salt` name them, so that the change can be
-    /// repeated and two people who are offered one slot never get the same secret. To reissue, let it be random.
+    /// The same arguments give the same bytes, so let `salt` be random. In version 3 this also added late members.
     pub fn issue(
         &self,
         round: RoundId,
@@ -73,6 +72,28 @@ impl Issuer {
         let credential = self.derive(round, member, version.saturating_add(1), salt);
         let action = Action::Issue(credential.signing_key().public());
         (credential, Change { member, issuer: self.id, version, action }.sign(round, &self.key()))
+    }
+
+    /// A late slot's first credential, and the change that adds the `person`, after so many `earlier` additions of theirs.
+    ///
+    /// The same arguments give the same bytes, and two people who are offered one slot never get the same secret.
+    /// The board sees only a hash of `person` under the seed, by which it refuses them a second slot.
+    pub fn add(
+        &self,
+        round: RoundId,
+        member: MemberId,
+        person: &[u8],
+        earlier: u32,
+    ) -> (Credential, SignedChange) {
+        let salt = [&round.0.0[..], person].concat();
+        let credential = self.derive(round, member, 1, &salt);
+        let hash = Digest::tagged("parmix v4 pseudonym", &[self.seed.as_slice(), &salt]).0;
+        let pseudonym = *hash.first_chunk().expect("a pseudonym is shorter than a digest");
+        let action = Action::Add { key: credential.signing_key().public(), pseudonym, earlier };
+        (
+            credential,
+            Change { member, issuer: self.id, version: 0, action }.sign(round, &self.key()),
+        )
     }
 
     /// The change that revokes a half that is at `version`.

@@ -338,7 +338,18 @@ impl Parties {
     /// The entry that gives a half at `version` its next key, valid or not.
     pub fn issue(&self, member: u32, issuer: u8, version: u8) -> Bytes {
         let key = Self::half_key(MemberId(member), issuer, version + 1).public();
+        let manifest = self.round.manifest();
+        if manifest.version >= 4 && member >= manifest.members && version == 0 {
+            return self.add(member, issuer, member, 0);
+        }
         self.change(member, issuer, version, Action::Issue(key), issuer)
+    }
+
+    /// The entry that gives a late slot to a `person`, valid or not.
+    pub fn add(&self, member: u32, issuer: u8, person: u32, earlier: u32) -> Bytes {
+        let key = Self::half_key(MemberId(member), issuer, 1).public();
+        let action = Action::Add { key, pseudonym: u128::from(person).to_le_bytes(), earlier };
+        self.change(member, issuer, 0, action, issuer)
     }
 
     /// The entry that revokes a half at `version`, valid or not.

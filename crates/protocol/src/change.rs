@@ -31,7 +31,7 @@ impl IssuerId {
 /// What a change does to the issuer's half of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Action {
-    /// Gives it this key, at the next version. That adds a late member, or reissues a credential.
+    /// Gives it this key, at the next version. That reissues a credential, or in version 3 adds a late member.
     Issue(VerifyingKey),
     /// Revokes it. The slot is revoked once every issuer has done so.
     Revoke,
@@ -39,9 +39,26 @@ pub enum Action {
     MarkWithoutStub,
     /// Marks the whole slot as voting on paper. That voids its credential, and ends all changes to it.
     Mark(Stub),
+    /// From version 4 on: gives a late slot its first key, for one person.
+    Add {
+        /// The key.
+        key: VerifyingKey,
+        /// Stands for the person. Only its issuer can tell for whom.
+        pseudonym: [u8; 16],
+        /// How many of this issuer's additions had that pseudonym before, so that a refusal outlasts a revocation.
+        earlier: u32,
+    },
 }
 
 impl Action {
+    /// The key that it gives the half, if any.
+    pub fn key(self) -> Option<VerifyingKey> {
+        match self {
+            Self::Issue(key) | Self::Add { key, .. } => Some(key),
+            Self::Revoke | Self::MarkWithoutStub | Self::Mark(_) => None,
+        }
+    }
+
     /// Whether it marks the slot as voting on paper, in either version.
     pub fn is_mark(self) -> bool {
         matches!(self, Self::MarkWithoutStub | Self::Mark(_))
@@ -110,6 +127,11 @@ impl Change {
     /// Whether it replaces a key, on a roll of so many `members`. Any other change adds, revokes or marks.
     pub fn is_reissue(&self, members: u32) -> bool {
         matches!(self.action, Action::Issue(_)) && (self.version > 0 || self.member.0 < members)
+    }
+
+    /// Whether it gives a late slot its first key, on a roll of so many `members`.
+    pub fn is_addition(&self, members: u32) -> bool {
+        self.action.key().is_some() && self.version == 0 && self.member.0 >= members
     }
 
     /// Signs it for one round.

@@ -53,6 +53,8 @@ pub enum Reason {
     TooManyMarks,
     #[error("the issuer has used up the revocations that it is allowed")]
     TooManyRevocations,
+    #[error("the issuer has already added this member under another number")]
+    PseudonymUsed,
 }
 
 /// One server's word, from final state, that a submission or a change is refused. T+1 that agree are final.

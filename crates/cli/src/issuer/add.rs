@@ -39,6 +39,8 @@ struct Late {
     slot: MemberId,
     /// Whether this issuer's addition of that member is on the board.
     is_filled: bool,
+    /// How often this issuer added that member before.
+    earlier: u32,
 }
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
@@ -61,24 +63,23 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         {
             (slot, *from) = (Err(setback), untaken);
         }
-        let slot = slot.and_then(|Late { slot, is_filled }| {
+        let slot = slot.and_then(|Late { slot, is_filled, earlier }| {
             // Another desk made this addition, and has handed over the code.
             if is_filled && !desk.map.late(who).contains(&slot) {
                 desk.map.note(slot, SlotNote::Delivered(1));
             }
             desk.map.note_id(*who, desk.list.given_id(row).to_owned());
             desk.map.note(slot, SlotNote::Late(*who));
+            if earlier != desk.map.earlier(slot) {
+                desk.map.note(slot, SlotNote::Earlier(earlier));
+            }
             if desk.map.may_be_delivered(slot) { Err(Setback::AddedBefore(slot)) } else { Ok(slot) }
         });
         slots.push((who, slot));
     }
     desk.announce()?;
-    let added = each(slots, async |(who, slot)| Ok((who, desk.add(who, slot?).await?))).await;
-    desk.refresh();
-    let issued = each(added, async |added: Result<_, Setback>| {
-        let (who, credential) = added?;
-        withdraw_if_added_twice(&desk, who, credential.member()).await?;
-        Ok(Issued { credential, is_left_over: false })
+    let issued = each(slots, async |(who, slot)| {
+        Ok(Issued { credential: desk.add(who, slot?).await?, is_left_over: false })
     });
     let issued = issued.await;
     let news = match (desk.client.round().issuer_count(), desk.map.id) {
@@ -89,26 +90,6 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     args.issue.deliver(&mut desk, &hosts, out, issued, list, news)
 }
 
-/// The board does not know who has a slot, so two desks at once can give a person two. Each looks again once its own
-/// addition is on the board, and before it shows the code. The later one then sees the earlier, and both may.
-async fn withdraw_if_added_twice(
-    desk: &Desk,
-    who: &Pseudonym,
-    slot: MemberId,
-) -> Result<(), Setback> {
-    if desk.find_unnoted(who).await?.is_none_or(|(_, state)| desk.has_revoked(&state)) {
-        return Ok(());
-    }
-    let withdraw = async {
-        let state = desk.look_up(slot).await?;
-        desk.revoke(slot, &changeable_halves(slot, state)?).await
-    };
-    match withdraw.await {
-        Err(unknown @ Setback::Unknown(_)) => Err(unknown),
-        outcome => Err(Setback::AddedTwice { is_withdrawn: outcome.is_ok() }),
-    }
-}
-
 /// A caller or a spreadsheet may have written an id's number another way, and its member must not get a second vote.
 async fn refuse_other_spelling(desk: &Desk, id: &[u8]) -> Result<(), Setback> {
     let (map, round) = (&desk.map, desk.client.round());
@@ -117,7 +98,7 @@ async fn refuse_other_spelling(desk: &Desk, id: &[u8]) -> Result<(), Setback> {
         if is_listed(id) && is_listed(&other) {
             continue;
         }
-        let Found { slot, unfinished } = desk.find(&map.order.pseudonym(&other)).await?;
+        let Found { slot, unfinished, .. } = desk.find(&map.order.pseudonym(&other)).await?;
         let has_vote = match slot {
             None => false,
             Some((_, Slot::Used(_))) => true,
@@ -143,11 +124,11 @@ async fn late_slot(
     late: Range<u32>,
     from: &mut u32,
 ) -> Result<Late, Setback> {
-    let free = |slot| Late { slot, is_filled: false };
     let number = number.filter(|_| desk.map.id != IssuerId(0));
     let is_as_asked =
         |slot: MemberId| late.contains(&slot.0) && number.is_none_or(|it| it == slot.0);
     let found = desk.find(who).await?;
+    let free = |slot| Late { slot, is_filled: false, earlier: found.additions };
     // The person must not get a second slot while the board may yet give them this one.
     if let Some(slot) = found.unfinished {
         return is_as_asked(slot)
@@ -165,7 +146,9 @@ async fn late_slot(
         if !own.revoked {
             return match slot.0 >= desk.client.round().manifest().members {
                 true if !is_as_asked(slot) => Err(Setback::Elsewhere(desk.place(slot))),
-                true if own.version == 1 => Ok(Late { slot, is_filled: true }),
+                true if own.version == 1 => {
+                    Ok(Late { slot, is_filled: true, earlier: found.additions - 1 })
+                }
                 _ => Err(Setback::OnRoll),
             };
         }

@@ -73,6 +73,8 @@ pub struct Found {
     pub slot: Option<(MemberId, Slot)>,
     /// A later one that was set aside for them, and that the board may yet give them.
     pub unfinished: Option<MemberId>,
+    /// How often this issuer has added them. If the servers have shown too few, the board refuses the next addition.
+    pub additions: u32,
 }
 
 impl Desk {
@@ -213,12 +215,6 @@ impl Desk {
         false
     }
 
-    /// Has later searches ask the board again what other desks have added.
-    pub fn refresh(&mut self) {
-        self.map.note_confirmed(self.confirmed.take());
-        self.unnoted = OnceCell::new();
-    }
-
     /// Whether this issuer has revoked its half of a late slot after giving it a key that nobody has.
     pub async fn is_void(&self, slot: MemberId, own: HalfState) -> Result<bool, Setback> {
         if !may_be_void(&own) || slot.0 < self.client.round().manifest().members {
@@ -238,36 +234,39 @@ impl Desk {
     }
 
     pub async fn find(&self, who: &Pseudonym) -> Result<Found, Setback> {
-        let found = self.find_in_notes(who).await?;
+        let mut found = self.find_in_notes(who).await?;
         if found.slot.as_ref().is_some_and(|(_, state)| !self.has_revoked(state)) {
             return Ok(found);
         }
         // The notes may be from a backup, or another desk may have added this person.
-        Ok(match self.find_unnoted(who).await? {
-            // To finish an addition now would give the person a second vote.
-            Some(live) if !self.has_revoked(&live.1) => {
-                Found { slot: Some(live), unfinished: None }
-            }
-            revoked => Found { slot: revoked.or(found.slot), ..found },
-        })
-    }
-
-    /// A slot that the board has given this person, and of which these notes know nothing. One that this issuer has
-    /// not revoked comes first.
-    pub async fn find_unnoted(&self, who: &Pseudonym) -> Result<Option<(MemberId, Slot)>, Setback> {
-        let mut found = None;
-        for (slot, state) in self.unnoted_slots().await? {
-            // The slot is filled, so this only asks whether this very addition has a receipt.
-            match self.client.change(&self.addition(who, *slot).1).await {
-                Outcome::Receipt(_) => found = Some((*slot, state.clone())),
-                Outcome::Refused(_) => continue,
-                Outcome::Unknown(failures) => return Err(Setback::Unknown(failures.to_string())),
-            }
+        let mut unnoted = Vec::from_iter(self.unnoted_slots().await?);
+        while let Some(at) = self.position_of(who, found.additions, &unnoted).await? {
+            let (slot, state) = unnoted.swap_remove(at);
+            (found.slot, found.additions) = (Some((*slot, state.clone())), found.additions + 1);
             if !self.has_revoked(state) {
-                break;
+                // The board would refuse the addition that was begun.
+                return Ok(Found { unfinished: None, ..found });
             }
         }
         Ok(found)
+    }
+
+    /// Which of these filled slots this issuer gave to a person after so many `earlier` additions of theirs.
+    async fn position_of(
+        &self,
+        who: &Pseudonym,
+        earlier: u32,
+        filled: &[&(MemberId, Slot)],
+    ) -> Result<Option<usize>, Setback> {
+        for (at, (slot, _)) in filled.iter().enumerate() {
+            // The slot is filled, so this only asks whether this very addition has a receipt.
+            match self.client.change(&self.addition(who, *slot, earlier).1).await {
+                Outcome::Receipt(_) => return Ok(Some(at)),
+                Outcome::Refused(_) => {}
+                Outcome::Unknown(failures) => return Err(Setback::Unknown(failures.to_string())),
+            }
+        }
+        Ok(None)
     }
 
     pub fn has_revoked(&self, state: &Slot) -> bool {
@@ -281,9 +280,8 @@ impl Desk {
                 return Ok(Vec::new());
             }
             let manifest = self.client.round().manifest();
-            let added = self.map.confirmed().iter().filter(|it| {
-                matches!(it.body.action, Action::Issue(_)) && !it.body.is_reissue(manifest.members)
-            });
+            let added =
+                self.map.confirmed().iter().filter(|it| it.body.is_addition(manifest.members));
             let added = HashSet::<_>::from_iter(added.map(|it| it.body.member));
             let late =
                 (manifest.members..manifest.members + manifest.issuing.late_members).map(MemberId);
@@ -308,7 +306,9 @@ impl Desk {
     async fn find_in_notes(&self, who: &Pseudonym) -> Result<Found, Setback> {
         let mut unfinished = None;
         // A member who was revoked and then added again has several slots, and the latest is the one that counts.
-        for &slot in self.map.late(who).iter().rev() {
+        let mut slots = self.map.late(who).to_vec();
+        slots.sort_by_key(|&slot| self.map.earlier(slot));
+        for slot in slots.into_iter().rev() {
             let found = self.look_up(slot).await?;
             if let Slot::Unused { halves, voting } = &found
                 && self.own(halves).version == 0
@@ -320,7 +320,10 @@ impl Desk {
             // A copy of the secret may have given this slot to someone else. Only the change that added this very
             // person has a receipt.
             match self.add(who, slot).await {
-                Ok(_) => return Ok(Found { slot: Some((slot, found)), unfinished }),
+                Ok(_) => {
+                    let additions = self.map.earlier(slot) + 1;
+                    return Ok(Found { slot: Some((slot, found)), unfinished, additions });
+                }
                 Err(unknown @ Setback::Unknown(_)) => return Err(unknown),
                 Err(_) => {}
             }
@@ -329,7 +332,7 @@ impl Desk {
             Some(slot) => Some((slot, self.look_up(slot).await?)),
             None => None,
         };
-        Ok(Found { slot, unfinished })
+        Ok(Found { slot, unfinished, additions: 0 })
     }
 
     /// A person's slot and its halves, if it can still be changed.
@@ -344,14 +347,22 @@ impl Desk {
 
     /// Gives a late slot to a person. That is the same change and the same credential each time, in one round.
     pub async fn add(&self, who: &Pseudonym, slot: MemberId) -> Result<Credential, Setback> {
-        let (credential, change) = self.addition(who, slot);
+        let (credential, change) = self.addition(who, slot, self.map.earlier(slot));
         self.send(&change).await.map(|()| credential)
     }
 
-    pub fn addition(&self, who: &Pseudonym, slot: MemberId) -> (Credential, SignedChange) {
-        let round = self.client.round().id();
-        // With the round in the salt, a code that was lost in a replaced round does not work again in this one.
-        self.map.issuer.issue(round, slot, 0, &[&round.0.0[..], who].concat())
+    pub fn addition(
+        &self,
+        who: &Pseudonym,
+        slot: MemberId,
+        earlier: u32,
+    ) -> (Credential, SignedChange) {
+        let round = self.client.round();
+        if round.manifest().version >= 4 {
+            self.map.issuer.add(round.id(), slot, who, earlier)
+        } else {
+            self.map.issuer.issue(round.id(), slot, 0, &[&round.id().0.0[..], who].concat())
+        }
     }
 
     /// Gives a new key to this issuer's half of a slot, if that is at `version`.
@@ -380,8 +391,13 @@ impl Desk {
         // has keeps that slot from ever voting.
         let is_late = slot.0 >= self.client.round().manifest().members;
         if is_late && halves.iter().any(|half| half.version == 0) {
-            match self.issue(slot, version, NOBODY).await {
-                Ok(_) => version += 1,
+            let (round, issuer) = (self.client.round().id(), &self.map.issuer);
+            let (_, voiding) = match version {
+                0 => issuer.add(round, slot, &[NOBODY, &slot.0.to_le_bytes()].concat(), 0),
+                _ => issuer.issue(round, slot, version, NOBODY),
+            };
+            match self.send(&voiding).await {
+                Ok(()) => version += 1,
                 Err(Setback::Refused(_)) => return Err(Setback::HalfAdded(self.place(slot))),
                 Err(setback) => return Err(setback),
             }
@@ -407,6 +423,7 @@ impl Desk {
             Outcome::Refused(Reason::OnPaper) => Err(Setback::OnPaper(None)),
             Outcome::Refused(Reason::Closed) => Err(Setback::Closed),
             Outcome::Refused(Reason::Replaced) => Err(Setback::Overtaken),
+            Outcome::Refused(Reason::PseudonymUsed) => Err(Setback::AddedElsewhere),
             Outcome::Refused(reason) => Err(Setback::Refused(reason)),
             Outcome::Unknown(failures) => Err(Setback::Unknown(failures.to_string())),
         }
@@ -434,7 +451,7 @@ pub fn may_be_void(half: &HalfState) -> bool {
 fn is_shown(change: &Change, halves: &[HalfState]) -> bool {
     let own = halves.get(change.issuer.index()).copied().unwrap_or_default();
     match change.action {
-        Action::Issue(_) => own.version > change.version,
+        Action::Issue(_) | Action::Add { .. } => own.version > change.version,
         Action::Revoke => own.revoked,
         Action::MarkWithoutStub | Action::Mark(_) => own.paper,
     }

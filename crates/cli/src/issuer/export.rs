@@ -254,9 +254,8 @@ impl Board<'_> {
             Source::Notes => {
                 let mut own = HalfState::default();
                 for SignedChange { body, .. } in self.desk.map.confirmed_in(slot) {
-                    own.version = own
-                        .version
-                        .max(body.version + u8::from(matches!(body.action, Action::Issue(_))));
+                    own.version =
+                        own.version.max(body.version + u8::from(body.action.key().is_some()));
                     own.revoked |= body.action == Action::Revoke;
                 }
                 vec![own; self.desk.client.round().issuer_count()]
@@ -267,7 +266,8 @@ impl Board<'_> {
     /// Whether this issuer has added this person to a late slot, and revoked it.
     async fn has_revoked(&self, who: &Pseudonym, slot: MemberId) -> Result<bool, Setback> {
         let is_revoked = self.halves(slot).await?.is_some_and(|it| self.desk.own(&it).revoked);
-        Ok(is_revoked && self.holds(&self.desk.addition(who, slot).1).await?)
+        Ok(is_revoked
+            && self.holds(&self.desk.addition(who, slot, self.desk.map.earlier(slot)).1).await?)
     }
 
     /// Whether a slot's member is entitled to vote, or has voted.
@@ -320,10 +320,11 @@ impl Board<'_> {
         let (map, manifest) = (&self.desk.map, self.desk.client.round().manifest());
         let late =
             (manifest.members..manifest.members + manifest.issuing.late_members).map(MemberId);
-        let (mut named, mut unnamed, mut left) = (BTreeMap::new(), Vec::new(), candidates.clone());
-        let is_theirs =
-            async |who: &Pseudonym, slot| self.holds(&self.desk.addition(who, slot).1).await;
-        let noted = each(self.slots_where(late.collect(), true).await?, async |slot| {
+        let (mut named, mut left) = (BTreeMap::new(), candidates.clone());
+        let is_theirs = async |who: &Pseudonym, slot| {
+            self.holds(&self.desk.addition(who, slot, map.earlier(slot)).1).await
+        };
+        let noted = each(self.slots_where(late.clone().collect(), true).await?, async |slot| {
             let Some(who) = map.set_aside_for(slot).filter(|who| candidates.contains(*who)) else {
                 return Ok((slot, None));
             };
@@ -336,18 +337,48 @@ impl Board<'_> {
                 (slot, None) => strange.push(slot),
             }
         }
-        // Another desk filled these. An addition follows from its member, so each candidate can be tried.
-        for slot in strange {
-            let tried = each(Vec::from_iter(left.iter().copied()), async |who| {
-                is_theirs(&who, slot).await.map(|is_so| is_so.then_some(who))
+        // Another desk filled these. An addition follows from its member and their earlier ones, so each can be tried.
+        let (mut people, mut revoked) = (Vec::from_iter(left), Vec::new());
+        if !strange.is_empty() {
+            let found = each(late.collect(), async |slot| {
+                let halves = self.halves(slot).await?;
+                Ok(halves.is_some_and(|it| self.desk.own(&it).revoked).then_some(slot))
             });
-            let tried = tried.await.into_iter().collect::<Result<Vec<_>, _>>()?;
-            match tried.into_iter().flatten().next() {
-                Some(who) => _ = (left.remove(&who), named.insert(slot, who)),
-                None => unnamed.push(slot),
-            }
+            revoked =
+                found.await.into_iter().filter_map(Result::transpose).collect::<Result<_, _>>()?;
         }
-        Ok((named, unnamed))
+        for earlier in 0..=revoked.len() as u32 {
+            for slot in std::mem::take(&mut strange) {
+                match self.holder_of(slot, earlier, &people).await? {
+                    Some(who) => _ = (people.retain(|it| *it != who), named.insert(slot, who)),
+                    None => strange.push(slot),
+                }
+            }
+            if strange.is_empty() || people.is_empty() {
+                break;
+            }
+            let mut added_again = Vec::new();
+            for &slot in &revoked {
+                added_again.extend(self.holder_of(slot, earlier, &people).await?);
+            }
+            people = added_again;
+        }
+        Ok((named, strange))
+    }
+
+    /// Which of these `people` got a filled slot after so many `earlier` additions of theirs.
+    async fn holder_of(
+        &self,
+        slot: MemberId,
+        earlier: u32,
+        people: &[Pseudonym],
+    ) -> Result<Option<Pseudonym>, Setback> {
+        let tried = each(people.to_vec(), async |who| {
+            self.holds(&self.desk.addition(&who, slot, earlier).1)
+                .await
+                .map(|is_so| is_so.then_some(who))
+        });
+        Ok(tried.await.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().next())
     }
 
     async fn slots_where(

@@ -165,6 +165,8 @@ pub enum SlotNote {
     Marking(Stub),
     /// The line that says to hand out its paper has been shown.
     MarkAnswered,
+    /// The member for whom it is set aside was added so many times before. Without this note, never.
+    Earlier(u32),
 }
 
 /// All that is needed to make a reissue, and its credential, again.
@@ -235,6 +237,7 @@ pub struct Map {
     late_ids: HashMap<Pseudonym, String>,
     late: HashMap<Pseudonym, Vec<MemberId>>,
     set_aside: HashMap<MemberId, Pseudonym>,
+    earlier: HashMap<MemberId, u32>,
     /// With a late slot of the constituency that each is moving to.
     moving: HashMap<Pseudonym, MemberId>,
     /// With the slot that has since been set aside for each.
@@ -313,6 +316,7 @@ impl Map {
             late_ids,
             late: HashMap::new(),
             set_aside: HashMap::new(),
+            earlier: HashMap::new(),
             moving: HashMap::new(),
             moved: HashMap::new(),
             undelivered: HashMap::new(),
@@ -337,6 +341,11 @@ impl Map {
     /// The slots that were set aside for a late member, oldest first. The board may not have agreed.
     pub fn late(&self, who: &Pseudonym) -> &[MemberId] {
         self.late.get(who).map_or(&[], Vec::as_slice)
+    }
+
+    /// How often the member for whom a late slot is set aside was added before.
+    pub fn earlier(&self, slot: MemberId) -> u32 {
+        self.earlier.get(&slot).copied().unwrap_or(0)
     }
 
     pub fn has_letters(&self) -> bool {
@@ -493,6 +502,7 @@ impl Map {
 
     fn apply(&mut self, slot: MemberId, note: SlotNote) {
         match note {
+            SlotNote::Earlier(earlier) => _ = self.earlier.insert(slot, earlier),
             SlotNote::Late(who) => {
                 if let Entry::Vacant(free) = self.set_aside.entry(slot) {
                     free.insert(who);

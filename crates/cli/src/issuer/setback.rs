@@ -40,10 +40,8 @@ pub enum Setback {
     ReissuedElsewhere,
     /// The member has this late slot, and its code may have been handed over. That is no failure.
     AddedBefore(MemberId),
-    /// Another desk has given the member another slot. This desk's has a code that nobody has seen.
-    AddedTwice {
-        is_withdrawn: bool,
-    },
+    /// The board has refused an addition, since another desk has given the member another slot.
+    AddedElsewhere,
     /// An earlier run for the same list gave this slot its new code. That is no failure.
     DoneBefore(MemberId),
     /// The other issuer may have voided this late slot.
@@ -117,12 +115,8 @@ impl Setback {
                 "was added before ({number} {slot}). Their code may have been handed over, so it is not shown again. \
                  If they lack it, use `parmix issuer reissue`"
             ),
-            Self::AddedTwice { is_withdrawn: true } => "another desk added this member in the same moment, so this \
-                desk's addition is revoked. Run this again at one desk, which says whether they have a vote"
-                .into(),
-            Self::AddedTwice { is_withdrawn: false } => "another desk added this member in the same moment, and this \
-                desk's addition could not be revoked. Nobody has its code. Give this member no code or paper from \
-                this folder, or they would have two votes"
+            Self::AddedElsewhere => "another desk has added this member, so the board refused this addition. \
+                                     `parmix issuer look-up` says where they stand"
                 .into(),
             Self::DoneBefore(_) => {
                 "got a new code from an earlier run for this list, and keeps that one. To replace it, name this \

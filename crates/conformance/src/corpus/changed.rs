@@ -37,7 +37,19 @@ pub(super) fn honest() -> Vec<Case> {
     aborted.at(crate::parties::TIMES.deal_by_ms).post([p.revoke(3, 1, 0)]).abort(0..4);
     aborted.changes =
         Some(Changes { reissued: vec![0, 0], added: 0, revoked: 0, inputs: 0, on_paper: 0 });
+
+    // One person moves, and the other issuer's pseudonyms are its own.
+    let mut moved = Play::new(Plan::TWO_ISSUERS);
+    moved.open().post([
+        p.add(14, 0, 7, 0),
+        p.add(15, 1, 7, 0),
+        p.revoke(14, 0, 1),
+        p.add(15, 0, 7, 1),
+    ]);
+    moved.changes =
+        Some(Changes { reissued: vec![0, 0], added: 1, revoked: 0, inputs: 0, on_paper: 0 });
     vec![
+        Case::valid("added-again-after-a-revocation", moved.finish().files()),
         Case::valid("two-issuers", Play::new(Plan::TWO_ISSUERS).finish().files()),
         Case::valid("changes-by-one-issuer", one.finish().files()),
         Case::valid("changes-by-two-issuers", two.finish().files()),
@@ -76,7 +88,19 @@ fn one_issuer() -> Vec<Case> {
         p.revoke(13, 0, 0),
         p.revoke(14, 0, 1),
     ];
+    let (added, key) = (p.add(14, 0, 7, 0), Parties::half_key(MemberId(14), 0, 1).public());
+    let stale = [added.clone(), p.revoke(14, 0, 1), p.add(15, 0, 7, 0)];
     vec![
+        case("added-twice", "already added", &[added.clone(), p.add(15, 0, 7, 0)]),
+        case("added-again-without-a-revocation", "not have yet", &[added, p.add(15, 0, 7, 1)]),
+        case("refused-addition-after-a-revocation", "already added", &stale),
+        case("addition-skips-a-count", "not have yet", &[p.add(14, 0, 7, 1)]),
+        case(
+            "addition-without-a-pseudonym",
+            "refused",
+            &[p.change(14, 0, 0, Action::Issue(key), 0)],
+        ),
+        case("addition-on-the-roll", "refused", &[p.add(11, 0, 7, 0)]),
         case("replaced-credential", "replaced", &[reissue.clone(), ballot(11, 0)]),
         case("replaced-key-under-the-new-version", "not signed", &[reissue.clone(), old_key]),
         case("revoked-credential", "revoked", &[revoke.clone(), ballot(11, 0)]),

@@ -31,6 +31,10 @@ pub struct Credentials {
     most_marks: u32,
     /// From version 4 on, every mark names a stub. Before that, none does.
     marks_name_stubs: bool,
+    /// From version 4 on, every addition has a pseudonym. Before that, none does.
+    additions_have_pseudonyms: bool,
+    /// For each issuer's pseudonym, how many additions have had it, and the slot of the last.
+    pseudonyms: HashTrieMapSync<(IssuerId, [u8; 16]), (u32, MemberId)>,
     /// Each group is sorted by slot and issuer, and then in the board's order.
     groups: HashTrieMapSync<u32, Vec<Applied>>,
     reissued: [u32; MAX_ISSUERS],
@@ -102,10 +106,7 @@ impl Half<'_> {
 
     /// The key of a version above 0, if the half has reached it. That of version 0 is on the roll.
     pub(crate) fn key(self, version: u8) -> Option<VerifyingKey> {
-        match self.0.get(usize::from(version).checked_sub(1)?)?.change.action {
-            Action::Issue(key) => Some(key),
-            Action::Revoke | Action::MarkWithoutStub | Action::Mark(_) => None,
-        }
+        self.0.get(usize::from(version).checked_sub(1)?)?.change.action.key()
     }
 }
 
@@ -127,6 +128,8 @@ impl Credentials {
             most_revocations: round.manifest().most_revocations(),
             most_marks: issuing.paper,
             marks_name_stubs: round.manifest().version >= 4,
+            additions_have_pseudonyms: round.manifest().version >= 4,
+            pseudonyms: HashTrieMapSync::new_sync(),
             groups: HashTrieMapSync::new_sync(),
             reissued: [0; MAX_ISSUERS],
             revocations: [0; MAX_ISSUERS],
@@ -142,13 +145,16 @@ impl Credentials {
     pub fn most_bytes_per_issuer(manifest: &Manifest) -> u64 {
         // What the map and the allocator add, with some slack.
         const GROUP_BYTES: u64 = 192;
+        const PSEUDONYM_BYTES: u64 = 192;
         let issuing = &manifest.issuing;
         let slots = u64::from(manifest.members) + u64::from(issuing.late_members);
         let reissues = u64::from(issuing.reissues).min(slots * u64::from(MAX_VERSION));
         let voided = (u64::from(manifest.most_revocations()) + u64::from(issuing.paper)).min(slots);
         let changes = reissues + voided + u64::from(issuing.late_members);
         let groups = slots.div_ceil(SLOTS_PER_GROUP.into()).min(changes);
-        changes * size_of::<Applied>() as u64 + groups * GROUP_BYTES
+        changes * size_of::<Applied>() as u64
+            + groups * GROUP_BYTES
+            + u64::from(issuing.late_members) * PSEUDONYM_BYTES
     }
 
     /// A slot's halves, in the order of the issuers.
@@ -240,13 +246,16 @@ impl Credentials {
         let &Change { member, issuer, version, action } = change;
         let half = self.halves(member).nth(issuer.index()).ok_or(Reason::BadSignature)?;
         let has_key = self.can_have_key(member, version);
-        let (issues, marks) = (matches!(action, Action::Issue(_)), action.is_mark());
+        let (issues, marks) = (action.key().is_some(), action.is_mark());
         let is_spent = self.reissued.get(issuer.index()).is_none_or(|&it| it >= self.most_reissues);
         let marks_are_spent =
             self.marked.get(issuer.index()).is_none_or(|&it| it >= self.most_marks);
         let revocations_are_spent =
             self.revocations.get(issuer.index()).is_none_or(|&it| it >= self.most_revocations);
-        if marks && matches!(action, Action::Mark(_)) != self.marks_name_stubs {
+        let needs_pseudonym = self.additions_have_pseudonyms && change.is_addition(self.members);
+        if (marks && matches!(action, Action::Mark(_)) != self.marks_name_stubs)
+            || matches!(action, Action::Add { .. }) != needs_pseudonym
+        {
             Err(Reason::Malformed.into())
         } else if member.0 >= self.slot_count || !(has_key || issues) {
             Err(Reason::NotOnRoll.into())
@@ -268,6 +277,28 @@ impl Credentials {
             Err(Invalid::Early)
         } else if action == Action::Revoke && revocations_are_spent {
             Err(Reason::TooManyRevocations.into())
+        } else if let Action::Add { pseudonym, earlier, .. } = action {
+            self.allows_pseudonym(issuer, pseudonym, earlier)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Succeeds if an addition is the next with its pseudonym, and the half of the one before is revoked.
+    fn allows_pseudonym(
+        &self,
+        issuer: IssuerId,
+        pseudonym: [u8; 16],
+        earlier: u32,
+    ) -> Result<(), Invalid> {
+        let last = self.pseudonyms.get(&(issuer, pseudonym));
+        let count = last.map_or(0, |&(count, _)| count);
+        let is_revoked = |slot| self.halves(slot).nth(issuer.index()).is_some_and(Half::is_revoked);
+        if earlier < count {
+            Err(Reason::PseudonymUsed.into())
+        } else if earlier > count || last.is_some_and(|&(_, slot)| !is_revoked(slot)) {
+            // A revocation could make it valid, so no server may sign a refusal.
+            Err(Invalid::Early)
         } else {
             Ok(())
         }
@@ -285,6 +316,9 @@ impl Credentials {
             // Room to spare would double what the changes can take.
             group.reserve_exact(1);
             group.insert(positions(group, member, issuer).end, applied);
+        }
+        if let Action::Add { pseudonym, earlier, .. } = action {
+            self.pseudonyms.insert_mut((issuer, pseudonym), (earlier + 1, member));
         }
         let issuer = issuer.index();
         let is_reissue = matches!(action, Action::Issue(_)) && self.can_have_key(member, version);

@@ -24,6 +24,10 @@ impl World {
             let member = MemberId(if is_late { on_roll + number } else { on_roll - 1 - number });
             let action = if number % 4 == 2 {
                 Action::Revoke
+            } else if is_late {
+                // Every second late member is the one before, added at another desk.
+                let pseudonym = u128::from(number / 8).to_le_bytes();
+                Action::Add { key: new_key(member).public(), pseudonym, earlier: 0 }
             } else {
                 Action::Issue(new_key(member).public())
             };
