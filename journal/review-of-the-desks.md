@@ -18,7 +18,7 @@ A second reader tried [the rule of letters or a correction](nothing-between-boar
 Two of five nodes that were restored before a round ten minutes away had started did not stop it. In the run of bug 285, with commands and nodes killed, no member had two stubs, or a stub and a ballot, and no revoked member voted.
 Twelve mutations of these rules were played, and each was caught.
 
-**Both folders from before the letters.** That stays open. It takes both to be put back, the original to be out of reach, the organiser to say yes against the warning, and the bodies to approve again before any ballot or change.
+**Both folders from before the letters.** That stays open, as [bug 300](bug-300-two-restored-folders.md). It takes both to be put back, the original to be out of reach, the organiser to say yes against the warning, and the bodies to approve again before any ballot or change.
 Until five minutes before `approve_by` the first round is then removed: its letters are dead, and members need new ones. Later both rounds run, and the vote can have two results. The simple cure would be to correct no round that has its key.
 It was not taken: it misses `invite --unapproved` and nodes that are silent, and makes every slip that is found after the approvals cost an abort.
 

@@ -24,7 +24,7 @@ pub async fn run(args: &desk::Args) -> Result<ExitCode> {
     let bar = ProgressBar::new(desk.people().len() as u64).with_finish(ProgressFinish::AndClear);
     let reports = each(desk.people(), async |who| {
         bar.inc(1);
-        let Found { slot, unfinished } = desk.find(&who).await?;
+        let Found { slot, unfinished, .. } = desk.find(&who).await?;
         let unfinished = unfinished.map(|slot| Setback::Unfinished(desk.place(slot)));
         let (slot, found) = unfinished.map_or(slot.ok_or(Setback::Stranger), Err)?;
         let is_void = match &found {

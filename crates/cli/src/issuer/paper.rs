@@ -96,7 +96,7 @@ fn default_name(desk: &Desk) -> Result<String> {
 }
 
 async fn find(desk: &Desk, who: &Pseudonym) -> Result<(MemberId, Slot), Setback> {
-    let Found { slot, unfinished } = desk.find(who).await?;
+    let Found { slot, unfinished, .. } = desk.find(who).await?;
     unfinished.map_or(slot.ok_or(Setback::Stranger), |it| Err(Setback::Unfinished(desk.place(it))))
 }
 

@@ -108,6 +108,21 @@ fn a_round_with_a_receipt_is_not_replaced_and_is_kept_by_a_node_that_cannot_see_
 }
 
 #[test]
+#[should_panic(expected = "bug 300: a member votes in a round and in its correction")]
+fn known_issue_300_two_restored_folders_give_a_vote_one_result() {
+    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+    old.expect(0, "cp -r .. ../../backup && parmix invite && mv proposed elsewhere");
+    let mut backup = old.clone();
+    backup.dir = old.dir.join("../../backup/vote");
+    correct(&backup);
+    propose(&mut backup, 0, "");
+    start(&mut federation, &backup);
+    backup.follow("invite");
+    let counted = [&old, &backup].map(|desk| votes(desk, &[&links(desk, "letters")["1"]]));
+    assert_ne!(counted, [true; 2], "bug 300: a member votes in a round and in its correction");
+}
+
+#[test]
 fn what_version_0_3_0_did_to_a_roll_is_neither_undone_nor_added_to() {
     let federation = Federation::set_up();
     let mut organiser = new_vote(&federation, "vote", toml::Table::new());
