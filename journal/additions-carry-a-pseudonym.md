@@ -23,4 +23,4 @@ The roll's own members have no pseudonym on the board. A desk adds one only afte
 **What it costs.** 20 bytes an addition, and a map of the late slots in memory. The record shows that two late slots were one person's. The folder whose addition was refused does not offer that slot to anyone else.
 A dishonest issuer can still make up pseudonyms: the rule guards against slips, and the second issuer against fraud.
 
-**Tests.** `desks.rs` of the guides' tests, seven records of the corpus for both verifiers, and the simulator's issuer, which offers one pseudonym for two slots.
+**Tests.** `desks.rs` and `lagging.rs` of the guides' tests, seven records of the corpus for both verifiers, and the simulator's issuer, which offers one pseudonym for two slots.

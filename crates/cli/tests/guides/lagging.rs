@@ -145,3 +145,14 @@ fn a_desk_that_is_shown_no_mark_still_hands_out_no_second_paper() {
     vote.organiser.expect(0, "cp backup issuer.secret");
     assert_eq!(vote.run(3, "paper 3 --desk door")["desk"], "hall");
 }
+
+#[test]
+fn a_desk_that_is_shown_no_addition_still_gives_no_second_slot() {
+    let vote = Vote::new("/v1/members/", 2);
+    vote.stick_at(&20.into());
+    vote.organiser.expect(0, "cp issuer.secret backup");
+    assert_eq!(vote.run(0, "add eve --constituency North")["voter_number"], 20);
+    vote.organiser.expect(0, "cp backup issuer.secret");
+    let said = vote.run(3, "add eve --constituency Isles");
+    assert!(said["why"].as_str().unwrap().contains("the board refused"), "{said}");
+}
