@@ -27,7 +27,7 @@ pauses and cuts too short to notice, members or peers cut off alone, an outage a
 | `retired-at-the-result` | caught in 9 of 11 rounds |
 | `admits-late` | missed at first: a calm board is sealed at once, so a liar has no time. With four operators holding up the seal it was caught in one round of seven, probably the one in which a liar led |
 
-**The result.** 184 rounds gave 60,335 receipts, on five commits from `dc7ca9ba` to `3d53cb28`. 14 of them had 30 to 120 ms of delay each way, and seven had true power cuts. No ballot that was owed was lost, none came in late, and no secret
+**The result.** 195 rounds gave 63,325 receipts, on six commits from `dc7ca9ba` to `7a258e75`. 14 of them had 30 to 120 ms of delay each way, and seven had true power cuts. No ballot that was owed was lost, none came in late, and no secret
 went early or stayed. More than 50 rounds extended themselves. The seal followed the cutoff by 0.2 s at the median, seen by asking twice a second. A backlog of 15,000 ballots at the close, which lost ballots in 0.3.0, extended the vote four times and lost none.
 
 **What did not hold, or holds less than one might read.**
