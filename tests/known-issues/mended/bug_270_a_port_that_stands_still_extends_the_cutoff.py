@@ -18,7 +18,8 @@ def read(path):
     return b""
 
 
-run = Rehearsal("-n 60 --window-s 6 --closing-s 4 --servers 3 --tolerate 1 --steady --tidy --browsers --think-s 1 --auto-extend-s 120", flags="--no-mirror --crowded")
+shape = "-n 60 --window-s 6 --closing-s 4 --servers 3 --tolerate 1 --steady --tidy --browsers --think-s 1 --auto-extend-s 120"
+run = Rehearsal(shape, flags="--no-mirror --crowded")
 wait_until(run.cutoff - 7)
 nodes = [it.parent for it in Path("/proc").glob("[0-9]*/cmdline") if bytes(run.out / "nodes") in read(it)]
 threads = [int(it.parent.name) for node in nodes for it in node.glob("task/*/comm") if read(it) == b"port intake\n"]
