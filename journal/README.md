@@ -71,6 +71,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [closing-period](closing-period.md): why the seal now needs T + 1 servers' word, and the drain is gone
 - [events-in-place-of-clocks](events-in-place-of-clocks.md): the board says when a round secret goes
 - [rationing-by-credential](rationing-by-credential.md): floods from members' own addresses, nginx in front, and what a server must know at the close
+- [additions-carry-a-pseudonym](additions-carry-a-pseudonym.md): the board refuses a late member's second slot
 
 ## Trade-offs, measured
 
@@ -162,6 +163,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [reviewing-the-lists](reviewing-the-lists.md): real workbooks and exports; what held and what stays
 - [review-of-the-port](review-of-the-port.md): the 12,000 browsers again, the cheapest flood that extends a vote, and how a starved generator looks from the servers
 - [reviewing-events-and-time](reviewing-events-and-time.md): reviewing the retiring of keys, the upgrade and authenticated time
+- [checking-the-closing-period](checking-the-closing-period.md): what an outside test found of the closing period and of retiring: no owed ballot lost in 195 rounds, and five limits
 
 ## Bugs
 
@@ -393,3 +395,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [286](bug-286-an-export-drops-a-moved-member.md), fixed: an export dropped a member who was being moved
 - [290](bug-290-slow-members-evicted-unnoticed.md), fixed: a full table evicted slow members, and the server said that it was well
 - [295](bug-295-secrets-that-the-board-did-not-decide.md), fixed: two ways in which a secret went without its board's word
+- [300](bug-300-two-restored-folders.md), open: two restored folders can give a vote two results
