@@ -1,6 +1,6 @@
 # Bug 285: two desks gave one late member two votes
 
-2027-01-08. Fixed. Its second search is replaced by [additions-carry-a-pseudonym](additions-carry-a-pseudonym.md).
+2027-01-08. In force. Fixed. Its second search is replaced by [additions-carry-a-pseudonym](additions-carry-a-pseudonym.md).
 
 **How it showed.** On five real nodes, in two ways. Two copies of a folder added Evelyn at once, in different constituencies, and each printed a code. And with nothing at once: one desk's `add bob eve` had no answer
 during an outage, another desk added eve, and the first then ran its command again, as it had been told to. It printed a second code for her.

@@ -1,6 +1,6 @@
 # Bug 300: two restored folders can give a vote two results
 
-2027-01-08. Open.
+2027-01-08. In force. Open.
 
 **How it shows.** The round's folder and the federation's are put back from before `invite`, and the original is out of reach. The organiser corrects the round, and the bodies approve before any ballot or change. If that is later than
 five minutes before `approve_by`, the nodes keep the first round. Both then have letters, and take ballots. [The review of the desks](review-of-the-desks.md) found it.
