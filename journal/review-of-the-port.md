@@ -51,3 +51,12 @@ We found no fault in the guards for bug 218. They resend only certificates that 
 - A `net.core.somaxconn` under 4,096 hides a brief overflow of the backlog, and a front that turns away a few callers in a hundred can pass the node's own calls.
 - A browser has at most six connections to a server in the making, and after a long overload the kernel retries each at long intervals. So it might miss a server in a calm first half. No run showed a loss from that.
 - A crash between storing a certificate and clearing its order leaves the order on disk. An authority that still served it at the next renewal would hand out the old certificate.
+
+## Afterwards, on an idle host
+
+The case that lost 506 ballots behind nginx in a void run was played three times in turn with 0.3.0, on 32 idle cores. It lost none, with a front or without, where 0.3.0 lost 364, 151 and 75.
+[The benchmarks](../docs/benchmarks.md#what-the-closing-period-costs) have the waits.
+
+`bundles_that_wait_for_their_turn_take_no_permits_from_single_submissions` failed twice on a crowded host: once with a reset of the member's connection, at a load of about 400, and once in 18 runs on one to four cores, for a reason that was not kept.
+The test is unchanged since 0.3.0. Its flood and its member are all listed addresses, so they share one line, from which the door drops the oldest when it is full. That is a guess from reading.
+Forty starts of each version, cut off after 7 s, showed no reset in either, so we cannot say whether version 4 made it likelier.
