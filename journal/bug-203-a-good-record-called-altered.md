@@ -10,3 +10,6 @@
 An archive gets no such search, since what it unpacks must be what was verified. `parmix verify` names the litter or the folder that was meant, and exits with 1, not 3.
 
 **Tests.** The last test in `web/test/unit/saved.test.ts`, and `a_parent_folder_or_a_file_managers_litter_is_named_and_not_called_wrong` in `cli/tests/verify.rs`.
+
+**A wrong first fix.** The page at first gave no verdict on a record with any other file too many, and named that file. `parmix verify` calls such a record wrong, and the two must agree.
+Only the whole corpus showed it, since `make test` plays every eighth record. The page now passes such a file to the verifier.

@@ -11,7 +11,7 @@ import { words } from "../ui/wording.ts";
 import { size, time } from "./amounts.ts";
 import type { Order, SavedFiles } from "./messages.ts";
 import { run } from "./running.ts";
-import { type Mischoice, claimsOf, fromArchive, fromFolder, withoutStrays } from "./saved.ts";
+import { type Mischoice, claimsOf, fromArchive, fromFolder, asRecord } from "./saved.ts";
 import { survey, unfinished } from "./survey.ts";
 import { type Needs, Workers, builtInVerifier } from "./workers.ts";
 
@@ -92,7 +92,7 @@ function needsList({ bytes, memoryBytes, workMs }: Needs, isDownload: boolean): 
 function savedCard(module: WebAssembly.Module): HTMLElement {
   const take = async (files: SavedFiles | Mischoice | Promise<SavedFiles | undefined>) => {
     showWaiting(() => t("audit.reading"));
-    await showSaved(module, withoutStrays(await files));
+    await showSaved(module, asRecord(await files));
   };
   const archive = h("input", {
     id: "archive",

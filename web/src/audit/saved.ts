@@ -26,7 +26,7 @@ const textOf = async (blob: Blob | undefined, length: number) =>
 
 /** Why the chosen files cannot be checked. That says nothing against the record. */
 export interface Mischoice {
-  cause: "notARecord" | "noRecordHere" | "severalRecords" | "strayFiles";
+  cause: "notARecord" | "noRecordHere" | "severalRecords";
   names: string[];
 }
 
@@ -43,14 +43,12 @@ export function fromFolder(chosen: Iterable<File>): SavedFiles | Mischoice {
   return own.map((file) => [file.webkitRelativePath.slice(root.length), file]);
 }
 
-/** The files, if a record could have each of them. */
-export function withoutStrays(files: SavedFiles | Mischoice | undefined): SavedFiles | Mischoice {
+/** The files, unless they are of a folder above the record. A file too many is the verifier's to judge. */
+export function asRecord(files: SavedFiles | Mischoice | undefined): SavedFiles | Mischoice {
   if (!Array.isArray(files)) return files ?? { cause: "notARecord", names: [] };
-  const names = files.map(([name]) => name).filter((name) => !RECORD_FILE.test(name));
-  if (names.length === 0) return files;
-  // In an archive of a folder above the record, the record's own files would be named as strays.
-  const hasBoard = files.some(([name]) => name === BOARD);
-  return hasBoard ? { cause: "strayFiles", names } : { cause: "notARecord", names: [] };
+  const names = files.map(([name]) => name);
+  const isRecord = names.includes(BOARD) || names.every((name) => RECORD_FILE.test(name));
+  return isRecord ? files : { cause: "notARecord", names: [] };
 }
 
 /** `undefined` unless it is a tar file that has files, and that unpacks to exactly those. */
