@@ -395,4 +395,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [286](bug-286-an-export-drops-a-moved-member.md), fixed: an export dropped a member who was being moved
 - [290](bug-290-slow-members-evicted-unnoticed.md), fixed: a full table evicted slow members, and the server said that it was well
 - [295](bug-295-secrets-that-the-board-did-not-decide.md), fixed: two ways in which a secret went without its board's word
-- [300](bug-300-two-restored-folders.md), open: two restored folders can give a vote two results
+- [300](bug-300-two-restored-folders.md), fixed: two restored folders could give a vote two results

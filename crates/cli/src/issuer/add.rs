@@ -81,7 +81,17 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     let issued = each(slots, async |(who, slot)| {
         Ok(Issued { credential: desk.add(who, slot?).await?, is_left_over: false })
     });
-    let issued = issued.await;
+    let mut issued = issued.await;
+    // Of two desks that add one id in two spellings, the later sees the other's addition now, and hands over no code.
+    desk.forget_unnoted();
+    for (outcome, member) in issued.iter_mut().zip(desk.list.members()) {
+        if outcome.is_ok()
+            && !args.other_person
+            && let Err(setback) = refuse_other_desks_spelling(&desk, &member.id).await
+        {
+            *outcome = Err(setback);
+        }
+    }
     let news = match (desk.client.round().issuer_count(), desk.map.id) {
         (2, IssuerId(0)) => "has your half; tell the second issuer the id and this number",
         _ => "is added",
@@ -109,6 +119,16 @@ async fn refuse_other_spelling(desk: &Desk, id: &[u8]) -> Result<(), Setback> {
             }
         };
         if has_vote || unfinished.is_some() {
+            return Err(Setback::OtherSpelling(printable(&String::from_utf8_lossy(&other))));
+        }
+    }
+    Ok(())
+}
+
+async fn refuse_other_desks_spelling(desk: &Desk, id: &[u8]) -> Result<(), Setback> {
+    for other in spellings(id).filter(|other| other != id && !desk.has_slot(other)) {
+        let found = desk.find(&desk.map.order.pseudonym(&other)).await?;
+        if found.slot.is_some_and(|(_, state)| !desk.has_revoked(&state)) {
             return Err(Setback::OtherSpelling(printable(&String::from_utf8_lossy(&other))));
         }
     }

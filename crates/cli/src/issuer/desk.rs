@@ -273,6 +273,11 @@ impl Desk {
         matches!(state, Slot::Unused { halves, .. } if self.own(halves).revoked)
     }
 
+    /// Has the next search ask the servers again for other desks' additions.
+    pub fn forget_unnoted(&mut self) {
+        self.unnoted.take();
+    }
+
     /// The late slots that this issuer has filled, other than by an addition that these notes have confirmed.
     async fn unnoted_slots(&self) -> Result<&[(MemberId, Slot)], Setback> {
         let search = async || {

@@ -257,7 +257,7 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> R
         } else if is_blank || !old.was_approved()? {
             ", which approving this one removes.\n"
         } else {
-            ", which should have no letters. That stays here, and does no harm, until you remove it.\n"
+            ", whose letters may be in use by now.\n"
         };
     }
     Ok(notes)

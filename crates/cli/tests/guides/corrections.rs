@@ -19,6 +19,13 @@ fn begin_again(federation: &Federation, old: &Desk, name: &str) -> Desk {
     new
 }
 
+/// These rounds start within minutes, so a node takes a correction only once its operator has removed the round.
+fn remove_round(bodies: &[Desk]) {
+    bodies.iter().for_each(|body| {
+        body.expect(0, "echo yes | parmix retire node --round $ROUND --remove --unfinished");
+    });
+}
+
 #[test]
 fn before_the_letters_the_roll_changes_only_by_a_correction() {
     let (mut federation, mut organiser) = started_vote(toml::Table::new());
@@ -29,6 +36,7 @@ fn before_the_letters_the_roll_changes_only_by_a_correction() {
     }
     organiser.write("members.csv", &organiser.read("members.csv").replace("\n3,", "\neve,"));
     assert!(propose(&mut organiser, 0, "").contains("This replaces round"));
+    remove_round(&federation.bodies);
     start(&mut federation, &organiser);
     organiser.follow("invite");
     issuer(&organiser, 0, "revoke 4");
@@ -103,23 +111,24 @@ fn a_round_with_a_receipt_is_not_replaced_and_is_kept_by_a_node_that_cannot_see_
 
     federation.nodes.fill_with(|| None);
     let body = &federation.bodies[0];
-    body.expect(0, &format!("rm -r node/rounds/$ROUND/data && {approve}"));
+    body.expect(1, &format!("rm -r node/rounds/$ROUND/data && {approve}"));
     body.expect(0, "cd node/rounds/$ROUND && test ! -e removed -a -e secrets/round.secret");
 }
 
 #[test]
-#[should_panic(expected = "bug 300: a member votes in a round and in its correction")]
-fn known_issue_300_two_restored_folders_give_a_vote_one_result() {
-    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
+fn two_restored_folders_give_a_vote_one_result() {
+    let (federation, old) = started_vote(toml::toml! { open = "in 0s" });
     old.expect(0, "cp -r .. ../../backup && parmix invite && mv proposed elsewhere");
     let mut backup = old.clone();
     backup.dir = old.dir.join("../../backup/vote");
     correct(&backup);
     propose(&mut backup, 0, "");
-    start(&mut federation, &backup);
-    backup.follow("invite");
-    let counted = [&old, &backup].map(|desk| votes(desk, &[&links(desk, "letters")["1"]]));
-    assert_ne!(counted, [true; 2], "bug 300: a member votes in a round and in its correction");
+    let round = backup.get("ROUND");
+    for body in &federation.bodies {
+        let said = body.expect(1, &format!("echo yes | parmix approve node --round {round}"));
+        assert!(said.contains("of the same vote"), "{said}");
+    }
+    assert!(votes(&old, &[&links(&old, "letters")["1"]]));
 }
 
 #[test]
@@ -150,6 +159,7 @@ fn a_correction_needs_the_second_issuer_who_then_makes_no_letters_for_the_old_ro
     }
     assert!(propose(&mut first, 0, "").contains("This replaces round"));
     assert!(propose(&mut first, 0, "").contains("unchanged"));
+    remove_round(&federation.bodies);
     start(&mut federation, &first);
     first.send("manifest.json", &second, "manifest.json");
     let letters = [&first, &second].map(|desk| (desk.follow("invite"), links(desk, "letters")).1);
@@ -195,8 +205,8 @@ fn a_replaced_round_that_can_never_run_leaves_every_node_ready_and_holds_nothing
     federation.approve(&organiser, [0, 1]);
     correct(&organiser);
     propose(&mut organiser, 0, "");
+    remove_round(&federation.bodies[..2]);
     start(&mut federation, &organiser);
-    federation.bodies[0].wait_for("parmix rounds node | grep replaced");
     federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$URL/readyz""#));
     organiser.follow("invite");
     assert_eq!(issuer(&organiser, 0, "paper 2")["state"], "hand-out");

@@ -51,6 +51,25 @@ fn desks_that_add_one_member_at_once_in_two_places_leave_them_one_vote() {
     assert!(votes(&organiser, &[link(&said[0])]));
 }
 
+#[test]
+fn desks_that_add_one_id_at_once_in_two_spellings_hand_over_at_most_one_code() {
+    let (mut federation, organiser) = invited_vote(toml::toml! { late_members = 10 });
+    stall(&mut federation);
+    organiser.expect(
+        0,
+        "for pair in North:01041 Isles:1041; do
+           desk=${pair%:*}; cp -r . ../$desk
+           (cd ../$desk; parmix issuer add ${pair#*:} --constituency $desk --json --patience 500 > said || true; touch done) &> /dev/null &
+           until grep -qa 1041 ../$desk/issuer.secret; do sleep 0.1; done
+         done",
+    );
+    resume(&mut federation);
+    organiser.wait_for("test -e ../North/done -a -e ../Isles/done");
+    let said = ["North", "Isles"].map(|desk| organiser.read(&format!("../{desk}/said")));
+    assert!(said.iter().any(|said| said.contains("--other-person")), "{said:?}");
+    assert!(!said.iter().all(|said| said.contains("\"issued\"")), "{said:?}");
+}
+
 /// Runs `add` at a copy of the folder while the board stands still, and kills it once it has chosen its slot.
 fn add_and_be_killed(organiser: &Desk, desk: &str, arguments: &str) {
     organiser.expect(

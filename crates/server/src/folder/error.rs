@@ -63,6 +63,11 @@ pub enum FolderError {
          upgrade and propose it again, and decline it with `parmix retire --round {0:.12} --remove`"
     )]
     OldVersion(RoundId),
+    #[error(
+        "this node runs round {0:.12} of the same vote, whose letters may be in use, so nothing was approved. Only if that \
+         round was aborted, or has never started, remove it with `parmix retire --round {0:.12} --remove`, and approve again"
+    )]
+    OtherRoundOfVote(RoundId),
     #[error("this backup's round is retired here, and stays so; destroy the backup's key")]
     RetiredBackup,
     #[error(

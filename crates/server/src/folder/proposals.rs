@@ -105,8 +105,9 @@ impl Folder {
         Ok(())
     }
 
-    /// Has the node take part in a proposed round. The rounds that it replaces are removed, but for approved ones whose
-    /// boards could hold a change or a ballot by now. Returns the ids of the approved ones that are removed.
+    /// Has the node take part in a proposed round. The rounds that it replaces are removed, and so are their other corrections.
+    /// It is refused if the board of one that is approved could hold a change or a ballot by now: any two quorums share an
+    /// honest node, so only one round of a vote can then run. Returns the ids of the approved ones that are removed.
     pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
         let (membership, round) = (self.membership()?, self.round(id));
         let _lock = self.lock_rounds()?;
@@ -122,17 +123,41 @@ impl Folder {
             return Err(FolderError::Stale);
         }
         // The removals come first, since nobody runs `approve` again once the mark is there.
-        let mut removed = Vec::new();
-        for old in self.replaced_by(&terms)? {
+        let (mut removed, others) = (Vec::new(), self.other_rounds_of_vote(&terms, &known)?);
+        for other in &others {
             let is_blank =
-                old.manifest().is_ok_and(|it| now_ms < it.manifest().times.blank_until_ms());
-            if old.path().is_dir() && !old.is_retired() && (is_blank || !old.was_approved()?) {
+                other.manifest().is_ok_and(|it| now_ms < it.manifest().times.blank_until_ms());
+            if !is_blank && other.was_approved()? && !other.try_has(REMOVED)? {
+                return Err(FolderError::OtherRoundOfVote(other.id()));
+            }
+        }
+        let replaced = Vec::from_iter(self.replaced_by(&terms)?.iter().map(RoundFolder::id));
+        for old in others {
+            let must_go = replaced.contains(&old.id()) || old.was_approved()?;
+            if must_go && old.path().is_dir() && !old.is_retired() {
                 old.remove_locked()?;
                 removed.extend(old.is_approved().then(|| old.id()));
             }
         }
         round.mark(APPROVED)?;
         Ok(removed)
+    }
+
+    /// The rounds that a chain of corrections joins to this one, in either direction.
+    fn other_rounds_of_vote(
+        &self,
+        terms: &Terms,
+        known: &[(RoundFolder, Terms)],
+    ) -> Result<Vec<RoundFolder>, FolderError> {
+        let first = self.replaced_by(terms)?.last().map_or(terms.round, RoundFolder::id);
+        let (mut to_visit, mut all) = (vec![first], BTreeSet::new());
+        while let Some(id) = to_visit.pop() {
+            if all.insert(id) {
+                to_visit.extend(corrections(id, known).map(RoundFolder::id));
+            }
+        }
+        all.remove(&terms.round);
+        Ok(all.into_iter().map(|id| self.round(id)).collect())
     }
 
     /// Whether the organiser has sent a correction of this round.
