@@ -1,7 +1,7 @@
 //! How an issuer makes millions of credentials from one seed, and changes some of them later.
 
 use parmix_crypto::{Digest, MemberId, RoundId, sign::SigningKey};
-use parmix_protocol::{Action, Change, IssuerId, SignedChange, Stub};
+use parmix_protocol::{Action, Change, IssuerId, SignedChange, Stamp, Stub};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
@@ -71,7 +71,7 @@ impl Issuer {
     ) -> (Credential, SignedChange) {
         let credential = self.derive(round, member, version.saturating_add(1), salt);
         let action = Action::Issue(credential.signing_key().public());
-        (credential, Change { member, issuer: self.id, version, action }.sign(round, &self.key()))
+        (credential, self.sign(round, member, version, action))
     }
 
     /// A late slot's first credential, and the change that adds the `person`, after so many `earlier` additions of theirs.
@@ -90,23 +90,26 @@ impl Issuer {
         let hash = Digest::tagged("parmix v4 pseudonym", &[self.seed.as_slice(), &salt]).0;
         let pseudonym = *hash.first_chunk().expect("a pseudonym is shorter than a digest");
         let action = Action::Add { key: credential.signing_key().public(), pseudonym, earlier };
-        (
-            credential,
-            Change { member, issuer: self.id, version: 0, action }.sign(round, &self.key()),
-        )
+        (credential, self.sign(round, member, 0, action))
     }
 
     /// The change that revokes a half that is at `version`.
     pub fn revoke(&self, round: RoundId, member: MemberId, version: u8) -> SignedChange {
-        Change { member, issuer: self.id, version, action: Action::Revoke }.sign(round, &self.key())
+        self.sign(round, member, version, Action::Revoke)
     }
 
     /// The change that marks a member as voting on paper, if this issuer's half is at `version`.
     ///
     /// The same arguments give the same bytes, and so the same receipt. A mark with any other `stub` is then refused.
     pub fn mark(&self, round: RoundId, member: MemberId, version: u8, stub: Stub) -> SignedChange {
-        Change { member, issuer: self.id, version, action: Action::Mark(stub) }
-            .sign(round, &self.key())
+        self.sign(round, member, version, Action::Mark(stub))
+    }
+
+    fn sign(&self, round: RoundId, member: MemberId, version: u8, action: Action) -> SignedChange {
+        let digest = Digest::of(&borsh::to_vec(&(member, version, action)).unwrap_or_default()).0;
+        let request = digest.first_chunk().copied().filter(|_| !action.is_mark());
+        let stamp = request.map(|request| Stamp { stage: 0, request });
+        Change { stamp, member, issuer: self.id, version, action }.sign(round, &self.key())
     }
 
     fn derive(&self, round: RoundId, member: MemberId, version: u8, salt: &[u8]) -> Credential {

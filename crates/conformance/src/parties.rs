@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parmix_crypto::{Digest, MemberId, RoundSecret, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Action, Change, Consent, Extension, IssuerId, Loss, Remix, RemixConsent, Roll, Round,
-    ServerSignature, Signed, Statement, Stub,
+    ServerSignature, Signed, Stamp, Statement, Stub,
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::{Certificate, Finality, Header, NodeId},
     constituency::Constituency,
@@ -352,6 +352,20 @@ impl Parties {
         self.change(member, issuer, 0, action, issuer)
     }
 
+    /// The entry that moves a `person` from a half at `version` to a late slot, valid or not.
+    pub fn move_to(
+        &self,
+        (member, version): (u32, u8),
+        to: u32,
+        issuer: u8,
+        person: u32,
+        earlier: u32,
+    ) -> Bytes {
+        let (to, pseudonym) = (MemberId(to), u128::from(person).to_le_bytes());
+        let key = Self::half_key(to, issuer, 1).public();
+        self.change(member, issuer, version, Action::Move { key, pseudonym, earlier, to }, issuer)
+    }
+
     /// The entry that revokes a half at `version`, valid or not.
     pub fn revoke(&self, member: u32, issuer: u8, version: u8) -> Bytes {
         self.change(member, issuer, version, Action::Revoke, issuer)
@@ -372,7 +386,12 @@ impl Parties {
         action: Action,
         signer: u8,
     ) -> Bytes {
-        let change = Change { member: MemberId(member), issuer: IssuerId(issuer), version, action };
+        let is_stamped = self.round.manifest().version >= 4 && !action.is_mark();
+        let request = Digest::of(&borsh::to_vec(&(member, version, action)).unwrap()).0;
+        let stamp =
+            is_stamped.then_some(Stamp { stage: 0, request: *request.first_chunk().unwrap() });
+        let change =
+            Change { stamp, member: MemberId(member), issuer: IssuerId(issuer), version, action };
         change.sign(self.round.id(), &Self::issuer_key(signer)).to_entry()
     }
 

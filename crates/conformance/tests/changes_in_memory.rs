@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parmix_conformance::{Parties, Plan};
 use parmix_crypto::MemberId;
-use parmix_protocol::{Action, Change, Credentials, IssuerId, Round, State, chain::Block};
+use parmix_protocol::{Action, Change, Credentials, IssuerId, Round, Stamp, State, chain::Block};
 use rayon::prelude::*;
 
 const MEMBERS: u32 = 600_000;
@@ -30,7 +30,9 @@ fn the_changes_take_about_the_memory_that_is_set_aside_for_them() {
     let change = |member: u32| {
         let action =
             if member.is_multiple_of(10) { Action::Revoke } else { Action::Issue(key.public()) };
-        let body = Change { member: MemberId(member), issuer: IssuerId(1), version: 0, action };
+        let stamp = Some(Stamp { stage: 0, request: u128::from(member).to_le_bytes() });
+        let body =
+            Change { stamp, member: MemberId(member), issuer: IssuerId(1), version: 0, action };
         body.sign(round.id(), &key).to_entry()
     };
     let mut use_up = |slots: std::ops::Range<u32>| {

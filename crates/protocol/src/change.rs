@@ -1,5 +1,10 @@
-//! An issuer's change to the roll: a new key for its half of a member's credential, a revocation, or a mark for
-//! paper.
+//! An issuer's change to the roll (spec 5.3): a new key for its half of a member's credential, a revocation, an
+//! addition, a move, or a mark for paper.
+//!
+//! A change with a [`Stamp`] belongs to a register, and lasts for its term. One without belongs to a single round:
+//! that is a mark, or any change of version 3.
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -9,9 +14,12 @@ use parmix_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Reason, Round, encode::encode};
+use crate::{Invalid, Reason, Round, encode::encode, manifest::Issuing};
 
+/// The first byte of a round's own change.
 pub(crate) const TAG: u8 = 3;
+/// The first byte of a register's change.
+pub(crate) const STAMPED_TAG: u8 = 5;
 /// The highest version that a half can reach. A submission has seven bits for it.
 pub const MAX_VERSION: u8 = 127;
 
@@ -25,6 +33,32 @@ impl IssuerId {
     /// Its position in lists that have an item for each issuer.
     pub fn index(self) -> usize {
         self.0.into()
+    }
+}
+
+/// Stands for a person on the board. Only the issuer can tell for whom.
+pub type Pseudonym = [u8; 16];
+
+/// Names what a clerk asked for. The board takes at most one of an issuer's changes for each.
+pub type RequestId = [u8; 16];
+
+/// What makes a register's change safe to send again, and useless to keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// The register's stage, in which alone the change can enter the board.
+    pub stage: u32,
+    /// The request that it carries out.
+    pub request: RequestId,
+}
+
+impl Stamp {
+    /// Succeeds if the register is at this stamp's stage.
+    pub(crate) fn fits(self, stage: u32) -> Result<(), Invalid> {
+        match self.stage.cmp(&stage) {
+            std::cmp::Ordering::Less => Err(Reason::OtherStage.into()),
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(Invalid::Early),
+        }
     }
 }
 
@@ -43,18 +77,29 @@ pub enum Action {
     Add {
         /// The key.
         key: VerifyingKey,
-        /// Stands for the person. Only its issuer can tell for whom.
-        pseudonym: [u8; 16],
+        /// The person.
+        pseudonym: Pseudonym,
         /// How many of this issuer's additions had that pseudonym before, so that a refusal outlasts a revocation.
         earlier: u32,
+    },
+    /// From version 4 on: revokes it and adds the slot `to`, or does neither.
+    Move {
+        /// As in [`Action::Add`].
+        key: VerifyingKey,
+        /// As in [`Action::Add`].
+        pseudonym: Pseudonym,
+        /// As in [`Action::Add`].
+        earlier: u32,
+        /// The late slot that the person gets.
+        to: MemberId,
     },
 }
 
 impl Action {
-    /// The key that it gives the half, if any.
+    /// The key that it issues, if any.
     pub fn key(self) -> Option<VerifyingKey> {
         match self {
-            Self::Issue(key) | Self::Add { key, .. } => Some(key),
+            Self::Issue(key) | Self::Add { key, .. } | Self::Move { key, .. } => Some(key),
             Self::Revoke | Self::MarkWithoutStub | Self::Mark(_) => None,
         }
     }
@@ -103,8 +148,10 @@ impl Stub {
 }
 
 /// A change, as its issuer signs it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Change {
+    /// `None` for a round's own change.
+    pub stamp: Option<Stamp>,
     /// The slot.
     pub member: MemberId,
     /// Who signs, and so whose half changes.
@@ -116,7 +163,7 @@ pub struct Change {
 }
 
 /// A change, with a signature that claims to be its issuer's.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedChange {
     /// The change.
     pub body: Change,
@@ -134,26 +181,50 @@ impl Change {
         self.action.key().is_some() && self.version == 0 && self.member.0 >= members
     }
 
-    /// Signs it for one round.
-    pub fn sign(self, round: RoundId, key: &SigningKey) -> SignedChange {
-        SignedChange { signature: key.sign(&self.signed_digest(round).0), body: self }
+    /// What it does to one slot after another. A move is a revocation and then an addition, and any other is itself.
+    pub fn parts(self) -> impl Iterator<Item = Self> {
+        let Action::Move { key, pseudonym, earlier, to } = self.action else {
+            return [Some(self), None].into_iter().flatten();
+        };
+        let action = Action::Add { key, pseudonym, earlier };
+        let addition = Self { member: to, version: 0, action, ..self };
+        [Some(Self { action: Action::Revoke, ..self }), Some(addition)].into_iter().flatten()
     }
 
-    fn signed_digest(&self, round: RoundId) -> Digest {
-        Digest::tagged("parmix v3 change", &[&round.0.0, &encode(self)])
+    /// Signs it. With a stamp, `scope` is the first register of the line. Without one, it is the round.
+    pub fn sign(self, scope: RoundId, key: &SigningKey) -> SignedChange {
+        SignedChange { signature: key.sign(&self.signed_digest(scope).0), body: self }
+    }
+
+    fn signed_digest(&self, scope: RoundId) -> Digest {
+        let tag = if self.stamp.is_some() { "parmix v4 change" } else { "parmix v3 change" };
+        Digest::tagged(tag, &[&scope.0.0, &self.to_bytes()])
+    }
+
+    /// All of its entry between the first byte and the signature.
+    fn to_bytes(self) -> Vec<u8> {
+        let fields = (self.member, self.issuer, self.version, self.action);
+        match self.stamp {
+            Some(stamp) => encode(&(stamp, fields)),
+            None => encode(&fields),
+        }
     }
 }
 
 impl SignedChange {
     /// Reads an entry, and checks its shape only.
     pub fn parse(bytes: &[u8]) -> Result<Self, Reason> {
-        let rest = bytes.strip_prefix(&[TAG]).ok_or(Reason::Malformed)?;
-        borsh::from_slice(rest).map_err(|_| Reason::Malformed)
+        borsh::from_slice(bytes).map_err(|_| Reason::Malformed)
+    }
+
+    /// The stage that it names. A round's own change names none.
+    pub fn stage(&self) -> Option<u32> {
+        self.body.stamp.map(|stamp| stamp.stage)
     }
 
     /// Its bytes as an entry.
     pub fn to_entry(&self) -> Bytes {
-        encode(&(TAG, self)).into()
+        encode(self).into()
     }
 
     /// The plain hash of its entry.
@@ -163,9 +234,35 @@ impl SignedChange {
 
     /// Checks the signature against the manifest.
     pub fn check(&self, round: &Round) -> Result<(), Reason> {
-        let issuer = round.manifest().issuing.issuers.get(self.body.issuer.index());
-        let digest = self.body.signed_digest(round.id());
+        self.check_in(round.id(), &round.manifest().issuing)
+    }
+
+    /// Checks the signature, for a `scope` as in [`Change::sign`].
+    pub fn check_in(&self, scope: RoundId, issuing: &Issuing) -> Result<(), Reason> {
+        let issuer = issuing.issuers.get(self.body.issuer.index());
+        let digest = self.body.signed_digest(scope);
         let is_signed = issuer.is_some_and(|it| it.key.verify(&digest.0, &self.signature).is_ok());
         if is_signed { Ok(()) } else { Err(Reason::BadSignature) }
+    }
+}
+
+impl BorshSerialize for SignedChange {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&[if self.body.stamp.is_some() { STAMPED_TAG } else { TAG }])?;
+        writer.write_all(&self.body.to_bytes())?;
+        BorshSerialize::serialize(&self.signature, writer)
+    }
+}
+
+impl BorshDeserialize for SignedChange {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let stamp = match u8::deserialize_reader(reader)? {
+            TAG => None,
+            STAMPED_TAG => Some(Stamp::deserialize_reader(reader)?),
+            _ => return Err(io::ErrorKind::InvalidData.into()),
+        };
+        let (member, issuer, version, action, signature) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { body: Change { stamp, member, issuer, version, action }, signature })
     }
 }

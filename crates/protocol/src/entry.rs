@@ -109,7 +109,7 @@ impl Entry {
             Some((first, _)) if first % 2 == 0 => {
                 Ok(Self::Submission(Submission::parse_in(round, extent, bytes)?))
             }
-            Some((&change::TAG, _)) => {
+            Some((&(change::TAG | change::STAMPED_TAG), _)) => {
                 SignedChange::parse(&bytes).map(Self::Change).map_err(|_| Invalid::Malformed)
             }
             Some((&STATEMENT_TAG, rest)) => {

@@ -150,6 +150,11 @@ pub struct IssuerInfo {
 }
 
 impl Issuing {
+    /// How many halves each issuer may revoke. A roll that allows few reissues may still need to revoke.
+    pub fn most_revocations(&self, members: u32) -> u32 {
+        self.reissues.max(members.div_ceil(10).min(1000))
+    }
+
     /// One issuer, who may revoke credentials but make no other change.
     pub fn fixed(key: VerifyingKey) -> Self {
         let issuers = vec![IssuerInfo { name: "The organiser".into(), key }];
@@ -319,9 +324,9 @@ impl Manifest {
         self.servers.iter().chain(&self.witnesses)
     }
 
-    /// How many halves each issuer may revoke. A round that allows few reissues may still need to revoke.
+    /// How many halves each issuer may revoke.
     pub fn most_revocations(&self) -> u32 {
-        self.issuing.reissues.max(self.members.div_ceil(10).min(1000))
+        self.issuing.most_revocations(self.members)
     }
 
     /// The size of the board.

@@ -55,6 +55,10 @@ pub enum Reason {
     TooManyRevocations,
     #[error("the issuer has already added this member under another number")]
     PseudonymUsed,
+    #[error("another change has carried out this request")]
+    RequestUsed,
+    #[error("a round has opened or ended since this change was signed")]
+    OtherStage,
 }
 
 /// One server's word, from final state, that a submission or a change is refused. T+1 that agree are final.

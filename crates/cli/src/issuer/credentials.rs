@@ -66,7 +66,7 @@ fn is_void(round: &Round, map: &Map, member: &Member, slot: MemberId) -> bool {
     map.confirmed_in(slot).iter().any(|change| match change.body.action {
         Action::Issue(_) | Action::Add { .. } | Action::MarkWithoutStub | Action::Mark(_) => true,
         // The other issuer may not agree. It has if the member could be added again.
-        Action::Revoke => {
+        Action::Revoke | Action::Move { .. } => {
             round.issuer_count() == 1 || !map.late(&map.order.pseudonym(&member.id)).is_empty()
         }
     })

@@ -457,7 +457,7 @@ fn is_shown(change: &Change, halves: &[HalfState]) -> bool {
     let own = halves.get(change.issuer.index()).copied().unwrap_or_default();
     match change.action {
         Action::Issue(_) | Action::Add { .. } => own.version > change.version,
-        Action::Revoke => own.revoked,
+        Action::Revoke | Action::Move { .. } => own.revoked,
         Action::MarkWithoutStub | Action::Mark(_) => own.paper,
     }
 }

@@ -72,7 +72,8 @@ fn of_two_marks_that_differ_only_in_their_stubs_the_second_is_refused_and_has_no
     let (round, key) = (play.round().id(), Parties::issuer_key(0));
     let [first, second] = [1, 2].map(|number| {
         let action = Action::Mark(Stub::new("hall", number).unwrap());
-        Change { member: MemberId(11), issuer: IssuerId(0), version: 0, action }.sign(round, &key)
+        Change { stamp: None, member: MemberId(11), issuer: IssuerId(0), version: 0, action }
+            .sign(round, &key)
     });
     assert_eq!(play.open().judge(second.to_entry()), Ok(()));
     play.post([first.to_entry()]);

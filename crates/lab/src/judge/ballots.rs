@@ -127,7 +127,7 @@ impl Ballots {
         found.note_if(self.has_input(member), 2, "a slot changed after it was used", case);
         match change.action {
             Action::Issue(_) | Action::Add { .. } => self.replaced.insert((member, change.version)),
-            Action::Revoke | Action::MarkWithoutStub | Action::Mark(_) => {
+            Action::Revoke | Action::Move { .. } | Action::MarkWithoutStub | Action::Mark(_) => {
                 self.revoked.insert(member)
             }
         };

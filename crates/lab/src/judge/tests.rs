@@ -184,7 +184,13 @@ fn wrong_inputs_are_caught() {
 fn a_change_to_the_roll_excuses_only_the_refusal_of_the_credential_that_it_ends() {
     const ISSUE: Action = Action::Issue(VerifyingKey([0; 32]));
     let change = |judge: &mut Judge, member, action| {
-        let change = Change { member: MemberId(member), issuer: IssuerId(0), version: 0, action };
+        let change = Change {
+            stamp: None,
+            member: MemberId(member),
+            issuer: IssuerId(0),
+            version: 0,
+            action,
+        };
         judge.ballots.change(&change, &mut judge.found);
     };
     assert_breaks_afterwards("a valid submission was refused for a false reason", |judge| {

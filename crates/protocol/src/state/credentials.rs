@@ -3,17 +3,20 @@
 //! A member's place on the roll is a *slot*. It has a *half* for each issuer: a key, and a version that counts
 //! the keys that the issuer has given it on the board. Versions only rise, and a version's key never changes.
 //! So a submission that is authentic, replaced, revoked or voided for paper stays so, whatever blocks follow.
+//!
+//! A register keeps one [`Credentials`]. Each of its rounds keeps another, with the same changes and its own marks.
 
 use std::ops::Range;
 
 use parmix_crypto::{Digest, MemberId, sign::VerifyingKey};
-use rpds::HashTrieMapSync;
+use rpds::{HashTrieMapSync, ListSync, RedBlackTreeMapSync};
 use serde::{Deserialize, Serialize};
 
 use super::Place;
 use crate::{
-    Action, Change, Invalid, IssuerId, MAX_VERSION, Reason, Round, SignedChange, Stub, Submission,
-    manifest::{MAX_ISSUERS, Manifest, is_zero},
+    Action, Change, Invalid, IssuerId, MAX_VERSION, Pseudonym, Reason, RequestId, Round,
+    SignedChange, Stub, Submission,
+    manifest::{Issuing, MAX_ISSUERS, Manifest, is_zero},
 };
 
 /// So many neighbouring slots share an entry of the map. An entry for each would take five times the memory.
@@ -29,12 +32,15 @@ pub struct Credentials {
     most_reissues: u32,
     most_revocations: u32,
     most_marks: u32,
-    /// From version 4 on, every mark names a stub. Before that, none does.
-    marks_name_stubs: bool,
-    /// From version 4 on, every addition has a pseudonym. Before that, none does.
-    additions_have_pseudonyms: bool,
-    /// For each issuer's pseudonym, how many additions have had it, and the slot of the last.
-    pseudonyms: HashTrieMapSync<(IssuerId, [u8; 16]), (u32, MemberId)>,
+    /// In version 3 no change has a stamp, a pseudonym or a stub.
+    is_version_3: bool,
+    /// The late slots that each issuer has given each pseudonym, the latest first.
+    pseudonyms: HashTrieMapSync<(IssuerId, Pseudonym), ListSync<MemberId>>,
+    /// The slot and the version that each request's change names. For a move, those of its addition.
+    requests: RedBlackTreeMapSync<(IssuerId, RequestId), (MemberId, u8)>,
+    /// The late slots to which some issuer has given a key, as runs: the end of each by its start.
+    taken: RedBlackTreeMapSync<u32, u32>,
+    marks: HashTrieMapSync<MemberId, Applied>,
     /// Each group is sorted by slot and issuer, and then in the board's order.
     groups: HashTrieMapSync<u32, Vec<Applied>>,
     reissued: [u32; MAX_ISSUERS],
@@ -46,7 +52,7 @@ pub struct Credentials {
     inputs: u32,
 }
 
-/// A change that is on the board.
+/// A change that is on the board, or one [part](Change::parts) of a move.
 #[derive(Clone)]
 struct Applied {
     change: Change,
@@ -54,9 +60,12 @@ struct Applied {
     at: Place,
 }
 
-/// One issuer's part of a slot, as its changes have left it. Only the last of them can revoke or mark.
+/// One issuer's part of a slot, as its changes have left it. Only the last of them can revoke.
 #[derive(Clone, Copy)]
-pub struct Half<'a>(&'a [Applied]);
+pub struct Half<'a> {
+    changes: &'a [Applied],
+    mark: Option<&'a Applied>,
+}
 
 /// How much the issuers changed the roll.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -86,27 +95,27 @@ pub struct Electorate {
 impl Half<'_> {
     /// Its version.
     pub fn version(self) -> u8 {
-        self.0.len() as u8 - u8::from(self.is_revoked() || self.is_marked())
+        self.changes.len() as u8 - u8::from(self.is_revoked())
     }
 
     /// Whether its issuer has revoked it.
     pub fn is_revoked(self) -> bool {
-        self.0.last().is_some_and(|last| last.change.action == Action::Revoke)
+        self.changes.last().is_some_and(|last| last.change.action == Action::Revoke)
     }
 
     /// Whether its issuer has marked the slot as voting on paper.
     pub fn is_marked(self) -> bool {
-        self.0.last().is_some_and(|last| last.change.action.is_mark())
+        self.mark.is_some()
     }
 
     /// The stub that its mark names.
     pub fn stub(self) -> Option<Stub> {
-        if let Action::Mark(stub) = self.0.last()?.change.action { Some(stub) } else { None }
+        if let Action::Mark(stub) = self.mark?.change.action { Some(stub) } else { None }
     }
 
     /// The key of a version above 0, if the half has reached it. That of version 0 is on the roll.
     pub(crate) fn key(self, version: u8) -> Option<VerifyingKey> {
-        self.0.get(usize::from(version).checked_sub(1)?)?.change.action.key()
+        self.changes.get(usize::from(version).checked_sub(1)?)?.change.action.key()
     }
 }
 
@@ -119,17 +128,25 @@ fn positions(group: &[Applied], member: MemberId, issuer: IssuerId) -> Range<usi
 
 impl Credentials {
     pub(super) fn new(round: &Round) -> Self {
-        let (members, issuing) = (round.manifest().members, &round.manifest().issuing);
+        let Manifest { version, members, issuing, .. } = round.manifest();
+        let roll = Self::of_register(*members, issuing);
+        Self { is_version_3: *version < 4, most_marks: issuing.paper, ..roll }
+    }
+
+    /// A register's roll of so many `members`, before any change.
+    pub fn of_register(members: u32, issuing: &Issuing) -> Self {
         Self {
             issuers: issuing.issuers.len(),
             members,
             slot_count: members + issuing.late_members,
             most_reissues: issuing.reissues,
-            most_revocations: round.manifest().most_revocations(),
-            most_marks: issuing.paper,
-            marks_name_stubs: round.manifest().version >= 4,
-            additions_have_pseudonyms: round.manifest().version >= 4,
+            most_revocations: issuing.most_revocations(members),
+            most_marks: 0,
+            is_version_3: false,
             pseudonyms: HashTrieMapSync::new_sync(),
+            requests: RedBlackTreeMapSync::new_sync(),
+            taken: RedBlackTreeMapSync::new_sync(),
+            marks: HashTrieMapSync::new_sync(),
             groups: HashTrieMapSync::new_sync(),
             reissued: [0; MAX_ISSUERS],
             revocations: [0; MAX_ISSUERS],
@@ -145,31 +162,69 @@ impl Credentials {
     pub fn most_bytes_per_issuer(manifest: &Manifest) -> u64 {
         // What the map and the allocator add, with some slack.
         const GROUP_BYTES: u64 = 192;
-        const PSEUDONYM_BYTES: u64 = 192;
+        const ADDITION_BYTES: u64 = 384;
+        const INDEX_BYTES: u64 = 112;
         let issuing = &manifest.issuing;
         let slots = u64::from(manifest.members) + u64::from(issuing.late_members);
         let reissues = u64::from(issuing.reissues).min(slots * u64::from(MAX_VERSION));
         let voided = (u64::from(manifest.most_revocations()) + u64::from(issuing.paper)).min(slots);
         let changes = reissues + voided + u64::from(issuing.late_members);
         let groups = slots.div_ceil(SLOTS_PER_GROUP.into()).min(changes);
-        changes * size_of::<Applied>() as u64
+        changes * (size_of::<Applied>() as u64 + INDEX_BYTES)
             + groups * GROUP_BYTES
-            + u64::from(issuing.late_members) * PSEUDONYM_BYTES
+            + u64::from(issuing.late_members) * ADDITION_BYTES
     }
 
     /// A slot's halves, in the order of the issuers.
     pub fn halves(&self, member: MemberId) -> impl Iterator<Item = Half<'_>> + Clone {
         let group = self.groups.get(&(member.0 / SLOTS_PER_GROUP)).map_or(&[][..], Vec::as_slice);
-        let half = move |issuer| group.get(positions(group, member, issuer)).unwrap_or_default();
-        (0..self.issuers as u8).map(IssuerId).map(half).map(Half)
+        let mark = self.marks.get(&member);
+        (0..self.issuers as u8).map(IssuerId).map(move |issuer| Half {
+            changes: group.get(positions(group, member, issuer)).unwrap_or_default(),
+            mark: mark.filter(|mark| mark.change.issuer == issuer),
+        })
     }
 
     /// Where this very change is on the board, if it is.
     pub fn place_of(&self, change: &SignedChange) -> Option<Place> {
-        let Change { member, issuer, version, .. } = change.body;
+        let Change { member, issuer, version, action, .. } = change.body;
+        let half = self.halves(member).nth(issuer.index())?;
         // Each change names the version that those before it have made.
-        let applied = self.halves(member).nth(issuer.index())?.0.get(usize::from(version))?;
+        let applied =
+            if action.is_mark() { half.mark } else { half.changes.get(usize::from(version)) }?;
         (applied.digest == change.digest()).then_some(applied.at)
+    }
+
+    /// If a change has carried out this request: the slot that it changed last, and the version that it found there.
+    pub fn done_for(&self, issuer: IssuerId, request: RequestId) -> Option<(MemberId, u8)> {
+        self.requests.get(&(issuer, request)).copied()
+    }
+
+    /// The late slots that an issuer has given one person, the latest first.
+    pub fn slots_of(
+        &self,
+        issuer: IssuerId,
+        pseudonym: Pseudonym,
+    ) -> impl Iterator<Item = MemberId> {
+        self.pseudonyms.get(&(issuer, pseudonym)).into_iter().flatten().copied()
+    }
+
+    /// The first of these late slots to which no issuer has given a key.
+    pub fn first_free(&self, late: Range<u32>) -> Option<MemberId> {
+        let from = late.start.max(self.members);
+        let run_end = self.taken.range(..=from).next_back().map_or(0, |(_, &end)| end);
+        let free = from.max(run_end);
+        (free < late.end.min(self.slot_count)).then_some(MemberId(free))
+    }
+
+    /// How many more halves an issuer may revoke.
+    pub fn revocations_left(&self, issuer: IssuerId) -> u32 {
+        self.revocations.get(issuer.index()).map_or(0, |made| self.most_revocations - made)
+    }
+
+    /// How many of the register's changes this holds.
+    pub fn register_changes(&self) -> usize {
+        self.requests.size()
     }
 
     /// The counts for the result, if there has been a change.
@@ -177,7 +232,8 @@ impl Credentials {
         let &Self { added, revoked, inputs, .. } = self;
         let reissued = self.reissued.into_iter().take(self.issuers).collect();
         let on_paper = self.marked.iter().sum();
-        (!self.groups.is_empty()).then_some(Changes { reissued, added, revoked, inputs, on_paper })
+        let is_changed = !self.groups.is_empty() || !self.marks.is_empty();
+        is_changed.then_some(Changes { reissued, added, revoked, inputs, on_paper })
     }
 
     /// For each issuer, its changes other than reissues: the halves that it has added, revoked or marked.
@@ -187,6 +243,7 @@ impl Credentials {
 
     /// The members in these ranges of slots. A late slot holds one only once every issuer has given it a key.
     pub fn electorate_in(&self, ranges: &[Range<u32>]) -> Electorate {
+        let is_in = |member: MemberId| ranges.iter().any(|range| range.contains(&member.0));
         let mut electorate = Electorate::default();
         for range in ranges {
             electorate.entitled += range.end.min(self.members).saturating_sub(range.start);
@@ -196,14 +253,14 @@ impl Credentials {
             .values()
             .flat_map(|group| group.chunk_by(|a, b| a.change.member == b.change.member));
         for member in slots.filter_map(|changes| Some(changes.first()?.change.member)) {
-            if !ranges.iter().any(|range| range.contains(&member.0)) {
+            if !is_in(member) {
                 continue;
             }
             electorate.entitled += u32::from(member.0 >= self.members && self.is_filled(member));
             // A half is revoked only once it has a key, so a revoked slot has been counted.
             electorate.entitled -= u32::from(self.halves(member).all(Half::is_revoked));
-            electorate.on_paper += u32::from(self.is_on_paper(member));
         }
+        electorate.on_paper = self.marks.keys().filter(|&&member| is_in(member)).count() as u32;
         electorate
     }
 
@@ -241,26 +298,60 @@ impl Credentials {
         }
     }
 
-    /// Succeeds if a change fits its half, and its issuer's allowance.
-    pub(super) fn allows(&self, change: &Change) -> Result<(), Invalid> {
-        let &Change { member, issuer, version, action } = change;
+    /// Succeeds if a register at `stage` can take a change. Each of its pending rounds must allow the change too.
+    pub fn allows_at(&self, stage: u32, change: &Change) -> Result<(), Invalid> {
+        let stamp = change.stamp.ok_or(Reason::Malformed)?;
+        self.is_new(change)?;
+        stamp.fits(stage)?;
+        self.allows(change)
+    }
+
+    /// Succeeds if a change fits its slots, and its issuer's allowance. A round ignores the stage.
+    pub fn allows(&self, change: &Change) -> Result<(), Invalid> {
+        self.is_new(change)?;
+        change.parts().try_for_each(|part| self.allows_part(&part, change.member))
+    }
+
+    /// Succeeds if a change has a form that this version knows, and its request is unused.
+    fn is_new(&self, change: &Change) -> Result<(), Reason> {
+        let has_stamp = change.stamp.is_some();
+        let is_for_register = has_stamp && !self.is_version_3;
+        let is_of_version_3 = !has_stamp && self.is_version_3;
+        let is_well_formed = match change.action {
+            Action::Issue(_) => {
+                is_of_version_3 || (is_for_register && change.is_reissue(self.members))
+            }
+            Action::Revoke => is_of_version_3 || is_for_register,
+            Action::MarkWithoutStub => is_of_version_3,
+            Action::Mark(_) => !has_stamp && !self.is_version_3,
+            Action::Add { .. } => is_for_register && change.is_addition(self.members),
+            Action::Move { to, .. } => is_for_register && to.0 >= self.members,
+        };
+        if !is_well_formed {
+            Err(Reason::Malformed)
+        } else if change.stamp.is_some_and(|it| self.done_for(change.issuer, it.request).is_some())
+        {
+            Err(Reason::RequestUsed)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The table of spec 3.15, for one part of a change to the slot `first`.
+    fn allows_part(&self, part: &Change, first: MemberId) -> Result<(), Invalid> {
+        let &Change { stamp, member, issuer, version, action } = part;
         let half = self.halves(member).nth(issuer.index()).ok_or(Reason::BadSignature)?;
         let has_key = self.can_have_key(member, version);
         let (issues, marks) = (action.key().is_some(), action.is_mark());
         let is_spent = self.reissued.get(issuer.index()).is_none_or(|&it| it >= self.most_reissues);
         let marks_are_spent =
             self.marked.get(issuer.index()).is_none_or(|&it| it >= self.most_marks);
-        let revocations_are_spent =
-            self.revocations.get(issuer.index()).is_none_or(|&it| it >= self.most_revocations);
-        let needs_pseudonym = self.additions_have_pseudonyms && change.is_addition(self.members);
-        if (marks && matches!(action, Action::Mark(_)) != self.marks_name_stubs)
-            || matches!(action, Action::Add { .. }) != needs_pseudonym
-        {
-            Err(Reason::Malformed.into())
-        } else if member.0 >= self.slot_count || !(has_key || issues) {
+        // The new code is for later rounds. In this one the mark voids it too.
+        let outlasts_mark = stamp.is_some() && part.is_reissue(self.members);
+        if member.0 >= self.slot_count || !(has_key || issues) {
             Err(Reason::NotOnRoll.into())
-        } else if self.is_on_paper(member) {
-            // The paper may be in the member's hands. A new code would be a second vote.
+        } else if self.is_on_paper(member) && !outlasts_mark {
+            // The paper may be in the member's hands. Another slot would be a second vote.
             Err(Reason::OnPaper.into())
         } else if version > half.version() {
             Err(Invalid::Early)
@@ -275,28 +366,35 @@ impl Credentials {
         } else if marks && !self.is_filled(member) {
             // One issuer alone must not turn a spare slot into a paper ballot. The other may yet add the member.
             Err(Invalid::Early)
-        } else if action == Action::Revoke && revocations_are_spent {
+        } else if action == Action::Revoke && self.revocations_left(issuer) == 0 {
             Err(Reason::TooManyRevocations.into())
         } else if let Action::Add { pseudonym, earlier, .. } = action {
-            self.allows_pseudonym(issuer, pseudonym, earlier)
+            // The other issuer has taken its addition back, and that must not need this one's consent.
+            if self.halves(member).any(Half::is_revoked) {
+                return Err(Reason::Revoked.into());
+            }
+            self.allows_pseudonym(issuer, pseudonym, earlier, first)
         } else {
             Ok(())
         }
     }
 
-    /// Succeeds if an addition is the next with its pseudonym, and the half of the one before is revoked.
+    /// Succeeds if an addition is the next with its pseudonym, and the half of the one before is revoked, or is in
+    /// the slot that the person is `leaving`.
     fn allows_pseudonym(
         &self,
         issuer: IssuerId,
-        pseudonym: [u8; 16],
+        pseudonym: Pseudonym,
         earlier: u32,
+        leaving: MemberId,
     ) -> Result<(), Invalid> {
-        let last = self.pseudonyms.get(&(issuer, pseudonym));
-        let count = last.map_or(0, |&(count, _)| count);
+        let slots = self.pseudonyms.get(&(issuer, pseudonym));
+        let count = slots.map_or(0, |slots| slots.len() as u32);
+        let last = slots.and_then(|slots| slots.first().copied()).filter(|&slot| slot != leaving);
         let is_revoked = |slot| self.halves(slot).nth(issuer.index()).is_some_and(Half::is_revoked);
         if earlier < count {
             Err(Reason::PseudonymUsed.into())
-        } else if earlier > count || last.is_some_and(|&(_, slot)| !is_revoked(slot)) {
+        } else if earlier > count || last.is_some_and(|slot| !is_revoked(slot)) {
             // A revocation could make it valid, so no server may sign a refusal.
             Err(Invalid::Early)
         } else {
@@ -305,40 +403,69 @@ impl Credentials {
     }
 
     /// Applies a change that [`Credentials::allows`].
-    pub(super) fn apply(&mut self, change: &SignedChange, at: Place) {
-        let Change { member, issuer, version, action } = change.body;
+    pub fn apply(&mut self, change: &SignedChange, at: Place) {
+        let digest = change.digest();
+        for part in change.body.parts() {
+            self.store(Applied { change: part, digest, at });
+            self.count(&part);
+        }
+    }
+
+    fn store(&mut self, applied: Applied) {
+        let Change { stamp, member, issuer, version, action } = applied.change;
+        if action.is_mark() {
+            return self.marks.insert_mut(member, applied);
+        }
         let number = member.0 / SLOTS_PER_GROUP;
         if !self.groups.contains_key(&number) {
             self.groups.insert_mut(number, Vec::new());
         }
         if let Some(group) = self.groups.get_mut(&number) {
-            let applied = Applied { change: change.body, digest: change.digest(), at };
             // Room to spare would double what the changes can take.
             group.reserve_exact(1);
             group.insert(positions(group, member, issuer).end, applied);
         }
-        if let Action::Add { pseudonym, earlier, .. } = action {
-            self.pseudonyms.insert_mut((issuer, pseudonym), (earlier + 1, member));
+        if let Some(stamp) = stamp {
+            self.requests.insert_mut((issuer, stamp.request), (member, version));
         }
-        let issuer = issuer.index();
-        let is_reissue = matches!(action, Action::Issue(_)) && self.can_have_key(member, version);
-        if let Some(altered) = self.altered.get_mut(issuer) {
-            *altered += u32::from(!is_reissue);
+        if let Action::Add { pseudonym, .. } = action {
+            let slots = self.pseudonyms.get(&(issuer, pseudonym)).cloned().unwrap_or_default();
+            self.pseudonyms.insert_mut((issuer, pseudonym), slots.push_front(member));
+            self.take(member.0);
         }
-        if action == Action::Revoke {
-            let is_revoked = self.halves(member).all(Half::is_revoked);
+    }
+
+    /// Notes that a late slot has a key, and joins the runs on either side of it.
+    fn take(&mut self, slot: u32) {
+        let start = match self.taken.range(..=slot).next_back() {
+            Some((_, &end)) if end > slot => return,
+            Some((&start, &end)) if end == slot => start,
+            _ => slot,
+        };
+        let end = self.taken.get(&(slot + 1)).copied().unwrap_or(slot + 1);
+        self.taken.remove_mut(&(slot + 1));
+        self.taken.insert_mut(start, end);
+    }
+
+    /// Counts one part of a change, once it is stored.
+    fn count(&mut self, part: &Change) {
+        let raise = |counts: &mut [u32; MAX_ISSUERS]| {
+            if let Some(count) = counts.get_mut(part.issuer.index()) {
+                *count += 1;
+            }
+        };
+        if part.is_reissue(self.members) {
+            return raise(&mut self.reissued);
+        }
+        raise(&mut self.altered);
+        if part.action == Action::Revoke {
+            raise(&mut self.revocations);
+            let is_revoked = self.halves(part.member).all(Half::is_revoked);
             self.revoked += u32::from(is_revoked);
-            if let Some(revocations) = self.revocations.get_mut(issuer) {
-                *revocations += 1;
-            }
-        } else if action.is_mark() {
-            if let Some(marked) = self.marked.get_mut(issuer) {
-                *marked += 1;
-            }
-        } else if !self.can_have_key(member, version) {
-            self.added += u32::from(self.is_filled(member));
-        } else if let Some(reissued) = self.reissued.get_mut(issuer) {
-            *reissued += 1;
+        } else if part.action.is_mark() {
+            raise(&mut self.marked);
+        } else {
+            self.added += u32::from(self.is_filled(part.member));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use parmix_core::ledger::{Admission, Decision};
 use parmix_crypto::{Digest, MemberId, sign::SigningKey};
-use parmix_protocol::{Action, Change, IssuerId, SignedChange};
+use parmix_protocol::{Action, Change, IssuerId, SignedChange, Stamp};
 
 use super::{World, setup::ISSUER_SEED};
 use crate::scenario::{CLOSE_MS, CUTOFF_MS, DRIFT_MS, OPEN_MS, TOLERANCE_MS};
@@ -31,7 +31,8 @@ impl World {
             } else {
                 Action::Issue(new_key(member).public())
             };
-            let change = Change { member, issuer: IssuerId(0), version: 0, action };
+            let stamp = Some(Stamp { stage: 0, request: u128::from(number).to_le_bytes() });
+            let change = Change { stamp, member, issuer: IssuerId(0), version: 0, action };
             let change = change.sign(self.setup.round.id(), &SigningKey::from_seed(&ISSUER_SEED));
             let edge_ms = if number / 12 % 2 == 0 { CUTOFF_MS } else { CLOSE_MS };
             let (from_ms, to_ms) = match number % 3 {
