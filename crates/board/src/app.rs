@@ -6,6 +6,8 @@ use bytes::Bytes;
 use parmix_crypto::Digest;
 use parmix_protocol::chain::{Block, Fork, NodeId};
 
+use crate::{Error, Stored};
+
 pub use parmix_protocol::chain::{Proposal, Verdict, Work};
 
 /// The meaning of the board's entries.
@@ -16,8 +18,13 @@ pub use parmix_protocol::chain::{Proposal, Verdict, Work};
 /// `pending` is the new block's ancestors, oldest first. It covers at least everything above an
 /// earlier reading of [`App::height`], so the app skips those that it has applied since.
 pub trait App: Send + Sync + 'static {
-    /// The height of the last block given to [`App::finalize`] in this process. It starts at 0,
-    /// because the board replays its stored blocks at each start.
+    /// Lets the app take up from a checkpoint of its own, before any block is given to it. The board then replays the
+    /// stored blocks above [`App::height`]. An error stops the board.
+    fn resume(&self, _stored: &Stored) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// The height of the last block that the app has applied.
     fn height(&self) -> u64;
 
     /// Whether a block is needed after `pending`. If no node needs one, none is made. A node that needs one
@@ -40,7 +47,7 @@ pub trait App: Send + Sync + 'static {
     /// Takes the evidence that a final block conflicts with this node's chain. No block follows.
     fn forked(&self, fork: Fork);
 
-    /// Whether a final block has closed the input, so that a fork could no longer drop a receipt. A node
+    /// Whether a final block has closed the input for good, so that a fork could no longer drop a receipt. A node
     /// that has lost its journal then rejoins with fewer peers.
     fn is_sealed(&self) -> bool;
 

@@ -30,7 +30,7 @@ const SERVING_TIME: Duration = Duration::from_millis(5);
 /// The blocks that a node has, on disk or just received.
 pub(crate) struct Blocks {
     pub committee: Committee,
-    pub store: Store,
+    pub store: Arc<Store>,
     pub links: Arc<Links>,
     pub backoff: Arc<Backoff>,
     pub tasks: Tasks,

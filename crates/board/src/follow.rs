@@ -13,6 +13,7 @@ use crate::{
     blocks::Blocks,
     error::Error,
     history::{self, Checked},
+    store::Stored,
     tasks::Tasks,
     votes::Certificates,
     watched::Watched,
@@ -272,11 +273,13 @@ impl BlockFollower {
         Ok(is_of_use)
     }
 
-    /// Gives the app each stored final block, from height 1.
+    /// Gives the app each stored final block after the one at which it resumes.
     ///
     /// Reading and checking a block takes about as long as applying it. So in a replay, the next blocks are read while
     /// the app takes these.
     pub async fn deliver(self: Arc<Self>) -> Result<(), Error> {
+        let follower = self.clone();
+        self.tasks.blocking(move || follower.resume()).await?;
         let mut read = Vec::new();
         loop {
             self.applied.until_true(|applied| self.stored_height() > applied.height).await;
@@ -292,6 +295,15 @@ impl BlockFollower {
             let (applied, ahead) = tokio::join!(biased; apply, self.read_some(after));
             read = applied.and(ahead)?;
         }
+    }
+
+    fn resume(&self) -> Result<(), Error> {
+        self.app.resume(&Stored(self.blocks.store.clone()))?;
+        if let Some(last) = self.blocks.store.block_at(self.app.height())? {
+            let Header { height, view, .. } = *last.header();
+            self.applied.update(|applied| *applied = Applied { height, view });
+        }
+        Ok(())
     }
 
     /// A few final blocks from `first` on: few, so that a long replay takes little memory and does not hold up a stop.

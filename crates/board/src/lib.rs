@@ -1,4 +1,4 @@
-//! The bulletin board of a parmix round: a replicated log with Byzantine fault tolerance.
+//! The bulletin board of a parmix register: a replicated log with Byzantine fault tolerance.
 //!
 //! # The protocol
 //!
@@ -27,7 +27,7 @@
 //! | module | what it does |
 //! |---|---|
 //! | `board`, `mesh` | the public handle, threads and TCP connections. All else also runs in a simulation |
-//! | `port` | shares one TCP port between the boards of several rounds |
+//! | `port` | shares one TCP port between the boards of several registers |
 //! | `names` | looks up peers' host names, on threads that no board needs |
 //! | `replica` | puts the parts together, and routes messages to them |
 //! | `join` | decides when a node that has just started may vote |
@@ -97,3 +97,4 @@ pub use links::MAX_GOSSIP_BYTES;
 pub use mesh::can_be_called;
 pub use names::resolve;
 pub use port::{Listening, Port, listen};
+pub use store::Stored;

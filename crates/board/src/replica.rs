@@ -90,7 +90,7 @@ impl Replica {
         let work = Arc::new(Notify::new());
         let blocks = Arc::new(Blocks {
             committee: config.committee.clone(),
-            store,
+            store: Arc::new(store),
             links: links.clone(),
             backoff: backoff.clone(),
             tasks: tasks.clone(),

@@ -4,13 +4,15 @@
 //! record names a block that has a certificate, which makes it final with all its ancestors. Those
 //! are a *run*, and their proofs are put together when they are wanted. Nothing is visible here
 //! before it is synced.
+//!
+//! Now and then a *checkpoint* records where the blocks are, so that a start reads only those and what follows the last.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
@@ -18,7 +20,7 @@ use parmix_protocol::chain::{Block, Certificate, Finality, Header};
 
 use super::{
     file::File,
-    log::{Batch, Log, Place},
+    log::{Batch, Log, MAX_RECORD_LEN, Place},
 };
 use crate::{Error, message::encode};
 
@@ -26,12 +28,16 @@ use crate::{Error, message::encode};
 pub(super) const BLOCK: u8 = 0;
 /// Followed by the digest of a block that is earlier in the file, and its [`Finality`].
 const FINAL: u8 = 1;
+/// Followed by a [`Checkpoint`].
+const CHECKPOINT: u8 = 2;
+/// A start reads and hashes about this much at most. Checkpoints then take about a hundredth of the file.
+const CHECKPOINT_EVERY_BYTES: u64 = 8 << 20;
 /// How far below the tip blocks can still be found by their digest.
 const NAMED_DEPTH: u64 = 128;
 const CACHED_BLOCKS: usize = 24;
 
 /// The last final block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tip {
     pub height: u64,
     pub view: u64,
@@ -52,6 +58,18 @@ struct Index {
     named: BTreeMap<Digest, (Header, Place)>,
     /// The blocks written last, newest first.
     cache: VecDeque<(Arc<Block>, Place)>,
+    /// The last checkpoint and the tip that it has, or else the file's start and the genesis.
+    checkpointed: (Place, Tip),
+}
+
+/// The index as it stands after all earlier records, less what earlier checkpoints have.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Checkpoint {
+    previous: (Place, Tip),
+    tip: Tip,
+    finals: Vec<(Place, Place)>,
+    descendants: Vec<Header>,
+    named: Vec<(Header, Place)>,
 }
 
 impl Store {
@@ -61,14 +79,23 @@ impl Store {
         synced: Box<dyn File>,
         genesis: Digest,
     ) -> Result<Self, Error> {
-        let mut index = Index {
-            tip: Tip { height: 0, view: 0, digest: genesis },
-            finals: Vec::new(),
-            descendants: BTreeMap::new(),
-            named: BTreeMap::new(),
-            cache: VecDeque::new(),
-        };
-        let log = Log::open(file, synced, |place, record| {
+        let restored =
+            Log::bookmark(&*file, &*synced)?.and_then(|last| Index::restore(&*file, last, genesis));
+        let mut index = restored.unwrap_or_else(|| Index::new(genesis));
+        let first = index.checkpointed.0;
+        let log = Log::open(file, synced, first, |place, record| {
+            index.replay(place, record).ok_or(Error::OtherRound)
+        })?;
+        if index.checkpointed.0 != first {
+            log.set_bookmark(index.checkpointed.0)?;
+        }
+        Ok(Self { log, index: Mutex::new(index) })
+    }
+
+    /// Opens the store of a board that will never run again.
+    pub fn open_to_read(file: Box<dyn File>, genesis: Digest) -> Result<Self, Error> {
+        let mut index = Index::new(genesis);
+        let log = Log::open_to_read(file, |place, record| {
             index.replay(place, record).ok_or(Error::OtherRound)
         })?;
         Ok(Self { log, index: Mutex::new(index) })
@@ -165,6 +192,7 @@ impl Store {
     pub fn commit(&self, blocks: &[(Arc<Block>, Finality)]) -> Result<(), Error> {
         let mut batch = self.log.batch()?;
         let mut tip = self.tip();
+        let checkpoint = self.push_checkpoint_if_due(&mut batch).map(|place| (place, tip));
         let mut places = Vec::new();
         for (block, finality) in blocks {
             self.index.lock().between(tip, block.header()).ok_or(Error::Fork(tip.height))?;
@@ -180,7 +208,21 @@ impl Store {
             }
             index.finalize(&block.digest(), proof).ok_or_else(|| self.log.corrupt())?;
         }
-        Ok(())
+        let Some(checkpoint) = checkpoint else { return Ok(()) };
+        index.checkpointed = checkpoint;
+        drop(index);
+        self.log.set_bookmark(checkpoint.0)
+    }
+
+    /// `batch` must be empty, since the index knows only of synced records.
+    fn push_checkpoint_if_due(&self, batch: &mut Batch) -> Option<Place> {
+        let index = self.index.lock();
+        if batch.next_place().bytes_after(index.checkpointed.0) < CHECKPOINT_EVERY_BYTES {
+            return None;
+        }
+        let record = encode(&(CHECKPOINT, index.checkpoint()));
+        // Liars can make a run of any length.
+        (record.len() <= MAX_RECORD_LEN).then(|| batch.push(&record))
     }
 
     fn push_if_new(&self, batch: &mut Batch, block: &Block) -> Option<Place> {
@@ -211,6 +253,49 @@ impl Tip {
 }
 
 impl Index {
+    fn new(genesis: Digest) -> Self {
+        let tip = Tip { height: 0, view: 0, digest: genesis };
+        let (finals, descendants, named, cache) = Default::default();
+        Self { tip, finals, descendants, named, cache, checkpointed: (Place::FIRST, tip) }
+    }
+
+    /// The index at the checkpoint `last`, unless that or an earlier one is damaged.
+    fn restore(file: &dyn File, last: Place, genesis: Digest) -> Option<Self> {
+        let (mut checkpoints, mut place) = (Vec::new(), last);
+        while place != Place::FIRST {
+            let record = Log::peek(file, place)?;
+            let checkpoint =
+                Checkpoint::try_from_slice(record.strip_prefix(&[CHECKPOINT])?).ok()?;
+            let previous = Some(checkpoint.previous.0).filter(|previous| *previous < place)?;
+            checkpoints.push((place, checkpoint));
+            place = previous;
+        }
+        let mut index = Self::new(genesis);
+        let mut named = Vec::new();
+        for (place, checkpoint) in checkpoints.into_iter().rev() {
+            if checkpoint.previous != index.checkpointed {
+                return None;
+            }
+            index.finals.extend(checkpoint.finals);
+            index.descendants.extend(checkpoint.descendants.iter().map(|it| (it.height, *it)));
+            (index.tip, index.checkpointed) = (checkpoint.tip, (place, checkpoint.tip));
+            named = checkpoint.named;
+        }
+        index.named.extend(named.into_iter().map(|(it, place)| (it.digest(), (it, place))));
+        Some(index)
+    }
+
+    fn checkpoint(&self) -> Checkpoint {
+        let known = self.checkpointed.1.height;
+        Checkpoint {
+            previous: self.checkpointed,
+            tip: self.tip,
+            finals: self.finals.iter().skip(known as usize).copied().collect(),
+            descendants: self.descendants.range(known + 1..).map(|(_, it)| *it).collect(),
+            named: self.named.values().copied().collect(),
+        }
+    }
+
     fn replay(&mut self, place: Place, record: &[u8]) -> Option<()> {
         match record.split_first()? {
             (&BLOCK, mut block) => {
@@ -219,6 +304,10 @@ impl Index {
                 Some(())
             }
             (&FINAL, mut proof) => self.finalize(&Digest::deserialize(&mut proof).ok()?, place),
+            (&CHECKPOINT, _) => {
+                self.checkpointed = (place, self.tip);
+                Some(())
+            }
             _ => None,
         }
     }
@@ -276,9 +365,13 @@ mod tests {
     }
 
     fn chain(len: u64) -> Vec<(Arc<Block>, Finality)> {
+        chain_of(len, 1000)
+    }
+
+    fn chain_of(len: u64, entry_len: usize) -> Vec<(Arc<Block>, Finality)> {
         let mut parent = Digest::default();
         let next = |height| {
-            let block = Block::new(height, parent, 0, vec![vec![height as u8; 1000].into()]);
+            let block = Block::new(height, parent, 0, vec![vec![height as u8; entry_len].into()]);
             let certificate = Certificate { view: height, parent_view: 0, votes: vec![] };
             parent = block.digest();
             (Arc::new(block), Finality { descendants: vec![], certificate })
@@ -299,6 +392,35 @@ mod tests {
             store.index.lock().finals.len()
         };
         assert!(places_held(10_000) <= places_held(1000), "bug 37: memory grows with the blocks");
+    }
+
+    /// A store with three checkpoints, and runs of three blocks.
+    fn long_store() -> (Folder, Vec<(Arc<Block>, Finality)>) {
+        let (folder, chain) = (Folder::empty(), chain_of(135, 200_000));
+        let store = open(&folder);
+        for run in chain.chunks(3) {
+            store.keep_all(&[run[0].0.clone(), run[1].0.clone()]).unwrap();
+            store.commit(&run[2..]).unwrap();
+        }
+        (folder, stored(&store))
+    }
+
+    #[test]
+    fn a_store_that_starts_from_its_checkpoints_has_the_same_blocks_and_proofs() {
+        let (folder, before) = long_store();
+        assert!(Log::bookmark(&folder.file("blocks"), &folder.file("synced")).unwrap().is_some());
+        assert!(before.len() == 135 && stored(&open(&folder)) == before);
+        assert!(matches!(folder.open_store(Digest::of(b"another")), Err(Error::OtherRound)));
+    }
+
+    #[test]
+    fn a_start_reads_no_old_block_and_damage_there_is_cut_off_once_it_is_found() {
+        let (folder, _) = long_store();
+        folder.file("blocks").write(700_000, b"damage").unwrap();
+        let store = open(&folder);
+        assert_eq!(store.tip().height, 135);
+        assert!(matches!(store.block_at(4), Err(Error::Corrupt(_))));
+        assert_eq!(open(&folder).tip().height, 3);
     }
 
     #[test]

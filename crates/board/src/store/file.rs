@@ -52,6 +52,10 @@ impl OsFile {
         };
         open().map_err(Error::disk(path))
     }
+
+    pub fn open_to_read(path: &Path) -> Result<Self, Error> {
+        Ok(Self { file: fs::File::open(path).map_err(Error::disk(path))?, path: path.into() })
+    }
 }
 
 impl File for OsFile {

@@ -5,9 +5,13 @@
 //! A record that can be read is not always on the disk: its sync may have failed, in a process that has since
 //! been killed. So a second file notes the length up to which every sync succeeded, and [`Log::open`] doubts the
 //! rest. That note is not synced as it grows, since an old one only means more doubt.
+//!
+//! The note also has a *bookmark*: a record that sums up all before it, so that a start need not read those. Damage among
+//! them then shows only when one is read. That removes the bookmark, so the next start finds the damage and cuts it off.
 
 use std::{io, ops::Range};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use parmix_crypto::Digest;
@@ -17,60 +21,103 @@ use crate::Error;
 
 pub(super) const FRAME_LEN: usize = 4 + 32;
 /// Well above any real record, and low enough that a torn length cannot exhaust memory.
-const MAX_RECORD_LEN: usize = 1 << 24;
+pub(super) const MAX_RECORD_LEN: usize = 1 << 24;
 /// How much is written again at a time.
 const PIECE_LEN: usize = 1 << 20;
 
+/// Where the note has the synced length, and the bookmark. Each is 8 bytes, little-endian.
+const LENGTH_AT: u64 = 0;
+const BOOKMARK_AT: u64 = 8;
+
 /// Where a record starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct Place(u64);
+
+impl Place {
+    pub const FIRST: Self = Self(0);
+
+    pub fn bytes_after(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
 
 pub(super) struct Log {
     file: Box<dyn File>,
-    /// The note of the length that is known to be on the disk, as 8 bytes, little-endian.
-    synced: Box<dyn File>,
+    /// The note of the length that is known to be on the disk. A log that is only read has none.
+    synced: Option<Box<dyn File>>,
     /// The end of the synced records, or the failure after which nothing more may be written:
     /// a sync that follows a failed one can succeed although the data is lost.
     end: Mutex<Result<u64, Error>>,
 }
 
 impl Log {
-    /// Gives each intact record to `visit`, and cuts the file off at the first that is not.
+    /// The bookmark of a log that is not open yet, if it has one within its synced part.
+    pub fn bookmark(file: &dyn File, synced: &dyn File) -> Result<Option<Place>, Error> {
+        let (noted, bookmark) = (read_note(synced, LENGTH_AT)?, read_note(synced, BOOKMARK_AT)?);
+        let len = file.len().map_err(Error::disk(file.path()))?;
+        Ok((0 < bookmark && bookmark < noted && noted <= len).then_some(Place(bookmark)))
+    }
+
+    /// A record of a log that is not open yet, if it is intact.
+    pub fn peek(file: &dyn File, place: Place) -> Option<Vec<u8>> {
+        read_record(file, place.0, file.len().ok()?).ok()?
+    }
+
+    /// Gives each intact record from `first` on to `visit`, and cuts the file off at the first that is not.
     /// When this returns, they are all on the disk.
     pub fn open(
         file: Box<dyn File>,
         synced: Box<dyn File>,
-        mut visit: impl FnMut(Place, &[u8]) -> Result<(), Error>,
+        first: Place,
+        visit: impl FnMut(Place, &[u8]) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         let disk = || Error::disk(file.path());
         let len = file.len().map_err(disk())?;
         // A note that goes beyond the file's end is about some other file.
-        let noted = read_note(&*synced)?;
+        let noted = read_note(&*synced, LENGTH_AT)?;
         let trusted = if noted <= len { noted } else { 0 };
         if trusted < len {
             store_again(&*file, trusted..len).map_err(disk())?;
         }
-        let mut end = 0;
-        while let Some(record) = read_record(&*file, end, len)? {
-            visit(Place(end), &record)?;
-            end += (FRAME_LEN + record.len()) as u64;
-        }
+        let end = scan(&*file, first, len, visit)?;
         if end < len {
             let (path, bytes) = (file.path().display(), len - end);
             tracing::warn!(%path, bytes, "dropping a torn or corrupt tail; peers will supply it");
             file.truncate(end).map_err(disk())?;
         }
         file.sync().map_err(disk())?;
-        if noted != end {
+        let has_stale_bookmark = read_note(&*synced, BOOKMARK_AT)? != first.0;
+        if has_stale_bookmark {
+            write_note(&*synced, BOOKMARK_AT, first.0)?;
+        }
+        if noted != end || has_stale_bookmark {
             // A note that shrinks must be on the disk before the file grows again.
-            write_note(&*synced, end)?;
+            write_note(&*synced, LENGTH_AT, end)?;
             synced.sync().map_err(Error::disk(synced.path()))?;
         }
-        Ok(Self { file, synced, end: Mutex::new(Ok(end)) })
+        Ok(Self { file, synced: Some(synced), end: Mutex::new(Ok(end)) })
+    }
+
+    /// As [`Log::open`], but it never writes. No peer would supply what it cut off.
+    pub fn open_to_read(
+        file: Box<dyn File>,
+        visit: impl FnMut(Place, &[u8]) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
+        scan(&*file, Place::FIRST, file.len().map_err(Error::disk(file.path()))?, visit)?;
+        Ok(Self { file, synced: None, end: Mutex::new(Err(Error::Stopped)) })
+    }
+
+    /// Makes the next start begin at `place`, which is synced.
+    pub fn set_bookmark(&self, place: Place) -> Result<(), Error> {
+        write_note(self.synced.as_deref().ok_or(Error::Stopped)?, BOOKMARK_AT, place.0)
     }
 
     pub fn read(&self, place: Place) -> Result<Bytes, Error> {
-        read_record(&*self.file, place.0, u64::MAX)?.map(Bytes::from).ok_or_else(|| self.corrupt())
+        let record = read_record(&*self.file, place.0, u64::MAX);
+        if !matches!(record, Ok(Some(_))) {
+            let _ = self.set_bookmark(Place::FIRST);
+        }
+        record?.map(Bytes::from).ok_or_else(|| self.corrupt())
     }
 
     pub fn corrupt(&self) -> Error {
@@ -80,7 +127,7 @@ impl Log {
     /// Waits for other writers, and holds them off until the batch is dropped.
     pub fn batch(&self) -> Result<Batch<'_>, Error> {
         let end = self.end.lock();
-        let (file, synced) = (&*self.file, &*self.synced);
+        let (file, synced) = (&*self.file, self.synced.as_deref().ok_or(Error::Stopped)?);
         Ok(Batch { file, synced, start: end.clone()?, end, bytes: Vec::new() })
     }
 }
@@ -95,8 +142,12 @@ pub(super) struct Batch<'a> {
 }
 
 impl Batch<'_> {
+    pub fn next_place(&self) -> Place {
+        Place(self.start + self.bytes.len() as u64)
+    }
+
     pub fn push(&mut self, record: &[u8]) -> Place {
-        let place = Place(self.start + self.bytes.len() as u64);
+        let place = self.next_place();
         self.bytes.extend((record.len() as u32).to_le_bytes());
         self.bytes.extend(Digest::of(record).0);
         self.bytes.extend(record);
@@ -113,7 +164,7 @@ impl Batch<'_> {
             let _ = self.file.truncate(self.start);
         }
         let end = self.end.clone()?;
-        *self.end = write_note(self.synced, end).map(|()| end);
+        *self.end = write_note(self.synced, LENGTH_AT, end).map(|()| end);
         self.end.clone().map(drop)
     }
 }
@@ -130,15 +181,30 @@ pub(crate) fn store_again(file: &dyn File, doubtful: Range<u64>) -> io::Result<(
     file.drop_cache()
 }
 
+/// Visits the intact records from `first` on, and returns where they end.
+fn scan(
+    file: &dyn File,
+    first: Place,
+    file_len: u64,
+    mut visit: impl FnMut(Place, &[u8]) -> Result<(), Error>,
+) -> Result<u64, Error> {
+    let mut end = first.0;
+    while let Some(record) = read_record(file, end, file_len)? {
+        visit(Place(end), &record)?;
+        end += (FRAME_LEN + record.len()) as u64;
+    }
+    Ok(end)
+}
+
 /// A note that is missing or cut short vouches for nothing.
-fn read_note(note: &dyn File) -> Result<u64, Error> {
-    let read = || note.read(0, note.len()?.min(8) as usize);
+fn read_note(note: &dyn File, offset: u64) -> Result<u64, Error> {
+    let read = || if note.len()? < offset + 8 { Ok(Vec::new()) } else { note.read(offset, 8) };
     let bytes = read().map_err(Error::disk(note.path()))?;
     Ok(bytes.try_into().map_or(0, u64::from_le_bytes))
 }
 
-fn write_note(note: &dyn File, len: u64) -> Result<(), Error> {
-    note.write(0, &len.to_le_bytes()).map_err(Error::disk(note.path()))
+fn write_note(note: &dyn File, offset: u64, number: u64) -> Result<(), Error> {
+    note.write(offset, &number.to_le_bytes()).map_err(Error::disk(note.path()))
 }
 
 pub(super) fn read_record(

@@ -5,10 +5,12 @@ mod file;
 mod log;
 #[cfg(test)]
 pub(crate) mod simulated;
+mod stored;
 
 pub(crate) use blocks::Store;
 pub(crate) use file::{File, OsFile, replace, sync_folder};
 pub(crate) use log::store_again;
+pub use stored::Stored;
 
 /// The file of blocks, in the folder for data.
 pub(crate) const BLOCKS_FILE: &str = "board/blocks";
