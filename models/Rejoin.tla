@@ -24,6 +24,7 @@ CONSTANTS
     Contested,  \* the views that may be the contested one
     EmptyViews, \* no honest node votes for a block in the views up to this one
     SealView,   \* the view in which the seal becomes final
+    OpenView,   \* the view in which the register's next round opens
     Broken      \* the rules that this configuration breaks on purpose
 
 Nodes == 11
@@ -48,6 +49,7 @@ Fresh == [
     state    |-> "intact", \* then "lost", then "rejoined"
     bound    |-> 0,        \* it is silent up to this view
     reliesOn |-> {},       \* the honest peers who remembered, if it made do with seven
+    unsure   |-> FALSE,    \* it made do with seven because of the seal
     hasSeal  |-> FALSE ]
 
 Init == /\ contested \in Contested
@@ -79,13 +81,14 @@ IsDoomed(n) ==
     LET skippers == Voters("skip") \ {n} IN
     \/ contested <= EmptyViews
     \/ WithLiars(skippers) >= PeersNeeded
-    \/ node[n].hasSeal /\ contested > SealView /\ WithLiars(skippers) >= FewestPeers
+    \/ "always eight" \notin Broken /\ node[n].hasSeal /\ contested > SealView /\ WithLiars(skippers) >= FewestPeers
     \/ node[n].reliesOn # {} /\ node[n].reliesOn \subseteq skippers
     \/ "any seven skips" \in Broken /\ node[n].reliesOn # {} /\ WithLiars(skippers) >= FewestPeers
 
 MayVote(n, vote) ==
     /\ IsUp(n) /\ vote \notin node[n].journal
     /\ contested > node[n].bound \/ (vote = "skip" /\ IsDoomed(n))
+    /\ node[n].unsure /\ contested >= OpenView => vote = "skip"
     /\ CASE vote = "skip"  -> "final" \notin node[n].journal
          [] vote = "final" -> "skip" \notin node[n].journal /\ HasCertificate("A")
          [] OTHER          -> contested > EmptyViews /\ node[n].journal = {}
@@ -125,10 +128,11 @@ Rejoin(n) ==
         \* Eight peers remember.
         \/ /\ WithLiars(Remembering(view)) >= PeersNeeded
            /\ Return(n, view, view + 2, {})
-        \* The node holds the seal's certificate, and seven remember.
-        \/ /\ node[n].hasSeal /\ view >= node[n].held
+        \* The node holds the seal's certificate, seven remember, and none shows a later opening.
+        \/ /\ node[n].hasSeal /\ view >= node[n].held /\ view < OpenView
+           /\ "always eight" \notin Broken
            /\ WithLiars(Remembering(view)) >= FewestPeers
-           /\ Return(n, view, view + 2, {})
+           /\ node' = [node EXCEPT ![n].state = "rejoined", ![n].held = view, ![n].bound = view + 2, ![n].unsure = TRUE]
         \* Seven remember, and the other three say that they have lost their journals too.
         \/ \E peers \in SUBSET Remembering(view) :
            /\ Sturdy \cup {m \in Fragile : node[m].state = "intact"} \subseteq peers
@@ -160,8 +164,8 @@ Next ==
 -----------------------------------------------------------------------------
 NoFork == ~(HasCertificate("final") /\ (HasCertificate("skip") \/ HasCertificate("B")))
 
-\* Every receipt is for a block at or below the seal.
-NoReceiptDropped == contested <= SealView => NoFork
+\* Every receipt is for a block at or below the seal, or from the next opening on.
+NoReceiptDropped == contested <= SealView \/ contested >= OpenView => NoFork
 
 \* Sturdy nodes are alike, so only the number in each state matters.
 View ==
