@@ -250,7 +250,10 @@ impl BlockFollower {
             is_of_use |= missing.is_some_and(|missing| missing.digest == block.digest());
             match certificate {
                 Some(certificate) if follows_tip => {
-                    certified.push((block, Finality { descendants: Vec::new(), certificate }));
+                    certified.push((
+                        block,
+                        Finality { anchor: None, descendants: Vec::new(), certificate },
+                    ));
                     continue;
                 }
                 // The nearest certificate makes the shortest proofs.
@@ -366,12 +369,16 @@ impl BlockFollower {
         }
         if !tip.is_parent_of(&oldest) {
             descendants.reverse();
-            let finality = Finality { descendants, certificate };
+            let finality = Finality { anchor: None, descendants, certificate };
             self.report_fork(FinalHeader { header: oldest, finality }).await?;
             // The node follows neither side, but stays up so that its app can spread the evidence.
             return std::future::pending().await;
         }
-        self.commit(vec![(certified, Finality { descendants: Vec::new(), certificate })]).await?;
+        self.commit(vec![(
+            certified,
+            Finality { anchor: None, descendants: Vec::new(), certificate },
+        )])
+        .await?;
         Ok(None)
     }
 

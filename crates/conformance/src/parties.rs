@@ -264,6 +264,10 @@ impl Parties {
         };
         let mut manifest = Manifest {
             version: plan.version,
+            register: None,
+            line: None,
+            series: None,
+            follows: None,
             languages: vec![],
             title: plan.title.into(),
             description: None,
@@ -440,6 +444,7 @@ impl Parties {
         let keys: Vec<_> = voters.map(|node| (node, Self::node_key(node))).collect();
         let signers: Vec<_> = keys.iter().map(|(node, key)| (*node, key)).collect();
         Finality {
+            anchor: None,
             descendants: vec![],
             certificate: Certificate::sign(committee, header, &signers),
         }

@@ -267,6 +267,10 @@ impl<'a> Organiser<'a> {
         }
         let round = Arc::new(Round::new(Manifest {
             version: manifest::VERSION,
+            register: None,
+            line: None,
+            series: None,
+            follows: None,
             languages: vec![],
             title: settings.wording.as_ref().map_or("A rehearsal", |it| &it.title).into(),
             description: None,

@@ -25,6 +25,13 @@ impl Entry {
             Self::Submission(submission) => submission.check(roll, board),
             Self::Statement(signed) => Ok(signed.check(board.round())?),
             Self::Change(change) => Ok(change.check(board.round())?),
+            Self::Opening(_) => Ok(()),
+            Self::Close(close) => {
+                let manifest = board.round().manifest();
+                let (register, series) =
+                    manifest.register.zip(manifest.series).ok_or(Reason::OutsideSeries)?;
+                Ok(close.check(register, &series.chair)?)
+            }
         }
     }
 

@@ -234,7 +234,8 @@ impl SignedChange {
 
     /// Checks the signature against the manifest.
     pub fn check(&self, round: &Round) -> Result<(), Reason> {
-        self.check_in(round.id(), &round.manifest().issuing)
+        let line = round.line().filter(|_| self.body.stamp.is_some());
+        self.check_in(line.map_or(round.id(), |line| line.as_round()), &round.manifest().issuing)
     }
 
     /// Checks the signature, for a `scope` as in [`Change::sign`].

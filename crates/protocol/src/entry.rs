@@ -6,10 +6,15 @@ use parmix_crypto::Digest;
 
 use crate::{
     Extension, Invalid, Offer, OfferId, Remix, Round, Signable, Signed, SignedChange, Submission,
-    TwoOffers, chain::Extent, change, encode::encode,
+    TwoOffers,
+    chain::Extent,
+    change,
+    encode::encode,
+    register::{ACT_TAG, Act, SignedAct},
 };
 
 const STATEMENT_TAG: u8 = 1;
+const OPENING_TAG: u8 = 11;
 /// The longest reason that an abort may give.
 pub const MAX_REASON_BYTES: usize = 500;
 /// The length of every part of a deal but the last. It leaves room for the rest of an entry.
@@ -24,6 +29,10 @@ pub enum Entry {
     Statement(Signed<Statement>),
     /// From an issuer.
     Change(SignedChange),
+    /// From a leader: the round takes ballots from here on, and its register is at this stage.
+    Opening(u32),
+    /// From a chair: an [`Act::Close`].
+    Close(SignedAct),
 }
 
 /// What a server can say on the board.
@@ -115,8 +124,24 @@ impl Entry {
             Some((&STATEMENT_TAG, rest)) => {
                 borsh::from_slice(rest).map(Self::Statement).map_err(|_| Invalid::Malformed)
             }
+            Some((&OPENING_TAG, _)) => {
+                Self::stage_of_opening(&bytes).map(Self::Opening).ok_or(Invalid::Malformed)
+            }
+            Some((&ACT_TAG, _)) => match SignedAct::parse(&bytes) {
+                Ok(act) if matches!(act.body, Act::Close { .. }) => Ok(Self::Close(act)),
+                _ => Err(Invalid::Malformed),
+            },
             _ => Err(Invalid::Malformed),
         }
+    }
+
+    /// The bytes of an [`Entry::Opening`].
+    pub fn opening(stage: u32) -> Bytes {
+        encode(&(OPENING_TAG, stage)).into()
+    }
+
+    pub(crate) fn stage_of_opening(bytes: &[u8]) -> Option<u32> {
+        borsh::from_slice(bytes.strip_prefix(&[OPENING_TAG])?).ok()
     }
 
     /// The submission, if it is one.

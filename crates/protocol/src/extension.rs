@@ -99,7 +99,9 @@ impl Consent {
     /// Checks that the manifest allows this cutoff.
     pub fn check(self, round: &Round) -> Result<(), BadExtension> {
         let times = round.manifest().times;
-        if self.cutoff_ms <= times.cutoff_ms {
+        // A chair may have brought the cutoff forward.
+        let is_called = round.manifest().series.is_some();
+        if self.cutoff_ms <= if is_called { times.open_ms } else { times.cutoff_ms } {
             return Err(BadExtension::NotLater);
         }
         if self.cutoff_ms > times.latest_cutoff_ms {

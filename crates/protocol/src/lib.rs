@@ -24,6 +24,7 @@ pub mod manifest;
 pub mod outcome;
 pub mod partition;
 pub mod plaintexts;
+pub mod register;
 pub mod result;
 pub mod store;
 pub mod tally;
@@ -65,7 +66,8 @@ pub use round::Round;
 pub use signed::{Forged, Signable, Signed};
 pub use state::{
     AcceptedMix, Attempt, Blamed, Changes, Credentials, Draft, Electorate, Ending, Evidence, Half,
-    Inputs, Keygen, Mix, MixTrack, Offered, Progress, Remixed, Seal, Stage, State, ToConfirm,
+    Inputs, Keygen, Mix, MixTrack, Offered, Opened, Progress, Remixed, Seal, Stage, State,
+    ToConfirm,
 };
 pub use submission::Submission;
 pub use task::{Blob, Held, Offer, OfferId, Task, TaskInput, TwoOffers, concat};

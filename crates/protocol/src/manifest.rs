@@ -9,6 +9,8 @@ use crate::{
     ballot::Form,
     chain::overlap_for,
     constituency::{Constituencies, Constituency, MAX_CONSTITUENCIES},
+    encode::canonical_json,
+    register::{InSeries, RegisterId},
     text::{Lines, Text, TextError, check_languages},
 };
 
@@ -73,6 +75,18 @@ pub struct Manifest {
     pub help: Option<Text>,
     /// Random, so that no two rounds share an id.
     pub nonce: Digest,
+    /// The register on whose board it is held. A round of version 3 has a board of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub register: Option<RegisterId>,
+    /// If that register is a successor, the first of its line.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub line: Option<RegisterId>,
+    /// Its series, if a chair called it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub series: Option<InSeries>,
+    /// The round that it corrects.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<RoundId>,
     /// T, the number of dishonest servers tolerated.
     pub tolerate: u16,
     /// The nodes that mix and hold key shares.
@@ -266,6 +280,8 @@ pub enum ManifestError {
     Constituencies,
     #[error("batches must be from 1 to {MAX_BATCHES}, and min_cell at least 1")]
     Batches,
+    #[error("a series, a line or a correction needs a register, and a register needs version 4")]
+    Register,
 }
 
 /// All that can be said of a manifest of another protocol version.
@@ -367,14 +383,16 @@ impl Manifest {
 
     /// The one form in which this manifest is written, and hashed.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = serde_json::to_vec_pretty(self).expect("a manifest has only string keys");
-        bytes.push(b'\n');
-        bytes
+        canonical_json(self)
     }
 
     pub(crate) fn check(&self) -> Result<(), ManifestError> {
         if !(OLDEST_VERSION..=VERSION).contains(&self.version) {
             return Err(ManifestError::Version(self.version));
+        }
+        let needs_register = self.line.is_some() || self.series.is_some() || self.follows.is_some();
+        if if self.register.is_some() { self.version < 4 } else { needs_register } {
+            return Err(ManifestError::Register);
         }
         check_board(self.servers.len(), self.witnesses.len(), self.tolerate)?;
         self.check_keys()?;

@@ -2,12 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use parmix_crypto::PublicKey;
+use parmix_crypto::{PublicKey, RoundId};
 
 use crate::{
     Entry, Round, Statement, Submission,
     chain::{Block, ChainError, Finality, Inclusion, Tree},
     encode::encode,
+    register::{Register, SignedAct},
 };
 
 /// An entry with the quorum's certificate and its inclusion proof.
@@ -58,7 +59,7 @@ impl Receipt {
     pub fn submission(&self, round: &Round) -> Result<Submission, ReceiptError> {
         match self.certified(round)? {
             Entry::Submission(submission) => Ok(submission),
-            Entry::Statement(_) | Entry::Change(_) => Err(ReceiptError::WrongKind),
+            _ => Err(ReceiptError::WrongKind),
         }
     }
 
@@ -70,6 +71,18 @@ impl Receipt {
             return PublicKey::from_bytes(&key).map_err(|_| ReceiptError::Malformed);
         }
         Err(ReceiptError::WrongKind)
+    }
+
+    /// Checks it offline, and returns the act that it proves to be in the register's chain.
+    pub fn act(&self, register: &Register) -> Result<SignedAct, ReceiptError> {
+        self.inclusion.verify(register.chain_committee(), &self.entry)?;
+        SignedAct::parse(&self.entry).map_err(|_| ReceiptError::WrongKind)
+    }
+
+    /// Checks offline that it is the opening of `round`, and returns the stage which that began.
+    pub fn opening(&self, register: &Register, round: RoundId) -> Result<u32, ReceiptError> {
+        self.inclusion.verify(&register.committee().of_chain(round.0), &self.entry)?;
+        Entry::stage_of_opening(&self.entry).ok_or(ReceiptError::WrongKind)
     }
 
     fn certified(&self, round: &Round) -> Result<Entry, ReceiptError> {

@@ -59,6 +59,22 @@ pub enum Reason {
     RequestUsed,
     #[error("a round has opened or ended since this change was signed")]
     OtherStage,
+    #[error("it was made for another round of this register")]
+    OtherRound,
+    #[error("the board has this already, or another in its place")]
+    AlreadyDone,
+    #[error("the round or series is past the point at which this could be done")]
+    Settled,
+    #[error("this vote has been held, and cannot be corrected")]
+    AlreadyHeld,
+    #[error("the register has had all the rounds that it can hold; start a successor")]
+    RegisterFull,
+    #[error("the series does not allow this wording or these times")]
+    OutsideSeries,
+    #[error("it no longer leaves members the time that the series promises; choose a later time")]
+    TooLate,
+    #[error("the register has passed its roll to a successor")]
+    HandedOver,
 }
 
 /// One server's word, from final state, that a submission or a change is refused. T+1 that agree are final.

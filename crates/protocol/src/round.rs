@@ -15,6 +15,7 @@ use crate::{
     chain::{Committee, Extent, NodeId, overlap_for, quorum_for},
     constituency::Constituencies,
     manifest::{Manifest, ManifestError, NodeInfo, OtherVersion, witnesses_fit},
+    register::RegisterId,
 };
 
 /// A manifest that passed every check, with its id.
@@ -35,7 +36,11 @@ impl Round {
         manifest.check()?;
         let id = RoundId(Digest::tagged("parmix v3 manifest", &[&manifest.to_bytes()]));
         let keys = manifest.nodes().map(|node| node.key).collect();
-        let committee = Committee::new(id, keys, quorum_for(manifest.node_count()));
+        let quorum = quorum_for(manifest.node_count());
+        let committee = match manifest.register {
+            Some(register) => Committee::new(register.as_round(), keys, quorum).of_chain(id.0),
+            None => Committee::new(id, keys, quorum),
+        };
         let setup = Setup {
             round: id,
             tolerate: manifest.tolerate,
@@ -80,6 +85,11 @@ impl Round {
     /// The hash of the manifest.
     pub fn id(&self) -> RoundId {
         self.setup.round
+    }
+
+    /// The first register of its register's line, which codes and changes name.
+    pub fn line(&self) -> Option<RegisterId> {
+        self.manifest.line.or(self.manifest.register)
     }
 
     /// The manifest itself.

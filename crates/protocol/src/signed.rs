@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::{
     Digest, RoundId, ServerId,
-    sign::{Signature, SigningKey},
+    sign::{Signature, SigningKey, VerifyingKey},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Round, encode::encode};
+use crate::{Round, encode::encode, register::Register};
 
 /// A kind of thing that servers sign.
 pub trait Signable: BorshSerialize {
@@ -50,8 +50,17 @@ impl<T: Signable> Signed<T> {
 
     /// Checks the signature against the manifest.
     pub fn check(&self, round: &Round) -> Result<(), Forged> {
-        let digest = signed_digest(round.id(), self.server, &self.body);
-        let key = round.server_key(self.server).ok_or(Forged(self.server))?;
+        self.check_with(round.id(), round.server_key(self.server))
+    }
+
+    /// Checks the signature of something that was signed for a register.
+    pub fn check_in(&self, register: &Register) -> Result<(), Forged> {
+        self.check_with(register.id().as_round(), register.server_key(self.server))
+    }
+
+    fn check_with(&self, scope: RoundId, key: Option<&VerifyingKey>) -> Result<(), Forged> {
+        let digest = signed_digest(scope, self.server, &self.body);
+        let key = key.ok_or(Forged(self.server))?;
         key.verify(&digest.0, &self.signature).map_err(|_| Forged(self.server))
     }
 }

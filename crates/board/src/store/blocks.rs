@@ -374,7 +374,7 @@ mod tests {
             let block = Block::new(height, parent, 0, vec![vec![height as u8; entry_len].into()]);
             let certificate = Certificate { view: height, parent_view: 0, votes: vec![] };
             parent = block.digest();
-            (Arc::new(block), Finality { descendants: vec![], certificate })
+            (Arc::new(block), Finality { anchor: None, descendants: vec![], certificate })
         };
         (1..=len).map(next).collect()
     }

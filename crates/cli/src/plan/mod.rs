@@ -229,6 +229,10 @@ impl Plan {
         let batches = default_batches(&form, slots, servers.len().try_into()?);
         Ok(Manifest {
             version: VERSION,
+            register: None,
+            line: None,
+            series: None,
+            follows: None,
             title: self.text(&self.title),
             description: self.description.as_ref().map(|text| self.text(text)),
             help: self.help.as_ref().map(|text| self.text(text)),

@@ -14,7 +14,7 @@ fn refusal(state: &State, entry: &Entry) -> Option<Reason> {
             Err(Invalid::Refused(reason)) => Some(reason),
             _ => None,
         },
-        Entry::Statement(_) => None,
+        _ => None,
     }
 }
 

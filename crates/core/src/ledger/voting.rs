@@ -76,6 +76,7 @@ impl Ledger {
                 Entry::Submission(submission) => intake.pool.contains(submission),
                 Entry::Statement(signed) => statements.contains(signed),
                 Entry::Change(change) => intake.changes.contains(change),
+                Entry::Opening(_) | Entry::Close(_) => false,
             };
             entries.iter().filter(|entry| !seen(entry)).collect()
         };

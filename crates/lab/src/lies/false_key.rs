@@ -23,7 +23,7 @@ impl Lie for FalseKey {
         let signers: Vec<_> =
             committee.nodes().map(|node| (node, &liar.key)).take(committee.quorum()).collect();
         let certificate = Certificate::sign(committee, block.header(), &signers);
-        let finality = Finality { descendants: Vec::new(), certificate };
+        let finality = Finality { anchor: None, descendants: Vec::new(), certificate };
         Receipt::new(&block, &block.tree(), 0, finality)
     }
 }

@@ -53,10 +53,11 @@ pub fn overlap_for(nodes: usize) -> usize {
     (2 * quorum_for(nodes)).saturating_sub(nodes)
 }
 
-/// The nodes of one round's board.
+/// The nodes of one board, as they certify its whole blocks, or else the sections of one of its chains.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
     round: RoundId,
+    chain: Option<Digest>,
     keys: Vec<VerifyingKey>,
     quorum: usize,
 }
@@ -64,17 +65,37 @@ pub struct Committee {
 impl Committee {
     /// `keys` are in the manifest's order.
     pub fn new(round: RoundId, keys: Vec<VerifyingKey>, quorum: usize) -> Self {
-        Self { round, keys, quorum }
+        Self { round, chain: None, keys, quorum }
     }
 
-    /// The round that this board belongs to.
+    /// The same nodes, as they certify the sections of `chain`.
+    #[must_use]
+    pub fn of_chain(&self, chain: Digest) -> Self {
+        Self { chain: Some(chain), ..self.clone() }
+    }
+
+    /// The same nodes, as they certify whole blocks.
+    #[must_use]
+    pub fn of_board(&self) -> Self {
+        Self { chain: None, ..self.clone() }
+    }
+
+    /// The chain whose sections it certifies, if it is not for whole blocks.
+    pub fn chain(&self) -> Option<Digest> {
+        self.chain
+    }
+
+    /// The register that this board belongs to, or in version 3 the round.
     pub fn round(&self) -> RoundId {
         self.round
     }
 
     /// What the block at height 1 names as its parent.
     pub fn genesis(&self) -> Digest {
-        Digest::tagged("parmix v3 genesis", &[&self.round.0.0])
+        match self.chain {
+            Some(chain) => super::section::genesis(chain),
+            None => Digest::tagged("parmix v3 genesis", &[&self.round.0.0]),
+        }
     }
 
     /// The nodes' keys, in the manifest's order.

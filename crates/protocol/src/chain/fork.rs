@@ -39,6 +39,9 @@ impl Fork {
         if rival == first.digest() {
             return Err(ChainError::NoConflict);
         }
+        // A fork of the whole board is a fork of each of its chains.
+        let board = committee.of_board();
+        let committee = if self.first.finality.anchor.is_none() { &board } else { committee };
         self.first.finality.verify(committee, first)?;
         self.second.finality.verify(committee, second)
     }

@@ -9,6 +9,7 @@ mod committee;
 mod fork;
 mod page;
 mod proposal;
+mod section;
 mod short;
 mod tree;
 
@@ -18,11 +19,12 @@ mod tests;
 pub use block::{
     Block, ENTRY_OVERHEAD, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES,
 };
-pub use certificate::{Certificate, Finality, Inclusion};
+pub use certificate::{Anchor, Certificate, Finality, Inclusion};
 pub use committee::{Committee, NodeId, overlap_for, quorum_for};
 pub use fork::{FinalHeader, Fork};
 pub use page::read_page;
 pub use proposal::{Proposal, Verdict, Work};
+pub use section::{MARKER_BYTES, Section, join, split};
 pub use short::Extent;
 pub use tree::Tree;
 
@@ -61,6 +63,9 @@ pub enum ChainError {
     /// The path does not lead from the entry to the header's root.
     #[error("the entry is not at that place in the block")]
     NotIncluded,
+    /// A section was certified like a whole block, or a whole block like a section.
+    #[error("a section needs an anchor, and a whole block has none")]
+    WrongAnchor,
     /// Two headers that were presented as a fork could both be on one chain.
     #[error("the two blocks do not conflict")]
     NoConflict,

@@ -26,7 +26,7 @@ fn block_of(count: u8) -> Block {
 
 fn inclusion(block: &Block, index: u32) -> Inclusion {
     let certificate = certify(block.header(), &[0, 1, 3]);
-    let finality = Finality { descendants: vec![], certificate };
+    let finality = Finality { anchor: None, descendants: vec![], certificate };
     Inclusion { header: *block.header(), index, path: block.tree().path(index), finality }
 }
 
@@ -80,7 +80,11 @@ fn a_certificate_holds_for_one_block_view_and_round() {
 fn a_descendants_certificate_makes_only_its_own_ancestors_final() {
     let (parent, stranger) = (block_of(1), block_of(2));
     let child = *Block::new(2, parent.digest(), 0, vec![]).header();
-    let finality = Finality { descendants: vec![child], certificate: certify(&child, &[1, 2, 3]) };
+    let finality = Finality {
+        anchor: None,
+        descendants: vec![child],
+        certificate: certify(&child, &[1, 2, 3]),
+    };
     let check = |block: &Block| finality.verify(&committee(b"round"), block.header());
     assert_eq!(check(&parent), Ok(()));
     assert_eq!(check(&stranger), Err(ChainError::BrokenChain(2)));
@@ -144,6 +148,7 @@ fn vectors_of_the_board_are_unchanged() {
 
     let child = |height, parent| *Block::new(height, parent, 0, vec![]).in_view(20_000).header();
     let through = |child: Header| Finality {
+        anchor: None,
         descendants: vec![child],
         certificate: certify(&child, &[0, 1, 2, 3]),
     };
@@ -202,7 +207,11 @@ fn vectors_of_the_board_are_unchanged() {
 fn a_fork_is_two_final_blocks_that_no_chain_can_hold() {
     let proved = |block: &Block, nodes: &[u16]| FinalHeader {
         header: *block.header(),
-        finality: Finality { descendants: vec![], certificate: certify(block.header(), nodes) },
+        finality: Finality {
+            anchor: None,
+            descendants: vec![],
+            certificate: certify(block.header(), nodes),
+        },
     };
     let check = |first: FinalHeader, second: FinalHeader| {
         Fork::parse(&committee(b"round"), &Fork { first, second }.to_bytes()).map(drop)

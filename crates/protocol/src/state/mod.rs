@@ -22,7 +22,7 @@ pub use keygen::Keygen;
 pub use mix::{AcceptedMix, Attempt, Mix, MixTrack, Remixed, ToConfirm};
 pub use offered::Offered;
 use parmix_crypto::Digest;
-pub use progress::{Ending, Progress, Seal, Stage};
+pub use progress::{Ending, Opened, Progress, Seal, Stage};
 
 use crate::{
     BadBlock, Change, Entry, Invalid, Place, Reason, Round, Submission,
@@ -161,6 +161,7 @@ impl State {
     pub fn draft(&self) -> Draft<'_> {
         Draft {
             next: Place { height: self.height, index: 0 },
+            time_ms: 0,
             tip: self.tip,
             progress: self.progress.clone(),
             settled: &self.inputs,
@@ -172,6 +173,8 @@ impl State {
 /// A [`State`] with changes on top that may never become final.
 pub struct Draft<'a> {
     next: Place,
+    /// The time of the last block begun.
+    time_ms: u64,
     tip: Digest,
     progress: Progress,
     settled: &'a Inputs,
@@ -214,7 +217,7 @@ impl Draft<'_> {
             self.apply(&entry).map_err(|why| match (why, &entry) {
                 (Invalid::Store(error), _) => BadBlock::Store(error),
                 (why, Entry::Statement(signed)) => bad(Some(signed.server), why),
-                (why, Entry::Submission(_) | Entry::Change(_)) => bad(None, why),
+                (why, _) => bad(None, why),
             })?;
             Ok::<_, BadBlock>(entry)
         });
@@ -226,6 +229,7 @@ impl Draft<'_> {
     /// Starts the next block. Deadlines pass before its entries, so the sealing block adds no input.
     pub fn begin_block(&mut self, time_ms: u64) {
         self.next = Place { height: self.next.height + 1, index: 0 };
+        self.time_ms = time_ms;
         self.progress.pass_deadlines(time_ms, self.tip);
     }
 
@@ -247,6 +251,8 @@ impl Draft<'_> {
                 self.added.push(submission, self.next);
             }
             Entry::Statement(signed) => self.progress.apply(signed, self.next)?,
+            Entry::Opening(stage) => self.progress.open(*stage, self.next, self.time_ms)?,
+            Entry::Close(close) => self.progress.bring_close_forward(&close.body)?,
             Entry::Change(change) => {
                 let member = change.body.member;
                 let is_used = self.settled.has_member(member)? || self.added.has_member(member);

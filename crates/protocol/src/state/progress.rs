@@ -20,6 +20,7 @@ use crate::{
     constituency::Turnout,
     manifest::Times,
     partition::{self, TrackPlan},
+    register::Act,
 };
 
 /// The stage of a round, for people. A remix never takes it back.
@@ -67,6 +68,17 @@ pub struct Seal {
     pub inputs: u32,
 }
 
+/// A round's opening (spec 5.4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opened {
+    /// The register's stage that it began.
+    pub stage: u32,
+    /// Where it is.
+    pub place: Place,
+    /// The time of its section.
+    pub time_ms: u64,
+}
+
 /// How a round ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -82,6 +94,8 @@ pub enum Ending {
 #[derive(Clone)]
 pub struct Progress {
     round: Arc<Round>,
+    times: Times,
+    opening: Option<Opened>,
     passed_ms: u64,
     keygen: Keygen,
     key_place: Option<Place>,
@@ -109,6 +123,8 @@ impl Progress {
         Self {
             credentials: Credentials::new(&round),
             turnout: vec![Turnout::default(); round.constituencies().count()],
+            times: round.manifest().times,
+            opening: None,
             round,
             passed_ms: 0,
             keygen: Keygen::default(),
@@ -146,6 +162,7 @@ impl Progress {
             _ if self.seal.is_some() => Stage::Sealed,
             _ if self.key_place.is_none() => Stage::KeyGeneration,
             _ if self.passed_ms < self.round.manifest().times.open_ms => Stage::Ready,
+            _ if self.round.manifest().register.is_some() && self.opening.is_none() => Stage::Ready,
             _ => Stage::Intake,
         }
     }
@@ -168,9 +185,24 @@ impl Progress {
         self.passed_ms < self.round.manifest().times.reveal_ms
     }
 
-    /// The cutoff: the manifest's, or that of the last extension.
+    /// The manifest's times, with the close and the cutoff as the chair has brought them forward.
+    pub fn times(&self) -> Times {
+        self.times
+    }
+
+    /// Its opening. A round of version 3 has none.
+    pub fn opening(&self) -> Option<Opened> {
+        self.opening
+    }
+
+    /// How many of the register's changes its chain has repeated.
+    pub fn copied(&self) -> usize {
+        self.credentials.register_changes()
+    }
+
+    /// The cutoff: that of [`Self::times`], or of the last extension.
     pub fn cutoff_ms(&self) -> u64 {
-        self.extensions.last().map_or(self.round.manifest().times.cutoff_ms, |it| it.cutoff_ms)
+        self.extensions.last().map_or(self.times.cutoff_ms, |it| it.cutoff_ms)
     }
 
     /// The extensions of the cutoff, in order.
@@ -375,10 +407,64 @@ impl Progress {
     }
 
     /// Nodes that have lost their journals may begin the board again until `deal_by_ms` (spec 2.7), so it takes no
-    /// change before a block has passed that. Version 3 had no such rule.
+    /// change before a block has passed that. Version 3 had no such rule, and a register has its own.
     pub(super) fn may_begin_again(&self) -> bool {
         let manifest = self.round.manifest();
-        manifest.version >= 4 && self.passed_ms < manifest.times.deal_by_ms
+        manifest.version >= 4
+            && manifest.register.is_none()
+            && self.passed_ms < manifest.times.deal_by_ms
+    }
+
+    /// Whether its own chain allows an opening next, in a section of this time. Its register must allow it too.
+    pub fn may_open(&self, time_ms: u64) -> bool {
+        let manifest = self.round.manifest();
+        let close_ms = self.cutoff_ms() - self.times.closing_ms();
+        let leaves_window = |least_ms| time_ms.saturating_add(least_ms) <= close_ms;
+        manifest.register.is_some()
+            && self.stage() == Stage::Ready
+            && time_ms >= self.times.open_ms
+            && manifest.series.is_none_or(|series| leaves_window(series.least_window_ms))
+    }
+
+    pub(super) fn open(&mut self, stage: u32, place: Place, time_ms: u64) -> Result<(), Invalid> {
+        if stage.is_multiple_of(2) || !self.may_open(time_ms) {
+            return Err(Invalid::OutOfTurn);
+        }
+        self.opening = Some(Opened { stage, place, time_ms });
+        Ok(())
+    }
+
+    /// Whether the chair could bring the close forward to `close_ms` next.
+    pub fn allows_close(&self, close_ms: u64) -> Result<(), Invalid> {
+        let manifest = self.round.manifest();
+        let series = manifest.series.ok_or(Reason::OutsideSeries)?;
+        if self.closed() {
+            return Err(Reason::Closed.into());
+        }
+        let opened = self.opening.ok_or(Invalid::NotOpen)?;
+        if self.times != manifest.times {
+            return Err(Reason::AlreadyDone.into());
+        }
+        // The servers extend a round that members could not reach, and the chair must not undo that.
+        if !self.extensions.is_empty() {
+            return Err(Reason::Settled.into());
+        }
+        let earliest_ms = opened.time_ms + series.least_window_ms;
+        if !(earliest_ms..self.times.close_ms).contains(&close_ms) {
+            return Err(Reason::OutsideSeries.into());
+        }
+        Ok(())
+    }
+
+    pub(super) fn bring_close_forward(&mut self, act: &Act) -> Result<(), Invalid> {
+        let &Act::Close { round, close_ms } = act else { return Err(Invalid::Malformed) };
+        if round != self.round.id() {
+            return Err(Reason::OtherRound.into());
+        }
+        self.allows_close(close_ms)?;
+        self.times =
+            Times { close_ms, cutoff_ms: close_ms + self.times.closing_ms(), ..self.times };
+        Ok(())
     }
 
     pub(super) fn change(&mut self, change: &SignedChange, at: Place) {

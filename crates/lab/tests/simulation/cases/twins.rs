@@ -38,7 +38,10 @@ fn fork_of(round: &Scenario, sides: &[Report]) -> Fork {
     let signers = Vec::from_iter((0..).map(NodeId).zip(&keys));
     let proved = |header: &Header| {
         let certificate = Certificate::sign(setup.round.committee(), header, &signers);
-        FinalHeader { header: *header, finality: Finality { descendants: vec![], certificate } }
+        FinalHeader {
+            header: *header,
+            finality: Finality { anchor: None, descendants: vec![], certificate },
+        }
     };
     let mut pairs = sides[0].headers.iter().zip(&sides[1].headers);
     let (first, second) = pairs.find(|(first, second)| first != second).expect("there is no fork");

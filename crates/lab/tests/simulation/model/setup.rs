@@ -51,6 +51,10 @@ impl Setup {
             (scenario.comments == Comments::Apart).then(|| Question::new("", [""; 3], Kind::One));
         let manifest = Manifest {
             version: VERSION,
+            register: None,
+            line: None,
+            series: None,
+            follows: None,
             languages: vec![],
             title: "A simulated round".into(),
             description: None,

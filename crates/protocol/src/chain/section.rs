@@ -1,0 +1,67 @@
+//! Chains and their sections (spec 5.2).
+//!
+//! A register's board holds one chain for the register and one for each round. A block is a flat list: for each
+//! section a marker, and then that section's entries. A section has the form of a block, so whoever reads one chain
+//! sees an ordinary board.
+
+use bytes::Bytes;
+use parmix_crypto::Digest;
+
+use super::{Block, ChainError, ENTRY_OVERHEAD, Header};
+use crate::encode::encode;
+
+const MARKER_TAG: u8 = 9;
+/// What a marker takes of a block's room.
+pub const MARKER_BYTES: usize = ENTRY_OVERHEAD + 1 + 32 + Header::LEN;
+
+/// One chain's part of one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Section {
+    /// The id of the chain's register or round.
+    pub chain: Digest,
+    /// The section. Its height is its number in the chain, and its view is the height of its block.
+    pub block: Block,
+    /// The position of its marker in its block.
+    pub marker: u32,
+}
+
+/// What a chain's first section names as its parent.
+pub(super) fn genesis(chain: Digest) -> Digest {
+    Digest::tagged("parmix v4 chain", &[&chain.0])
+}
+
+pub(super) fn marker(chain: Digest, header: &Header) -> Bytes {
+    encode(&(MARKER_TAG, chain, header)).into()
+}
+
+/// The entries of a block that holds these sections, in this order.
+pub fn join<'a>(sections: impl IntoIterator<Item = (Digest, &'a Block)>) -> Vec<Bytes> {
+    let mut entries = Vec::new();
+    for (chain, section) in sections {
+        entries.push(marker(chain, section.header()));
+        entries.extend_from_slice(section.entries());
+    }
+    entries
+}
+
+/// The sections of a whole block. Each is checked against its marker.
+pub fn split(block: &Block) -> Result<Vec<Section>, ChainError> {
+    let (mut sections, mut rest) = (Vec::new(), block.entries());
+    while let Some((first, after)) = rest.split_first() {
+        let marker = (block.entries().len() - rest.len()) as u32;
+        let Ok((MARKER_TAG, chain, header)) = borsh::from_slice::<(u8, Digest, Header)>(first)
+        else {
+            return Err(ChainError::Malformed);
+        };
+        let entries;
+        (entries, rest) =
+            after.split_at_checked(header.count as usize).ok_or(ChainError::Malformed)?;
+        let section = Block::new(header.height, header.parent, header.time_ms, entries.to_vec())
+            .in_view(block.header().height);
+        if *section.header() != header {
+            return Err(ChainError::WrongEntries);
+        }
+        sections.push(Section { chain, block: section, marker });
+    }
+    Ok(sections)
+}

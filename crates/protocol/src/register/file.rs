@@ -1,0 +1,340 @@
+//! `register.json` (spec 5.1).
+
+use std::{collections::BTreeSet, fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parmix_crypto::{BoxKey, Digest, RoundId, ServerId, sign::VerifyingKey};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    chain::{Committee, NodeId, quorum_for},
+    constituency::MAX_CONSTITUENCIES,
+    encode::canonical_json,
+    federation::round_name,
+    manifest::{Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, VERSION, check_board},
+};
+
+const LONGEST_TERM_MS: u64 = 366 * 24 * 3_600_000;
+
+/// The hash of a `register.json`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct RegisterId(pub Digest);
+
+impl RegisterId {
+    /// The id where it takes the place of a round's: in votes, refusals, credentials and changes.
+    pub fn as_round(self) -> RoundId {
+        RoundId(self.0)
+    }
+}
+
+impl fmt::Display for RegisterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for RegisterId {
+    type Err = <Digest as FromStr>::Err;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
+/// `register.json` as written, not yet checked. [`Register`] is the checked form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RegisterFile {
+    /// The protocol version.
+    pub version: u32,
+    /// What it is called.
+    pub name: String,
+    /// Random, so that no two registers share an id.
+    pub nonce: Digest,
+    /// T, the number of dishonest servers tolerated.
+    pub tolerate: u16,
+    /// The servers, with no box keys, and each with its address in the federation.
+    pub servers: Vec<NodeInfo>,
+    /// The witnesses.
+    pub witnesses: Vec<NodeInfo>,
+    /// The size of the roll.
+    pub members: u32,
+    /// The plain hash of the roll.
+    pub roll: Digest,
+    /// The issuers, and their allowances for the whole line. `paper` is a round's, and so is 0 here.
+    pub issuing: Issuing,
+    /// The parts of the roll, if it is divided.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constituencies: Vec<Seats>,
+    /// The only key that can propose a round or a series.
+    pub organiser: VerifyingKey,
+    /// Until then the board may begin again, and takes no change, mark or opening.
+    pub begin_by_ms: u64,
+    /// No round's latest cutoff is after this.
+    pub ends_ms: u64,
+    /// The register that this one succeeds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous: Option<Previous>,
+}
+
+/// A constituency's slots. Its name is a round's, so that a correction can mend it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Seats {
+    /// How many of the roll's members it has.
+    pub members: u32,
+    /// How many of the late slots it has.
+    pub late_members: u32,
+}
+
+/// Where a successor comes from (spec 5.8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Previous {
+    /// The register that it succeeds.
+    pub register: RegisterId,
+    /// The first register of the line.
+    pub first: RegisterId,
+    /// The plain hash of the handover.
+    pub handover: Digest,
+}
+
+/// Why a register, a series, or a round on a register cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum RegisterError {
+    #[error("the file cannot be read: {0}")]
+    Syntax(String),
+    #[error("the file was reformatted; use the organiser's file exactly as it was issued")]
+    NotCanonical,
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
+    #[error("a register must end after it begins, and within 366 days")]
+    Term,
+    #[error("the round does not fit its register in its {0}; propose it on a new register")]
+    Misfit(&'static str),
+    #[error("the series cannot be used: {0}")]
+    Series(&'static str),
+    #[error("the series does not allow this vote: {0}")]
+    Call(&'static str),
+}
+
+/// Reads a file that is in the one form of spec 3.2.
+pub(super) fn parse_canonical<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, RegisterError> {
+    let file =
+        serde_json::from_slice(bytes).map_err(|error| RegisterError::Syntax(error.to_string()))?;
+    if canonical_json(&file) == bytes { Ok(file) } else { Err(RegisterError::NotCanonical) }
+}
+
+impl RegisterFile {
+    /// The one form in which it is written, and hashed.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        canonical_json(self)
+    }
+
+    /// Servers, then witnesses.
+    pub fn nodes(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.servers.iter().chain(&self.witnesses)
+    }
+
+    fn check(&self) -> Result<(), RegisterError> {
+        if self.version != VERSION {
+            return Err(ManifestError::Version(self.version).into());
+        }
+        check_board(self.servers.len(), self.witnesses.len(), self.tolerate)?;
+        self.check_keys()?;
+        let Issuing { issuers, late_members, paper, .. } = &self.issuing;
+        let slots = self.members.checked_add(*late_members);
+        if !(1..=MAX_ISSUERS).contains(&issuers.len()) || slots.is_none() || *paper != 0 {
+            return Err(ManifestError::Issuing.into());
+        }
+        let listed = &self.constituencies;
+        let members: u64 = listed.iter().map(|seats| u64::from(seats.members)).sum();
+        let late: u64 = listed.iter().map(|seats| u64::from(seats.late_members)).sum();
+        let add_up = (members, late) == (self.members.into(), (*late_members).into());
+        if listed.len() > MAX_CONSTITUENCIES || !(listed.is_empty() || add_up) {
+            return Err(ManifestError::Constituencies.into());
+        }
+        let term_ms = self.ends_ms.saturating_sub(self.begin_by_ms);
+        let exact_in_javascript = self.ends_ms < 1 << 52;
+        if !(1..=LONGEST_TERM_MS).contains(&term_ms) || !exact_in_javascript {
+            return Err(RegisterError::Term);
+        }
+        Ok(())
+    }
+
+    fn check_keys(&self) -> Result<(), ManifestError> {
+        if let Some(node) = self.nodes().find(|node| node.box_key.is_some()) {
+            return Err(ManifestError::Keys(node.name.clone()));
+        }
+        let nodes = self.nodes().map(|node| (node.name.as_str(), node.key));
+        let issuers = self.issuing.issuers.iter().map(|issuer| (issuer.name.as_str(), issuer.key));
+        let mut seen = BTreeSet::new();
+        for (name, key) in nodes.chain(issuers).chain([("the organiser", self.organiser)]) {
+            if !key.is_strong() || !seen.insert(key) {
+                return Err(ManifestError::Keys(name.into()));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A `register.json` that passed every check, with its id.
+#[derive(Debug)]
+pub struct Register {
+    file: RegisterFile,
+    id: RegisterId,
+    committee: Committee,
+    chain_committee: Committee,
+}
+
+impl Register {
+    /// Checks a register.
+    pub fn new(file: RegisterFile) -> Result<Self, RegisterError> {
+        file.check()?;
+        let id = RegisterId(Digest::tagged("parmix v4 register", &[&file.to_bytes()]));
+        let keys = Vec::from_iter(file.nodes().map(|node| node.key));
+        let quorum = quorum_for(keys.len());
+        let committee = Committee::new(id.as_round(), keys, quorum);
+        Ok(Self { file, id, chain_committee: committee.of_chain(id.0), committee })
+    }
+
+    /// Reads and checks `register.json`. Only the canonical form is taken.
+    pub fn parse(bytes: &[u8]) -> Result<Self, RegisterError> {
+        Self::new(parse_canonical(bytes)?)
+    }
+
+    /// The hash of the file.
+    pub fn id(&self) -> RegisterId {
+        self.id
+    }
+
+    /// The first register of its line, which codes and changes name.
+    pub fn line(&self) -> RegisterId {
+        self.file.previous.map_or(self.id, |previous| previous.first)
+    }
+
+    /// The last part of its address on each node, `/registers/{name}`.
+    pub fn name(&self) -> String {
+        round_name(self.id.0)
+    }
+
+    /// The file itself.
+    pub fn file(&self) -> &RegisterFile {
+        &self.file
+    }
+
+    /// The board's voters, as they certify whole blocks.
+    pub fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    /// The same, as they certify the sections of the register's own chain.
+    pub fn chain_committee(&self) -> &Committee {
+        &self.chain_committee
+    }
+
+    /// T+1: any set of this many servers holds an honest one.
+    pub fn threshold(&self) -> usize {
+        usize::from(self.file.tolerate) + 1
+    }
+
+    /// M − T: this many approve a proposal.
+    pub fn approvals_needed(&self) -> usize {
+        self.server_count() - usize::from(self.file.tolerate)
+    }
+
+    /// More than half the servers: this many can end a series.
+    pub fn majority(&self) -> usize {
+        self.server_count() / 2 + 1
+    }
+
+    /// M, the number of servers.
+    pub fn server_count(&self) -> usize {
+        self.file.servers.len()
+    }
+
+    /// Every server, in order.
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> + Clone + use<> {
+        (0..self.server_count() as u16).map(ServerId)
+    }
+
+    /// Every node, in order.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.committee.nodes()
+    }
+
+    /// A node's entry in the file.
+    pub fn node(&self, node: NodeId) -> Option<&NodeInfo> {
+        self.file.nodes().nth(node.index())
+    }
+
+    /// The node as a server, unless it is a witness.
+    pub fn as_server(&self, node: NodeId) -> Option<ServerId> {
+        (node.index() < self.server_count()).then_some(ServerId(node.0))
+    }
+
+    /// A server's signing key.
+    pub fn server_key(&self, server: ServerId) -> Option<&VerifyingKey> {
+        self.file.servers.get(server.index()).map(|node| &node.key)
+    }
+
+    /// The servers of a manifest with this `nonce`. One with no key in `box_keys` gets the ownerless key of spec 3.16.
+    pub fn servers_for(&self, nonce: Digest, box_keys: &[Option<BoxKey>]) -> Vec<NodeInfo> {
+        let mut servers = Vec::new();
+        for (position, node) in self.file.servers.iter().enumerate() {
+            let ownerless = || BoxKey::ownerless(&[nonce.0, node.key.0].concat());
+            let box_key = box_keys.get(position).copied().flatten().unwrap_or_else(ownerless);
+            servers.push(in_round(node, nonce, Some(box_key)));
+        }
+        servers
+    }
+
+    /// The witnesses of a manifest with this `nonce`.
+    pub fn witnesses_for(&self, nonce: Digest) -> Vec<NodeInfo> {
+        self.file.witnesses.iter().map(|node| in_round(node, nonce, None)).collect()
+    }
+
+    /// Checks that a manifest names this register, and repeats all that is the register's to decide.
+    pub fn fits(&self, manifest: &Manifest) -> Result<(), RegisterError> {
+        let file = &self.file;
+        let box_keys = Vec::from_iter(manifest.servers.iter().map(|server| server.box_key));
+        let seats = (manifest.form.constituencies.iter())
+            .map(|part| Seats { members: part.members, late_members: part.late_members });
+        let checks = [
+            ("register", manifest.register == Some(self.id) && manifest.version == file.version),
+            ("line", manifest.line == file.previous.map(|previous| previous.first)),
+            ("tolerance of dishonest servers", manifest.tolerate == file.tolerate),
+            ("servers", manifest.servers == self.servers_for(manifest.nonce, &box_keys)),
+            ("witnesses", manifest.witnesses == self.witnesses_for(manifest.nonce)),
+            ("roll", (manifest.members, manifest.roll) == (file.members, file.roll)),
+            ("issuers", Issuing { paper: 0, ..manifest.issuing.clone() } == file.issuing),
+            ("constituencies", seats.eq(file.constituencies.iter().copied())),
+            ("latest cutoff", manifest.times.latest_cutoff_ms <= file.ends_ms),
+        ];
+        match checks.into_iter().find(|(_, fits)| !fits) {
+            Some((field, _)) => Err(RegisterError::Misfit(field)),
+            None => Ok(()),
+        }
+    }
+}
+
+fn in_round(node: &NodeInfo, nonce: Digest, box_key: Option<BoxKey>) -> NodeInfo {
+    NodeInfo { box_key, url: format!("{}/rounds/{}", node.url, round_name(nonce)), ..node.clone() }
+}

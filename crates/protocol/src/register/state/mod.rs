@@ -1,0 +1,282 @@
+//! The state machine of a register's own chain.
+//!
+//! It reads no round's chain. [`Fact`]s tell it how far each has come, and voters check those.
+
+mod calls;
+mod listing;
+mod proposals;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+pub use calls::{MAX_PREKEYS, Prekeys};
+pub use listing::{Listed, Standing};
+use parmix_crypto::{Digest, RoundId, ServerId, sign::VerifyingKey};
+pub use proposals::MAX_WAITING;
+use proposals::Partial;
+use rpds::{QueueSync, VectorSync};
+
+use super::{ACT_TAG, Act, Fact, Register, Series, SignedAct};
+use crate::{
+    BadBlock, Change, Credentials, Invalid, Place, Reason, Round, SignedChange, chain::Block,
+};
+
+/// The places of so many of the latest acts are kept, so that whoever sends one again gets its receipt.
+const RECENT_ACTS: usize = 256;
+
+/// All that a register's chain has decided. It is cheap to clone, and a clone serves as a draft.
+#[derive(Clone)]
+pub struct RegisterState {
+    register: Arc<Register>,
+    next: Place,
+    tip: Digest,
+    has_begun: bool,
+    stage: u32,
+    opening: Option<(u32, RoundId)>,
+    credentials: Credentials,
+    changes: VectorSync<Bytes>,
+    /// Every round and series that there has been, in order.
+    listed: Arc<Vec<Listed>>,
+    /// More about those that have not come to their end.
+    live: BTreeMap<Digest, Live>,
+    proposed_bytes: u64,
+    calls: u32,
+    prekeys: Arc<Vec<Prekeys>>,
+    recent: QueueSync<(Digest, Place)>,
+}
+
+#[derive(Clone)]
+struct Live {
+    file: File,
+    approvals: BTreeSet<ServerId>,
+}
+
+#[derive(Clone)]
+enum File {
+    Partial(Partial),
+    Round { round: Arc<Round>, has_close: bool },
+    Series { series: Arc<Series>, called: u32, enders: BTreeSet<ServerId> },
+}
+
+impl RegisterState {
+    /// The state before the first section.
+    pub fn new(register: Arc<Register>) -> Self {
+        Self {
+            next: Place { height: 0, index: 0 },
+            tip: register.chain_committee().genesis(),
+            has_begun: false,
+            stage: 0,
+            opening: None,
+            credentials: Credentials::of_register(
+                register.file().members,
+                &register.file().issuing,
+            ),
+            changes: VectorSync::new_sync(),
+            listed: Arc::default(),
+            live: BTreeMap::new(),
+            proposed_bytes: 0,
+            calls: 0,
+            prekeys: Arc::new(vec![Prekeys::default(); register.server_count()]),
+            recent: QueueSync::new_sync(),
+            register,
+        }
+    }
+
+    /// The register.
+    pub fn register(&self) -> &Arc<Register> {
+        &self.register
+    }
+
+    /// The number of the last section begun.
+    pub fn height(&self) -> u64 {
+        self.next.height
+    }
+
+    /// The name of the last section applied.
+    pub fn tip(&self) -> Digest {
+        self.tip
+    }
+
+    /// Whether a section has passed `begin_by_ms`.
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// The stage, which changes name. It is odd while a round takes ballots.
+    pub fn stage(&self) -> u32 {
+        self.stage
+    }
+
+    /// The latest opening: the stage that it began, and its round.
+    pub fn opening(&self) -> Option<(u32, RoundId)> {
+        self.opening
+    }
+
+    /// What the issuers have changed on the roll. Marks are a round's, and are not here.
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// The entries of all its changes, in order.
+    pub fn changes(&self) -> impl ExactSizeIterator<Item = &Bytes> {
+        self.changes.iter()
+    }
+
+    /// Those that a round lacks, if it has copied so many.
+    pub fn changes_after(&self, copied: usize) -> impl Iterator<Item = &Bytes> {
+        (copied..).map_while(|position| self.changes.get(position))
+    }
+
+    /// Where this very act is, if it is one of the latest.
+    pub fn place_of(&self, act: &SignedAct) -> Option<Place> {
+        let digest = act.digest();
+        self.recent.iter().find(|(recent, _)| *recent == digest).map(|(_, place)| *place)
+    }
+
+    /// Applies the next section, all of it or none. Its entries are taken to be authentic.
+    pub fn apply(&mut self, section: &Block) -> Result<(), BadBlock> {
+        self.apply_with(section, |_, _| Ok(()))
+    }
+
+    /// The same, but each entry must first pass `check` on the state just before it.
+    pub fn apply_with(
+        &mut self,
+        section: &Block,
+        mut check: impl FnMut(&Self, &Bytes) -> Result<(), Invalid>,
+    ) -> Result<(), BadBlock> {
+        let (height, after) = (section.header().height, self.height());
+        if height != after + 1 || section.header().parent != self.tip {
+            return Err(BadBlock::OutOfOrder { height, after });
+        }
+        let mut draft = self.clone();
+        draft.begin_section(section.header().time_ms);
+        for (index, entry) in section.entries().iter().enumerate() {
+            let verdict = check(&draft, entry).and_then(|()| draft.apply_entry(entry));
+            verdict.map_err(|why| BadBlock::Entry { height, index, signer: None, why })?;
+        }
+        *self = Self { tip: section.digest(), ..draft };
+        Ok(())
+    }
+
+    /// Starts the next section, on a draft.
+    pub fn begin_section(&mut self, time_ms: u64) {
+        self.next = Place { height: self.next.height + 1, index: 0 };
+        self.has_begun |= time_ms >= self.register.file().begin_by_ms;
+    }
+
+    /// Checks that an entry comes from whom it must.
+    pub fn authenticate(&self, entry: &[u8]) -> Result<(), Invalid> {
+        if entry.first() == Some(&ACT_TAG) {
+            return self.authenticate_act(&SignedAct::parse(entry)?);
+        }
+        let (line, issuing) = (self.register.line(), &self.register.file().issuing);
+        Ok(SignedChange::parse(entry)?.check_in(line.as_round(), issuing)?)
+    }
+
+    /// The same for an act. A chair is known only while its series or round is, so the error may be another.
+    pub fn authenticate_act(&self, act: &SignedAct) -> Result<(), Invalid> {
+        match self.author(&act.body)? {
+            Some(author) => Ok(act.check(self.register.id(), &author)?),
+            None => Ok(()),
+        }
+    }
+
+    /// The key that must have signed an act, if any must.
+    pub fn author(&self, act: &Act) -> Result<Option<VerifyingKey>, Invalid> {
+        Ok(Some(match act {
+            Act::Text { .. } | Act::Fact { .. } => return Ok(None),
+            Act::Propose { .. } | Act::Withdraw { .. } => self.register.file().organiser,
+            Act::Approve { server, .. }
+            | Act::Prekeys { server, .. }
+            | Act::EndSeries { server, .. }
+            | Act::Handover { server, .. } => {
+                *self.register.server_key(*server).ok_or(Reason::BadSignature)?
+            }
+            Act::Call(call) => {
+                self.series(call.series).ok_or(self.absent(call.series))?.file().chair
+            }
+            Act::Close { round, .. } => {
+                let series = self.round(*round).ok_or(self.absent(round.0))?.manifest().series;
+                series.ok_or(Reason::OutsideSeries)?.chair
+            }
+        }))
+    }
+
+    fn apply_entry(&mut self, entry: &[u8]) -> Result<(), Invalid> {
+        match entry.first() {
+            Some(&ACT_TAG) => self.apply_act(&SignedAct::parse(entry)?),
+            _ => self.apply_change(&SignedChange::parse(entry)?),
+        }
+    }
+
+    /// Whether the register allows an authentic change to come next. Each pending round must allow it too.
+    pub fn allows(&self, change: &Change) -> Result<(), Invalid> {
+        self.credentials.allows_at(self.stage, change)?;
+        if self.has_begun { Ok(()) } else { Err(Invalid::NotOpen) }
+    }
+
+    /// Applies one authentic change to a draft. An error leaves the draft as it was.
+    pub fn apply_change(&mut self, change: &SignedChange) -> Result<(), Invalid> {
+        self.allows(&change.body)?;
+        self.credentials.apply(change, self.next);
+        self.changes.push_back_mut(change.to_entry().to_vec().into());
+        self.next.index += 1;
+        Ok(())
+    }
+
+    /// Applies one authentic act to a draft. An error leaves the draft as it was, and [`Invalid::Refused`] says that the
+    /// act can never be applied.
+    pub fn apply_act(&mut self, act: &SignedAct) -> Result<(), Invalid> {
+        match &act.body {
+            Act::Propose { id, subject, len, parts } => self.propose(*id, *subject, *len, parts),
+            Act::Text { id, part, bytes } => self.add_text(*id, *part, bytes),
+            Act::Approve { id, server } => self.approve(*id, *server),
+            Act::Withdraw { id } => self.withdraw(*id),
+            Act::Prekeys { server, calls, serial, keys } => {
+                self.replace_prekeys(*server, *calls, *serial, keys)
+            }
+            Act::Call(call) => self.call(call),
+            Act::EndSeries { id, server } => self.end_series(*id, *server),
+            Act::Handover { .. } => Err(Invalid::OutOfTurn),
+            Act::Close { round, .. } => self.close(*round),
+            Act::Fact { round, fact } => self.note(*round, *fact),
+        }?;
+        self.recent.enqueue_mut((act.digest(), self.next));
+        if self.recent.len() > RECENT_ACTS {
+            self.recent.dequeue_mut();
+        }
+        self.next.index += 1;
+        Ok(())
+    }
+
+    /// Whether a round may open next: the board can no longer begin again, and no other round takes ballots.
+    pub fn may_open(&self) -> bool {
+        self.has_begun && self.stage.is_multiple_of(2)
+    }
+
+    fn note(&mut self, round: RoundId, fact: Fact) -> Result<(), Invalid> {
+        use Standing::{Aborted, Approved, Open, Retired, Sealed};
+        let standing = self.round(round).and(self.standing(round.0)).ok_or(Invalid::OutOfTurn)?;
+        let next = match (standing, fact) {
+            (Approved, Fact::Opened) if self.may_open() => Open,
+            (Approved | Open, Fact::Sealed) => Sealed,
+            (Approved | Open | Sealed, Fact::Aborted) => Aborted,
+            (Sealed, Fact::Retired) => Retired,
+            _ => return Err(Invalid::OutOfTurn),
+        };
+        self.set_standing(round.0, next);
+        Ok(())
+    }
+}
+
+/// Succeeds if an act that is numbered `named` is the one that is `due`.
+fn in_turn<N: Ord>(named: N, due: N) -> Result<(), Invalid> {
+    match named.cmp(&due) {
+        std::cmp::Ordering::Less => Err(Reason::AlreadyDone.into()),
+        std::cmp::Ordering::Equal => Ok(()),
+        std::cmp::Ordering::Greater => Err(Invalid::OutOfTurn),
+    }
+}
