@@ -47,9 +47,13 @@ pub trait App: Send + Sync + 'static {
     /// Takes the evidence that a final block conflicts with this node's chain. No block follows.
     fn forked(&self, fork: Fork);
 
-    /// Whether a final block has closed the input for good, so that a fork could no longer drop a receipt. A node
-    /// that has lost its journal then rejoins with fewer peers.
+    /// Whether the latest round that has opened is sealed, and has yet to finish. A fork could then drop no ballot's
+    /// receipt, and a wait could lose the vote. So a node that has lost its journal rejoins with fewer peers.
     fn is_sealed(&self) -> bool;
+
+    /// Whether `block` opens a round, or has an entry whose receipt a fork must never drop. A node that has rejoined with
+    /// fewer peers backs no such block until enough have answered.
+    fn takes_input(&self, block: &Block) -> bool;
 
     /// Takes gossip from an authenticated peer.
     fn message(&self, from: NodeId, bytes: Bytes);

@@ -12,7 +12,7 @@
 //!
 //! `models/Rejoin.tla` checks these rules, and those of [`join`](crate::join).
 
-use std::{collections::BTreeSet, sync::OnceLock};
+use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
@@ -45,14 +45,14 @@ pub(crate) struct Guard {
     /// Set if every peer but these said that it had lost its journal.
     only_rememberers: Option<BTreeSet<NodeId>>,
     /// The seal is final in this view or an earlier one.
-    sealed_by: OnceLock<u64>,
+    sealed_by: Mutex<Option<u64>>,
     /// The view that each node last voted to skip.
     skipped: Mutex<Vec<u64>>,
 }
 
 impl Guard {
     pub fn new(bound: u64, nodes: usize, fewest_peers: usize) -> Self {
-        let (sealed_by, skipped) = (OnceLock::new(), Mutex::new(vec![0; nodes]));
+        let (sealed_by, skipped) = (Mutex::default(), Mutex::new(vec![0; nodes]));
         Self { bound, fewest_peers, only_rememberers: None, sealed_by, skipped }
     }
 
@@ -63,7 +63,12 @@ impl Guard {
 
     /// Notes that the seal became final in `view` or before it.
     pub fn note_seal(&self, view: u64) {
-        self.sealed_by.get_or_init(|| view);
+        self.sealed_by.lock().get_or_insert(view);
+    }
+
+    /// Notes that the sealed round has finished, or that another has opened.
+    pub fn forget_seal(&self) {
+        *self.sealed_by.lock() = None;
     }
 
     pub fn bound(&self) -> u64 {
@@ -90,7 +95,7 @@ impl Guard {
         let count = skipped.iter().filter(|skipped| **skipped == view).count();
         // One liar more than the round tolerates can make the lower count wrong. Above the seal, the
         // fork that follows would drop no receipt.
-        let is_above_seal = self.sealed_by.get().is_some_and(|seal| view > *seal);
+        let is_above_seal = self.sealed_by.lock().is_some_and(|seal| view > seal);
         let needed = if is_above_seal { self.fewest_peers } else { peers_needed(skipped.len()) };
         // The votes must be those of the peers that remembered. Counting any seven would let liars claim to have lost
         // their journals, and then supply votes as well.

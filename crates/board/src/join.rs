@@ -15,7 +15,7 @@ use commonware_consensus::Viewable;
 use commonware_runtime::Storage;
 use parking_lot::Mutex;
 use parmix_protocol::chain::{NodeId, quorum_for};
-use rand_core::Rng;
+use rand_core::{CryptoRng, Rng};
 
 use crate::{
     backoff::Backoff,
@@ -64,6 +64,11 @@ pub(crate) struct JoinState {
     waiting_for_bound: BTreeMap<NodeId, SystemTime>,
     /// The bound to write to the mark once the node is past it.
     unwritten_bound: Option<u64>,
+    /// Up to this view the node may have forgotten votes if one peer more has lied than is tolerated. It is `u64::MAX`
+    /// while the node has made do with fewer peers because of a seal.
+    unsure_through: u64,
+    /// The nonce of this start's hellos, and the peers that remembered, if those were too few.
+    to_confirm: Option<(u128, BTreeSet<NodeId>)>,
     /// Each peer's last vote, in case that peer forgets it.
     pub last_votes: BTreeMap<NodeId, Vec<u8>>,
 }
@@ -144,8 +149,49 @@ impl Joiner {
             self.state.lock().unwritten_bound = Some(bound);
             return Ok(guard.relying_on(survey.remembering.clone()));
         }
+        if grounds == Grounds::Sealed && !survey.has_heard_all_who_remember(nodes) {
+            // A restart would forget the doubt too, so the mark waits for more peers.
+            let mut state = self.state.lock();
+            state.unsure_through = u64::MAX;
+            state.to_confirm = Some((survey.nonce, survey.remembering.clone()));
+            return Ok(guard);
+        }
         self.set_mark(Some(bound)).await?;
         Ok(guard)
+    }
+
+    /// Whether the node must back no block that [takes input](crate::App::takes_input) in `view`.
+    pub fn is_unsure_of(&self, view: u64) -> bool {
+        view <= self.state.lock().unsure_through
+    }
+
+    /// If the node has made do with fewer peers, goes on asking until enough remember.
+    pub async fn confirm(self: Arc<Self>, mut rng: impl CryptoRng) -> Result<(), Error> {
+        let Some((nonce, mut remembering)) = self.state.lock().to_confirm.take() else {
+            return Ok(());
+        };
+        let mut highest_shown = 0;
+        while remembering.len() < peers_needed(self.keys.in_order().len()) {
+            for peer in self.links.others().filter(|peer| !remembering.contains(peer)) {
+                self.links.send_control(peer, &Control::Hello { nonce, has_forgotten: false });
+            }
+            self.tasks.sleep(self.backoff.base() / 2).await;
+            let statuses = std::mem::take(&mut self.state.lock().statuses);
+            for (peer, status) in statuses {
+                if status.nonce == nonce
+                    && status.remembers
+                    && let Some(shown) = self.keys.check_status(&mut rng, &status)
+                {
+                    let views = shown.certificates.iter().map(|it| it.view().get());
+                    highest_shown = views.fold(highest_shown, u64::max);
+                    remembering.insert(peer);
+                }
+            }
+        }
+        let bound = self.guard.get().map_or(0, |guard| guard.bound()).max(highest_shown + 2);
+        self.set_mark(Some(bound)).await?;
+        self.state.lock().unsure_through = bound;
+        Ok(())
     }
 
     /// While the guard keeps the node silent, tells it of the seal. Then writes the mark, if that was put off.
@@ -154,6 +200,8 @@ impl Joiner {
             if self.follower.app.is_sealed() {
                 // The stored view is read after the app has shown the seal, so it is at least the seal's view.
                 guard.note_seal(self.follower.stored_view());
+            } else {
+                guard.forget_seal();
             }
             self.tasks.sleep(self.backoff.base()).await;
         }
@@ -270,10 +318,13 @@ struct Survey<'a, E, S> {
 
 impl<E: Environment, S: Storage> Survey<'_, E, S> {
     fn grounds(&self, nodes: usize) -> Option<Grounds> {
-        let Joiner { follower, fewest_peers, .. } = self.joiner;
+        let Joiner { follower, certificates, fewest_peers, .. } = self.joiner;
+        // A block that the app has yet to apply may open the next round.
+        let is_sealed =
+            || follower.applied().view >= certificates.final_view() && follower.app.is_sealed();
         if self.remembering.len() >= peers_needed(nodes) {
             Some(Grounds::EnoughRemember)
-        } else if self.remembering.len() >= *fewest_peers && follower.app.is_sealed() {
+        } else if self.remembering.len() >= *fewest_peers && is_sealed() {
             Some(Grounds::Sealed)
         } else if self.has_heard_all_who_remember(nodes) {
             Some(Grounds::AllOthersForgot)

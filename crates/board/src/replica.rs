@@ -149,6 +149,7 @@ impl Replica {
         });
         let automaton = Automaton::new(
             calls,
+            joiner.clone(),
             follower.clone(),
             network.clone(),
             compact.clone(),
@@ -183,11 +184,13 @@ impl Replica {
         self.tasks.spawn(self.follower.clone().deliver());
         self.tasks.spawn(self.rivals.clone().compare());
         self.tasks.spawn(self.probe.clone().time_disks());
+        let rng = context.child("confirming");
         let mut context =
             Context::new(context, journal, self.backoff.clone(), self.pacemaker.clone());
         let take_part = async {
             let guard = self.joiner.join(&mut context).await?;
             self.tasks.spawn(self.joiner.clone().wait_out_silence(guard.clone()));
+            self.tasks.spawn(self.joiner.clone().confirm(rng));
             self.tasks.spawn(self.heartbeats.clone().send(guard.clone()));
             self.tasks.spawn(self.demand.clone().watch());
             self.tasks.spawn(self.probe.clone().ping());

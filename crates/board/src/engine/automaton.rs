@@ -25,6 +25,7 @@ use crate::{
     config::Timeouts,
     error::Error,
     follow::{Ancestry, BlockFollower},
+    join::Joiner,
     pacemaker::Pacemaker,
     votes::{AnyCertificate, Payload, Scheme, digest, payload},
 };
@@ -35,6 +36,7 @@ type Request = types::Context<Payload, PublicKey>;
 #[derive(Clone)]
 pub(crate) struct Automaton {
     app: AppCalls,
+    joiner: Arc<Joiner>,
     pub(super) follower: Arc<BlockFollower>,
     pub(super) network: Arc<Network>,
     compact: Arc<CompactBlocks>,
@@ -45,13 +47,20 @@ pub(crate) struct Automaton {
 impl Automaton {
     pub fn new(
         app: AppCalls,
+        joiner: Arc<Joiner>,
         follower: Arc<BlockFollower>,
         network: Arc<Network>,
         compact: Arc<CompactBlocks>,
         pacemaker: Arc<Pacemaker>,
         timeouts: Timeouts,
     ) -> Self {
-        Self { app, follower, network, compact, pacemaker, timeouts }
+        Self { app, joiner, follower, network, compact, pacemaker, timeouts }
+    }
+
+    /// Whether this node may help `block` to become final, and with it the `pending` ones.
+    fn may_back(&self, pending: &[Arc<Block>], block: &Arc<Block>) -> bool {
+        !self.joiner.is_unsure_of(block.header().view)
+            || !pending.iter().chain([block]).any(|block| self.follower.app.takes_input(block))
     }
 
     async fn build(self, view: u64, parent: Digest) -> Result<Option<Payload>, Error> {
@@ -59,9 +68,9 @@ impl Automaton {
         self.pacemaker.time_to_propose(view).await;
         let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
         self.pacemaker.note_own_proposal(view);
-        let compact = self.compact.clone();
+        let (compact, ancestors) = (self.compact.clone(), pending.clone());
         let block = self.app.call(move |app, now_ms| {
-            let content = app.propose(&pending, now_ms);
+            let content = app.propose(&ancestors, now_ms);
             let block = Arc::new(
                 Block::new(height, parent, content.time_ms, content.entries).in_view(view),
             );
@@ -70,6 +79,9 @@ impl Automaton {
         let (message, block) = block.await?;
         if let Err(error) = block.check_size() {
             tracing::error!(%error, "proposing nothing in this view");
+            return Ok(None);
+        }
+        if !self.may_back(&pending, &block) {
             return Ok(None);
         }
         blocks.keep(&block).await?;
@@ -82,7 +94,9 @@ impl Automaton {
         let block = blocks.wait_for(name).await?;
         let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
         let header = block.header();
-        if (header.height, header.view, header.parent) != (height, view, parent) {
+        if (header.height, header.view, header.parent) != (height, view, parent)
+            || !self.may_back(&pending, &block)
+        {
             return Ok(Some(false));
         }
         loop {
@@ -100,6 +114,18 @@ impl Automaton {
                 }
             }
         }
+    }
+
+    async fn hold(self, name: Digest) -> Result<Option<bool>, Error> {
+        let block = self.follower.blocks.fetch(name).await?;
+        if self.joiner.is_unsure_of(block.header().view) {
+            let Ancestry { pending, .. } = self.follower.ancestry(block.header().parent).await?;
+            // An answer would cast the vote to finalize, and all honest nodes must give the same one. So it waits.
+            while !self.may_back(&pending, &block) {
+                self.follower.tasks.sleep(self.timeouts.view).await;
+            }
+        }
+        Ok(Some(true))
     }
 
     /// Keeps the pacemaker in the same view as the engine.
@@ -155,8 +181,7 @@ impl commonware_consensus::Automaton for Automaton {
 impl CertifiableAutomaton for Automaton {
     /// A quorum has found the block valid, so this node need only hold it.
     async fn certify(&mut self, _: Round, block: Payload) -> oneshot::Receiver<bool> {
-        let blocks = self.follower.blocks.clone();
-        self.answer(async move { blocks.fetch(digest(block)).await.map(|_| Some(true)) })
+        self.answer(self.clone().hold(digest(block)))
     }
 }
 

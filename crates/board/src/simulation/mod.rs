@@ -13,7 +13,10 @@ mod quiet;
 mod referee;
 mod world;
 
-use std::{collections::BTreeMap, env, ops::Range, panic::catch_unwind, time::Duration};
+use std::{
+    collections::BTreeMap, env, ops::Range, panic::catch_unwind, sync::atomic::Ordering::SeqCst,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parmix_protocol::chain::NodeId;
@@ -446,6 +449,28 @@ fn after_the_seal_a_restored_node_rejoins_although_three_nodes_are_silent() {
             world.start(0);
             world.finalize(1, A_WHILE).await;
         });
+    });
+}
+
+#[test]
+fn a_node_that_made_do_with_seven_backs_no_later_round_until_an_eighth_has_answered() {
+    simulate(0, 11, async |world| {
+        world.seal_after = 1;
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        (8..11).for_each(|node| world.crash(node));
+        restore(world, 0..1);
+        world.start(0);
+        world.running().for_each(|process| process.app.input_from.store(2, SeqCst));
+        world.finalize(1, A_WHILE).await;
+        world.offer(1);
+        world.pass(A_WHILE / 4).await;
+        assert!(world.running().all(|process| process.app.entries() == 2));
+
+        world.start(8);
+        world.finalize(0, A_WHILE).await;
+        world.crash(8);
+        world.finalize(1, A_WHILE).await;
     });
 }
 

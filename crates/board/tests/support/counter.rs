@@ -30,6 +30,8 @@ pub struct Counter {
     /// If not 0, gossip is taken to have brought this app the next entries, but for one in so many.
     /// Which ones differs from app to app.
     pub gossip_misses_every: AtomicU64,
+    /// If not 0, entries with this number or a higher one are the input of a later round.
+    pub input_from: AtomicU64,
     /// If not 0, the board counts as sealed once so many entries are final.
     pub seal_after: AtomicU64,
     /// Fewer entries than this can wait for others.
@@ -128,6 +130,12 @@ impl App for Counter {
     fn forked(&self, fork: Fork) {
         assert!(self.expects_fork.load(SeqCst), "the board has forked at height {}", fork.height());
         self.has_seen_fork.store(true, SeqCst);
+    }
+
+    fn takes_input(&self, block: &Block) -> bool {
+        let first = self.input_from.load(SeqCst);
+        let number = |entry: &Bytes| entry.first_chunk().copied().map(u64::from_le_bytes);
+        first > 0 && block.entries().iter().any(|entry| number(entry) >= Some(first))
     }
 
     fn is_sealed(&self) -> bool {

@@ -210,6 +210,10 @@ impl App for Voter {
         self.honest.is_sealed()
     }
 
+    fn takes_input(&self, block: &Block) -> bool {
+        self.honest.takes_input(block)
+    }
+
     fn message(&self, from: NodeId, bytes: Bytes) {
         self.honest.message(from, bytes);
     }

@@ -84,6 +84,10 @@ impl App for BoardApp {
         self.ledger.snapshot().progress.seal().is_some()
     }
 
+    fn takes_input(&self, block: &Block) -> bool {
+        !block.entries().iter().all(|entry| matches!(entry.first(), Some(1 | 7 | 9)))
+    }
+
     fn message(&self, from: NodeId, bytes: Bytes) {
         self.inboxes.deliver(from, bytes);
     }

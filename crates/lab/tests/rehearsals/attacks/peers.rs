@@ -153,6 +153,10 @@ impl App for Eavesdropper {
         panic!("the board has forked at height {}", fork.height());
     }
 
+    fn takes_input(&self, _: &Block) -> bool {
+        true
+    }
+
     fn is_sealed(&self) -> bool {
         false
     }
