@@ -2,9 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use parmix_crypto::Digest;
 use parmix_protocol::{
     Consent, GiveUp, Signed, SignedChange, Statement, Submission, Word,
     chain::{Fork, NodeId},
+    register::SignedAct,
 };
 
 use crate::peers::{Announcement, Appeal, EarlyOutput};
@@ -37,6 +39,20 @@ pub enum Gossip {
     Appeal(Appeal),
     /// The sender, a server, serves the output of a shuffle that it is still proving.
     EarlyOutput(EarlyOutput),
+    /// An act that the sender, a server, accepted for its register.
+    Act(Box<SignedAct>),
+}
+
+/// A message as it travels on a register's board: the id of its chain comes first.
+pub fn address(chain: Digest, gossip: &Gossip) -> Bytes {
+    // Writing to a vector cannot fail.
+    borsh::to_vec(&(chain, gossip)).unwrap_or_default().into()
+}
+
+/// The chain that such a message is for, and the encoded [`Gossip`].
+pub fn addressee(message: Bytes) -> Option<(Digest, Bytes)> {
+    let chain = Digest(*message.first_chunk()?);
+    Some((chain, message.slice(chain.0.len()..)))
 }
 
 impl Gossip {

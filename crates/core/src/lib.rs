@@ -24,6 +24,7 @@
 //!
 //! | module | what it decides |
 //! |---|---|
+//! | [`register`] | how the rounds of one register share its board. A driver asks it, and not a round, for blocks and votes |
 //! | [`ledger`] | which entries to admit, propose and vote for |
 //! | [`closing`] | when to seal, and when to ask for a later cutoff instead |
 //! | [`gossip`] | nothing. It defines what nodes tell each other, which `node/hearing.rs` dispatches |
@@ -70,6 +71,7 @@ pub mod ledger;
 pub mod mixer;
 mod node;
 pub mod peers;
+pub mod register;
 pub mod scheduler;
 mod time;
 pub mod tuning;

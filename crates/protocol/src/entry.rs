@@ -14,7 +14,7 @@ use crate::{
 };
 
 const STATEMENT_TAG: u8 = 1;
-const OPENING_TAG: u8 = 11;
+pub(crate) const OPENING_TAG: u8 = 11;
 /// The longest reason that an abort may give.
 pub const MAX_REASON_BYTES: usize = 500;
 /// The length of every part of a deal but the last. It leaves room for the rest of an entry.

@@ -19,7 +19,7 @@ impl Ladder {
     /// The ladder of a board. It starts afresh at each extension that was made by hand.
     pub fn of(board: &Progress) -> Self {
         let cutoffs_ms = board.extensions().iter().map(|extension| extension.cutoff_ms);
-        Self::after(board.round().manifest().times, cutoffs_ms)
+        Self::after(board.times(), cutoffs_ms)
     }
 
     /// The ladder after extensions to these cutoffs, in this order.

@@ -128,6 +128,10 @@ impl Closing {
         let held_ms = self.extensions.complete().map(|extension| extension.cutoff_ms);
         let Some(cutoff_ms) = held_ms.filter(|&ms| ms > self.period.cutoff_ms) else { return };
         tracing::info!(cutoff_ms, "a majority of the servers has extended the cutoff");
+        self.begin_period(cutoff_ms);
+    }
+
+    fn begin_period(&mut self, cutoff_ms: u64) {
         self.period = Period::until(cutoff_ms, self.round.manifest().times);
         self.wellness.restart(self.period);
         self.words = Words::new(&self.round);
@@ -140,6 +144,18 @@ impl Closing {
     pub(crate) fn follow(&mut self, board: &Progress) {
         if let Some(extension) = board.extensions().last() {
             self.update_extensions(|extensions| extensions.adopt(extension));
+        }
+    }
+
+    /// Learns of a chair's close that is in a final block. An extension that this node holds overrules it.
+    pub(crate) fn follow_chair(&mut self, board: &Progress) {
+        let held_ms = self.extensions.complete().map_or(0, |extension| extension.cutoff_ms);
+        let cutoff_ms = board.cutoff_ms().max(held_ms);
+        if cutoff_ms < self.period.cutoff_ms {
+            self.begin_period(cutoff_ms);
+            // Until now this server has told members of the later close.
+            let learnt_ms = self.last.map_or(0, |last| last.now.clock.unix_ms());
+            self.note_trouble(Trouble::Absent, 0, learnt_ms);
         }
     }
 

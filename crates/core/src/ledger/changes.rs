@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parmix_protocol::{Invalid, IssuerId, SignedChange, State};
+use parmix_protocol::{Invalid, IssuerId, Reason, SignedChange, State, manifest::MAX_ISSUERS};
 
 use super::{Admission, Decision, Ledger, Retry};
 use crate::{
@@ -28,21 +28,24 @@ struct Waiting {
 
 /// Each issuer's waiting changes, oldest first, with at most one for a slot.
 #[derive(Default)]
-pub(super) struct ChangePool {
+pub(crate) struct ChangePool {
     queues: BTreeMap<IssuerId, Vec<Waiting>>,
     relay: Timer,
     relay_again: Timer,
 }
 
 impl ChangePool {
+    /// The most that an honest server relays at once.
+    pub(crate) const MAX_RELAYED: usize = MAX_WAITING_PER_ISSUER * MAX_ISSUERS;
+
     /// Whether this very change is waiting, and so is known to be authentic.
-    pub(super) fn contains(&self, change: &SignedChange) -> bool {
+    pub(crate) fn contains(&self, change: &SignedChange) -> bool {
         let Some(queue) = self.queues.get(&change.body.issuer) else { return false };
         queue.iter().any(|waiting| waiting.change == *change)
     }
 
     /// Returns whether the change, or a rival for its slot, is waiting afterwards.
-    fn insert(&mut self, change: SignedChange, is_own: bool) -> bool {
+    pub(crate) fn insert(&mut self, change: SignedChange, is_own: bool) -> bool {
         let queue = self.queues.entry(change.body.issuer).or_default();
         if let Some(waiting) =
             queue.iter_mut().find(|waiting| waiting.change.body.member == change.body.member)
@@ -57,14 +60,14 @@ impl ChangePool {
     }
 
     /// Drops what a new final block has decided.
-    pub(super) fn review(&mut self, state: &State) {
+    pub(crate) fn retain(&mut self, keep: impl Fn(&SignedChange) -> bool) {
         for queue in self.queues.values_mut() {
-            queue.retain(|waiting| state.allows(&waiting.change.body).is_ok());
+            queue.retain(|waiting| keep(&waiting.change));
         }
     }
 
     /// The changes for the next block.
-    pub(super) fn next(&self) -> impl Iterator<Item = &SignedChange> {
+    pub(crate) fn next(&self) -> impl Iterator<Item = &SignedChange> {
         self.queues
             .values()
             .flat_map(|queue| queue.iter().take(MAX_PER_ISSUER_PER_BLOCK))
@@ -72,7 +75,7 @@ impl ChangePool {
     }
 
     /// The changes that this server accepted and has not relayed, and now and then all that still wait.
-    pub(super) fn relay(&mut self, steady: Duration) -> Option<Outgoing> {
+    pub(crate) fn relay(&mut self, steady: Duration) -> Option<Outgoing> {
         if self.queues.values().all(Vec::is_empty) || !self.relay.is_due(steady, RELAY_CHANGES_MS) {
             return None;
         }
@@ -89,6 +92,16 @@ impl ChangePool {
 }
 
 impl Ledger {
+    /// Whether the final state allows an authentic change to come next.
+    pub(crate) fn allows(&self, change: &SignedChange) -> Result<(), Invalid> {
+        self.state.read().allows(&change.body)
+    }
+
+    /// Whether the round can get this change only as a copy from its register.
+    fn is_for_register(&self, change: &SignedChange) -> bool {
+        self.round.manifest().register.is_some() && change.body.stamp.is_some()
+    }
+
     /// What the final state says of an authentic change. `None` means that it may yet get on the board.
     pub(crate) fn change_decision(&self, change: &SignedChange) -> Option<Decision> {
         decision(&self.state.read(), change)
@@ -105,6 +118,9 @@ impl Ledger {
     pub(crate) fn admit_change(&self, change: &SignedChange) -> Admission {
         if self.round.as_server(self.me).is_none() {
             return Admission::Retry(Retry::Witness);
+        }
+        if self.is_for_register(change) {
+            return Admission::Decided(Decision::Refused(Reason::Malformed));
         }
         if let Err(reason) = change.check(&self.round) {
             return Admission::Decided(Decision::Refused(reason));
@@ -124,7 +140,9 @@ impl Ledger {
 
     /// Takes the changes that a peer relayed. Returns whether an honest node could have sent them.
     pub(crate) fn hear_changes(&self, mut changes: Vec<SignedChange>) -> bool {
-        if changes.len() > MAX_WAITING_PER_ISSUER * self.round.issuer_count() {
+        if changes.len() > MAX_WAITING_PER_ISSUER * self.round.issuer_count()
+            || changes.iter().any(|change| self.is_for_register(change))
+        {
             return false;
         }
         {

@@ -20,6 +20,7 @@ mod voting;
 use std::sync::Arc;
 
 pub use admission::{Admission, Retry};
+pub(crate) use changes::ChangePool;
 use intake::Intake;
 use parking_lot::{Mutex, RwLock};
 use parmix_crypto::BatchId;
@@ -28,6 +29,7 @@ use parmix_protocol::{
     Statement, Submission,
     chain::{Block, NodeId},
 };
+pub(crate) use proposing::FromRegister;
 use statements::StatementPool;
 pub use tick::Pace;
 pub use view::LedgerView;
@@ -154,7 +156,8 @@ impl Ledger {
             for change in entries.iter().filter_map(Entry::change) {
                 intake.pool.drop_refused(change.body.member, &state);
             }
-            intake.changes.review(&state);
+            intake.changes.retain(|change| state.allows(&change.body).is_ok());
+            intake.closing.follow_chair(state.progress());
             intake.closing.follow(state.progress());
             if state.progress().closed() {
                 intake.close();
@@ -199,7 +202,10 @@ impl Ledger {
 }
 
 /// The blocks that are not yet applied to a state at `height`.
-fn above(blocks: &[Arc<Block>], height: u64) -> impl Iterator<Item = &Arc<Block>> + Clone {
+pub(crate) fn above(
+    blocks: &[Arc<Block>],
+    height: u64,
+) -> impl Iterator<Item = &Arc<Block>> + Clone {
     blocks.iter().filter(move |block| block.header().height > height)
 }
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parmix_crypto::Digest;
 use parmix_protocol::{
-    Draft, Entry, Progress, Stage,
+    Draft, Entry, Progress, SignedChange, Stage,
     chain::{
         Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal, Work,
     },
@@ -17,6 +18,36 @@ use crate::closing::Period;
 /// With this many submissions waiting, a block is made at once. So leaders who pass submissions over can
 /// delay only this many.
 const ENOUGH_SUBMISSIONS: usize = 64;
+
+/// What a register gives one of its rounds for its next section.
+pub(crate) struct FromRegister {
+    /// The changes, and any close, that the section must repeat.
+    pub(crate) copies: Vec<Bytes>,
+    /// Whether the round then has all the register's changes.
+    pub(crate) is_caught_up: bool,
+    /// The stage that an opening would begin, if the register allows one.
+    pub(crate) opening: Option<u32>,
+    /// The section's share of the block.
+    pub(crate) room: usize,
+}
+
+/// A leader's next section, before it is hashed.
+pub(crate) struct Drafted {
+    height: u64,
+    parent: Digest,
+    content: Proposal,
+    passes_deadline: bool,
+    after: Progress,
+}
+
+impl Drafted {
+    /// The section and the round after it, unless it would do nothing.
+    pub(crate) fn into_section(self) -> Option<(Block, Progress)> {
+        let Proposal { time_ms, entries } = self.content;
+        (self.passes_deadline || !entries.is_empty())
+            .then(|| (Block::new(self.height, self.parent, time_ms, entries), self.after))
+    }
+}
 
 impl Ledger {
     /// Whether a block after `pending` would carry an entry or pass a deadline, and how soon it is needed.
@@ -61,13 +92,56 @@ impl Ledger {
         may_gather(self.pooled(), &self.snapshot().progress, now_ms)
     }
 
-    /// The waiting entries that are valid after `pending`: statements, changes, and then submissions.
+    /// The next block of a round that has a board to itself.
     pub(crate) fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
+        let alone = FromRegister {
+            copies: Vec::new(),
+            is_caught_up: true,
+            opening: None,
+            room: MAX_BLOCK_BYTES,
+        };
+        let empty = Proposal { time_ms: now_ms, entries: Vec::new() };
+        self.draft_section(pending, now_ms, &alone).map_or(empty, |drafted| drafted.content)
+    }
+
+    /// Whether the section after `pending` could bring the close forward to `close_ms`.
+    pub(crate) fn would_close(&self, pending: &[Arc<Block>], close_ms: u64) -> bool {
+        let state = self.state.read();
+        draft_after(&state, pending)
+            .is_some_and(|draft| draft.progress().allows_close(close_ms).is_ok())
+    }
+
+    /// Keeps those of a register's new changes that the section after `pending` would take.
+    pub(crate) fn retain_takeable(
+        &self,
+        pending: &[Arc<Block>],
+        changes: &mut Vec<SignedChange>,
+        now_ms: u64,
+    ) {
+        let state = self.state.read();
+        let Some(mut draft) = draft_after(&state, pending) else { return changes.clear() };
+        draft.begin_block(now_ms);
+        let intake = self.intake.lock();
+        changes.retain(|change| {
+            !loses_to_ballot(change, &draft, &intake)
+                && draft.apply(&Entry::Change(change.clone())).is_ok()
+        });
+    }
+
+    /// The register's copies, and then the waiting entries that are valid after `pending`: statements, the opening,
+    /// marks and submissions. `None` if a pending block or a copy is invalid.
+    pub(crate) fn draft_section(
+        &self,
+        pending: &[Arc<Block>],
+        now_ms: u64,
+        register: &FromRegister,
+    ) -> Option<Drafted> {
         self.statements.lock().drop_lapsed(now_ms);
         let state = self.state.read();
-        let Some(mut draft) = draft_after(&state, pending) else {
-            return Proposal { time_ms: now_ms, entries: Vec::new() };
-        };
+        let mut draft = draft_after(&state, pending)?;
+        let parent =
+            above(pending, state.height()).last().map_or(state.tip(), |last| last.digest());
+        let passed_ms = draft.progress().passed_ms();
         let (statements, mut intake) = (self.statements.lock(), self.intake.lock());
         intake.closing.follow(draft.progress());
         let (board, mut time_ms) = (draft.progress(), now_ms);
@@ -80,17 +154,38 @@ impl Ledger {
         }
         draft.begin_block(time_ms);
 
-        let mut block = Builder { draft, entries: Vec::new(), room: MAX_BLOCK_BYTES };
+        let mut block = Builder { draft, entries: Vec::new(), room: register.room };
+        for copy in &register.copies {
+            let entry = Entry::parse(&self.round, copy.clone()).ok()?;
+            block.add(&entry, copy).filter(|&is_valid| is_valid)?;
+        }
         for waiting in statements.all() {
             block.add(&waiting.entry, &waiting.bytes);
         }
         // The cutoff is the one that this block's statements leave on the board (spec: Ballots and changes).
         if now_ms < block.draft.progress().cutoff_ms() {
-            block.add_changes(&intake);
+            if let Some(stage) = register.opening {
+                block.add(&Entry::Opening(stage), &Entry::opening(stage));
+            }
+            if register.is_caught_up {
+                block.add_changes(&intake);
+            }
             block.add_submissions(&intake);
         }
-        Proposal { time_ms, entries: block.entries }
+        let after = block.draft.progress().clone();
+        Some(Drafted {
+            height: block.draft.height(),
+            parent,
+            content: Proposal { time_ms, entries: block.entries },
+            passes_deadline: after.passed_ms() > passed_ms,
+            after,
+        })
     }
+}
+
+/// A change that races with a ballot which could go in the same block waits, so that the ballot wins.
+fn loses_to_ballot(change: &SignedChange, draft: &Draft, intake: &Intake) -> bool {
+    draft.progress().stage() == Stage::Intake && intake.pool.any_of(change.body.member).is_some()
 }
 
 fn may_gather(waiting: usize, progress: &Progress, now_ms: u64) -> bool {
@@ -117,11 +212,9 @@ impl Builder<'_> {
         Some(is_valid)
     }
 
-    /// Adds some changes. One that races with a ballot which could go in this block waits, so that the ballot wins.
     fn add_changes(&mut self, intake: &Intake) {
-        let is_open = self.draft.progress().stage() == Stage::Intake;
         for change in intake.changes.next() {
-            if !is_open || intake.pool.any_of(change.body.member).is_none() {
+            if !loses_to_ballot(change, &self.draft, intake) {
                 self.add(&Entry::Change(change.clone()), &change.to_entry());
             }
         }

@@ -67,10 +67,8 @@ impl LedgerView {
 
     /// The cutoff in force at this node.
     pub fn cutoff_ms(&self) -> u64 {
-        match self.extension() {
-            Some(extension) => extension.cutoff_ms,
-            None => self.round().manifest().times.cutoff_ms,
-        }
+        let held_ms = self.extension().map_or(0, |extension| extension.cutoff_ms);
+        held_ms.max(self.snapshot().progress.times().cutoff_ms)
     }
 
     /// When the closing period of that cutoff begins.

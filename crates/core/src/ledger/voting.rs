@@ -29,19 +29,28 @@ impl Ledger {
     /// A quorum holds honest voters. So no deadline passes before their clocks reach it, the seal waits
     /// for the [closing period](crate::closing), and no late submission gets in. A block's time is checked in no
     /// other way, so after the seal a wrong clock matters only to a remix.
-    pub(crate) fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
-        let applied = match self.try_apply(pending, block) {
-            Ok(applied) => applied,
-            Err(verdict) => return verdict,
-        };
+    ///
+    /// Returns the round as it would stand afterwards, or else the verdict. That accepts only a block that is final.
+    pub(crate) fn judge(
+        &self,
+        pending: &[Arc<Block>],
+        block: &Block,
+        now_ms: u64,
+    ) -> Result<Progress, Verdict> {
+        let applied = self.try_apply(pending, block)?;
+        // Or else a lying leader could pad the round's record with every block of its register.
+        let is_idle = applied.entries.is_empty() && applied.passed_ms.is_none();
+        if is_idle && self.round.manifest().register.is_some() {
+            return Err(Verdict::Reject);
+        }
         // Liars must not keep a majority's consents for a time when the blob is back. Voters allow twice the age
         // that leaders do, so that their clocks need not agree.
         if applied.entries.iter().any(|entry| has_lapsed(entry, 2 * CONSENT_LIFE_MS, now_ms)) {
-            return Verdict::Reject;
+            return Err(Verdict::Reject);
         }
         match self.intake.lock().timeliness(block, &applied, now_ms) {
             Verdict::Accept => {}
-            verdict => return verdict,
+            verdict => return Err(verdict),
         }
         self.authenticate_proposed(applied)
     }
@@ -69,7 +78,10 @@ impl Ledger {
     }
 
     /// Checks the entries that are not pooled, and pools the submissions among them.
-    fn authenticate_proposed(&self, Applied { entries, after, .. }: Applied) -> Verdict {
+    fn authenticate_proposed(
+        &self,
+        Applied { entries, after, .. }: Applied,
+    ) -> Result<Progress, Verdict> {
         let unseen: Vec<&Entry> = {
             let (statements, intake) = (self.statements.lock(), self.intake.lock());
             let seen = |entry: &Entry| match entry {
@@ -83,7 +95,7 @@ impl Ledger {
         let forged = Entry::first_forged(&unseen, &self.roll, &after);
         if let Some((_, error)) = forged {
             tracing::warn!(%error, "refusing a proposed block");
-            return Verdict::Reject;
+            return Err(Verdict::Reject);
         }
         let (state, mut intake) = (self.state.read(), self.intake.lock());
         // What is pooled is never checked again, and a key that is not final may yet be replaced. That goes for
@@ -97,7 +109,7 @@ impl Ledger {
                 intake.pool.insert(QueueId::Block, submission);
             }
         }
-        Verdict::Accept
+        Ok(after)
     }
 }
 
@@ -110,6 +122,13 @@ impl Intake {
         let tolerance_ms = board.round().manifest().times.tolerance_ms;
         let is_late = now_ms > board.cutoff_ms() + tolerance_ms;
         if is_late && applied.entries.iter().any(|entry| !matches!(entry, Entry::Statement(_))) {
+            return Verdict::Reject;
+        }
+        // A series' least window runs from the time of the opening's section, so a leader must not backdate that.
+        let is_called = board.round().manifest().series.is_some();
+        let opened = board.opening().filter(|opened| opened.place.height == block.header().height);
+        if is_called && opened.is_some_and(|opened| now_ms.abs_diff(opened.time_ms) > tolerance_ms)
+        {
             return Verdict::Reject;
         }
         // Waiting for a seal that is plainly early would hold up members' receipts.

@@ -56,7 +56,7 @@ impl Core {
             Ok(Gossip::Fork(evidence)) => return self.hear_fork(from, evidence),
             // These were queued above.
             Ok(Gossip::Submissions(_)) => true,
-            Err(_) => false,
+            Ok(Gossip::Act(_)) | Err(_) => false,
         };
         if !is_honest {
             effects.liars.insert(from);

@@ -190,7 +190,7 @@ impl Core {
     /// A vote rests on the blocks alone. A server that has lost blobs votes all the same, since a board that
     /// waited for it could not agree on the remix that replaces them.
     pub fn vote(&self, pending: &[Arc<Block>], block: &Block, clock_ms: u64) -> Unsaved<Verdict> {
-        let verdict = self.ledger.verify(pending, block, clock_ms);
+        let verdict = self.ledger.judge(pending, block, clock_ms).err().unwrap_or(Verdict::Accept);
         // A node that forgot its vote for a seal would tell operators that an extension is safe from that seal.
         self.after(Write::Extensions, verdict)
     }
@@ -249,6 +249,15 @@ impl Core {
     /// What is amiss with this node, and with the others as it sees them.
     pub fn health(&self, caught_up: bool, now: Now) -> Health {
         self.examine(caught_up, now)
+    }
+
+    /// The round's chain, for its register.
+    pub(crate) fn chain(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub(crate) fn save_extensions(&self) -> io::Result<()> {
+        self.ledger.save_extensions(self.disk.as_ref())
     }
 
     fn after<T>(&self, write: Write, value: T) -> Unsaved<T> {

@@ -36,6 +36,17 @@ pub enum Work {
 }
 
 impl Work {
+    /// The more pressing of two needs.
+    #[must_use]
+    pub fn sooner(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Urgent, _) | (_, Self::Urgent) => Self::Urgent,
+            (Self::Gather, _) | (_, Self::Gather) => Self::Gather,
+            (Self::At(one_ms), Self::At(other_ms)) => Self::At(one_ms.min(other_ms)),
+            (Self::None, work) | (work, Self::None) => work,
+        }
+    }
+
     /// Whether anything waits for a block now.
     pub fn is_waiting(self) -> bool {
         matches!(self, Self::Gather | Self::Urgent)

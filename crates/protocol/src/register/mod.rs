@@ -9,12 +9,14 @@
 
 mod act;
 mod file;
+mod kind;
 mod series;
 mod state;
 
 pub(crate) use act::TAG as ACT_TAG;
 pub use act::{Act, Fact, SignedAct, Subject, TEXT_PART_BYTES, propose_round, propose_series};
 pub use file::{Previous, Register, RegisterError, RegisterFile, RegisterId, Seats};
+pub use kind::Kind;
 pub use series::{
     Call, InSeries, LEAST_ANNOUNCE_MS, LEAST_LENGTH_MS, MAX_WORDING_BYTES, Series, SeriesFile,
     Wording,

@@ -1,0 +1,211 @@
+//! When a register's board needs a block, and what a leader puts in it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use parmix_crypto::{Digest, RoundId};
+use parmix_protocol::{
+    SignedChange,
+    chain::{
+        self, Block, ENTRY_OVERHEAD, Header, MARKER_BYTES, MAX_BLOCK_BYTES, MAX_ENTRY_BYTES,
+        Proposal, Work,
+    },
+    register::{Act, SignedAct},
+};
+
+use super::{
+    RegisterCore, UnsavedVote,
+    acts::Deadline,
+    tip::{RoundTip, Tip, closed_by, is_pending, live_rounds, note_facts, stage_to_open},
+};
+use crate::ledger::FromRegister;
+
+/// The room for acts in one block, so that a long manifest delays no ballot.
+const ACT_BYTES: usize = MAX_BLOCK_BYTES / 4;
+/// The most older changes that one block copies. With the acts and the new changes, they fit in any block.
+const MAX_BACKLOG: usize = 1024;
+/// The most copies of new changes in one block, over all pending rounds.
+const MAX_NEW_COPIES: usize = 1024;
+/// What a round's section needs besides its entries: its marker, a close, and its facts in the register's section.
+const SECTION_BYTES: usize = 3 * MARKER_BYTES;
+
+/// The register's section as far as its facts, and what the rounds must repeat of it.
+#[derive(Default)]
+struct Own {
+    entries: Vec<Bytes>,
+    closes: BTreeMap<RoundId, Bytes>,
+    has_changes: bool,
+    /// Whether it passes `begin_by_ms`.
+    begins: bool,
+}
+
+impl Own {
+    fn is_needed(&self) -> bool {
+        self.begins || !self.entries.is_empty()
+    }
+}
+
+impl RegisterCore {
+    /// Whether a block is needed after the `pending` ones, which are not final yet, and how soon.
+    pub fn work(&self, pending: &[Arc<Block>], clock_ms: u64) -> Work {
+        let Some(mut tip) = self.tip(&self.board(), pending) else { return Work::None };
+        if self.draft_own(&mut tip, clock_ms).is_needed() {
+            return Work::Urgent;
+        }
+        let begin = Work::At(self.register.file().begin_by_ms);
+        let own = if tip.state.has_begun() { Work::None } else { begin };
+        live_rounds(&tip.state)
+            .into_iter()
+            .map(|id| tip.work_of(id, clock_ms))
+            .fold(own, Work::sooner)
+    }
+
+    /// The content of this node's block after `pending`.
+    pub fn propose(&self, pending: &[Arc<Block>], clock_ms: u64) -> UnsavedVote<Proposal> {
+        let board = self.board();
+        let sections = self.tip(&board, pending).and_then(|tip| self.draft_sections(tip, clock_ms));
+        let entries =
+            chain::join(sections.iter().flatten().map(|(chain, section)| (*chain, section)));
+        let cores = board.cores.values().cloned().collect();
+        UnsavedVote { cores, value: Proposal { time_ms: clock_ms, entries } }
+    }
+
+    /// `None` if a final block has overtaken `tip`.
+    fn draft_sections(&self, mut tip: Tip, clock_ms: u64) -> Option<Vec<(Digest, Block)>> {
+        let parent = tip.state.tip();
+        let mut own = self.draft_own(&mut tip, clock_ms);
+        let (rounds, mut sections) = (live_rounds(&tip.state), Vec::new());
+        let mut busy = rounds.clone();
+        busy.retain(|&id| tip.work_of(id, clock_ms).is_waiting());
+        let mut copies = tip.copies(&own, clock_ms);
+        let taken = MARKER_BYTES + room_for(&own.entries) + room_for(copies.values().flatten());
+        let mut room = MAX_BLOCK_BYTES.saturating_sub(taken + rounds.len() * SECTION_BYTES);
+
+        for id in rounds {
+            let Some(round) = tip.rounds.get(&id) else { continue };
+            let mut copies = copies.remove(&id).unwrap_or_default();
+            let copied = round.copied() + copies.len();
+            room += room_for(&copies);
+            copies.extend(own.closes.remove(&id));
+            // Each busy round that comes later is left an equal share, or room for the longest entry.
+            let later = busy.iter().filter(|&&other| other > id).count();
+            let left = later * (room / (later + 1)).min(MAX_ENTRY_BYTES + ENTRY_OVERHEAD);
+            let from_register = FromRegister {
+                room: (room - left).max(room_for(&copies)),
+                copies,
+                is_caught_up: copied == tip.state.changes().len(),
+                opening: stage_to_open(&tip.state, id, copied),
+            };
+            let drafted =
+                round.core.chain().draft_section(&round.pending, clock_ms, &from_register)?;
+            if let Some((section, after)) = drafted.into_section() {
+                room = room.saturating_sub(section.encoded_len() - Header::LEN);
+                own.entries.extend(note_facts(&mut tip.state, &after));
+                sections.push((id.0, section.in_view(tip.next_height)));
+            }
+        }
+        if own.is_needed() {
+            let section = Block::new(tip.state.height(), parent, clock_ms, own.entries);
+            sections.insert(0, (self.register.id().0, section.in_view(tip.next_height)));
+        }
+        Some(sections)
+    }
+
+    /// Applies to the tip the waiting acts and changes that can go in the next block.
+    fn draft_own(&self, tip: &mut Tip, clock_ms: u64) -> Own {
+        let (acts, changes) = {
+            let pools = self.pools.lock();
+            (pools.acts.all(), Vec::from_iter(pools.changes.next().cloned()))
+        };
+        let had_begun = tip.state.has_begun();
+        tip.state.begin_section(clock_ms);
+        let mut own = Own { begins: tip.state.has_begun() != had_begun, ..Own::default() };
+        for (act, entry) in acts {
+            if room_for(&own.entries) + entry.len() <= ACT_BYTES && tip.take_act(&act, clock_ms) {
+                own.closes.extend(closed_by(&act).map(|round| (round, entry.clone())));
+                own.entries.push(entry);
+            }
+        }
+        for change in tip.changes_that_rounds_take(changes, clock_ms) {
+            if tip.state.apply_change(&change).is_ok() {
+                own.entries.push(change.to_entry());
+                own.has_changes = true;
+            }
+        }
+        own
+    }
+}
+
+impl Tip {
+    fn take_act(&mut self, act: &SignedAct, clock_ms: u64) -> bool {
+        if Deadline::of(&self.state, act).is_some_and(|deadline| deadline.stops_leader(clock_ms)) {
+            return false;
+        }
+        if let Act::Close { round, close_ms } = act.body {
+            let takes_it =
+                |round: &RoundTip| round.core.chain().would_close(&round.pending, close_ms);
+            if !self.rounds.get(&round).is_some_and(takes_it) {
+                return false;
+            }
+        }
+        self.state.apply_act(act).is_ok()
+    }
+
+    /// Those of `changes` that every pending round could repeat in the next block.
+    fn changes_that_rounds_take(
+        &self,
+        mut changes: Vec<SignedChange>,
+        clock_ms: u64,
+    ) -> Vec<SignedChange> {
+        changes.retain(|change| self.state.allows(&change.body).is_ok());
+        for round in self.state.pending_rounds() {
+            match self.rounds.get(&round.id()) {
+                Some(round)
+                    if !changes.is_empty() && round.copied() == self.state.changes().len() =>
+                {
+                    round.core.chain().retain_takeable(&round.pending, &mut changes, clock_ms);
+                }
+                _ => return Vec::new(),
+            }
+        }
+        changes.truncate(MAX_NEW_COPIES.div_ceil(self.state.pending_rounds().count() + 1));
+        changes
+    }
+
+    /// Whether a round has changes to repeat, and time left to do so.
+    fn lags(&self, id: RoundId, round: &RoundTip, clock_ms: u64) -> bool {
+        is_pending(&self.state, id)
+            && round.copied() < self.state.changes().len()
+            && clock_ms < round.core.ledger().snapshot().progress.cutoff_ms()
+    }
+
+    /// The changes that each round repeats in the next block: all the new ones, or else some older ones.
+    fn copies(&self, own: &Own, clock_ms: u64) -> BTreeMap<RoundId, Vec<Bytes>> {
+        let mut left = if own.has_changes { usize::MAX } else { MAX_BACKLOG };
+        let mut copies = BTreeMap::new();
+        for (&id, round) in &self.rounds {
+            if (own.has_changes && is_pending(&self.state, id)) || self.lags(id, round, clock_ms) {
+                let lacking =
+                    Vec::from_iter(self.state.changes_after(round.copied()).take(left).cloned());
+                left -= lacking.len();
+                copies.insert(id, lacking);
+            }
+        }
+        copies
+    }
+
+    fn work_of(&self, id: RoundId, clock_ms: u64) -> Work {
+        let Some(round) = self.rounds.get(&id) else { return Work::None };
+        let may_open = stage_to_open(&self.state, id, round.copied()).is_some()
+            && round.core.ledger().snapshot().progress.may_open(clock_ms);
+        if may_open || self.lags(id, round, clock_ms) {
+            return Work::Urgent;
+        }
+        round.core.work(&round.pending, clock_ms)
+    }
+}
+
+/// What entries take of a block's room.
+fn room_for<'a>(entries: impl IntoIterator<Item = &'a Bytes>) -> usize {
+    entries.into_iter().map(|entry| entry.len() + ENTRY_OVERHEAD).sum()
+}
