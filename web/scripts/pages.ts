@@ -15,6 +15,7 @@ const FOR_MEMBERS = {
   connect: "%SERVERS%",
   head: `<meta name="parmix-round" content="%ROUND%">
 <meta name="parmix-manifest" content='%MANIFEST%'>
+<meta name="parmix-register" content='%REGISTER%'>
 <meta name="parmix-key" content="%KEY%">
 <meta name="parmix-audit-url" content="%AUDIT%">
 <meta name="parmix-translations" content="%TRANSLATIONS%">

@@ -2,16 +2,20 @@
 //
 // Its host could make it say anything, so it is the scrutineer's, and no server's.
 
-import { builtInRound } from "../member/round.ts";
+import { fromHex } from "../crypto/bytes.ts";
+import { openedRounds, roundPicker } from "../member/picker.ts";
+import { builtIn } from "../member/round.ts";
 import { actions, show, showWaiting, working } from "../member/screen.ts";
 import { t } from "../member/text.ts";
+import { RegisterServers } from "../net/register.ts";
 import { rememberedUnfinished } from "../net/unfinished.ts";
+import type { Round } from "../protocol/round.ts";
 import { type Child, button, fill, h, note } from "../ui/dom.ts";
-import { words } from "../ui/wording.ts";
+import { spoken, words } from "../ui/wording.ts";
 import { size, time } from "./amounts.ts";
 import type { Order, SavedFiles } from "./messages.ts";
 import { run } from "./running.ts";
-import { type Mischoice, claimsOf, fromArchive, fromFolder, asRecord } from "./saved.ts";
+import { type Mischoice, claimsOf, fromArchive, fromFolder, asRecord, roundIn } from "./saved.ts";
 import { survey, unfinished } from "./survey.ts";
 import { type Needs, Workers, builtInVerifier } from "./workers.ts";
 
@@ -20,20 +24,47 @@ const MEGABITS = 50;
 const MOST_NAMES_SHOWN = 5;
 const MEMORY_WORTH_SAYING = 500e6;
 
-const round = builtInRound();
-unfinished.push(...rememberedUnfinished(round));
-const newWorkers = (module: WebAssembly.Module) => new Workers(module, round);
+const { register, round: ready, manifest } = builtIn();
+const rounds =
+  register &&
+  new RegisterServers(register, Math.floor(Math.random() * manifest.servers.length), ready);
+unfinished.push(...(rounds?.unfinished ?? rememberedUnfinished(ready!, manifest.servers.length)));
+
+/** The round whose record the page offers to download. */
+let chosen = ready;
+/** A part of the first screen. */
+let choices: HTMLElement | undefined;
+
+/** Goes on to the latest round that has ended, unless the reader has done anything meanwhile. */
+async function offerLatest(module: WebAssembly.Module, servers: RegisterServers): Promise<void> {
+  const opened = (await openedRounds(servers)) ?? [];
+  const latest = opened.filter(({ standing }) => standing !== "open").at(-1) ?? opened[0];
+  const round = latest && (await servers.round(fromHex(latest.id), new AbortController().signal));
+  if (!round || round === ready || chosen !== ready) return;
+  chosen = round;
+  if (choices?.isConnected) showStart(module);
+}
 
 function showStart(module: WebAssembly.Module): void {
-  const offer = servedOffer(module);
+  const round = chosen;
+  const offer = round && servedOffer(module, round);
+  const choose = (other: Round) => {
+    chosen = other;
+    showStart(module);
+  };
   show(() => {
-    const choices = h("div", { role: "status" }, working(t("audit.asking")));
-    void offer.then((draw) => fill(choices, draw()));
+    const drawn = (choices = h("div", { role: "status" }, offer && working(t("audit.asking"))));
+    void offer?.then((draw) => fill(drawn, draw()));
     return {
       title: t("audit.title"),
       body: [
-        h("p", { class: "lead" }, t("audit.lead", { title: words(round.manifest.title) })),
-        choices,
+        h(
+          "p",
+          { class: "lead" },
+          t("audit.lead", { title: words((round?.manifest ?? manifest).title) }),
+        ),
+        drawn,
+        rounds && roundPicker(rounds, round, choose),
         savedCard(module),
       ],
     };
@@ -41,7 +72,7 @@ function showStart(module: WebAssembly.Module): void {
 }
 
 /** What the nodes have to verify. It is drawn again when the language changes. */
-async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
+async function servedOffer(module: WebAssembly.Module, round: Round): Promise<() => Child> {
   const offered = await survey(round);
   const again = () => actions(button("plain", t("retry"), () => showStart(module)));
   if (!offered) return () => [note("warn", t("audit.noServer")), again()];
@@ -51,11 +82,11 @@ async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
     return () => [note("calm", t(isSure ? "audit.notYet" : "news.unclear")), again()];
   }
 
-  const needs = await newWorkers(module).estimate(inputs);
+  const needs = await new Workers(module, round).estimate(inputs);
   const choice = (kind: "whole" | "answers", least_height: number) => {
     const from = { answers_only: kind === "answers", least_height, inputs };
     const isFirst = kind === "answers" || answers === undefined;
-    const start = starter(module, { order: "served", from }, needs[kind]);
+    const start = starter(module, round, { order: "served", from }, needs[kind]);
     return h(
       "section",
       { class: "card" },
@@ -72,8 +103,8 @@ async function servedOffer(module: WebAssembly.Module): Promise<() => Child> {
   ];
 }
 
-const starter = (module: WebAssembly.Module, order: Order, needs: Needs) => () =>
-  void run(newWorkers(module), order, needs, () => showStart(module));
+const starter = (module: WebAssembly.Module, round: Round, order: Order, needs: Needs) => () =>
+  void run(new Workers(module, round), order, needs, () => showStart(module));
 
 function needsList({ bytes, memoryBytes, workMs }: Needs, isDownload: boolean): HTMLElement {
   // The download goes on during the arithmetic, so the slower of the two sets the time.
@@ -119,19 +150,23 @@ function savedCard(module: WebAssembly.Module): HTMLElement {
 async function showSaved(module: WebAssembly.Module, files: SavedFiles | Mischoice): Promise<void> {
   const back = () => showStart(module);
   const backButton = () => button("plain", t("back"), back);
-  if (!Array.isArray(files)) {
-    const names = files.names.slice(0, MOST_NAMES_SHOWN).join(", ");
-    const body = () => [note("warn", t(`audit.${files.cause}`, { names })), actions(backButton())];
+  // A record that is not this register's is judged as a copy of the chosen round's, and so fails.
+  const round = (register && Array.isArray(files) && (await roundIn(register, files))) || chosen;
+  if (!Array.isArray(files) || !round) {
+    const wrong: Mischoice = Array.isArray(files) ? { cause: "otherRegister", names: [] } : files;
+    const names = wrong.names.slice(0, MOST_NAMES_SHOWN).join(", ");
+    const body = () => [note("warn", t(`audit.${wrong.cause}`, { names })), actions(backButton())];
     return show(() => ({ title: t("audit.saved"), back, body: body() }));
   }
   const { inputs, answersOnly, bytes } = await claimsOf(files);
-  const { whole, answers } = await newWorkers(module).estimate(inputs);
+  const { whole, answers } = await new Workers(module, round).estimate(inputs);
   const needs = { ...(answersOnly ? answers : whole), bytes };
-  const start = starter(module, { order: "saved", files }, needs);
+  const start = starter(module, round, { order: "saved", files }, needs);
   show(() => ({
     title: t("audit.saved"),
     back,
     body: [
+      h("h2", spoken(), words(round.manifest.title)),
       h("p", { class: "lead" }, t("audit.savedHint")),
       needsList(needs, false),
       actions(button("primary", t("audit.savedStart"), start), backButton()),
@@ -140,6 +175,10 @@ async function showSaved(module: WebAssembly.Module, files: SavedFiles | Mischoi
 }
 
 showWaiting(() => t("audit.loading"));
-builtInVerifier().then(showStart, () =>
-  show(() => ({ title: t("audit.title"), body: note("warn", t("audit.oldBrowser")) })),
+builtInVerifier().then(
+  (module) => {
+    showStart(module);
+    if (rounds) void offerLatest(module, rounds);
+  },
+  () => show(() => ({ title: t("audit.title"), body: note("warn", t("audit.oldBrowser")) })),
 );

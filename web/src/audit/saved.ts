@@ -1,6 +1,8 @@
 // A saved record, as a folder or as the `record.tar` that nodes serve. Nothing is read into memory here.
 
-import { ensure } from "../crypto/bytes.ts";
+import { attempt, ensure } from "../crypto/bytes.ts";
+import { MOST_MANIFEST_BYTES, type Register, roundOf } from "../protocol/register.ts";
+import type { Round } from "../protocol/round.ts";
 import type { SavedFiles } from "./messages.ts";
 
 const SECTOR = 512;
@@ -8,7 +10,8 @@ const NEWLINE = 0x0a;
 const MOST_NAME_BYTES = 8192;
 const MOST_READ_BYTES = 1 << 20;
 const BOARD = "board.log";
-const RECORD_FILE = /^(manifest\.json|roll\.bin|board\.log|result\.json|blobs\/[^/]+)$/;
+const RECORD_FILE =
+  /^((manifest|register|series)\.json|roll\.bin|board\.log|result\.json|blobs\/[^/]+)$/;
 /** What file managers leave in a folder by themselves. Nobody reads a result from those. */
 const LITTER = /(^|\/)(\.DS_Store|\._[^/]*|Thumbs\.db|desktop\.ini|\.directory)$/i;
 const HARMLESS_KEYS =
@@ -26,7 +29,7 @@ const textOf = async (blob: Blob | undefined, length: number) =>
 
 /** Why the chosen files cannot be checked. That says nothing against the record. */
 export interface Mischoice {
-  cause: "notARecord" | "noRecordHere" | "severalRecords";
+  cause: "notARecord" | "noRecordHere" | "severalRecords" | "otherRegister";
   names: string[];
 }
 
@@ -49,6 +52,13 @@ export function asRecord(files: SavedFiles | Mischoice | undefined): SavedFiles 
   const names = files.map(([name]) => name);
   const isRecord = names.includes(BOARD) || names.every((name) => RECORD_FILE.test(name));
   return isRecord ? files : { cause: "notARecord", names: [] };
+}
+
+/** The round of a saved record, if its manifest fits the register. Only that register's board can certify it. */
+export async function roundIn(register: Register, files: SavedFiles): Promise<Round | undefined> {
+  const manifest = new Map(files).get("manifest.json");
+  const bytes = manifest && (await bytesOf(manifest.slice(0, MOST_MANIFEST_BYTES)));
+  return bytes && attempt(() => roundOf(register, bytes));
 }
 
 /** `undefined` unless it is a tar file that has files, and that unpacks to exactly those. */

@@ -3,13 +3,14 @@
 // A ballot is sent only after a press of a button on this visit.
 
 import { attempt, equalBytes } from "../crypto/bytes.ts";
+import { newsCard, nextVote } from "../member/news.ts";
 import { actions, show, working } from "../member/screen.ts";
 import { codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import { TroubleNotice } from "../member/trouble.ts";
 import type { Servers } from "../net/servers.ts";
 import { type Credential, changeTo, halvesOf, isChanged } from "../protocol/credential.ts";
-import { type Receipt, checkReceipt } from "../protocol/receipt.ts";
+import type { Receipt } from "../protocol/receipt.ts";
 import type { Reason } from "../protocol/refusal.ts";
 import { ballotCode, readSubmission, versionsOf } from "../protocol/submission.ts";
 import { button, h, note } from "../ui/dom.ts";
@@ -17,7 +18,7 @@ import { showChanged } from "./changed.ts";
 import type { Knowledge } from "./knowledge.ts";
 import type { Notices } from "./notices.ts";
 import { type Source, showReceipt } from "./receipt.ts";
-import { forgetDraft, memberStorage } from "./storage.ts";
+import { forgetDraft, forgetRounds, memberStorage, noteRound, storedReceipt } from "./storage.ts";
 import { startAfresh } from "./whose.ts";
 
 export class Casting {
@@ -25,10 +26,15 @@ export class Casting {
   private readonly servers: Servers;
   /** Set once a ballot is on its way, or none can be. No look-up then changes the screen. */
   isOutOfHand = false;
+  /** Ends once the ballot that is on its way has an outcome on the screen. */
+  sending: Promise<void> | undefined;
+  #hasReceipt = false;
 
   constructor(
     private readonly knowledge: Knowledge,
     private readonly credential: Credential,
+    /** What the member's code names. */
+    private readonly line: Uint8Array,
     private readonly notices: Notices,
   ) {
     this.#stored = memberStorage(credential);
@@ -59,7 +65,7 @@ export class Casting {
   refuseAsSecond(): void {
     this.end();
     forgetDraft();
-    showRefusal("already-submitted");
+    this.#showRefusal("already-submitted");
   }
 
   /** Whether a ballot has been sent from this browser. */
@@ -67,10 +73,12 @@ export class Casting {
     return this.#stored.submission.read() !== undefined;
   }
 
-  #storedReceipt(): Receipt | undefined {
-    const bytes = this.#stored.receipt.read();
-    const receipt = bytes && attempt(() => checkReceipt(this.servers.round, bytes));
-    return receipt?.member === this.credential.member ? receipt : undefined;
+  #storedReceipt = () => storedReceipt(this.servers.round, this.credential.member);
+
+  /** What this browser knows to have become of the member's ballot. */
+  get fate(): "cast" | "unconfirmed" | "uncast" {
+    if (this.#hasReceipt || this.#storedReceipt()) return "cast";
+    return this.hasSent ? "unconfirmed" : "uncast";
   }
 
   /** Shows a receipt that a server held for this member. */
@@ -115,9 +123,12 @@ export class Casting {
   }
 
   /** Keeps trying until the servers give a receipt or a final refusal. */
-  async send(submission: Uint8Array): Promise<void> {
+  send = (submission: Uint8Array) => (this.sending = this.#send(submission));
+
+  async #send(submission: Uint8Array): Promise<void> {
     this.isOutOfHand = true;
     forgetDraft();
+    noteRound(this.line, this.credential);
     const stored = this.#stored.submission.write(submission);
     const trouble = new TroubleNotice(this.servers);
     show(() => ({
@@ -149,7 +160,7 @@ export class Casting {
       credential.second && (await this.servers.lookUp(credential.member, "full", options));
     if (known?.is === "voted" && this.#isFor(submission, known.receipt))
       this.#confirm(known.receipt, "now");
-    else if (!isChanged(reason)) showRefusal(reason);
+    else if (!isChanged(reason)) this.#showRefusal(reason);
     else showChanged(round, known?.is === "void" ? known.changed : reason);
   }
 
@@ -167,18 +178,23 @@ export class Casting {
   #showReceipt(receipt: Receipt, from: Source): void {
     this.end();
     forgetDraft();
+    this.#hasReceipt = true;
     showReceipt(this.servers, receipt, from, () => {
-      Object.values(this.#stored).forEach((value) => value.clear());
+      forgetRounds(this.line, this.credential.member);
       startAfresh();
     });
   }
-}
 
-function showRefusal(reason: Reason): void {
-  const why = reason === "already-submitted" || reason === "closed" ? reason : "invalid";
-  show(() => ({
-    standing: "refused",
-    title: t(`refused.${why}.title`),
-    body: h("p", {}, t(`refused.${why}.text`, { reason })),
-  }));
+  #showRefusal(reason: Reason): void {
+    const why = reason === "already-submitted" || reason === "closed" ? reason : "invalid";
+    show(() => ({
+      standing: "refused",
+      title: t(`refused.${why}.title`),
+      body: [
+        h("p", {}, t(`refused.${why}.text`, { reason })),
+        why !== "invalid" && newsCard(this.servers, false, this.credential.member),
+        nextVote(this.servers.round),
+      ],
+    }));
+  }
 }

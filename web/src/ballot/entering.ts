@@ -4,6 +4,7 @@ import { attempt, equalBytes } from "../crypto/bytes.ts";
 import { entryForm } from "../member/entry.ts";
 import { show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
+import type { Manifest } from "../protocol/api.ts";
 import {
   CODE_LEN,
   type Credential,
@@ -13,7 +14,6 @@ import {
   linkOfCode,
   readCredential,
 } from "../protocol/credential.ts";
-import type { Round } from "../protocol/round.ts";
 import { h, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
 import { keepLinks, keptLinks, takeLink, waitingLink } from "./storage.ts";
@@ -24,33 +24,37 @@ const LONGEST_CODE = 48;
 
 const LEAVING = ["blur", "visibilitychange", "pagehide"];
 
+/** What a page knows before it has a round: the register that codes name, and who issues them. */
+interface Term {
+  line: Uint8Array;
+  manifest: Manifest;
+}
+
 /** A half, with the text that the browser keeps of it. */
 type Entered = Half & { link: string };
 
 /** Says what is wrong, in the present language. */
 type Problem = () => string;
 
-export async function obtainCredential(round: Round): Promise<Credential> {
+export async function obtainCredential(term: Term): Promise<Credential> {
   const opened = takeLink();
-  const [given, again] = (opened ? [opened] : keptLinks()).map((link) => readLink(round, link));
+  const [given, again] = (opened ? [opened] : keptLinks()).map((link) => readLink(term, link));
   if (!opened && typeof given === "object") await confirmOwner(given.member);
-  const one = typeof given === "object" ? given : await ask(round, undefined, given);
+  const one = typeof given === "object" ? given : await ask(term, undefined, given);
   keepLinks([one.link]);
   showOwner(one.member);
-  if (round.manifest.issuing.issuers.length === 1) return one;
+  if (term.manifest.issuing.issuers.length === 1) return one;
 
   // The other half may have been opened in another tab, as happens with each QR code and each email.
   const waiting = waitingLink(one);
-  const known = [again, readLink(round, waiting.read())];
-  let other = known.find(
-    (it): it is Entered => typeof it === "object" && !mismatch(round, one, it),
-  );
+  const known = [again, readLink(term, waiting.read())];
+  let other = known.find((it): it is Entered => typeof it === "object" && !mismatch(term, one, it));
   if (!other) {
     // What is stored stays on the disk, so a typed code is stored only once the member leaves this tab.
     const share = () => waiting.write(one.link);
     if (opened) share();
     for (const event of LEAVING) addEventListener(event, share);
-    other = await ask(round, one);
+    other = await ask(term, one);
     for (const event of LEAVING) removeEventListener(event, share);
   }
   waiting.clear();
@@ -58,29 +62,29 @@ export async function obtainCredential(round: Round): Promise<Credential> {
   return one.issuer === 0 ? { ...one, second: other } : { ...other, second: one };
 }
 
-function readLink(round: Round, link: string): Entered | Problem {
+function readLink(term: Term, link: string): Entered | Problem {
   const half = attempt(() => readCredential(link));
   if (!half) return () => t("start.damaged");
-  if (!equalBytes(half.round, round.id)) return () => t("start.otherRound");
-  const isKnown = half.issuer < round.manifest.issuing.issuers.length;
+  if (!equalBytes(half.round, term.line)) return () => t("start.otherRound");
+  const isKnown = half.issuer < term.manifest.issuing.issuers.length;
   return isKnown ? { ...half, link } : () => t("start.damaged");
 }
 
-function readTyped(round: Round, text: string): Entered | Problem {
+function readTyped(term: Term, text: string): Entered | Problem {
   const typed = codeLetters(text).length;
-  if (text.includes("#") || typed > LONGEST_CODE) return readLink(round, findLink(text) ?? "");
+  if (text.includes("#") || typed > LONGEST_CODE) return readLink(term, findLink(text) ?? "");
   if (typed !== CODE_LEN) return () => t("start.length", { typed, wanted: CODE_LEN });
-  const link = attempt(() => linkOfCode(round.id, text));
-  return link ? readLink(round, link) : () => t("start.mistyped");
+  const link = attempt(() => linkOfCode(term.line, text));
+  return link ? readLink(term, link) : () => t("start.mistyped");
 }
 
 /** Why `other` does not complete `one`, if it does not. */
-function mismatch(round: Round, one: Half, other: Half): Problem | undefined {
-  if (other.issuer === one.issuer) return () => t("second.same", names(round, one));
+function mismatch(term: Term, one: Half, other: Half): Problem | undefined {
+  if (other.issuer === one.issuer) return () => t("second.same", names(term, one));
   return other.member === one.member ? undefined : () => t("second.otherMember");
 }
 
-function names({ manifest }: Round, { issuer }: Half) {
+function names({ manifest }: Term, { issuer }: Half) {
   const { issuers } = manifest.issuing;
   return { have: issuers[issuer]!.name, need: issuers[1 - issuer]!.name };
 }
@@ -93,20 +97,20 @@ function spelledOut(typed: string) {
 }
 
 /** Asks until the member enters a good half, or with `one`, the half that completes it. */
-function ask(round: Round, one?: Half, first?: Problem): Promise<Entered> {
+function ask(term: Term, one?: Half, first?: Problem): Promise<Entered> {
   return new Promise((resolve) => {
     const entered = (text: string, asTyped: string) => {
-      const read = readTyped(round, text);
+      const read = readTyped(term, text);
       if (typeof read === "function") return draw(read, asTyped);
-      const problem = one && mismatch(round, one, read);
+      const problem = one && mismatch(term, one, read);
       if (problem) draw(problem, asTyped);
       else resolve(read);
     };
     const draw = (problem?: Problem, value = "") =>
       show(() => {
-        const title = words(round.manifest.title);
-        const lead = one ? t("second.lead", names(round, one)) : t("start.lead", { title });
-        const label = one ? t("second.link", names(round, one)) : t("start.link");
+        const title = words(term.manifest.title);
+        const lead = one ? t("second.lead", names(term, one)) : t("start.lead", { title });
+        const label = one ? t("second.link", names(term, one)) : t("start.link");
         const entry = {
           id: "link",
           label,

@@ -1,6 +1,5 @@
 // What the page knows of its member and of the round, and when it asks again.
 
-import type { Reply } from "../net/delivery.ts";
 import { type Known, type Manner, UNKNOWN } from "../net/lookup.ts";
 import type { Servers } from "../net/servers.ts";
 import type { Credential } from "../protocol/credential.ts";
@@ -20,9 +19,6 @@ export type Outlook =
   | "unknown"
   /** The same, and the page's clock is past the close. */
   | "unknownLate"
-  | "early"
-  /** The servers said "not open", and the page's clock has reached the opening since. */
-  | "due"
   | "open"
   /** The servers said "open", and the page's clock is past the close. */
   | "late";
@@ -43,18 +39,17 @@ export class Knowledge {
   ) {}
 
   get outlook(): Outlook {
-    const { round, clock, cutoff } = this.servers;
+    const { clock, cutoff } = this.servers;
     const [{ is }, nowMs] = [this.known, clock.nowMs()];
-    if (is === "not-open") return nowMs < round.manifest.times.open_ms ? "early" : "due";
     if (is === "open") return nowMs < cutoff.closeMs ? "open" : "late";
     return nowMs < cutoff.closeMs ? "unknown" : "unknownLate";
   }
 
   /** It takes the place of any look-up that is under way. */
-  async ask(manner: Manner, failed?: (reply: Reply) => void): Promise<void> {
+  async ask(manner: Manner): Promise<void> {
     const { credential } = this;
     this.#askedAtMs = performance.now();
-    const known = await this.servers.lookUp(credential.member, manner, { credential, failed });
+    const known = await this.servers.lookUp(credential.member, manner, { credential });
     if (known.is !== "unknown") this.known = known;
     this.changed();
   }
@@ -81,7 +76,7 @@ export class Knowledge {
     else if (this.#isUnanswered) this.known = UNKNOWN;
     this.changed();
     if (this.servers.isLooking) return;
-    if (hasJumped || (this.outlook === "due" && !document.hidden)) {
+    if (hasJumped) {
       void this.ask("quick");
     } else if (performance.now() >= this.#askAtMs && !document.hidden) {
       this.#waitMs *= 2;

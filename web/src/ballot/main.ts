@@ -1,10 +1,14 @@
 // The ballot page. The member's credential follows the # of its address, or is typed.
 
-import { builtInRound } from "../member/round.ts";
-import { reloadQuietly } from "../member/screen.ts";
+import { ensure } from "../crypto/bytes.ts";
+import { follow } from "../member/following.ts";
+import { builtIn, speakFor } from "../member/round.ts";
+import { offerOthers, reloadQuietly } from "../member/screen.ts";
+import { RegisterServers } from "../net/register.ts";
+import { earlierVotes } from "./earlier.ts";
 import { obtainCredential } from "./entering.ts";
 import { forgetDraft, forgetLastVisit } from "./storage.ts";
-import { vote } from "./vote.ts";
+import { Visit } from "./vote.ts";
 
 // A second link opened in this tab must not inherit anything from the first.
 addEventListener("hashchange", () => location.reload());
@@ -16,6 +20,17 @@ addEventListener("pageshow", ({ persisted }) => {
   reloadQuietly();
 });
 
-const round = builtInRound();
+const { register, round: ready, manifest } = builtIn();
+ensure(register, "a round of version 3 takes no more ballots");
 forgetLastVisit();
-void obtainCredential(round).then((credential) => vote(round, credential));
+void obtainCredential({ line: register.line, manifest }).then((credential) => {
+  const servers = new RegisterServers(register, credential.member, ready);
+  let visit: Visit | undefined;
+  follow(servers, (round, firstServer) => {
+    speakFor(round.manifest);
+    offerOthers(() => earlierVotes(servers, round, credential.member));
+    visit = new Visit(round, credential, firstServer, visit?.farewell());
+    void visit.begin();
+    return visit;
+  });
+});

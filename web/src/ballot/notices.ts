@@ -43,24 +43,18 @@ export class Notices {
   warning(): HTMLElement {
     return this.#follow(h("div", { role: "status" }), () => {
       const { outlook, servers } = this.knowledge;
-      const open = moment(servers.round.manifest.times.open_ms);
-      const isShort = servers.clock.isChecked && this.#leftMs() < HURRY_MS;
+      // Every vote of a meeting is short, so there the countdown says enough.
+      const isShort =
+        !servers.round.manifest.series && servers.clock.isChecked && this.#leftMs() < HURRY_MS;
       return {
         unknown: note("warn", t("choose.unchecked")),
         unknownLate: note("warn", t("choose.unchecked")),
-        early: note("warn", t("early.note", { open })),
-        due: note("warn", t("early.due", { open })),
-        open: isShort && note("bad", t("left.hurry")),
+        open: servers.cutoff.isBroughtForward
+          ? note("bad", t("left.chair", { close: moment(servers.cutoff.closeMs, "2-digit") }))
+          : isShort && note("bad", t("left.hurry")),
         late: note("bad", t("left.late")),
       }[outlook];
     });
-  }
-
-  /** For a member who pressed Cast too early, and may wait on that screen. */
-  whenToReturn(): HTMLElement {
-    return this.#follow(h("p", { role: "status" }), () =>
-      t(this.knowledge.servers.hasOpened ? "early.opened" : "early.text"),
-    );
   }
 
   /** The time left. It is empty unless a server has borne out the time, and names the clock unless T+1 have. */

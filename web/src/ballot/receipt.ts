@@ -1,12 +1,13 @@
 // The receipt for the ballot that was cast with this member's link.
 
 import { toHex } from "../crypto/bytes.ts";
-import { newsCard } from "../member/news.ts";
+import { newsCard, nextVote } from "../member/news.ts";
 import { actions, show } from "../member/screen.ts";
 import { codeCard, receiptFacts } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import type { Servers } from "../net/servers.ts";
 import type { Receipt } from "../protocol/receipt.ts";
+import type { Round } from "../protocol/round.ts";
 import { ballotCode } from "../protocol/submission.ts";
 import { button, h, note } from "../ui/dom.ts";
 
@@ -15,10 +16,6 @@ export type Source = "now" | "earlier" | "elsewhere";
 
 export function showReceipt(servers: Servers, receipt: Receipt, from: Source, forget: () => void) {
   const { round } = servers;
-  const save = () => {
-    const href = URL.createObjectURL(new Blob([receipt.bytes.slice()]));
-    h("a", { href, download: `parmix-${toHex(round.id).slice(0, 8)}.receipt` }).click();
-  };
   show(() => ({
     standing: from === "elsewhere" ? "used" : "cast",
     title: t(from === "elsewhere" ? "used.title" : "receipt.cast"),
@@ -27,18 +24,24 @@ export function showReceipt(servers: Servers, receipt: Receipt, from: Source, fo
       // Browsers drop what they store, so a ballot that this one does not know is usually the member's own.
       from === "elsewhere" && note("calm", t("used.text")),
       from === "earlier" && note("calm", t("receipt.firstStands")),
-      codeCard(
-        ballotCode(round, receipt),
-        t("receipt.codeHint"),
-        actions(button("primary", t("receipt.save"), save)),
-      ),
+      receiptCard(round, receipt),
       // Before the cutoff there is no result to ask for, and the servers may be at their busiest.
       newsCard(
         servers,
         from !== "now" && servers.clock.nowMs() > servers.cutoff.atMs,
         receipt.member,
       ),
+      nextVote(round),
       actions(button("plain", t("receipt.forget"), forget)),
     ],
   }));
+}
+
+export function receiptCard(round: Round, receipt: Receipt): HTMLElement {
+  const save = () => {
+    const href = URL.createObjectURL(new Blob([receipt.bytes.slice()]));
+    h("a", { href, download: `parmix-${toHex(round.id).slice(0, 8)}.receipt` }).click();
+  };
+  const saving = actions(button("primary", t("receipt.save"), save));
+  return codeCard(ballotCode(round, receipt), t("receipt.codeHint"), saving);
 }

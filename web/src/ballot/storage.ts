@@ -1,9 +1,19 @@
 // What the browser keeps between visits. A link and its answers stay in one tab, and end with it.
 
-import { attempt, concat, fromBase64Url, toBase64Url, toHex } from "../crypto/bytes.ts";
+import {
+  attempt,
+  chunks,
+  concat,
+  equalBytes,
+  fromBase64Url,
+  toBase64Url,
+  toHex,
+} from "../crypto/bytes.ts";
 import { hash } from "../crypto/hash.ts";
 import { type Half, findLink, readCredential } from "../protocol/credential.ts";
 import type { Ballot } from "../protocol/form.ts";
+import { type Receipt, checkReceipt } from "../protocol/receipt.ts";
+import type { Round } from "../protocol/round.ts";
 import { eraseTab, keepInTab, keptInTab } from "./tab.ts";
 
 /** One stored value. A browser may refuse to store anything, and the page must work all the same. */
@@ -25,9 +35,35 @@ class Stored {
   }
 }
 
-export function memberStorage({ round, member }: Half) {
+export function memberStorage({ round, member }: Pick<Half, "round" | "member">) {
   const stored = (what: string) => new Stored(`parmix/${toHex(round)}/${member}/${what}`);
   return { submission: stored("submission"), receipt: stored("receipt") };
+}
+
+export function storedReceipt(round: Round, member: number): Receipt | undefined {
+  const bytes = memberStorage({ round: round.id, member }).receipt.read();
+  const receipt = bytes && attempt(() => checkReceipt(round, bytes));
+  return receipt?.member === member ? receipt : undefined;
+}
+
+/** The rounds of one line of registers in which this browser has sent a member's ballot. */
+function roundsSentIn(line: Uint8Array, member: number) {
+  const list = new Stored(`parmix/${toHex(line)}/${member}/rounds`);
+  return { list, rounds: attempt(() => chunks(list.read()!, line.length)) ?? [] };
+}
+
+export function noteRound(line: Uint8Array, { round, member }: Half): void {
+  const { list, rounds } = roundsSentIn(line, member);
+  list.write(concat(...rounds.filter((other) => !equalBytes(other, round)), round));
+}
+
+/** Erases the member's ballots and receipts of every round. */
+export function forgetRounds(line: Uint8Array, member: number): void {
+  const { list, rounds } = roundsSentIn(line, member);
+  for (const round of rounds) {
+    for (const value of Object.values(memberStorage({ round, member }))) value.clear();
+  }
+  list.clear();
 }
 
 /** With two issuers, one half waits here for the other. Alone, it is of no use to anyone. */

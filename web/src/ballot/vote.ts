@@ -1,7 +1,8 @@
 // A member's way through the page: choose, review, then cast or test.
 
 import type { PublicKey } from "../crypto/encryption.ts";
-import { newsCard } from "../member/news.ts";
+import type { Shown } from "../member/following.ts";
+import { newsCard, nextVote } from "../member/news.ts";
 import {
   type Screen,
   actions,
@@ -10,19 +11,18 @@ import {
   restate,
   show,
   showWaiting,
-  working,
 } from "../member/screen.ts";
 import { answers, codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
-import { TroubleNotice } from "../member/trouble.ts";
 import type { Manner } from "../net/lookup.ts";
 import { Servers } from "../net/servers.ts";
+import { TIMING } from "../net/timing.ts";
 import { allQuestions } from "../protocol/api.ts";
 import type { Credential } from "../protocol/credential.ts";
 import { blankBallot, constituencyOf } from "../protocol/form.ts";
 import type { Round } from "../protocol/round.ts";
 import { SealedBallot } from "../protocol/sealed.ts";
-import { button, h, note } from "../ui/dom.ts";
+import { type Child, button, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
 import { prose, words } from "../ui/wording.ts";
 import { Casting } from "./casting.ts";
@@ -34,10 +34,10 @@ import { newOrderSeed } from "./order.ts";
 import { ballotForm } from "./questions.ts";
 import { type Draft, forgetDraft, keepDraft, keptDraft } from "./storage.ts";
 
-export const vote = (round: Round, credential: Credential) => new Visit(round, credential).begin();
-
-class Visit {
-  readonly #servers: Servers;
+/** One round's part of a member's visit. It is made only for a certified opening, and signs for no other round. */
+export class Visit implements Shown {
+  readonly servers: Servers;
+  private readonly credential: Credential;
   readonly #knowledge: Knowledge;
   readonly #notices: Notices;
   readonly #casting: Casting;
@@ -50,14 +50,18 @@ class Visit {
   /** Called when the page learns something, by a screen that waits for that. */
   #learnt = () => {};
 
+  /** `before` says what became of the ballot in the round that this one replaces on the screen. */
   constructor(
     private readonly round: Round,
-    private readonly credential: Credential,
+    entered: Credential,
+    firstServer: number,
+    private readonly before?: () => Child,
   ) {
-    this.#servers = new Servers(round, credential.member);
-    this.#knowledge = new Knowledge(this.#servers, credential, () => this.#follow());
+    const credential = (this.credential = { ...entered, round: round.id });
+    this.servers = new Servers(round, credential.member, TIMING, firstServer);
+    this.#knowledge = new Knowledge(this.servers, credential, () => this.#follow());
     this.#notices = new Notices(this.#knowledge);
-    this.#casting = new Casting(this.#knowledge, credential, this.#notices);
+    this.#casting = new Casting(this.#knowledge, credential, entered.round, this.#notices);
     this.#constituency = constituencyOf(round.manifest, credential.member);
     this.#draft = keptDraft(credential) ?? this.#blankDraft(newOrderSeed());
   }
@@ -68,19 +72,39 @@ class Visit {
 
   async begin(): Promise<void> {
     if (this.#casting.showStoredReceipt()) return;
-    const fetching = this.#servers.key();
+    const fetching = this.servers.key();
     // One liar's "no ballot" must not make the page say that a ballot in the box is unconfirmed.
     await this.#consult(this.#casting.hasSent ? "full" : "quick");
     if (!this.#casting.hasSent) await this.#admitIgnorance();
     if (this.#casting.isOutOfHand) return;
-    const choose = async () => this.#choose(await obtainKey(this.#servers, fetching));
+    const choose = async () => this.#choose(await obtainKey(this.servers, fetching, this.#show));
     if (!this.#casting.showUnconfirmed(() => void choose())) await choose();
+  }
+
+  learn(): void {
+    this.#follow();
+    if (this.servers.isDecided && !this.#casting.isOutOfHand) void this.#knowledge.ask("full");
+  }
+
+  /** Drops answers that are not cast. A ballot that is on its way gets its outcome first. */
+  async leave(): Promise<void> {
+    await this.#casting.sending;
+    this.#casting.end();
+    forgetDraft();
+    showWaiting(() => t("loading.vote"));
+  }
+
+  /** Says what became of this round's ballot, above the next round's. */
+  farewell(): () => Child {
+    const [{ fate }, { title }] = [this.#casting, this.round.manifest];
+    return () =>
+      note(fate === "cast" ? "calm" : "warn", t(`before.${fate}`, { title: words(title) }));
   }
 
   /** Waits a little for the servers' word on this member. The look-up goes on after that. */
   async #consult(manner: Manner): Promise<void> {
     showWaiting(() => t("loading.member"));
-    const waited = new Promise((over) => setTimeout(over, this.#servers.timing.lookUpMs));
+    const waited = new Promise((over) => setTimeout(over, this.servers.timing.lookUpMs));
     await Promise.race([this.#knowledge.ask(manner), waited]);
   }
 
@@ -96,7 +120,7 @@ class Visit {
           h(
             "p",
             { class: "lead" },
-            t("over.lead", { cutoff: moment(this.#servers.cutoff.closeMs) }),
+            t("over.lead", { cutoff: moment(this.servers.cutoff.closeMs) }),
           ),
           h("p", {}, t("over.text")),
           actions(button("plain", t("over.try"), goOn)),
@@ -120,13 +144,17 @@ class Visit {
       else this.#casting.showFound(known.receipt);
     } else if (known.is === "void") {
       this.#casting.end();
-      showChanged(this.round, known.changed, false, () => newsCard(this.#servers, false, member));
+      showChanged(this.round, known.changed, false, () => newsCard(this.servers, false, member));
     } else if (known.is === "closed") {
       this.#casting.end();
       show(() => ({
         standing: "unused",
         title: t("refused.closed.title"),
-        body: [h("p", {}, t("closed.text")), newsCard(this.#servers, true, member)],
+        body: [
+          h("p", {}, t("closed.text")),
+          newsCard(this.servers, true, member),
+          nextVote(this.round),
+        ],
       }));
     }
   }
@@ -150,6 +178,7 @@ class Visit {
     this.#show(() => ({
       title: words(title),
       body: [
+        this.before?.(),
         prose(description),
         this.#notices.close(),
         this.#notices.warning(),
@@ -198,54 +227,15 @@ class Visit {
 
   /** Finds a server that works, and opens the ballot's connection to it, while the member reads. */
   #connect(): void {
-    if (performance.now() - this.#connectedAtMs < this.#servers.timing.keepMs) return;
+    if (performance.now() - this.#connectedAtMs < this.servers.timing.keepMs) return;
     this.#connectedAtMs = performance.now();
     void this.#knowledge.ask("keep");
   }
 
-  /** Nothing is signed without the proof of the opening: a server could keep it, and cast it later. */
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {
-    if (!this.#servers.hasOpened && !(await this.#awaitOpening(change))) return;
-    if (!this.#servers.hasOpened) return this.#showEarly(change);
     // Another tab may have sent a ballot meanwhile, and only the first counts.
     if (this.#casting.refuseIfCast() || this.#casting.showUnconfirmed(change)) return;
     await this.#casting.send(sealed.cast());
-  }
-
-  /** Returns once the opening is proved, or T+1 servers deny it. It is false if the ballot is no longer to be cast. */
-  async #awaitOpening(change: () => void): Promise<boolean> {
-    const trouble = new TroubleNotice(this.#servers);
-    let isWanted = true;
-    const back = () => {
-      isWanted = false;
-      // That ends the look-up below, which hurries for the close.
-      void this.#knowledge.ask("quick");
-      change();
-    };
-    this.#show(() => ({
-      title: t("held.title"),
-      back,
-      body: [
-        working(t("held.text")),
-        actions(button("plain", t("held.back"), back)),
-        trouble.draw(),
-      ],
-    }));
-    await this.#knowledge.ask("cast", trouble.failed);
-    trouble.stop();
-    return isWanted && !this.#casting.isOutOfHand;
-  }
-
-  #showEarly(change: () => void): void {
-    this.#show(() => ({
-      title: t("early.title"),
-      back: change,
-      body: [
-        this.#notices.warning(),
-        this.#notices.whenToReturn(),
-        actions(button("primary", t("early.back"), change)),
-      ],
-    }));
   }
 }
 

@@ -11,6 +11,7 @@ const TONES = {
   notATest: "warn",
   credential: "warn",
   otherRound: "bad",
+  otherVote: "warn",
   spoiled: "bad",
   badReceipt: "bad",
   notOnRoll: "warn",

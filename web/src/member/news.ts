@@ -17,12 +17,16 @@ import {
 } from "../protocol/api.ts";
 import { constituencyOf } from "../protocol/form.ts";
 import { type News, newsFrom, newsIn } from "../protocol/reports.ts";
+import type { Round } from "../protocol/round.ts";
 import { type Decided, charts } from "../ui/counts.ts";
 import { type Child, type Tone, button, fill, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
 import { words } from "../ui/wording.ts";
 import { actions, working } from "./screen.ts";
 import { t } from "./text.ts";
+
+/** The first pause before a provisional result is asked for again. Later ones double. */
+const LOOK_AGAIN_MS = 2_000;
 
 const TONES: Record<News, Tone> = {
   running: "calm",
@@ -38,12 +42,29 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
   const { round } = servers;
   const [answer, counts] = [h("div", { role: "status" }), h("div")];
   const { reveal_ms } = round.manifest.times;
-  const when = reveal_ms ? t("news.due", { reveal: moment(reveal_ms) }) : t("news.hint");
+  const usual = t(round.manifest.series ? "news.live" : "news.hint");
+  const when = reveal_ms ? t("news.due", { reveal: moment(reveal_ms) }) : usual;
   const isAhead = servers.clock.nowMs() < (reveal_ms || servers.cutoff.atMs);
   const hint = h("p", { class: "hint" }, isAhead && when);
-  const ask = async () => {
+  let [told, drawn, isWhole, looks] = ["", "", false, 0];
+  const ask = () => {
     fill(answer, working(t("news.asking")));
-    fill(counts);
+    told = "";
+    void look(++looks, LOOK_AGAIN_MS);
+  };
+  /** Once the round is decided, it goes on by itself until the result is whole and checked. */
+  const look = async (number: number, pauseMs: number) => {
+    await read();
+    if (isWhole || !servers.isDecided || told === "aborted") return;
+    const again = () => number === looks && answer.isConnected && look(number, 2 * pauseMs);
+    setTimeout(again, pauseMs * (1 + Math.random()));
+  };
+  /** A screen reader reads out every change. */
+  const tell = (gist: string, ...notes: Child[]) => {
+    if (told !== gist) fill(answer, notes);
+    told = gist;
+  };
+  const read = async () => {
     let hasNotice = false;
     const { said } = await servers.survey("/v1/overview", (status: Status) => {
       hasNotice ||= status.gave_up?.length > 0;
@@ -55,19 +76,30 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
     const whatIsGivenUp = async () => hasNotice && givenUp(servers, await servers.statuses());
     if (!hasEnded && (await whatIsGivenUp()) === "round") {
       hint.remove();
-      return fill(answer, note("warn", t("trouble.givenUp")));
+      return tell("givenUp", note("warn", t("trouble.givenUp")));
     }
     if (hasEnded) hint.remove();
-    const isWhole = () => news === "verified" && offer.remove();
-    if (news === "published" || news === "verified")
-      fill(counts, await agreedCounts(servers, isWhole, member));
-    const told = note(TONES[news], t(`news.${news}`, { threshold: round.threshold }));
-    fill(answer, told);
-    if (news === "published" && (await whatIsGivenUp()) === "comments")
-      told.after(note("warn", t("result.commentsGivenUp")));
+    if (news === "published" || news === "verified") {
+      const { gist, isComplete, draw } = await agreedCounts(servers, member);
+      // Drawing the same again would close what the reader has opened.
+      if (gist ? gist !== drawn : !drawn) fill(counts, draw());
+      drawn = gist || drawn;
+      isWhole = news === "verified" && isComplete;
+      if (isWhole) offer.remove();
+    } else if (hasEnded) {
+      fill(counts);
+      drawn = "";
+    }
+    const lacksComments = news === "published" && (await whatIsGivenUp()) === "comments";
+    tell(
+      lacksComments ? "commentsGivenUp" : news,
+      note(TONES[news], t(`news.${news}`, { threshold: round.threshold })),
+      lacksComments && note("warn", t("result.commentsGivenUp")),
+    );
   };
   const offer = actions(button("plain", t("news.ask"), ask));
-  if (askNow) void ask();
+  if (askNow || servers.isDecided) ask();
+  servers.onDecided = () => answer.isConnected && !isWhole && void look(++looks, LOOK_AGAIN_MS);
   return h(
     "section",
     { class: "news" },
@@ -79,6 +111,10 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
     auditLink(),
   );
 }
+
+/** In a meeting, tells the member to stay. */
+export const nextVote = ({ manifest }: Round): Child =>
+  manifest.series && note("calm", t("next.stay"));
 
 /** The link's text is its address, so that a member can compare it with their letter. */
 function auditLink(): Child {
@@ -94,15 +130,14 @@ function shown({ tally, declarations = [], changes, by_track = [] }: Published) 
   return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies };
 }
 
-/** It calls `isWhole` if nothing is left to ask for. */
+/** The counts that T+1 servers agree on. They are complete if nothing is left to ask for. */
 async function agreedCounts(
   servers: Servers,
-  isWhole: () => void,
   member?: number,
-): Promise<Child> {
+): Promise<{ gist: string; isComplete: boolean; draw: () => Child }> {
   const { manifest } = servers.round;
   const questions = allQuestions(manifest.form);
-  if (questions.length === 0) return;
+  if (questions.length === 0) return { gist: "", isComplete: true, draw: () => undefined };
   // These come uncompressed, and grow with the constituencies, so a slow phone needs time for them.
   const { timeoutMs } = servers.timing;
   const [{ agreed: summary }, winners] = await Promise.all([
@@ -110,11 +145,11 @@ async function agreedCounts(
     questions.some(isTransferable) &&
       servers.survey<Count[]>("/v1/winners", JSON.stringify, timeoutMs),
   ]);
-  if (!summary) return note("warn", t("news.unclear"));
+  if (!summary) return { gist: "", isComplete: false, draw: () => note("warn", t("news.unclear")) };
   // A ranked count can take minutes, or fail, and the other outcomes do not depend on it.
   const elected = winners ? winners.agreed : [];
-  if (elected) isWhole();
-  return resultCards(manifest, summary, elected ?? [], member);
+  const draw = () => resultCards(manifest, summary, elected ?? [], member);
+  return { gist: JSON.stringify([shown(summary), elected]), isComplete: !!elected, draw };
 }
 
 export function resultCards(

@@ -48,6 +48,7 @@ fill(document.body, h("header", {}, top, banner, droppedTap), main);
 
 let help: Text | undefined;
 let owner: ((isSending: boolean) => Child) | undefined;
+let others: (() => Child) | undefined;
 let goBack: Screen["back"];
 
 addEventListener("popstate", ({ state }) => state !== FURTHER && goBack?.());
@@ -66,6 +67,11 @@ addEventListener("beforeunload", (event) => {
 /** Ends every later screen with the organiser's contact. */
 export function offerHelp(contact: Text | undefined): void {
   help = contact;
+}
+
+/** Ends every later screen that has a standing with a way to the register's other rounds. */
+export function offerOthers(draw: typeof others): void {
+  others = draw;
 }
 
 /** Begins every later screen with whose it is. */
@@ -91,7 +97,14 @@ export function show(draw: () => Screen): void {
     fill(droppedTap);
     banner.style.minHeight = "";
     const heading = h("h1", { tabindex: -1, dir: "auto" }, title);
-    fill(main, owner?.(isSending), heading, body, helpCard());
+    fill(
+      main,
+      owner?.(isSending),
+      heading,
+      body,
+      standing && !back && !isSending && others?.(),
+      helpCard(),
+    );
     restate(standing);
     goBack = back;
     if (back && history.state !== FURTHER) attempt(() => history.pushState(FURTHER, ""));
@@ -133,13 +146,17 @@ export function showWaiting(text: () => string): void {
 }
 
 /** The round's key. After a failure, the member decides when to try again. */
-export async function obtainKey(servers: Servers, first = servers.key()): Promise<PublicKey> {
+export async function obtainKey(
+  servers: Servers,
+  first = servers.key(),
+  showing = show,
+): Promise<PublicKey> {
   for (let fetching = first; ; fetching = servers.key()) {
-    showWaiting(() => t("loading.key"));
+    showing(() => ({ title: t("loading.title"), body: working(t("loading.key")) }));
     const key = await fetching;
     if (key) return key;
     await new Promise<void>((again) =>
-      show(() => ({
+      showing(() => ({
         title: t("missing.title"),
         body: [h("p", {}, t("missing.key")), actions(button("primary", t("retry"), again))],
       })),

@@ -1,4 +1,4 @@
-// The cutoff, as far as the page knows of extensions.
+// The cutoff, as far as the page knows of extensions and of a chair's earlier close.
 
 import { attempt } from "../crypto/bytes.ts";
 import type { Extension } from "../protocol/api.ts";
@@ -8,6 +8,7 @@ import { type Round, closeOf } from "../protocol/round.ts";
 export class Cutoff {
   /** The latest cutoff that a majority has signed, and that T+1 servers hold. */
   extendedToMs: number | undefined;
+  isBroughtForward = false;
 
   constructor(private readonly round: Round) {}
 
@@ -18,6 +19,18 @@ export class Cutoff {
   /** The end of the vote as members are told it. */
   get closeMs(): number {
     return closeOf(this.round.manifest, this.atMs);
+  }
+
+  /** Takes a chair's certified close, and returns whether it is new. Extensions then count from it. */
+  bringForward(closeMs: number): boolean {
+    if (this.isBroughtForward) return false;
+    const { manifest } = this.round;
+    const cutoff_ms = closeMs + manifest.times.cutoff_ms - closeOf(manifest);
+    this.round.manifest = {
+      ...manifest,
+      times: { ...manifest.times, close_ms: closeMs, cutoff_ms },
+    };
+    return (this.isBroughtForward = true);
   }
 
   /** The cutoff that one server's answer shows. An old or a false extension shows nothing new. */

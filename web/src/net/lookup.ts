@@ -4,17 +4,19 @@
 // only bears out the page's own clock. Whatever would turn them away takes T+1.
 
 import { ensure } from "../crypto/bytes.ts";
-import { type NoBallot, VOTING, type Voting } from "../protocol/api.ts";
+import type { NoBallot } from "../protocol/api.ts";
 import { type Changed, type Credential, changeTo, isChanged } from "../protocol/credential.ts";
-import { type Receipt, checkReceipt, provesOpening } from "../protocol/receipt.ts";
+import { type Receipt, checkReceipt } from "../protocol/receipt.ts";
 import type { Round } from "../protocol/round.ts";
 import { CLOSELY_MS, type Clock, ROUGHLY_MS } from "./clock.ts";
 import type { Cutoff } from "./cutoff.ts";
 import type { Refuse, Reply } from "./delivery.ts";
-import { type Answer, json } from "./request.ts";
+import { type Answer, NOT_FOUND, json } from "./request.ts";
 
-const NOT_FOUND = 404;
 const MINUTE_MS = 60_000;
+
+/** A page has only rounds that have opened, so a server that says "not-open" is behind, or lying. */
+type Voting = "open" | "closed";
 
 /** All that a page can know of a member. */
 export type Known =
@@ -29,17 +31,15 @@ export const UNKNOWN: Known = { is: "unknown" };
 
 /**
  * What ends a look-up, besides a receipt or T+1 servers: nothing if it is `full`, one plain answer if it
- * is `quick` or `keep`, and the proof of the opening for `cast`. The last two keep their connection for a ballot.
+ * is `quick` or `keep`. The last keeps its connection for a ballot.
  */
-export type Manner = "quick" | "keep" | "cast" | "full";
+export type Manner = "quick" | "keep" | "full";
 
 /** What a page knows of the round. A look-up corrects it. */
 export interface RoundState {
   round: Round;
   clock: Clock;
   cutoff: Cutoff;
-  /** Whether a server has proved that voting has opened. */
-  hasOpened: boolean;
 }
 
 /** What one server says of a member who has no ballot. */
@@ -78,24 +78,21 @@ export class Inquiry {
     this.#words.set(server, word);
     if (refuse(word.standing)) this.agreed = knownFrom(word.standing, true);
     if (this.agreed && this.#settle()) return this.agreed;
-    // The proof says nothing of the member. The ballot's own outcome will.
-    if (this.manner === "cast") return this.state.hasOpened ? (this.agreed ?? UNKNOWN) : undefined;
     if (this.manner === "full" || !this.#isPlain(word, tookMs)) return undefined;
     clock.confirm();
     return this.agreed ?? knownFrom(word.standing, false);
   }
 
   #read(answer: Answer): Word {
-    const { round, clock, cutoff } = this.state;
-    const { voting, halves, now_ms, extension, opened } = json<NoBallot>(answer);
-    ensure(VOTING.includes(voting) && Number.isSafeInteger(now_ms), "not an answer");
+    const { clock, cutoff } = this.state;
+    const { voting, halves, now_ms, extension } = json<NoBallot>(answer);
+    ensure(
+      (voting === "open" || voting === "closed") && Number.isSafeInteger(now_ms),
+      "not an answer",
+    );
     const aheadMs = now_ms - Date.now();
     clock.hear(aheadMs);
     const change = this.credential && changeTo(this.credential, halves);
-    if (voting === "open") {
-      ensure(provesOpening(round, opened!), "it does not prove the opening");
-      this.state.hasOpened = true;
-    }
     // After the seal, only a member on paper needs to know why the board has no ballot of theirs.
     const changed = (voting !== "closed" || change === "on-paper") && change;
     return { standing: changed || voting, aheadMs, cutoffMs: cutoff.shownBy(extension) };
@@ -103,10 +100,10 @@ export class Inquiry {
 
   /** Whether a server says only what the page took to be so. */
   #isPlain({ standing, aheadMs, cutoffMs }: Word, tookMs: number): boolean {
-    const { round, clock, cutoff } = this.state;
+    const { clock, cutoff } = this.state;
     const nowMs = clock.nowMs();
     if (nowMs >= cutoff.atMs || cutoffMs > cutoff.atMs) return false;
-    if (standing !== (nowMs < round.manifest.times.open_ms ? "not-open" : "open")) return false;
+    if (standing !== "open") return false;
     const slackMs = cutoff.atMs - nowMs < MINUTE_MS ? CLOSELY_MS : ROUGHLY_MS;
     // The server read its clock at some moment of the request.
     const theirsMs = Date.now() + aheadMs;

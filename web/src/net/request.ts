@@ -14,9 +14,12 @@ export interface Request {
 export interface Answer {
   status: number;
   bytes: Uint8Array;
+  /** How long the server asks to be left alone. */
+  retryMs?: number;
 }
 
 export const OK = 200;
+export const NOT_FOUND = 404;
 const PARTIAL = 206;
 
 /**
@@ -85,10 +88,30 @@ export async function request(
       }
       ensure(length <= mostBytes, "the answer is too long");
     }
-    return { status: response.status, bytes: concat(...parts) };
+    const retryMs = 1000 * Number(response.headers.get("retry-after"));
+    return { status: response.status, bytes: concat(...parts), ...(retryMs > 0 && { retryMs }) };
   } finally {
     if (mayBePacked && !dropped.signal.aborted) unfinished.count--;
     clearTimeout(timer);
     cancelled?.removeEventListener("abort", cancel);
+  }
+}
+
+/** The longest receipt that is read. It grows once T+1 servers have exceeded it, since one of them is honest. */
+export class ReceiptLimit {
+  /** A receipt grows by 130 kB for each hour in which liars let no block become final. */
+  #bytes = 1 << 20;
+  readonly #exceeders = new Set<number>();
+
+  constructor(private readonly threshold: number) {}
+
+  of(server: number): Request {
+    const mostBytes = this.#bytes;
+    const onTooLong = () => {
+      if (mostBytes < this.#bytes || this.#exceeders.add(server).size < this.threshold) return;
+      this.#exceeders.clear();
+      this.#bytes *= 4;
+    };
+    return { mostBytes, onTooLong };
   }
 }

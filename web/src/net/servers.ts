@@ -11,21 +11,16 @@ import { Clock } from "./clock.ts";
 import { Cutoff } from "./cutoff.ts";
 import { type Errand, deliver } from "./delivery.ts";
 import { Inquiry, type Known, type Manner, UNKNOWN } from "./lookup.ts";
-import { OK, type Unfinished, json, request } from "./request.ts";
+import { ReceiptLimit, type Unfinished, json, request } from "./request.ts";
 import { Schedule, orderOf } from "./schedule.ts";
-import { TIMING } from "./timing.ts";
+import { survey } from "./survey.ts";
+import { DEFAULT_CLOSING_MS, TIMING } from "./timing.ts";
 import { rememberedUnfinished } from "./unfinished.ts";
 
-/** A receipt grows by 130 kB for each hour in which liars let no block become final. */
-const FIRST_RECEIPT_BYTES = 1 << 20;
 /** For a file that the member has chosen. */
 export const MOST_RECEIPT_BYTES = 1 << 28;
-/** A summary takes about a kilobyte for each constituency. */
-const MOST_SUMMARY_BYTES = 4 << 20;
 const MOST_STATUS_BYTES = 4 << 20;
 const REFUSED = 422;
-/** For a manifest that has no closing period. */
-const DEFAULT_CLOSING_MS = 10_000;
 
 export type Outcome = { kind: "receipt"; receipt: Receipt } | { kind: "refused"; reason: Reason };
 
@@ -34,32 +29,45 @@ export interface LookUpOptions {
   credential?: Credential;
   /** Without this, it goes on until it knows, or the next look-up or a ballot takes its place. */
   withinMs?: number;
-  failed?: Errand<Known>["failed"];
 }
 
 export class Servers {
   readonly clock: Clock;
   readonly cutoff: Cutoff;
-  hasOpened = false;
+  /** Whether T+1 servers have said that the round takes no more ballots. */
+  isClosed = false;
+  /** Whether T+1 servers have said that it has a result, or is aborted. */
+  isDecided = false;
+  /** Called when they do. */
+  onDecided = () => {};
   /** The server to ask first. */
   #first: number;
   /** How long the latest answer to a look-up took. */
   #answerMs = 0;
   #looking: AbortController | undefined;
   readonly unfinished: Unfinished[];
-  /** The longest receipt that is read. It grows once T+1 servers have exceeded it, since one of them is honest. */
-  #receiptBytes = FIRST_RECEIPT_BYTES;
-  readonly #exceeders = new Set<number>();
+  readonly #receiptLimit: ReceiptLimit;
 
   constructor(
     readonly round: Round,
     private readonly member: number,
     readonly timing = TIMING,
+    first = member,
   ) {
     this.clock = new Clock(round.threshold);
     this.cutoff = new Cutoff(round);
-    this.unfinished = rememberedUnfinished(round);
-    this.#first = member;
+    this.unfinished = rememberedUnfinished(round, round.manifest.servers.length);
+    this.#receiptLimit = new ReceiptLimit(round.threshold);
+    this.#first = first;
+  }
+
+  /** Takes what a watch of the register knows of this round, and returns whether any of it is new. */
+  hear(closeMs: number | undefined, isDecided: boolean): boolean {
+    const hasMoved = closeMs !== undefined && this.cutoff.bringForward(closeMs);
+    if (!isDecided || this.isDecided) return hasMoved;
+    this.isDecided = this.isClosed = true;
+    this.onDecided();
+    return true;
   }
 
   /** The key that the page was built with, or else one from the servers. */
@@ -90,7 +98,9 @@ export class Servers {
       }
       const { server: signer, reason } = checkRefusal(round, body, answer.bytes);
       ensure(signer === server, "the refusal is another server's");
-      return refuse(reason) ? { kind: "refused", reason } : undefined;
+      if (!refuse(reason)) return undefined;
+      this.isClosed ||= reason === "closed";
+      return { kind: "refused", reason };
     };
     // An answer on a new connection takes three round trips, and a receipt on an open one takes one.
     const hedgeMs = Math.min(timing.hedgeMs + Math.floor(this.#answerMs / 2), timing.latestHedgeMs);
@@ -114,7 +124,7 @@ export class Servers {
 
   async lookUp(member: number, manner: Manner, options: LookUpOptions = {}): Promise<Known> {
     const { timing } = this;
-    const { credential, withinMs, failed } = options;
+    const { credential, withinMs } = options;
     this.stopLooking();
     const looking = (this.#looking = new AbortController());
     const inquiry = new Inquiry(this, member, manner, credential);
@@ -128,19 +138,17 @@ export class Servers {
       [this.#first, this.#looking] = [endedBy ?? schedule.next, undefined];
     };
     const errand: Errand<Known> = {
-      send: this.#sender(
-        `/v1/members/${member}${manner === "keep" || manner === "cast" ? "?keep" : ""}`,
-      ),
+      send: this.#sender(`/v1/members/${member}${manner === "keep" ? "?keep" : ""}`),
       judge: (reply, refuse) => {
         const known = inquiry.judge(reply, refuse);
         this.#answerMs = reply.tookMs;
+        this.isClosed ||= inquiry.agreed?.is === "closed";
         if (known) endedBy = reply.server;
         // A liar among the T+1 must not hide the time or an extension, nor make the look-up endless.
         if (inquiry.agreed) settling ??= stopIn(timing.lookUpMs);
         return known;
       },
-      closeInMs: manner === "cast" ? this.#closeInMs : () => Infinity,
-      failed,
+      closeInMs: () => Infinity,
     };
     const known = await deliver(schedule, errand, looking.signal);
     [limit, settling].forEach((timer) => clearTimeout(timer));
@@ -167,54 +175,13 @@ export class Servers {
     return statuses;
   }
 
-  /**
-   * Reads `path` from T+1 servers, and from all if those fail, differ or are slow. It stops when T+1
-   * answers have the same `gist`, and one of those is then `agreed`.
-   */
-  async survey<T>(path: string, gist: (answer: T) => string, withinMs = this.timing.lookUpMs) {
-    const { round, timing } = this;
-    const [unasked, over] = [this.#order(), new AbortController()];
-    const heard: { answer: T; gist: string }[] = [];
-    const read = async (server: number) => {
-      const limit = { mostBytes: MOST_SUMMARY_BYTES };
-      const url = this.#urlOf(server, path);
-      const reply = await request(
-        url,
-        limit,
-        timing.timeoutMs,
-        over.signal,
-        this.unfinished[server],
-      );
-      ensure(reply.status === OK, "no answer");
-      const answer = json<T>(reply);
-      return { answer, gist: gist(answer) };
-    };
-    const timers: ReturnType<typeof setTimeout>[] = [];
-    const agreed = await new Promise<T | undefined>((end) => {
-      let left = unasked.length;
-      const askNew = (count = Infinity) =>
-        unasked.splice(0, count).forEach((server) => void ask(server));
-      const ask = async (server: number) => {
-        const said = await read(server).catch(() => undefined);
-        if (over.signal.aborted) return;
-        if (said?.gist) heard.push(said);
-        const alike = heard.filter((other) => other.gist === said?.gist).length;
-        if (alike >= round.threshold) end(said!.answer);
-        else if (--left === 0) end(undefined);
-        else if (alike === 0 || alike < heard.length) askNew();
-      };
-      timers.push(
-        setTimeout(() => askNew(), timing.silenceMs),
-        setTimeout(() => end(undefined), withinMs),
-      );
-      askNew(round.threshold);
-    });
-    timers.forEach((timer) => clearTimeout(timer));
-    over.abort();
-    return { agreed, said: heard.map(({ answer }) => answer) };
+  /** What T+1 servers answer alike to `path`. */
+  survey<T>(path: string, gist: (answer: T) => string, withinMs = this.timing.lookUpMs) {
+    const { round, unfinished, timing } = this;
+    const urls = round.manifest.servers.map(({ url }) => url);
+    const panel = { urls, unfinished, order: this.#order(), threshold: round.threshold, timing };
+    return survey(panel, path, gist, withinMs);
   }
-
-  #urlOf = (server: number, path: string) => this.round.manifest.servers[server]!.url + path;
 
   #order = () => orderOf(this.member, this.round.manifest.servers.length, this.#first);
 
@@ -226,15 +193,8 @@ export class Servers {
 
   #sender(path: string, body?: Uint8Array): Errand<unknown>["send"] {
     return (server, cancelled) => {
-      const mostBytes = this.#receiptBytes;
-      const onTooLong = () => {
-        if (mostBytes < this.#receiptBytes) return;
-        if (this.#exceeders.add(server).size < this.round.threshold) return;
-        this.#exceeders.clear();
-        this.#receiptBytes *= 4;
-      };
-      const question = { ...(body && { body }), mostBytes, onTooLong };
-      const url = this.#urlOf(server, path);
+      const question = { ...(body && { body }), ...this.#receiptLimit.of(server) };
+      const url = this.round.manifest.servers[server]!.url + path;
       return request(url, question, this.timing.timeoutMs, cancelled, this.unfinished[server]);
     };
   }

@@ -24,3 +24,6 @@ export const TIMING = {
 };
 
 export type Timing = typeof TIMING;
+
+/** For a manifest that has no closing period, or a request that concerns no round. */
+export const DEFAULT_CLOSING_MS = 10_000;

@@ -5,9 +5,12 @@ import type { Round } from "../protocol/round.ts";
 import { MAX_UNFINISHED, type Unfinished } from "./request.ts";
 
 /** For each node. Nothing is stored of one that has finished all its answers, or marks them as plain. */
-export function rememberedUnfinished(round: Round): Unfinished[] {
-  const all = round.keys.map((_, node) => {
-    const name = `parmix/${toHex(round.id)}/unfinished/${node}`;
+export function rememberedUnfinished(
+  { board, keys, threshold }: Pick<Round, "board" | "keys" | "threshold">,
+  serverCount: number,
+): Unfinished[] {
+  const all = keys.map((_, node) => {
+    const name = `parmix/${toHex(board)}/unfinished/${node}`;
     // A browser may refuse to store anything.
     let own = 0;
     return {
@@ -23,8 +26,8 @@ export function rememberedUnfinished(round: Round): Unfinished[] {
     };
   });
   // T + 1 include an honest server, whose proxy drops that mark. A reload must then still help the member.
-  const servers = all.slice(0, round.manifest.servers.length);
-  if (servers.filter(({ count }) => count >= MAX_UNFINISHED).length >= round.threshold) {
+  const servers = all.slice(0, serverCount);
+  if (servers.filter(({ count }) => count >= MAX_UNFINISHED).length >= threshold) {
     for (const unfinished of all) unfinished.count = 0;
   }
   return all;

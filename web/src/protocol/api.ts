@@ -20,6 +20,8 @@ export type {
   HalfState,
   Kind,
   Manifest,
+  Opening,
+  RegisterStatus,
   Node as ManifestNode,
   Motion,
   NoBallot,
@@ -37,7 +39,6 @@ export type {
   TrackReport,
   TrackResult,
   TurnedAway,
-  Voting,
 } from "./schema.ts";
 
 export interface Titled {
@@ -51,7 +52,11 @@ export type Status = api.Status & { tasks?: { done: number; all: number } };
 export type Published = Extract<api.Summary, { outcome: "published" }>;
 export type Aborted = Extract<api.Summary, { outcome: "aborted" }>;
 
-export const VOTING: api.Voting[] = ["not-open", "open", "closed"];
+export type ListedRound = api.RegisterStatus["rounds"][number];
+
+/** Whether the board has approved a round, and it has opened or still can. */
+export const isHeld = ({ standing, has_opened }: ListedRound) =>
+  has_opened || standing === "approved";
 
 /** A healthy round also waits, but not for long. */
 export const standsStill = ({ stalled, waiting }: Status) =>

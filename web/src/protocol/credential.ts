@@ -25,6 +25,7 @@ const MOST_TEXT_BYTES = 8192;
 
 /** What one issuer sent. */
 export interface Half {
+  /** In a link, the first register of a line. To sign, the round of the ballot takes its place. */
   round: Uint8Array;
   member: number;
   issuer: number;

@@ -1,6 +1,6 @@
 // Proof that an entry is final on the board: a member's receipt, or the certificate of the key.
 
-import { Reader, concat, ensure, equalBytes, fromHex, utf8 } from "../crypto/bytes.ts";
+import { Reader, concat, ensure, equalBytes, utf8 } from "../crypto/bytes.ts";
 import { type PublicKey, readKey } from "../crypto/encryption.ts";
 import { tagged } from "../crypto/hash.ts";
 import { SIGNATURE_LEN, verify } from "../crypto/signature.ts";
@@ -10,7 +10,16 @@ import { type Unsigned, leaf, readSubmission } from "./submission.ts";
 const HEADER_LEN = 92;
 const STATEMENT_TAG = 1;
 const KEY_STATEMENT = 1;
+const [ACT_TAG, MARKER_TAG, OPENING_TAG] = [0x07, 0x09, 0x0b];
+const CLOSE_ACT = 8;
+/** In the place of a certificate's view, this says that an anchor follows. */
+const ANCHORED = 2n ** 64n - 1n;
 const EPOCH = 0n;
+
+/** A chain of blocks, and the board that certifies it. */
+type Chain = Pick<Round, "id" | "board" | "keys" | "quorum">;
+
+type Header = ReturnType<typeof readHeader>;
 
 /** An entry that a quorum of the board has made final. */
 interface Certified {
@@ -41,28 +50,40 @@ export function checkKey(round: Round, bytes: Uint8Array): PublicKey {
   return key;
 }
 
-function certified(round: Round, bytes: Uint8Array): Certified {
+/** The stage of the register that a round's opening began. */
+export function checkOpening(round: Chain, bytes: Uint8Array): number {
+  const reader = new Reader(certified(round, bytes).entry);
+  ensure(reader.u8() === OPENING_TAG, "it certifies another kind of entry");
+  return reader.u32();
+}
+
+/** The close that a chair has set. */
+export function checkClose(round: Chain, bytes: Uint8Array): number {
+  const reader = new Reader(certified(round, bytes).entry);
+  const head = concat(Uint8Array.of(ACT_TAG, CLOSE_ACT), round.id);
+  ensure(equalBytes(reader.take(head.length), head), "it certifies another kind of entry");
+  return Number(reader.u64());
+}
+
+function certified(round: Chain, bytes: Uint8Array): Certified {
   const reader = new Reader(bytes);
   return checkInclusion(round, reader.take(reader.u32()), reader.take(reader.left));
 }
 
 /** Section 2.5 of the specification. */
-export function checkInclusion(
-  round: Pick<Round, "id" | "keys" | "quorum">,
-  entry: Uint8Array,
-  inclusion: Uint8Array,
-): Certified {
+export function checkInclusion(round: Chain, entry: Uint8Array, inclusion: Uint8Array): Certified {
   const reader = new Reader(inclusion);
+  const final = readFinality(round, readPath(entry, reader), reader);
+  reader.end();
+  return { entry, ...final };
+}
+
+/** Reads a header and a path, which must lead from `entry` to that header's root. */
+function readPath(entry: Uint8Array, reader: Reader): Header {
   const header = readHeader(reader);
   const [index, path] = [reader.u32(), reader.list(() => reader.take(32))];
   ensure(equalBytes(rootOfPath(entry, index, header.count, path), header.root), "not included");
-  return { entry, ...checkFinality(round, header, reader) };
-}
-
-/** Whether `hex` is a final block's header and its finality, from the opening or later. */
-export function provesOpening(round: Round, hex: string): boolean {
-  const reader = new Reader(fromHex(hex));
-  return checkFinality(round, readHeader(reader), reader).timeMs >= round.manifest.times.open_ms;
+  return header;
 }
 
 /** Whether a page of blocks begins with a final one above `height`. Only its header is checked. */
@@ -75,23 +96,25 @@ export function provesBlockAfter(round: Round, page: Uint8Array, height: number)
   return header.height > height;
 }
 
-function checkFinality(...parts: Parameters<typeof readFinality>) {
-  const final = readFinality(...parts);
-  parts[2].end();
-  return final;
-}
-
-function readFinality(
-  round: Pick<Round, "id" | "keys" | "quorum">,
-  header: ReturnType<typeof readHeader>,
-  reader: Reader,
-) {
+/** Reads a header's descendants, and returns the last of them. */
+function readDescendants(header: Header, reader: Reader): Header {
   let last = header;
   for (const next of reader.list(() => readHeader(reader))) {
     ensure(equalBytes(next.parent, last.digest) && next.height === last.height + 1n, "no chain");
     last = next;
   }
-  const message = voteMessage(round.id, reader.u64(), reader.u64(), last.digest);
+  return last;
+}
+
+function readFinality(round: Chain, header: Header, reader: Reader) {
+  let last = readDescendants(header, reader);
+  // On a register, a block of the board holds a marker, which names the round and its section.
+  if (!equalBytes(round.id, round.board)) {
+    ensure(reader.u64() === ANCHORED, "it has no anchor");
+    const marker = concat(Uint8Array.of(MARKER_TAG), round.id, last.bytes);
+    last = readDescendants(readPath(marker, reader), reader);
+  }
+  const message = voteMessage(round.board, reader.u64(), reader.u64(), last.digest);
   const votes = reader.list(() => ({ node: reader.u16(), signature: reader.take(SIGNATURE_LEN) }));
 
   ensure(votes.length >= round.quorum, "no quorum");
@@ -109,6 +132,7 @@ function readHeader(from: Reader) {
   const bytes = from.take(HEADER_LEN);
   const reader = new Reader(bytes);
   return {
+    bytes,
     digest: tagged("parmix v3 header", bytes),
     height: reader.u64(),
     view: reader.u64(),

@@ -9,6 +9,8 @@ const VERSIONS = [3, 4];
 
 export interface Round {
   id: Uint8Array;
+  /** What its board's certificates name: its register, or in version 3 the round itself. */
+  board: Uint8Array;
   /** The manifest as it was hashed. */
   bytes: Uint8Array;
   manifest: Manifest;
@@ -40,6 +42,7 @@ export function readRound(bytes: Uint8Array, expected?: Uint8Array): Round {
   const keys = nodesOf(manifest).map((node) => fromHex(node.key));
   return {
     id,
+    board: manifest.register ? fromHex(manifest.register) : id,
     bytes,
     manifest,
     keys,

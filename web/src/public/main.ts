@@ -3,6 +3,7 @@
 import {
   type Count,
   type Manifest,
+  type RegisterStatus,
   type Result,
   type Status,
   awaitsComments,
@@ -16,6 +17,7 @@ import { currencyOf } from "./overview.ts";
 import { type Heard, Pace } from "./pace.ts";
 import { type Page, page } from "./page.ts";
 import { Live } from "./parts.ts";
+import { roundList } from "./rounds.ts";
 import { t } from "./text.ts";
 
 const TICK_MS = 250;
@@ -28,6 +30,9 @@ const contact = new Live(
 );
 fill(document.body, header, contact.element, main);
 
+/** At a register's address, the page only lists that register's rounds. */
+const isRegister = /\/registers\/\w+\/$/.test(location.pathname);
+let register: RegisterStatus | undefined;
 let manifest: Manifest | undefined;
 let status: Status | undefined;
 let result: Result | undefined;
@@ -46,9 +51,24 @@ function redraw() {
   fill(header, masthead(t("brand"), t("language"), redraw));
   shown = manifest && status && page(manifest, status);
   document.title = manifest ? words(manifest.title) : t("brand");
-  fill(main, shown?.content ?? h("h1", {}, t("loading")));
+  fill(
+    main,
+    register
+      ? [h("h1", {}, t("rounds.title")), roundList(register)]
+      : (shown?.content ?? h("h1", {}, t("loading"))),
+  );
   if (status) shown?.update(status, result, elected);
   tellPhase();
+}
+
+async function pollRegister(): Promise<Heard> {
+  const latest = await ask<RegisterStatus>("status");
+  contact.update(latest ? "" : t("trouble.lost"));
+  if (!latest) return "failure";
+  if (JSON.stringify(latest.rounds) === JSON.stringify(register?.rounds)) return "no-news";
+  register = latest;
+  redraw();
+  return "news";
 }
 
 async function poll(): Promise<Heard> {
@@ -80,7 +100,7 @@ async function poll(): Promise<Heard> {
 async function follow() {
   const pace = new Pace();
   for (;;) {
-    const wait = pace.next(await poll(), status?.phase);
+    const wait = pace.next(await (isRegister ? pollRegister() : poll()), status?.phase);
     tellPhase();
     await new Promise((resolve) => setTimeout(resolve, wait));
     // A hidden tab gets no frames, and so asks nothing.

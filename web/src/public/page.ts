@@ -13,6 +13,7 @@ import { type Currency, alarms, closeAndCutoff, stages, troubles, turnout } from
 import { Live, fold, nameOf, scroller, section } from "./parts.ts";
 import { type Regional, regions } from "./regions.ts";
 import { type Counted, abortNotice, counts, verdict } from "./result.ts";
+import { registerLink } from "./rounds.ts";
 import { secrecy } from "./secrecy.ts";
 import { t } from "./text.ts";
 
@@ -66,6 +67,7 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
       ),
       secrecy(manifest),
       files.element,
+      manifest.register && registerLink(manifest.register),
       manifest.help !== undefined && section("help", t("help"), prose(manifest.help)),
     ],
     headline: (status, currency) => phase.update([status, currency]),

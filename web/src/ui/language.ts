@@ -25,8 +25,11 @@ export function addTranslations(translations: Strings): void {
 }
 
 /** From now on, offers the round's languages too, and speaks of messages if it has no questions. */
-export function speakOf({ languages = [], form }: Manifest): void {
-  [theirs, isForMessages] = [languages, allQuestions(form).length === 0];
+export function speakOf(
+  { languages = [], form }: Manifest,
+  hasNoQuestions = allQuestions(form).length === 0,
+): void {
+  [theirs, isForMessages] = [languages, hasNoQuestions];
   language = settle();
 }
 

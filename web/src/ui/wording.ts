@@ -5,9 +5,9 @@ import { type Child, h } from "./dom.ts";
 import { roundLanguage } from "./language.ts";
 import { splitLinks } from "./links.ts";
 
-/** The text in the reader's language. */
+/** The text in the reader's language. Another round of the register may lack that one. */
 export const words = (text: Text): string =>
-  typeof text === "string" ? text : (text[roundLanguage() ?? ""] ?? "");
+  typeof text === "string" ? text : (text[roundLanguage() ?? ""] ?? Object.values(text)[0] ?? "");
 
 /** The attributes of an element that holds the organiser's words. */
 export const spoken = () => ({ dir: "auto", lang: roundLanguage() });

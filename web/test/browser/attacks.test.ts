@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { concat, toBase64Url, utf8 } from "../../src/crypto/bytes.ts";
+import { concat, toBase64Url, toHex, utf8 } from "../../src/crypto/bytes.ts";
 import { tagged } from "../../src/crypto/hash.ts";
 import { Servers } from "../../src/net/servers.ts";
 import { readCredential } from "../../src/protocol/credential.ts";
@@ -46,28 +46,28 @@ async function reviewing(t: TestContext, link = cluster.link()) {
   return phone;
 }
 
-test("Cast before the opening sends nothing, then or on a later visit", async (t) => {
+test("there is no ballot before the opening, whatever the clock and one server say", async (t) => {
   const [{ page, sent }, link] = [await fresh(t), cluster.link()];
-  // The device's clock is past the opening, and the member's first server says that it is too.
   await page.clock.setSystemTime(cluster.round.manifest.times.open_ms + 1);
-  await page.route(`${cluster.urls[memberOf(link) % 4]}/v1/members/*`, (route) =>
-    route.fulfill({ status: 404, headers: ANY_ORIGIN, json: { voting: "open", now_ms: 0 } }),
+  // The key's receipt is a true one of this round, but not of its opening.
+  const key = await (await fetch(`${cluster.urls[0]}/v1/key`)).arrayBuffer();
+  const json = {
+    stage: 1,
+    round: toHex(cluster.round.id),
+    news: 0,
+    receipt: toHex(new Uint8Array(key)),
+  };
+  await page.route(`${cluster.register.urls[memberOf(link) % 4]}/v1/opening*`, (route) =>
+    route.fulfill({ headers: ANY_ORIGIN, json }),
   );
   await page.goto(link);
-  await review(page, BALLOT);
-  await press(page, "Cast my ballot");
-  await heading(page, "it was too early");
+  await page.getByText("Voting opens on").waitFor();
   await inspect(page, "early");
-  await press(page, "Back to my answers");
-  assert.ok(await page.getByLabel("Reject").isChecked());
+  assert.equal(await page.locator("main input").count(), 0);
 
   await cluster.open();
-  const later = await page.context().newPage();
-  await later.goto(link);
-  await heading(later, "Annual ballot");
-  assert.deepEqual([await standing(later), submissions(sent)], ["Not cast yet", []]);
-
   await review(page, { choices: [], comment: "The tab that was left open can cast now." });
+  assert.deepEqual([await standing(page), submissions(sent)], ["Not cast yet", []]);
   await cast(page);
 });
 
@@ -103,7 +103,12 @@ test("voting, testing and checking show the servers no secret, and run nothing o
     .filter(({ url }) => cluster.urls.some((node) => url.startsWith(new URL("/", node).href)));
   for (const { url, type, body } of toNodes) {
     assert.equal(type, "fetch");
-    assert.match(url, body ? /\/v1\/submissions$/ : /\/v1\/(key|overview|members\/\d+(\?keep)?)$/);
+    assert.match(
+      url,
+      body
+        ? /\/v1\/submissions$/
+        : /\/v1\/(key|overview|(opening|members\/\d+)(\?(after=\d&news=\d&)?keep)?)$/,
+    );
   }
   assert.equal(submissions(toNodes).length, 1);
   const elsewhere = `a:not([href="${cluster.checkerUrl}audit.html"])`;
@@ -192,13 +197,12 @@ test("the owner of a stolen link learns of it, though their first server denies 
   const { page } = await fresh(t);
   const halves = [{ version: 0, revoked: false }];
   const now_ms = cluster.round.manifest.times.open_ms + 1;
-  const opened = await cluster.proofOfOpening(0);
   await page.clock.setFixedTime(now_ms);
   await page.route(`${cluster.urls[memberOf(link) % 4]}/v1/members/*`, (route) =>
     route.fulfill({
       status: 404,
       headers: ANY_ORIGIN,
-      json: { voting: "open", now_ms, halves, opened },
+      json: { voting: "open", now_ms, halves },
     }),
   );
   await page.goto(link);

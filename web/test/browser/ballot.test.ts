@@ -377,7 +377,6 @@ test("a page that is still trying at the cutoff learns of an extension, and gets
     voting: "open",
     now_ms: Date.now(),
     halves: [],
-    opened: await cluster.proofOfOpening(0),
   };
   const headers = { "access-control-allow-origin": "*" };
   await page.context().route("**/v1/**", (route) => route.abort());

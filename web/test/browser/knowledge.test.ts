@@ -38,25 +38,11 @@ test("a page that was opened early finds out by itself that voting has opened", 
   await page.clock.install();
   await page.goto(linkOf(4));
   await page.getByText("Voting opens on").waitFor();
-  await fillIn(page, BALLOT);
-  const eager = (await fresh(t)).page;
-  await eager.goto(linkOf(3));
-  await review(eager, BALLOT);
-  await press(eager, "Cast my ballot");
-  await eager.getByText("Come back once it has opened").waitFor();
-  await page.route("**/v1/**", (route) => route.abort());
   await cluster.open();
   await keepTime(page);
-  await page.getByText("is asking the servers whether it has taken place").waitFor();
-  await page.unrouteAll();
   await page.getByRole("timer").getByText("left").waitFor();
-  assert.doesNotMatch(await page.innerText("main"), /opens on|opening was/);
-  assert.ok(await page.getByLabel("Reject").isChecked());
-
-  // So does a member who pressed Cast too early, and has waited on that screen.
-  await keepTime(eager);
-  await eager.getByText("Voting has opened since").waitFor();
-  assert.doesNotMatch(await eager.innerText("main"), /Come back|opens on/);
+  assert.doesNotMatch(await page.innerText("main"), /opens on|not opened/);
+  await fillIn(page, BALLOT);
 });
 
 test("a member whose first three servers are dead is told that their ballot is in, and not accused", async (t) => {

@@ -9,17 +9,21 @@ import { readRound } from "../../src/protocol/round.ts";
 
 const built = (name: string) => readFileSync(join(WEB, "dist", name));
 
+const attribute = (value: unknown) =>
+  JSON.stringify(value).replaceAll("'", "\\u0027").replaceAll("&", "\\u0026");
+
 /** What `parmix invite` would write, but the page may connect to the nodes only if `isOnline`. */
-export function auditPage(manifest: Uint8Array, isOnline = false): string {
+export function auditPage(manifest: Uint8Array, isOnline = false, register = "null"): string {
   const round = readRound(manifest);
   const origins = nodesOf(round.manifest).map(({ url }) => new URL(url).origin);
   const values: Record<string, string> = {
     ROUND: toHex(round.id),
     NODES: isOnline ? origins.join(" ") : "'none'",
-    MANIFEST: JSON.stringify(round.manifest).replaceAll("'", "\\u0027").replaceAll("&", "\\u0026"),
+    MANIFEST: attribute(round.manifest),
+    REGISTER: attribute(JSON.parse(register)),
     TRANSLATIONS: toBase64Url(utf8("{}")),
     VERIFIER: built("verifier.wasm").toString("base64"),
   };
-  const placeholder = /%(ROUND|NODES|MANIFEST|KEY|AUDIT|TRANSLATIONS|VERIFIER)%/g;
+  const placeholder = /%(ROUND|NODES|MANIFEST|REGISTER|KEY|AUDIT|TRANSLATIONS|VERIFIER)%/g;
   return String(built("audit.html")).replace(placeholder, (_, name) => values[name] ?? "");
 }

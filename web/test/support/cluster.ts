@@ -23,6 +23,7 @@ import {
   isRanked,
   mostChoices,
 } from "../../src/protocol/api.ts";
+import { type Register, readRegister } from "../../src/protocol/register.ts";
 import { type Round, readRound } from "../../src/protocol/round.ts";
 import { reservePorts } from "./ports.ts";
 import { FORM } from "./pretend.ts";
@@ -70,6 +71,7 @@ export class Cluster {
   /** The round's address on each node. */
   urls: string[] = [];
   readonly #running = new Map<number, ChildProcess>();
+  register!: Register;
   round!: Round;
   ballotUrl!: string;
   checkerUrl!: string;
@@ -112,6 +114,7 @@ export class Cluster {
     }
     this.parmix("propose");
     if (plan.keylessPages) this.parmix("invite --unapproved");
+    this.register = readRegister(readFileSync(this.path("register.json")));
     this.round = readRound(readFileSync(this.path("manifest.json")));
 
     const { servers, witnesses } = this.round.manifest;
@@ -171,11 +174,6 @@ export class Cluster {
       const status: Status | undefined = await response?.json();
       return status?.ready && wanted(status) && status;
     });
-  }
-
-  proofOfOpening(node: number): Promise<string> {
-    const ask = async () => (await fetch(`${this.urls[node]}/v1/members/9999`)).json();
-    return until("a node has a proof of the opening", async () => (await ask()).opened);
   }
 
   /** Returns once the node says that the board has stopped, for want of so many nodes. */

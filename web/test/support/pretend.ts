@@ -96,7 +96,12 @@ export const credential = {
  * A receipt for the only entry of a block, signed by the first `signers` nodes. With `later` blocks,
  * they sign only the last of those.
  */
-export function certify(entry: Uint8Array, signers = round.quorum, later = 0): Uint8Array {
+export function certify(
+  entry: Uint8Array,
+  signers = round.quorum,
+  later = 0,
+  board = round.id,
+): Uint8Array {
   const [one, zeros] = [fromHex("0100000000000000"), (length: number) => new Uint8Array(length)];
   const header = concat(one, one, zeros(32), one, u32(1), leaf(entry));
   const descendants = new Uint8Array(later * header.length);
@@ -106,7 +111,7 @@ export function certify(entry: Uint8Array, signers = round.quorum, later = 0): U
     descendants.set(next, at * header.length);
     last = tagged("parmix v3 header", next);
   }
-  const message = voteMessage(round.id, 1n, 0n, last);
+  const message = voteMessage(board, 1n, 0n, last);
   const votes = Array.from({ length: signers }, (_, n) => concat(u16(n), sign(seed(n), message)));
   const certificate = concat(one, zeros(8), u32(signers), ...votes);
   const finality = concat(u32(later), descendants, certificate);
@@ -135,20 +140,3 @@ export function extension(cutoff_ms: number, signers: number[]) {
     signatures: signers.map((server) => ({ server, signature: signature(server) })),
   };
 }
-
-/** A final block that is dated at the opening, as a server shows it in a look-up. */
-export const opened = (() => {
-  const header = concat(
-    u64(1),
-    u64(1),
-    new Uint8Array(32),
-    u64(manifest.times.open_ms),
-    u32(0),
-    new Uint8Array(32),
-  );
-  const message = voteMessage(round.id, 1n, 0n, tagged("parmix v3 header", header));
-  const votes = Array.from({ length: round.quorum }, (_, n) =>
-    concat(u16(n), sign(seed(n), message)),
-  );
-  return toHex(concat(header, u32(0), u64(1), u64(0), u32(votes.length), ...votes));
-})();

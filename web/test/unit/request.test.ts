@@ -142,10 +142,10 @@ test("a reload of a page takes no more endless answers from a liar", async (t) =
 
 test("a reload forgets the counts if more servers are passed over than can be lying", (t) => {
   const stored = storage(t);
-  for (const unfinished of rememberedUnfinished(round).slice(0, 3)) unfinished.count = 5;
-  assert.equal(rememberedUnfinished(round)[0]!.count, 5);
-  rememberedUnfinished(round)[3]!.count = 5;
-  assert.equal(rememberedUnfinished(round)[0]!.count, 0);
+  for (const unfinished of rememberedUnfinished(round, 9).slice(0, 3)) unfinished.count = 5;
+  assert.equal(rememberedUnfinished(round, 9)[0]!.count, 5);
+  rememberedUnfinished(round, 9)[3]!.count = 5;
+  assert.equal(rememberedUnfinished(round, 9)[0]!.count, 0);
   assert.equal(stored.size, 0);
 });
 

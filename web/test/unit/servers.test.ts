@@ -11,8 +11,7 @@ import { SealedBallot } from "../../src/protocol/sealed.ts";
 import * as pretend from "../support/pretend.ts";
 import { type Reply, no, busy, ok, serve, wordOf } from "../support/serve.ts";
 
-const { FORM, certify, credential, key, keyBytes, manifest, opened, refusal, round, statement } =
-  pretend;
+const { FORM, certify, credential, key, keyBytes, manifest, refusal, round, statement } = pretend;
 
 const NEVER_MS = 120_000;
 /** Nothing times out, and nothing waits. */
@@ -105,7 +104,7 @@ test("a page that was built with the key asks for none, and checks it all the sa
 });
 
 test("a member has not voted only if T+1 servers say so, and has if one proves it", async (t) => {
-  const unused = (voting: string) => Response.json({ voting, now_ms: 0, opened }, { status: 404 });
+  const unused = (voting: string) => Response.json({ voting, now_ms: 0 }, { status: 404 });
   const anothers = { ...credential, member: credential.member + 1 };
   const foreign = certify(new SealedBallot(round, key, anothers, blankBallot(FORM)).cast());
   let [liar, honest]: (() => Reply)[] = [];
@@ -132,7 +131,7 @@ test("a credential is replaced or revoked only if T+1 servers say so", async (t)
   let [sayers, half] = [3, { version: 1, revoked: false }];
   serve(t, (server) => {
     const halves = [server < sayers ? half : { version: 0, revoked: false }];
-    return Response.json({ voting: "open", now_ms: 0, halves, opened }, { status: 404 });
+    return Response.json({ voting: "open", now_ms: 0, halves }, { status: 404 });
   });
   const lookUp = async (version = 0) => {
     const servers = new Servers(round, 0, TIMING);
@@ -218,7 +217,7 @@ test("T servers can neither announce an extension that they alone hold, nor hide
   const extension = pretend.extension(later, [0, 1, 2, 3, 4]);
   let holds = (server: number) => server < 3;
   serve(t, (server) => {
-    const answer = { round: toHex(round.id), voting: "open", now_ms: 0, opened };
+    const answer = { round: toHex(round.id), voting: "open", now_ms: 0 };
     return Response.json({ ...answer, ...(holds(server) && { extension }) }, { status: 404 });
   });
   const shown = async () => {

@@ -10,7 +10,7 @@ import { SealedBallot } from "../../src/protocol/sealed.ts";
 import * as pretend from "../support/pretend.ts";
 import { type Reply, busy, no, ok, serve, wordOf } from "../support/serve.ts";
 
-const { FORM, certify, credential, key, manifest, opened, refusal, round } = pretend;
+const { FORM, certify, credential, key, manifest, refusal, round } = pretend;
 
 const [TICK_MS, HEDGE_MS, HOUR_MS] = [25, 300, 3_600_000];
 const [CLOSE_MS, CUTOFF_MS] = [manifest.times.close_ms!, manifest.times.cutoff_ms];
@@ -21,10 +21,7 @@ const receipt = certify(submission);
 
 const unused = (more = {}) => {
   const halves = [{ version: 0, revoked: false }];
-  return Response.json(
-    { voting: "open", now_ms: Date.now(), halves, opened, ...more },
-    { status: 404 },
-  );
+  return Response.json({ voting: "open", now_ms: Date.now(), halves, ...more }, { status: 404 });
 };
 
 /** A member whose first server is number 0, and whose device shows `leftMs` before the close. */
@@ -107,7 +104,6 @@ test("no one server can turn a member away, or set the clock that they see, or m
   const lies = [
     { voting: "closed" },
     { voting: "not-open" },
-    { opened: undefined },
     { halves: [{ version: 0, revoked: true }] },
     { halves: [{ version: 1, revoked: false }] },
     { now_ms: CUTOFF_MS - 250 },
@@ -134,14 +130,15 @@ test("T servers cannot turn a member away, and T+1 can", async (t) => {
 });
 
 test("T servers cannot say that voting is open against the device's clock", async (t) => {
-  for (const [leftMs, truth] of [
-    [CLOSE_MS - manifest.times.open_ms + 5_000, "not-open"],
-    [-PERIOD_MS - 5_000, "closed"],
-  ] as const) {
-    const visit = new Visit(t, leftMs);
-    visit.reply = (server) => unused(server < 3 ? {} : { voting: truth });
-    assert.equal((await visit.lookUp()).found, truth);
-  }
+  const visit = new Visit(t, -PERIOD_MS - 5_000);
+  visit.reply = (server) => unused(server < 3 ? {} : { voting: "closed" });
+  assert.equal((await visit.lookUp()).found, "closed");
+});
+
+test("no number of servers takes back a certified opening", async (t) => {
+  const visit = new Visit(t);
+  visit.reply = (server) => unused(server < 8 ? { voting: "not-open" } : {});
+  assert.equal((await visit.lookUp()).found, "open");
 });
 
 test("silence brings in T more servers by the measured time, and always within a second", async (t) => {
@@ -298,21 +295,4 @@ test("a look-up goes past any number of failed servers", async (t) => {
       assert.equal((await visit.lookUp("quick", failed > 3 ? 15_000 : 1_000)).found, "voted");
     }
   }
-});
-
-test("no number of servers opens the vote without a proof, and one does with it", async (t) => {
-  const visit = new Visit(t);
-  const forged = opened.replace(/.$/, (last) => (last === "0" ? "1" : "0"));
-  visit.reply = (server) => unused({ opened: [undefined, "00", forged][server % 3] });
-  assert.equal((await visit.lookUp("cast", 20_000)).found, undefined);
-  assert.equal(visit.servers.hasOpened, false);
-  visit.reply = (server) => (server === 8 ? unused() : "down");
-  await visit.lookUp("cast");
-  assert.equal(visit.servers.hasOpened, true);
-});
-
-test("a ballot that waits for the proof of the opening reaches every server in each half period", async (t) => {
-  const visit = new Visit(t, 0);
-  visit.reply = silent;
-  assert.equal(new Set((await visit.lookUp("cast", PASS_MS)).asked).size, 9);
 });

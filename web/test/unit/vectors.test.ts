@@ -95,7 +95,12 @@ for (const { round, key, member, valid, invalid, not_least } of submissions) {
 }
 
 test("exactly the valid inclusion proofs hold", () => {
-  const committee = { id: fromHex(board.round), keys: board.keys.map(fromHex), quorum: 3 };
+  const committee = {
+    id: fromHex(board.round),
+    board: fromHex(board.round),
+    keys: board.keys.map(fromHex),
+    quorum: 3,
+  };
   for (const { entry, inclusion, valid, about } of board.inclusions) {
     const proven = attempt(() => checkInclusion(committee, fromHex(entry), fromHex(inclusion)));
     assert.equal(proven !== undefined, valid, about);

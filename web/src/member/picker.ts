@@ -1,0 +1,57 @@
+// Choosing among the rounds that a register has held.
+
+import { fromHex, toHex } from "../crypto/bytes.ts";
+import type { RegisterServers } from "../net/register.ts";
+import type { ListedRound } from "../protocol/api.ts";
+import type { Round } from "../protocol/round.ts";
+import { type Child, fill, h, note } from "../ui/dom.ts";
+import { working } from "./screen.ts";
+import { t } from "./text.ts";
+
+/** The rounds that have opened, oldest first, if T+1 servers agree on them. */
+export const openedRounds = async (register: RegisterServers) =>
+  (await register.rounds())?.filter(({ has_opened }) => has_opened);
+
+/** It is folded, and asks the servers only once it is opened. It shows whatever `chosen` returns. */
+export function roundPicker(
+  register: RegisterServers,
+  shown: Round | undefined,
+  chosen: (round: Round) => Child | void,
+): HTMLElement {
+  const [list, detail] = [h("div", { role: "status" }), h("div")];
+  let fetching = new AbortController();
+  const choose = async (id: string) => {
+    fetching.abort();
+    const { signal } = (fetching = new AbortController());
+    fill(detail, working(t("news.asking")));
+    const round = await register.round(fromHex(id), signal);
+    if (signal.aborted || !detail.isConnected) return;
+    fill(detail, chosen(round!) ?? undefined);
+    detail.querySelector("h2")?.focus();
+  };
+  const item = ({ id, title }: ListedRound) =>
+    h(
+      "button",
+      { type: "button", class: "plain", dir: "auto", click: () => void choose(id) },
+      title ?? id.slice(0, 16),
+    );
+  const toggle = async () => {
+    if (!fold.open) return;
+    fill(list, working(t("news.asking")));
+    const others = (await openedRounds(register))?.filter(
+      ({ id }) => !shown || id !== toHex(shown.id),
+    );
+    if (!others) fill(list, note("warn", t("news.unclear")));
+    else if (others.length === 0) fill(list, h("p", {}, t("others.none")));
+    else fill(list, h("div", { class: "actions" }, others.reverse().map(item)));
+  };
+  const summary = h("summary", {}, t("others.title"));
+  const fold = h(
+    "details",
+    { class: "others", toggle: () => void toggle() },
+    summary,
+    list,
+    detail,
+  );
+  return fold;
+}

@@ -1,0 +1,65 @@
+// What a page asks of a register's servers: which rounds it has, and their manifests.
+
+import { toHex } from "../crypto/bytes.ts";
+import { type ListedRound, type RegisterStatus, isHeld } from "../protocol/api.ts";
+import { MOST_MANIFEST_BYTES, type Register, roundOf } from "../protocol/register.ts";
+import type { Round } from "../protocol/round.ts";
+import { type Errand, deliver } from "./delivery.ts";
+import { ReceiptLimit, type Unfinished, request } from "./request.ts";
+import { Schedule, orderOf } from "./schedule.ts";
+import { type Panel, survey } from "./survey.ts";
+import { DEFAULT_CLOSING_MS, TIMING } from "./timing.ts";
+import { rememberedUnfinished } from "./unfinished.ts";
+
+export class RegisterServers implements Panel {
+  readonly urls: string[];
+  readonly unfinished: Unfinished[];
+  readonly order: number[];
+  readonly threshold: number;
+  readonly receiptLimit: ReceiptLimit;
+  readonly #rounds = new Map<string, Round>();
+
+  /** It needs no request for the round that is `ready`. */
+  constructor(
+    readonly register: Register,
+    private readonly member: number,
+    ready?: Round,
+    readonly timing = TIMING,
+  ) {
+    [this.urls, this.threshold] = [register.urls, register.threshold];
+    this.unfinished = rememberedUnfinished({ ...register, board: register.id }, this.urls.length);
+    this.order = orderOf(member, this.urls.length);
+    this.receiptLimit = new ReceiptLimit(this.threshold);
+    if (ready) this.#rounds.set(toHex(ready.id), ready);
+  }
+
+  /** The round with this id. It asks until a server gives its manifest, or it is `stopped`. */
+  async round(id: Uint8Array, stopped: AbortSignal, first?: number): Promise<Round | undefined> {
+    const [{ register, urls, unfinished, threshold, timing }, name] = [this, toHex(id)];
+    const errand: Errand<Round> = {
+      send: (server, cancelled) => {
+        const [url, limit] = [
+          `${urls[server]}/v1/files/${name}`,
+          { mostBytes: MOST_MANIFEST_BYTES },
+        ];
+        return request(url, limit, timing.timeoutMs, cancelled, unfinished[server]);
+      },
+      judge: ({ answer }) => roundOf(register, answer.bytes, id),
+      closeInMs: () => Infinity,
+    };
+    const order = orderOf(this.member, urls.length, first);
+    const plan = { order, threshold, closingMs: DEFAULT_CLOSING_MS, hedgeMs: timing.silenceMs };
+    const round =
+      this.#rounds.get(name) ?? (await deliver(new Schedule(plan, timing), errand, stopped));
+    if (round) this.#rounds.set(name, round);
+    return round;
+  }
+
+  /** The rounds that are approved and not withdrawn, oldest first, if T+1 servers list the same. */
+  async rounds(): Promise<ListedRound[] | undefined> {
+    const gist = ({ rounds }: RegisterStatus) =>
+      JSON.stringify(rounds.filter(isHeld).map((it) => [it.id, it.title, it.has_opened]));
+    const { agreed } = await survey(this, "/v1/status", gist, this.timing.lookUpMs);
+    return agreed?.rounds.filter(isHeld);
+  }
+}

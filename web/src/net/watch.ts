@@ -1,0 +1,180 @@
+// Following a register: each opening, a chair's earlier close, and each result. See docs/spec-clients.md.
+//
+// The page keeps a request waiting at each of T+1 servers, so T of them can hide nothing, and nobody polls.
+
+import { ensure, equalBytes, fromHex } from "../crypto/bytes.ts";
+import type { Opening } from "../protocol/api.ts";
+import { checkClose, checkOpening } from "../protocol/receipt.ts";
+import type { RegisterServers } from "./register.ts";
+import { type Answer, NOT_FOUND, OK, json, request } from "./request.ts";
+
+/** What an answer's `news` says of the latest round. */
+const [OPEN, CLOSED_EARLY, DECIDED] = [0, 1, 2];
+/** The most that a `Retry-After` can make the page wait for one server. */
+const LONGEST_WAIT_MS = 60_000;
+
+/** The highest certified opening, and what has become of its round. */
+export interface Latest {
+  /** 0 until a round has opened. */
+  stage: number;
+  round?: Uint8Array;
+  /** The certified close that a chair has set. */
+  closeMs?: number;
+  /** The servers that say that the round has a result, or is aborted. */
+  decidedBy: Set<number>;
+}
+
+export class Watch {
+  latest: Latest = { stage: 0, decidedBy: new Set() };
+  /** When each server last answered. */
+  readonly #heardMs = new Map<number, number>();
+  /** The servers that were of no use: until when each is left alone, and how long that pause is. */
+  readonly #pauses = new Map<number, { untilMs: number; lengthMs: number }>();
+  readonly #sleepers = new Set<() => void>();
+  #running: AbortController | undefined;
+
+  /** `changed` is called after each answer, as long as T+1 servers have answered lately. */
+  constructor(
+    private readonly servers: RegisterServers,
+    private readonly changed: () => void,
+  ) {}
+
+  /** An old opening has a true certificate too. Only T+1 fresh answers show that there is no later one. */
+  get isCurrent(): boolean {
+    const { order, threshold } = this.servers;
+    return order.filter((server) => this.#isFresh(server)).length >= threshold;
+  }
+
+  /** The first server in the member's order that answers, and so the one to ask next. */
+  get first(): number | undefined {
+    return this.servers.order.find((server) => this.#isFresh(server));
+  }
+
+  get isDecided(): boolean {
+    return this.latest.decidedBy.size >= this.servers.threshold;
+  }
+
+  start(): void {
+    if (this.#running) return;
+    const [{ signal }, idle] = [(this.#running = new AbortController()), [...this.servers.order]];
+    for (let post = 0; post < this.servers.threshold; post++) void this.#keep(post, idle, signal);
+  }
+
+  stop(): void {
+    this.#running?.abort();
+    this.#running = undefined;
+    this.#heardMs.clear();
+  }
+
+  #isFresh(server: number): boolean {
+    const heardMs = this.#heardMs.get(server) ?? -Infinity;
+    return performance.now() - heardMs < this.servers.timing.timeoutMs;
+  }
+
+  /** Whether a server has said its part of something that still needs the word of others. */
+  #hasSpoken(server: number): boolean {
+    if (!this.isCurrent) return this.#isFresh(server);
+    return !this.isDecided && this.latest.decidedBy.has(server);
+  }
+
+  /** Keeps one request waiting, at one of the `idle` servers. */
+  async #keep(post: number, idle: number[], stopped: AbortSignal): Promise<void> {
+    const { silenceMs } = this.servers.timing;
+    const isReady = (server: number) =>
+      !this.#hasSpoken(server) && (this.#pauses.get(server)?.untilMs ?? 0) <= performance.now();
+    while (!stopped.aborted) {
+      const server = idle.find(isReady);
+      if (server === undefined) {
+        await this.#sleep(silenceMs);
+        continue;
+      }
+      idle.splice(idle.indexOf(server), 1);
+      const wasCurrent = this.isCurrent;
+      const isOfUse = await this.#ask(server, stopped);
+      // The other answers are usually on their way, and a further server would cost a connection.
+      const untilMs = performance.now() + silenceMs;
+      while (isOfUse && this.#hasSpoken(server) && performance.now() < untilMs) {
+        await this.#sleep(untilMs - performance.now());
+      }
+      // One request goes round all the servers, in case the one honest server of the T+1 is behind.
+      if (isOfUse && !(post === 0 && wasCurrent)) idle.unshift(server);
+      else idle.push(server);
+    }
+  }
+
+  /** Returns whether the server told something new, or held the request as it should. */
+  async #ask(server: number, stopped: AbortSignal): Promise<boolean> {
+    const { urls, unfinished, timing } = this.servers;
+    const [{ stage, closeMs }, mayWait, startMs] = [this.latest, this.isCurrent, performance.now()];
+    const news = this.isDecided ? DECIDED : closeMs ? CLOSED_EARLY : OPEN;
+    // A page that has just loaded has a further question only for its first server.
+    const atOnce = server === this.servers.order[0] ? "?keep" : "";
+    const url = `${urls[server]}/v1/opening${mayWait ? `?after=${stage}&news=${news}&keep` : atOnce}`;
+    let [isOfUse, isTrue, waitMs] = [false, false, 0];
+    try {
+      const limit = this.servers.receiptLimit.of(server);
+      const answer = await request(url, limit, timing.timeoutMs, stopped, unfinished[server]);
+      if (stopped.aborted) return false;
+      waitMs = Math.min(answer.retryMs ?? 0, LONGEST_WAIT_MS);
+      const said = this.#take(server, answer);
+      const isNew = said.stage > stage || (said.stage === stage && said.news > news);
+      isOfUse = !mayWait || isNew || performance.now() - startMs > timing.lookUpMs;
+      isTrue = true;
+    } catch {
+      if (stopped.aborted) return false;
+    }
+    if (!isOfUse) this.#pause(server, waitMs);
+    else if (mayWait) this.#pauses.delete(server);
+    if (!isTrue) return false;
+    this.#heardMs.set(server, performance.now());
+    for (const wake of this.#sleepers) wake();
+    if (this.isCurrent) this.changed();
+    return isOfUse;
+  }
+
+  /** Learns from an answer, and returns how far it shows the register to be. It throws on a false one. */
+  #take(server: number, answer: Answer): { stage: number; news: number } {
+    if (answer.status === NOT_FOUND) return { stage: 0, news: OPEN };
+    ensure(answer.status === OK, "no answer");
+    const { register } = this.servers;
+    const chainOf = (id: Uint8Array) => ({ ...register, id, board: register.id });
+    const { stage, round, receipt, close, news } = json<Opening>(answer);
+    ensure(Number.isSafeInteger(stage) && stage > 0, "not an opening");
+    if (stage > this.latest.stage) {
+      const id = fromHex(round);
+      // Every entry is also in a whole block, which the register's own id would certify with no marker.
+      ensure(id.length === register.id.length && !equalBytes(id, register.id), "not a round");
+      ensure(checkOpening(chainOf(id), fromHex(receipt!)) === stage, "it is of another stage");
+      this.latest = { stage, round: id, decidedBy: new Set() };
+    }
+    const { latest } = this;
+    if (stage < latest.stage) return { stage, news: OPEN };
+    if (close) latest.closeMs ??= checkClose(chainOf(latest.round!), fromHex(close));
+    if (news === DECIDED) latest.decidedBy.add(server);
+    return { stage, news: news === DECIDED ? DECIDED : close ? CLOSED_EARLY : OPEN };
+  }
+
+  /** The pause is the server's own, so that a liar's failures hold up no other request. */
+  #pause(server: number, leastMs: number): void {
+    const { shortestPauseMs, patienceMs } = this.servers.timing;
+    const lengthMs = Math.min(
+      2 * (this.#pauses.get(server)?.lengthMs ?? shortestPauseMs / 2),
+      patienceMs,
+    );
+    const untilMs = performance.now() + Math.max(lengthMs, leastMs) * (1 + Math.random() / 2);
+    this.#pauses.set(server, { untilMs, lengthMs });
+  }
+
+  /** Ends early at the next answer. */
+  #sleep(ms: number): Promise<void> {
+    return new Promise((woken) => {
+      const wake = () => {
+        clearTimeout(timer);
+        this.#sleepers.delete(wake);
+        woken();
+      };
+      const timer = setTimeout(wake, ms);
+      this.#sleepers.add(wake);
+    });
+  }
+}

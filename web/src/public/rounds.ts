@@ -1,0 +1,20 @@
+// The rounds of a register, as links to their own public pages on this node.
+
+import { type RegisterStatus, isHeld } from "../protocol/api.ts";
+import { type Child, foreign, h } from "../ui/dom.ts";
+import { t } from "./text.ts";
+
+export function roundList({ rounds }: RegisterStatus): Child {
+  const items = rounds.filter(isHeld).map(({ name, title, standing }) => {
+    const link = h("a", { href: `../../rounds/${name}/` }, foreign(title ?? name!));
+    const state = standing === "approved" || standing === "open" ? standing : "over";
+    return h("li", {}, link, " – ", t(`rounds.${state}`));
+  });
+  return items.length > 0
+    ? h("ol", { class: "card rounds", reversed: true }, items.reverse())
+    : h("p", {}, t("rounds.none"));
+}
+
+/** The way from a round's page to that list. */
+export const registerLink = (register: string): Child =>
+  h("p", {}, h("a", { href: `../../registers/${register.slice(0, 16)}/` }, t("rounds.title")));
