@@ -5,6 +5,7 @@
 //! open yet, not there yet, or catching up.
 
 pub mod bundle;
+pub mod register;
 pub mod shortage;
 pub mod traffic;
 

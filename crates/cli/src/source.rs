@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use parmix_client::{Client, Options};
+use parmix_client::{Client, Error, Options};
 use parmix_crypto::RoundId;
 use parmix_protocol::Round;
 
@@ -17,7 +17,7 @@ pub struct RoundLocation {
     /// The round's manifest.json, which lists every node. Without this or --url, the one in this folder
     #[arg(long, value_name = "FILE", conflicts_with = "url")]
     pub manifest: Option<PathBuf>,
-    /// A node to get the manifest from, or the round's address on one; may be repeated
+    /// A node to get the manifest from, or the round's or its register's address on one; may be repeated
     #[arg(long)]
     pub url: Vec<String>,
 }
@@ -27,7 +27,8 @@ pub struct RoundLocation {
 pub struct NamedRoundLocation {
     #[command(flatten)]
     source: RoundLocation,
-    /// The round's whole id; without it, --url must be the round's address, and that node is believed
+    /// The round's whole id; without it, --url must be the round's address, or its register's for the latest round, and
+    /// that node is believed
     #[arg(long, value_name = "ID")]
     round: Option<RoundId>,
 }
@@ -44,7 +45,15 @@ impl RoundLocation {
         if self.url.is_empty() {
             bail!("say where the round is, with --manifest FILE or --url URL");
         }
-        Ok(Client::connect(id, &self.url, options).await?)
+        match Client::connect(id, &self.url, options).await {
+            Err(Error::WhichRound(rounds)) if !rounds.is_empty() => {
+                bail!(
+                    "{}\nGive it with --round, or give that round's --manifest.",
+                    Error::WhichRound(rounds)
+                )
+            }
+            connected => Ok(connected?),
+        }
     }
 }
 

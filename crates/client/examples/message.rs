@@ -15,7 +15,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let [_, url, message] = Vec::from_iter(env::args()).try_into().or(Err("give URL MESSAGE"))?;
     let credential: Credential = io::read_to_string(io::stdin())?.parse()?;
 
-    // The credential names the round, so the node at `url` need not be trusted.
+    // The credential names the register, so the node at `url` need not be trusted.
     let options = Options { patience: Duration::from_secs(24 * 3600), ..Options::default() };
     let client = Client::connect(Some(credential.round()), &[url], options).await?;
 

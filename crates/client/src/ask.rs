@@ -6,6 +6,7 @@ use std::{
 };
 
 use parmix_crypto::ServerId;
+use parmix_protocol::manifest::Manifest;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -89,9 +90,12 @@ impl Client {
 
     /// By the clock that is furthest ahead, so that a liar can only make the client hurry.
     fn until_close_ms(&self) -> i64 {
-        let times = &self.round().manifest().times;
+        let Manifest { times, series, .. } = self.round().manifest();
         let now_ms = self.device_ms().saturating_add(self.0.told.most_ahead_ms.load(Relaxed));
-        signed(times.cutoff_ms - times.closing_ms()).saturating_sub(now_ms)
+        // This client does not hear a chair's close, so it takes the earliest that the chair could set.
+        let earliest_ms =
+            series.as_ref().map(|series| times.open_ms.saturating_add(series.least_window_ms));
+        signed(earliest_ms.unwrap_or(times.cutoff_ms - times.closing_ms())).saturating_sub(now_ms)
     }
 
     fn device_ms(&self) -> i64 {

@@ -2,24 +2,30 @@
 
 use std::{
     collections::HashSet,
-    sync::{Arc, atomic::AtomicI64},
+    sync::{Arc, OnceLock, atomic::AtomicI64},
     time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use parmix_crypto::{Digest, PublicKey, RoundId};
-use parmix_protocol::{Receipt, Round, Submission, chain::NodeId, manifest::MAX_MANIFEST_BYTES};
+use parmix_protocol::{
+    Receipt, Round, Submission,
+    chain::NodeId,
+    manifest::MAX_MANIFEST_BYTES,
+    register::{Register, RegisterId},
+};
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::timeout,
 };
 
 use crate::{
-    Error, Failures, NodeError, Options,
+    Error, Failures, NodeError, Options, RegisterClient, RoundKey,
     http::{Answer, Endpoint},
     outbox::Outbox,
     receipt_limit::ReceiptLimit,
+    register::{Address, register_from},
 };
 
 /// How far the times that servers have told were from the device's clock.
@@ -39,7 +45,9 @@ pub(crate) struct Shared {
     pub round: Arc<Round>,
     pub nodes: Vec<Endpoint>,
     pub options: Options,
-    pub key: OnceCell<PublicKey>,
+    pub key: OnceCell<RoundKey>,
+    /// The register, once the manifest is known to fit it.
+    pub register: OnceLock<Arc<Register>>,
     /// One for each server.
     pub outboxes: Vec<Arc<Outbox>>,
     pub told: ToldTimes,
@@ -69,6 +77,7 @@ impl Client {
             nodes,
             options,
             key,
+            register: OnceLock::new(),
             outboxes,
             told,
             under_way,
@@ -79,16 +88,47 @@ impl Client {
 
     /// Gets the manifest of round `id` from any of `urls`, and from then on uses its addresses.
     ///
-    /// Without an id, they must be the round's own addresses, and this takes the first node's word for it.
+    /// The id may also be a register's, as in a [`Credential`](crate::Credential). It then means the round whose own
+    /// address is given, or else the register's only one. If that is not clear, the error lists the rounds.
+    ///
+    /// Without an id, this takes the first node's word. The addresses must then be the round's own, or a
+    /// register's, which stands for its latest round.
     pub async fn connect(
         id: Option<RoundId>,
         urls: &[String],
         options: Options,
     ) -> Result<Self, Error> {
         let nodes = Endpoint::all(urls, &options)?;
-        let ask = |node| manifest_from(node, id);
-        let round = first_good(&nodes, options.hedge, 1, ask).await;
-        Self::new(Arc::new(round.map_err(|failures| failures.of("the manifest"))?), vec![], options)
+        let found = first_good(&nodes, options.hedge, 1, |node| find(node, id)).await;
+        let (register, name) = match found.map_err(|failures| failures.of("the manifest"))? {
+            Found::Round(round) => return Self::new(round, vec![], options),
+            Found::Register(register, name) => (register, name),
+        };
+        let register = RegisterClient::new(register, vec![], options)?;
+        let rounds = register.rounds().await?;
+        let is_guess = id.is_some() && name.is_none();
+        let meant = match (name, &rounds[..]) {
+            (Some(name), _) => rounds.iter().find(|round| round.name == name),
+            // Answers that were written for a round could mean other options in its correction.
+            (None, [only]) if !only.is_correction => Some(only),
+            _ if is_guess => None,
+            _ => rounds.iter().rfind(|round| round.has_opened).or(rounds.last()),
+        };
+        if let Some(meant) = meant {
+            let client = register.round(meant.id).await?;
+            // A chair may call any vote first.
+            if !(is_guess && client.round().manifest().series.is_some()) {
+                return Ok(client);
+            }
+        }
+        Err(Error::WhichRound(rounds))
+    }
+
+    /// Keeps the register that the manifest names, if the manifest fits it.
+    pub(crate) fn keep_register(&self, register: Arc<Register>) -> Result<(), Error> {
+        register.fits(self.round().manifest()).map_err(|why| Error::Misfit(why.to_string()))?;
+        self.0.register.get_or_init(|| register);
+        Ok(())
     }
 
     /// The round.
@@ -98,8 +138,9 @@ impl Client {
 
     /// The encryption key, checked against its certificate. It is fetched once. The key exists before voting opens, so
     /// to sign a ballot take it from [`opening`](Self::opening).
-    pub async fn key(&self) -> Result<&PublicKey, Error> {
-        let fetch = || async { Ok(self.certified_key().await?.0) };
+    pub async fn key(&self) -> Result<&RoundKey, Error> {
+        let fetch =
+            || async { Ok(RoundKey::new(self.round().id(), self.certified_key().await?.0)) };
         self.0.key.get_or_try_init(fetch).await
     }
 
@@ -140,6 +181,32 @@ impl Client {
     }
 }
 
+/// What an id or an address names.
+enum Found<'a> {
+    Round(Arc<Round>),
+    /// With the name of a round, if the address has one.
+    Register(Arc<Register>, Option<&'a str>),
+}
+
+async fn find(node: &Endpoint, id: Option<RoundId>) -> Result<Found<'_>, NodeError> {
+    let Address { host, round: name, register } = Address::of(&node.url);
+    let round = match (register, id) {
+        (Some(_), None) => {
+            return Ok(Found::Register(register_from(node, None).await?.into(), None));
+        }
+        (Some(_), Some(_)) => manifest_from(&node.at(host.to_owned()), id).await,
+        (None, _) => manifest_from(node, id).await,
+    };
+    match (round, id) {
+        (Ok(round), _) => Ok(Found::Round(round.into())),
+        (Err(fault @ (NodeError::Declined { .. } | NodeError::False(_))), Some(id)) => {
+            let register = register_from(node, Some(RegisterId(id.0))).await.or(Err(fault))?;
+            Ok(Found::Register(register.into(), name))
+        }
+        (Err(fault), _) => Err(fault),
+    }
+}
+
 async fn manifest_from(node: &Endpoint, id: Option<RoundId>) -> Result<Round, NodeError> {
     // A round's own address ignores the query. A host's needs it.
     let path = id.map_or("/v1/manifest".into(), |id| format!("/v1/manifest?round={id}"));
@@ -153,7 +220,7 @@ async fn manifest_from(node: &Endpoint, id: Option<RoundId>) -> Result<Round, No
 
 /// Asks each node once, in order, moving on after a fault or after `hedge` without an answer. It keeps
 /// at least `when_slow` requests open once it has waited that long.
-async fn first_good<'a, T, F: Future<Output = Result<T, NodeError>>>(
+pub(crate) async fn first_good<'a, T, F: Future<Output = Result<T, NodeError>>>(
     nodes: &'a [Endpoint],
     hedge: Duration,
     when_slow: usize,

@@ -1,13 +1,13 @@
 //! What a member is sent: a link, and a code to type. Section 3.3 of the specification has both.
 
-use std::{fmt, str::FromStr, sync::LazyLock};
+use std::{fmt, ops::Deref, str::FromStr, sync::LazyLock};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use data_encoding::{Encoding, Specification};
 use icu_normalizer::DecomposingNormalizerBorrowed;
 use parmix_crypto::{Digest, MemberId, PublicKey, RoundId, sign::SigningKey, submission::encrypt};
-use parmix_protocol::{IssuerId, MAX_VERSION, Submission};
+use parmix_protocol::{IssuerId, MAX_VERSION, Round, Submission};
 use percent_encoding::percent_decode_str;
 use zeroize::Zeroizing;
 
@@ -31,7 +31,35 @@ static CODE: LazyLock<Encoding> = LazyLock::new(|| {
     code.encoding().expect("the alphabet has 32 distinct letters")
 });
 
-/// What one issuer sends a member. With one issuer, it is the right to submit once in one round. With two, it
+/// The id that a round's codes and links name: the first register of its line, or in version 3 the round itself.
+pub fn named_by_codes(round: &Round) -> RoundId {
+    round.line().map_or(round.id(), |line| line.as_round())
+}
+
+/// A round's encryption key, together with that round. A ballot is signed for the round whose key encrypts it.
+#[derive(Clone, Debug)]
+pub struct RoundKey {
+    round: RoundId,
+    key: PublicKey,
+}
+
+impl RoundKey {
+    /// Nothing checks that `key` is the round's. [`Client::opening`](crate::Client::opening) gives one that is.
+    pub fn new(round: RoundId, key: PublicKey) -> Self {
+        Self { round, key }
+    }
+}
+
+impl Deref for RoundKey {
+    type Target = PublicKey;
+
+    fn deref(&self) -> &PublicKey {
+        &self.key
+    }
+}
+
+/// What one issuer sends a member. With one issuer, it is the right to submit once in each round of a register.
+/// With two, it
 /// is half of that right: see [`Credential::submission_with`].
 #[derive(Clone)]
 pub struct Credential {
@@ -53,7 +81,7 @@ pub enum BadCredential {
 }
 
 impl Credential {
-    /// Reads a typed code, in any case, with or without spaces and dashes.
+    /// Reads a typed code, in any case, with or without spaces and dashes. `round` is what [`named_by_codes`] gives.
     pub fn from_code(round: RoundId, text: &str) -> Result<Self, BadCredential> {
         let letters = plain_letters(text).filter(|it| it.is_alphanumeric());
         let letters = Zeroizing::new(String::from_iter(letters.flat_map(char::to_uppercase)));
@@ -61,7 +89,7 @@ impl Credential {
         Self::from_bytes(round, &Zeroizing::new(bytes), CODE_CHECK_LEN).ok_or(BadCredential::Code)
     }
 
-    /// The round that it is for.
+    /// The id that it names, which since version 4 is a register's: see [`named_by_codes`].
     pub fn round(&self) -> RoundId {
         self.round
     }
@@ -91,7 +119,7 @@ impl Credential {
     /// Take `key` from [`Client::opening`](crate::Client::opening), so that nothing is signed before the opening.
     pub fn submission(
         &self,
-        key: &PublicKey,
+        key: &RoundKey,
         plaintext: &[u8],
         seed: &[u8; 32],
     ) -> parmix_crypto::Result<Bytes> {
@@ -102,15 +130,15 @@ impl Credential {
     pub fn submission_with(
         &self,
         other: Option<&Self>,
-        key: &PublicKey,
+        key: &RoundKey,
         plaintext: &[u8],
         seed: &[u8; 32],
     ) -> parmix_crypto::Result<Bytes> {
         let mut halves = Vec::from_iter([self].into_iter().chain(other));
         halves.sort_by_key(|half| half.issuer);
         let halves = Vec::from_iter(halves.iter().map(|half| (half.version, half.signing_key())));
-        let body = encrypt(self.round, key, self.member, plaintext, seed)?;
-        Ok(Submission::sign_with(self.round, self.member, &halves, &body))
+        let body = encrypt(key.round, key, self.member, plaintext, seed)?;
+        Ok(Submission::sign_with(key.round, self.member, &halves, &body))
     }
 
     /// What follows the `#` of a link: 72 characters. It is secret, which is why there is no `Display`.

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, fmt};
 
+use crate::ListedRound;
+
 const MAX_EXCERPT_CHARS: usize = 500;
 
 /// Why one node's answer was of no use. Another node may do better.
@@ -41,12 +43,33 @@ pub enum Error {
         /// What each node did instead.
         failures: Failures,
     },
+    /// A code serves every round of its register, so it does not say which one is meant.
+    #[error("{}", choice_among(.0))]
+    WhichRound(Vec<ListedRound>),
+    /// The manifest names a register whose board would never approve it.
+    #[error("this manifest is false ({0}); get it again from the organiser")]
+    Misfit(String),
     /// This machine cannot make requests.
     #[error("cannot set up HTTPS ({0}); check this machine's CA certificates")]
     Setup(String),
     /// The record could not be written.
     #[error(transparent)]
     Record(#[from] parmix_record::Error),
+}
+
+fn choice_among(rounds: &[ListedRound]) -> String {
+    if rounds.is_empty() {
+        return "the servers have approved no such round yet; try again later".into();
+    }
+    let mut words = "say which of the register's rounds you mean, by its id:".to_owned();
+    for ListedRound { id, title, is_correction, .. } in rounds {
+        words += &format!(
+            "\n  {id}  {}{}",
+            excerpt(title),
+            if *is_correction { " (corrected)" } else { "" }
+        );
+    }
+    words
 }
 
 impl NodeError {

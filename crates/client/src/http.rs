@@ -85,6 +85,16 @@ impl Endpoint {
         Ok(urls.iter().enumerate().map(endpoint).collect())
     }
 
+    /// The same connections, for another address on that node.
+    pub fn at(&self, url: String) -> Self {
+        Self { url, ..self.clone() }
+    }
+
+    /// The same, for a request that the node may hold for so long.
+    pub fn waiting(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
     /// A PUT with the organiser's pass, which may take as long as `patience`.
     pub async fn upload(
         &self,

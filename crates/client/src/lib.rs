@@ -1,8 +1,8 @@
 //! Submit to a parmix round, check a receipt and follow the round.
 //!
-//! A [`Client`] starts from the round's id, which is in every [`Credential`], and trusts no single
-//! server. Whatever it returns was checked against that id, but for a [`Client::status`], which is
-//! one node's word.
+//! A [`Client`] starts from a round's id, or from the register's that is in every [`Credential`], and trusts no
+//! single server. Whatever it returns was checked against that id, but for a [`Client::status`], which is
+//! one node's word. Where a register holds several votes, a [`RegisterClient`] lists them and finds the open one.
 //!
 //! Casting a ballot needs a running round, so this example is only compiled:
 //!
@@ -43,13 +43,14 @@ mod options;
 mod outbox;
 mod overview;
 mod receipt_limit;
+mod register;
 pub mod schedule;
 mod slots;
 mod statements;
 mod submit;
 
 pub use client::Client;
-pub use credential::{BadCredential, Credential};
+pub use credential::{BadCredential, Credential, RoundKey, named_by_codes};
 pub use download::Fetched;
 pub use error::{Error, Failures, NodeError, excerpt, printable};
 pub use federation::FederationClient;
@@ -57,5 +58,6 @@ pub use given_up::GivenUp;
 pub use issuer::Issuer;
 pub use opening::{Opening, check_opened};
 pub use options::Options;
+pub use register::{ListedRound, Opened, RegisterClient};
 pub use slots::Slot;
 pub use submit::{Outcome, check_refusal};

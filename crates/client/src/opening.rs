@@ -1,23 +1,24 @@
 //! The proof that voting has opened, without which nothing may be signed.
 //!
 //! A server could keep a ballot that was signed earlier, and cast it once the member has changed their mind. No clock
-//! can show the opening, since the device's may be wrong and a server's may lie. A final block's date can.
+//! can show the opening, since the device's may be wrong and a server's may lie. The board's certificate can.
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
 use data_encoding::HEXLOWER_PERMISSIVE;
 use parmix_api::{NoBallot, Voting};
-use parmix_crypto::{MemberId, PublicKey, ServerId};
+use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::{
-    Receipt, Round,
+    Entry, Receipt, Round,
     chain::{Finality, Header},
 };
 use reqwest::StatusCode;
 
 use crate::{
-    Client, Error, NodeError,
+    Client, Error, NodeError, RoundKey,
     ask::millis,
     http::Answer,
+    register::parse_register,
     schedule::{LOOK_UP_HEDGE_MS, Plan},
 };
 
@@ -27,7 +28,7 @@ pub enum Opening<'a> {
     /// A final block proves that voting has opened.
     Proved {
         /// The encryption key, checked against its certificate.
-        key: &'a PublicKey,
+        key: &'a RoundKey,
         /// A server that has just answered, and so is the one to send to first.
         server: ServerId,
     },
@@ -42,11 +43,22 @@ pub enum Opening<'a> {
 
 /// Checks `opened`, from a look-up's answer.
 pub fn check_opened(round: &Round, opened: &str) -> Result<(), NodeError> {
+    // On a register, a round may wait past its date for another to close, so only the entry itself will do.
+    if round.manifest().register.is_some() {
+        let Receipt { entry, inclusion } = receipt_in(opened)?;
+        Entry::stage_of_opening(&entry).ok_or_else(|| NodeError::lie("it is not an opening"))?;
+        return inclusion.verify(round.committee(), &entry).map_err(NodeError::lie);
+    }
     let bytes = HEXLOWER_PERMISSIVE.decode(opened.as_bytes()).map_err(NodeError::lie)?;
     let (header, finality): (Header, Finality) =
         borsh::from_slice(&bytes).map_err(NodeError::lie)?;
     check_date(round, &header)?;
     finality.verify(round.committee(), &header).map_err(NodeError::lie)
+}
+
+pub(crate) fn receipt_in(hex: &str) -> Result<Receipt, NodeError> {
+    let bytes = HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).map_err(NodeError::lie)?;
+    Receipt::from_bytes(&bytes).map_err(NodeError::lie)
 }
 
 fn check_date(round: &Round, header: &Header) -> Result<(), NodeError> {
@@ -103,6 +115,16 @@ impl Client {
                 return Ok(Opening::NotYet { left: Duration::from_millis(left_ms) });
             }
         };
+        // A link names only the register. A manifest with other nodes could certify an opening and a key of its own.
+        if let (id @ Some(_), None) = (round.manifest().register, self.0.register.get()) {
+            let judge = |_, answer: Answer| {
+                Ok(Ok::<_, Infallible>(parse_register(&answer.accepted()?, id)?))
+            };
+            let ask = |server| self.get(server, "/v1/register?keep");
+            let found = self.ask_by_plan(plan(server), &mut stop, ask, judge).await;
+            let (_, Ok(register)) = found.map_err(|failures| failures.of("the register"))?;
+            self.keep_register(register.into())?;
+        }
         if let Some(key) = self.0.key.get() {
             return Ok(Opening::Proved { key, server });
         }
@@ -111,6 +133,7 @@ impl Client {
         let found =
             self.ask_by_plan(plan(server), stop, |server| self.get(server, "/v1/key?keep"), judge);
         let (server, Ok(key)) = found.await.map_err(|failures| failures.of("a certified key"))?;
+        let key = RoundKey::new(round.id(), key);
         Ok(Opening::Proved { key: self.0.key.get_or_init(|| async { key }).await, server })
     }
 

@@ -274,7 +274,7 @@ impl Rehearsal {
         if let Some(node) = ready.filter(|_| !self.is_attached) {
             ensure!(self.has_each_bad_deal(node).await, Late("each bad deal was on the board"));
         }
-        Ok(self.client.key().await?.clone())
+        Ok(PublicKey::clone(self.client.key().await?))
     }
 
     /// Whether the servers that only cheat in their deal have dealt. After the deadline for dealing the key is made

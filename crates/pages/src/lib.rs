@@ -10,7 +10,7 @@ mod page;
 mod translation;
 
 pub use hosts::{BadHost, Hosts};
-pub use page::{Extras, Page, sha256};
+pub use page::{Basis, Extras, Page, sha256};
 pub use translation::{
     BadTranslation, Translations, Words, check_translation, english, untranslated,
 };

@@ -1,10 +1,14 @@
-//! Filling a round into the templates that `web/` builds.
+//! Filling a register into the templates that `web/` builds.
 
 use base64::{
     Engine,
     engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD},
 };
-use parmix_protocol::Round;
+use parmix_protocol::{
+    Round,
+    manifest::Manifest,
+    register::{Register, RegisterError, RegisterFile, RegisterId, Series},
+};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use url::Url;
@@ -14,7 +18,7 @@ use crate::Translations;
 /// What `make wasm` built from `crates/audit`.
 const VERIFIER: &[u8] = include_bytes!("../../../web/dist/verifier.wasm");
 
-/// One of a round's pages for members.
+/// One of a register's pages for members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Page {
     /// Encrypts and casts a ballot.
@@ -25,10 +29,64 @@ pub enum Page {
     Audit,
 }
 
-/// What a page holds besides its round's manifest.
+/// What pages are built for: a register, and the round or the series with which it began.
+///
+/// They serve every round of that register. The first gives them their title, their languages and their contact until
+/// a round has opened, and they hold its manifest so that no member has to fetch it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Basis {
+    /// Absent for a round of version 3, which the checker and the audit page can still read.
+    register: Option<RegisterFile>,
+    /// A round's manifest, or a series' template.
+    manifest: Manifest,
+    is_series: bool,
+}
+
+impl Basis {
+    /// `register` must be the one that the manifest names. Without it, this serves only to find the pages' words.
+    pub fn of_round(register: Option<&Register>, round: &Round) -> Self {
+        let register = register.map(|register| register.file().clone());
+        Self { register, manifest: round.manifest().clone(), is_series: false }
+    }
+
+    /// The same for a series.
+    pub fn of_series(register: Option<&Register>, series: &Series) -> Self {
+        let manifest = series.file().template.clone();
+        Self {
+            register: register.map(|register| register.file().clone()),
+            manifest,
+            is_series: true,
+        }
+    }
+
+    /// The first round's manifest, or the series' template.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Whether the pages speak of messages, and not of ballots. Every round of a series has a question.
+    pub fn is_for_messages(&self) -> bool {
+        !self.is_series && !self.manifest.form.has_questions()
+    }
+
+    /// The register that the pages pin, once it is checked that the manifest fits it.
+    pub fn register(&self) -> Result<Option<RegisterId>, RegisterError> {
+        let Some(file) = &self.register else { return Ok(None) };
+        let register = Register::new(file.clone())?;
+        register.fits(&self.manifest)?;
+        Ok(Some(register.id()))
+    }
+
+    /// The round whose manifest the pages hold.
+    pub fn round(&self) -> Option<Round> {
+        Round::new(self.manifest.clone()).ok().filter(|_| !self.is_series)
+    }
+}
+
+/// What a page holds besides its [`Basis`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Extras {
-    /// The receipt for the round's key. Without it, every member makes a connection to get that.
+    /// The receipt for the first round's key. Without it, every member makes a connection to get that.
     /// The page checks it either way.
     #[serde(with = "hex")]
     pub key_receipt: Vec<u8>,
@@ -40,29 +98,34 @@ pub struct Extras {
 }
 
 impl Page {
-    /// The page for `round`: one HTML file, which depends only on the arguments and this program's
-    /// version. It works for no other round, and connects only to the round's nodes.
-    pub fn build(self, round: &Round, extras: &Extras) -> String {
+    /// The page: one HTML file, which depends only on the arguments and this program's
+    /// version. It works for no other register, and connects only to this one's nodes.
+    pub fn build(self, basis: &Basis, extras: &Extras) -> String {
         let translations = serde_json::to_vec(&extras.translations).unwrap_or_default();
         let template = match self {
             Self::Ballot => include_str!("../../../web/dist/ballot.html"),
             Self::Checker => include_str!("../../../web/dist/checker.html"),
             Self::Audit => include_str!("../../../web/dist/audit.html"),
         };
-        let servers = round.manifest().servers.iter().map(|server| server.url.as_str());
-        let nodes = round.manifest().nodes().map(|node| node.url.as_str());
+        let servers = basis.manifest.servers.iter().map(|server| server.url.as_str());
+        let nodes = basis.manifest.nodes().map(|node| node.url.as_str());
         // A URL holds no quote, and each "%" is written so that no part of it is taken for a placeholder.
         let audit_url = extras.audit_url.as_ref().map_or("", Url::as_str);
         let audit_url = audit_url.replace('&', "&amp;").replace('%', "&#37;");
         template
             .replacen("%AUDIT%", &audit_url, 1)
             .replacen("%NODES%", &policy_sources(nodes), 1)
-            .replacen("%ROUND%", &round.id().to_string(), 1)
+            .replacen(
+                "%ROUND%",
+                &basis.round().map(|it| it.id().to_string()).unwrap_or_default(),
+                1,
+            )
             .replacen("%SERVERS%", &policy_sources(servers), 1)
             .replacen("%KEY%", &URL_SAFE_NO_PAD.encode(&extras.key_receipt), 1)
             .replacen("%TRANSLATIONS%", &URL_SAFE_NO_PAD.encode(translations), 1)
             .replacen("%VERIFIER%", &STANDARD.encode(VERIFIER), 1)
-            .replacen("%MANIFEST%", &attribute_json(round.manifest()), 1)
+            .replacen("%REGISTER%", &attribute_json(&basis.register), 1)
+            .replacen("%MANIFEST%", &attribute_json(&basis.manifest), 1)
     }
 }
 

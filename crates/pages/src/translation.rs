@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parmix_protocol::manifest::Manifest;
 
+use crate::Basis;
+
 /// A wording for each of the pages' strings, by its name.
 pub type Words = BTreeMap<String, String>;
 
@@ -29,11 +31,11 @@ pub enum BadTranslation {
 }
 
 /// What the ballot page and the checker say in English, in this round.
-pub fn english(manifest: &Manifest) -> Words {
+pub fn english(basis: &Basis) -> Words {
     // A test below fails if one of these files cannot be read.
     let read = |json| serde_json::from_str::<Words>(json).unwrap_or_default();
     let mut words = read(ENGLISH);
-    if !manifest.form.has_questions() {
+    if basis.is_for_messages() {
         words.extend(read(FOR_MESSAGES));
     }
     words
@@ -41,14 +43,14 @@ pub fn english(manifest: &Manifest) -> Words {
 
 /// Succeeds if `words` say all that the pages do, in one of the round's languages.
 pub fn check_translation(
-    manifest: &Manifest,
+    basis: &Basis,
     language: &str,
     words: &Words,
 ) -> Result<(), BadTranslation> {
-    if !manifest.languages.iter().any(|listed| listed == language) {
+    if !basis.manifest().languages.iter().any(|listed| listed == language) {
         return Err(BadTranslation::OtherLanguage(language.into()));
     }
-    let english = english(manifest);
+    let english = english(basis);
     if let Some(name) = words.keys().find(|name| !english.contains_key(*name)) {
         return Err(BadTranslation::Unknown(name.clone()));
     }

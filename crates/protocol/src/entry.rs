@@ -140,7 +140,8 @@ impl Entry {
         encode(&(OPENING_TAG, stage)).into()
     }
 
-    pub(crate) fn stage_of_opening(bytes: &[u8]) -> Option<u32> {
+    /// The stage that an entry begins, if it is an opening.
+    pub fn stage_of_opening(bytes: &[u8]) -> Option<u32> {
         borsh::from_slice(bytes.strip_prefix(&[OPENING_TAG])?).ok()
     }
 

@@ -8,8 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use parmix_client::{Client, Credential, Failures, Opening, Options, Outcome, Slot, printable};
-use parmix_crypto::MemberId;
+use parmix_client::{
+    Client, Credential, Failures, Opening, Options, Outcome, Slot, named_by_codes, printable,
+};
+use parmix_crypto::{MemberId, RoundId};
 use parmix_protocol::{
     Reason, Receipt, Round, Submission,
     ballot::{Ballot, Choice, Kind, Question},
@@ -68,6 +70,10 @@ pub struct Args {
     /// Give up after this long. Without it, the command tries for as long as the vote could still be extended
     #[arg(long, value_name = "SECONDS")]
     patience: Option<u16>,
+    /// The id of the round that your answers are for. With --url, it is needed if your code serves several votes, or the
+    /// vote was corrected
+    #[arg(long, value_name = "ID")]
+    round: Option<RoundId>,
     #[command(flatten)]
     source: RoundLocation,
     #[command(flatten)]
@@ -80,7 +86,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let patience = args.patience.map(|seconds| Duration::from_secs(seconds.into()));
     let defaults = Options::default();
     let options = Options { patience: patience.unwrap_or(defaults.patience), ..defaults };
-    let client = args.source.connect(Some(credential.round()), options).await?;
+    let client = connect(&args, &credential, options).await?;
     let round = client.round();
     let Terms { ballot, cast, .. } = Terms::of(round.manifest());
     round.check_witnesses().context(format!("this round would not keep your {ballot} secret"))?;
@@ -166,6 +172,25 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     conclude(outcome.await, &client, &submission, &waiting, &args).await
 }
 
+/// A client of the round that the member has named. It is never simply the one that is open, since the answers may
+/// have been written for another.
+async fn connect(args: &Args, credential: &Credential, options: Options) -> Result<Client> {
+    let by_link = (!args.source.url.is_empty()).then_some(credential.round());
+    let client = args.source.connect(args.round.or(by_link), options).await?;
+    let (round, named) = (client.round(), credential.round());
+    ensure!(
+        named_by_codes(round) == named,
+        "this manifest is that of round {}, and your link is for another vote; use the letter for this one",
+        round.id()
+    );
+    // Any manifest can claim to be of a successor, and the link's hash cannot refute that.
+    ensure!(
+        round.manifest().line.is_none() || args.round.is_some(),
+        "the servers have changed since your letter was written; give the round's id with --round, from a source that you trust"
+    );
+    Ok(client)
+}
+
 /// Ends when a step has been tried for long enough.
 async fn give_up(client: &Client, patience: Option<Duration>) {
     if let Some(patience) = patience {
@@ -217,7 +242,7 @@ fn read_credential(text: String, source: &RoundLocation) -> Result<Credential> {
     // A code does not name its round, and a node's word for the manifest could steal the ballot.
     let manifest =
         source.manifest.as_ref().context("a code needs --manifest; or give the whole link")?;
-    Ok(Credential::from_code(files::read_round(manifest)?.id(), &text)?)
+    Ok(Credential::from_code(named_by_codes(&files::read_round(manifest)?), &text)?)
 }
 
 /// Fails unless there is one credential from each issuer, and all are one member's.
@@ -228,7 +253,8 @@ fn require_whole(round: &Round, credential: &Credential, other: Option<&Credenti
         (None, None) => Ok(()),
         (None, Some(_)) => bail!("this round has one issuer; leave out --and"),
         (Some((at, _)), Some(other)) if other.issuer().index() == at => {
-            let is_pair = (other.round(), other.member()) == (round.id(), credential.member());
+            let is_pair =
+                (other.round(), other.member()) == (credential.round(), credential.member());
             is_pair.then_some(()).context("the two credentials are not one member's in one round")
         }
         (Some((_, issuer)), _) => {
@@ -382,7 +408,9 @@ fn readings(question: &Question, text: &str) -> Vec<u16> {
 
 fn in_the_way(path: &Path) -> String {
     let path = path.display();
-    format!("{path} is not from this credential; name another file with --receipt")
+    format!(
+        "{path} is not from this credential, or is from another vote; name another file with --receipt"
+    )
 }
 
 #[cfg(test)]

@@ -124,7 +124,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
     let (mut words, mut listing) = (String::new(), None);
     if is_organiser {
-        let built = pages::write(&plan, &round, &hosts, key_receipt)?;
+        let built =
+            pages::write(&plan, parmix_pages::Basis::of_round(None, &round), &hosts, key_receipt)?;
         words += &format!("{built}\n");
         listing = Some(built);
     }

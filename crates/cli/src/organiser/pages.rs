@@ -1,4 +1,4 @@
-//! A round's pages, the file that lists them, and `parmix pages`, with which anyone checks that file.
+//! A register's pages, the file that lists them, and `parmix pages`, with which anyone checks that file.
 
 use std::{
     fmt,
@@ -10,9 +10,9 @@ use anyhow::{Context, Result, ensure};
 use parmix_client::printable;
 use parmix_crypto::RoundId;
 use parmix_pages::{
-    Extras, Hosts, Page, Translations, check_translation, english, sha256, untranslated,
+    Basis, Extras, Hosts, Page, Translations, check_translation, english, sha256, untranslated,
 };
-use parmix_protocol::Round;
+use parmix_protocol::{Round, manifest::Manifest, register::Series};
 use parmix_server::{durable::create_dir_durably, gzip};
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ pub struct Args {
     /// language's name, such as de.json, and list it as `words` in round.toml
     #[arg(long, conflicts_with = "like")]
     show_words: bool,
-    /// The round's manifest
+    /// The manifest of any round of the register, or its series.json
     #[arg(long, value_name = "FILE", default_value = files::MANIFEST)]
     manifest: PathBuf,
     /// Where to write the pages
@@ -43,12 +43,14 @@ pub struct Args {
 /// The content of `pages.json`, which the organiser publishes.
 #[derive(Serialize, Deserialize)]
 pub struct Listing {
-    round: RoundId,
+    /// The round whose manifest the pages hold, unless they were built for a series.
+    round: Option<RoundId>,
     ballot: Hosted,
     checker: Hosted,
     audit: Hosted,
     #[serde(flatten)]
     extras: Extras,
+    basis: Basis,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,19 +60,18 @@ struct Hosted {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let round = files::read_round(&args.manifest)?;
+    let trusted = read_manifest(&args.manifest)?;
     let Some(path) = &args.like else {
-        let words = english(round.manifest());
+        let words = english(&trusted);
         return args.output.done(&words, serde_json::to_string_pretty(&words)?);
     };
-    round.check_witnesses().context("this round would not keep ballots secret")?;
     files::must_be_new(&args.out)?;
-    let listing = read_listing(path, &round)?;
+    let listing = read_listing(path, trusted.manifest())?;
     let mut words = format!("Wrote the same pages as the organiser's to {}.\n", args.out.display());
     for (page, _, hosted) in listing.pages() {
         let url = printable(&hosted.url);
         ensure!(
-            sha256(&page.build(&round, &listing.extras)) == hosted.sha256,
+            sha256(&page.build(&listing.basis, &listing.extras)) == hosted.sha256,
             "the page for {url} is not the one that this version of parmix builds"
         );
         words += &format!("  {url} must have SHA-256 {}\n", hosted.sha256);
@@ -79,49 +80,81 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         let language = printable(language);
         eprintln!("The organiser wrote the pages' words in {language}. Have someone read them.");
     }
-    listing.write(&args.out, &round)?;
+    listing.write(&args.out)?;
     args.output.done(&listing, words)
 }
 
-/// Writes the pages into the round's folder, in place of any earlier ones.
-pub fn write(plan: &Plan, round: &Round, hosts: &Hosts, key_receipt: Vec<u8>) -> Result<Listing> {
-    let translations = read_translations(plan, round)?;
+/// A round's manifest or a series, without its register.
+fn read_manifest(path: &Path) -> Result<Basis> {
+    if let Ok(series) = Series::parse(&files::read(path)?) {
+        return Ok(Basis::of_series(None, &series));
+    }
+    let round = files::read_round(path)?;
+    round.check_witnesses().context("this round would not keep ballots secret")?;
+    Ok(Basis::of_round(None, &round))
+}
+
+/// Writes the pages into this folder. If it has some for another round of the same register, they stay as they are,
+/// but for their addresses and translations.
+pub fn write(
+    plan: &Plan,
+    mut basis: Basis,
+    hosts: &Hosts,
+    mut key_receipt: Vec<u8>,
+) -> Result<Listing> {
+    let translations = read_translations(plan, &basis)?;
+    eprint!("{}", warnings(&translations, basis.manifest()));
+    if let Ok(earlier) = own_listing(basis.manifest())
+        && earlier.basis.manifest() != basis.manifest()
+    {
+        (basis, key_receipt) = (earlier.basis, earlier.extras.key_receipt);
+    }
     let extras = Extras { key_receipt, translations, audit_url: Some(hosts.audit().clone()) };
-    eprint!("{}", warnings(&extras.translations, round));
     let hosted = |page: Page, url: &str| Hosted {
         url: url.to_owned(),
-        sha256: sha256(&page.build(round, &extras)),
+        sha256: sha256(&page.build(&basis, &extras)),
     };
     let (ballot, checker) =
         (hosted(Page::Ballot, hosts.ballot()), hosted(Page::Checker, hosts.checker()));
     let audit = hosted(Page::Audit, hosts.audit().as_str());
-    let listing = Listing { round: round.id(), ballot, checker, audit, extras };
-    listing.write(Path::new(FOLDER), round)?;
+    let listing = Listing {
+        round: basis.round().map(|round| round.id()),
+        ballot,
+        checker,
+        audit,
+        extras,
+        basis,
+    };
+    listing.write(Path::new(FOLDER))?;
     Ok(listing)
 }
 
 /// The receipt for the key in this folder's pages. It is empty if there are none, or they have no key.
 pub fn key_receipt_in_use(round: &Round) -> Vec<u8> {
-    let listing = read_listing(&Path::new(FOLDER).join(LISTING), round);
+    let listing = own_listing(round.manifest()).ok().filter(|it| it.round == Some(round.id()));
     listing.map(|listing| listing.extras.key_receipt).unwrap_or_default()
 }
 
-pub fn read_translations(plan: &Plan, round: &Round) -> Result<Translations> {
+fn own_listing(manifest: &Manifest) -> Result<Listing> {
+    read_listing(&Path::new(FOLDER).join(LISTING), manifest)
+}
+
+pub fn read_translations(plan: &Plan, basis: &Basis) -> Result<Translations> {
     let mut translations = Translations::new();
     for path in &plan.words {
         let cannot_use = || format!("cannot use {}", path.display());
         let language = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         let words = serde_json::from_str(&files::read_text(path)?).with_context(cannot_use)?;
-        check_translation(round.manifest(), &language, &words).with_context(cannot_use)?;
+        check_translation(basis, &language, &words).with_context(cannot_use)?;
         translations.insert(language, words);
     }
     Ok(translations)
 }
 
 /// A line for each language into which only the questions are translated.
-pub fn warnings(translations: &Translations, round: &Round) -> String {
+pub fn warnings(translations: &Translations, manifest: &Manifest) -> String {
     let mut lines = String::new();
-    for language in untranslated(round.manifest(), translations) {
+    for language in untranslated(manifest, translations) {
         lines += &format!(
             "\nWARNING: the pages have no buttons or warnings in {language}. Once the round is proposed, translate \
              what `parmix pages --show-words` prints, and add words = [\"{language}.json\"] to round.toml.\n"
@@ -130,12 +163,17 @@ pub fn warnings(translations: &Translations, round: &Round) -> String {
     lines
 }
 
-fn read_listing(path: &Path, round: &Round) -> Result<Listing> {
-    let mut listing: Listing = serde_json::from_str(&files::read_text(path)?)
-        .with_context(|| format!("{} is not from `parmix invite`", path.display()))?;
-    ensure!(listing.round == round.id(), "the pages in {} are for another round", path.display());
+/// Fails unless the pages are for the register of `manifest`, or in version 3 for that very round.
+fn read_listing(path: &Path, manifest: &Manifest) -> Result<Listing> {
+    let mut listing: Listing =
+        serde_json::from_str(&files::read_text(path)?).with_context(|| {
+            format!("{} is not from this version's `parmix invite`", path.display())
+        })?;
+    let is_own = listing.basis.register()? == manifest.register
+        && (manifest.register.is_some() || listing.basis.manifest() == manifest);
+    ensure!(is_own, "the pages in {} are for another round", path.display());
     // The other pages link to it, so it must be where it belongs, and not on a node.
-    let hosts = Hosts::new(round.manifest(), &listing.ballot.url, &listing.checker.url)?;
+    let hosts = Hosts::new(manifest, &listing.ballot.url, &listing.checker.url)?;
     ensure!(
         listing.audit.url == hosts.audit().as_str(),
         "its audit page is not beside its checker"
@@ -153,10 +191,10 @@ impl Listing {
         ]
     }
 
-    fn write(&self, dir: &Path, round: &Round) -> Result<()> {
+    fn write(&self, dir: &Path) -> Result<()> {
         create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
         for (page, name, _) in self.pages() {
-            let html = page.build(round, &self.extras);
+            let html = page.build(&self.basis, &self.extras);
             files::replace(&dir.join(name), html.as_bytes())?;
             files::replace(&dir.join(format!("{name}.gz")), &gzip(&html))?;
         }

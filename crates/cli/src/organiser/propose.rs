@@ -290,7 +290,10 @@ fn ask_about_new_round(
     terms.check_manifest(&office.federation, &round)?;
     proposed.terms = Some(terms);
     plan.hosts(round.manifest())?;
-    let mut notes = pages::warnings(&pages::read_translations(plan, &round)?, &round);
+    let mut notes = pages::warnings(
+        &pages::read_translations(plan, &parmix_pages::Basis::of_round(None, &round))?,
+        round.manifest(),
+    );
     notes += &letters::preview(plan, list)?;
 
     let keyless = round.nodes().zip(&proposed.keys.of_nodes).filter(|(_, key)| key.is_none());

@@ -73,7 +73,7 @@ async fn only_the_certified_key_is_taken() {
         _ => honest(request),
     });
     let nodes = nodes.await;
-    assert_eq!(nodes.client().key().await.unwrap(), PLAY.key());
+    assert_eq!(&**nodes.client().key().await.unwrap(), PLAY.key());
     assert_eq!(nodes.asked(), [1, 1, 1, 1, 0, 0, 0, 0]);
 }
 
@@ -82,7 +82,7 @@ async fn silent_servers_do_not_hold_up_the_key() {
     let nodes = Nodes::start(|request| if request.node < 2 { None } else { honest(request) }).await;
     let client = nodes.client_with(hedging());
     let key = tokio::time::timeout(Duration::from_secs(60), client.key()).await;
-    assert_eq!(key.expect("the client waits for a timer").unwrap(), PLAY.key());
+    assert_eq!(&**key.expect("the client waits for a timer").unwrap(), PLAY.key());
 }
 
 #[tokio::test]

@@ -77,7 +77,9 @@ async fn one_servers_proof_is_enough_whatever_the_clock_and_the_liars_say() {
     for script in scripts {
         let client = looking_up(script).await.client();
         let found = opening(&client).await;
-        assert!(matches!(found, Opening::Proved { key, server: ServerId(2) } if key == PLAY.key()));
+        assert!(
+            matches!(found, Opening::Proved { key, server: ServerId(2) } if **key == *PLAY.key())
+        );
     }
 }
 

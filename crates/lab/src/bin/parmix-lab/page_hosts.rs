@@ -24,7 +24,11 @@ impl PageHosts {
     pub fn serve(&mut self, page: Page, round: &Round) -> Result<String> {
         let address = self.ports.reserve()?;
         let listener = self.runtime.block_on(TcpListener::bind(address))?;
-        let router = static_page(page.build(round, &parmix_pages::Extras::default()));
+        let router =
+            static_page(page.build(
+                &parmix_pages::Basis::of_round(None, round),
+                &parmix_pages::Extras::default(),
+            ));
         self.runtime.spawn(axum::serve(listener, router).into_future());
         Ok(format!("http://{address}/"))
     }

@@ -1,0 +1,93 @@
+//! What a node says about a register.
+
+use parmix_crypto::{Digest, RoundId, ServerId};
+use parmix_protocol::{
+    chain::NodeId,
+    register::{RegisterId, Standing},
+};
+use serde::{Deserialize, Serialize};
+
+/// A node's view of a register.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct RegisterStatus {
+    /// The register.
+    pub register: RegisterId,
+    /// The node that says this.
+    pub node: NodeId,
+    /// Whether it has caught up with the board. If not, the rest may be old.
+    pub caught_up: bool,
+    /// Why the board can take no entry from this node now, for a person.
+    pub trouble: Option<String>,
+    /// The node's clock.
+    pub now_ms: u64,
+    /// The length of the register's own chain.
+    pub height: u64,
+    /// It is odd while a round takes ballots.
+    pub stage: u32,
+    /// How many changes to the roll the board holds.
+    pub changes: u64,
+    /// The rounds that were proposed or called, in board order.
+    pub rounds: Vec<Item>,
+    /// The series that were proposed, in board order.
+    pub series: Vec<Item>,
+    /// The servers that have a prekey on the board. A call needs M − T.
+    pub prekeys: Vec<ServerId>,
+}
+
+/// A round or a series.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Item {
+    /// Its id.
+    pub id: Digest,
+    /// How it stands.
+    pub standing: Standing,
+    /// A round's name, as in `/rounds/{name}`.
+    pub name: Option<String>,
+    /// What it is called, if this node has its file.
+    pub title: Option<String>,
+    /// The round that it corrects.
+    pub follows: Option<RoundId>,
+    /// Whether a round has had its opening.
+    pub has_opened: bool,
+    /// The servers whose approvals the board holds, until it has come to its end.
+    pub approvals: Vec<ServerId>,
+    /// The number that a series' next call must have, if it takes one.
+    pub next_call: Option<u32>,
+    /// The servers that have asked to end a series.
+    pub enders: Vec<ServerId>,
+}
+
+impl RegisterStatus {
+    /// The round or the series with this id.
+    pub fn item(&self, id: Digest) -> Option<&Item> {
+        self.rounds.iter().chain(&self.series).find(|item| item.id == id)
+    }
+}
+
+/// A register's latest opening, and what has become of that round.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Opening {
+    /// The stage that it began.
+    pub stage: u32,
+    /// Its round.
+    pub round: RoundId,
+    /// That round's name, as in `/rounds/{name}`.
+    pub name: String,
+    /// 0 at first, 1 once the chair has closed the round, and 2 once this node has a result or the round is aborted.
+    pub news: u8,
+    /// The opening's receipt in hexadecimal, unless the reader has it already.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
+    /// The receipt of the chair's close in the round's chain, in hexadecimal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub close: Option<String>,
+}
+
+impl Opening {
+    /// The `news` of a round that has just opened.
+    pub const OPEN: u8 = 0;
+    /// The `news` of a round that the chair has closed.
+    pub const CLOSED: u8 = 1;
+    /// The `news` of a round that has a result, or is aborted.
+    pub const ENDED: u8 = 2;
+}
