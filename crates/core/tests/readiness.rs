@@ -87,7 +87,7 @@ fn a_node_that_wakes_from_a_pause_is_not_ready_until_old_news_has_aged() {
     let node = node_after(Play::new(Plan::SMALL).open());
     let mut now = Now::from_ms(TIMES.open_ms, 0, 0);
     let beat_and_ask = |now: Now| {
-        let vitals = Vitals { caught_up: true, board_rested_ago_ms: Some(0), shed_ms: None };
+        let vitals = Vitals { caught_up: true, board_rested_ago_ms: Some(0), ..Vitals::default() };
         let _ = node.core.handle(Event::Heartbeat(vitals), now).save(node.disk.as_ref()).unwrap();
         node.core.health(true, now).is_ready()
     };
@@ -160,7 +160,7 @@ fn a_node_that_runs_for_a_moment_each_second_is_not_ready_though_the_board_seems
     let mut is_ready_after = |gap_ms: u64| {
         now.uptime += Duration::from_millis(gap_ms);
         now.steady += Duration::from_millis(gap_ms.min(HEARTBEAT_MS));
-        let vitals = Vitals { caught_up: true, board_rested_ago_ms: Some(0), shed_ms: None };
+        let vitals = Vitals { caught_up: true, board_rested_ago_ms: Some(0), ..Vitals::default() };
         drop(node.core.handle(Event::Heartbeat(vitals), now));
         node.core.health(true, now).is_ready()
     };

@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, path::PathBuf};
 
-use parmix_core::job::JobError;
+use parmix_core::{job::JobError, register::FinalizeError};
 use parmix_protocol::{BadBlock, store::StoreError};
 
 /// Why a node, or one of its rounds, stopped.
@@ -11,8 +11,6 @@ use parmix_protocol::{BadBlock, store::StoreError};
 pub enum Error {
     #[error(transparent)]
     Folder(#[from] crate::folder::FolderError),
-    #[error("this node will not serve the round: {0}")]
-    Refused(#[from] parmix_protocol::manifest::ManifestError),
     #[error(transparent)]
     Board(#[from] parmix_board::Error),
     #[error(transparent)]
@@ -29,9 +27,34 @@ pub enum Error {
         "the board finalized an invalid block, so more nodes are dishonest than the round \
          tolerates; keep this folder and tell the organiser: {0}"
     )]
-    BadBlock(BadBlock),
+    BadBlock(FinalizeError),
+    #[error("a block that the index of chains names is not on the disk; start the node again")]
+    MissingSection,
     #[error("a bug stopped it; please report this, with the lines before it in the log")]
     Panic,
     #[error("a bug stopped it; please report this: {0}")]
     Bug(#[from] tokio::task::JoinError),
+}
+
+impl Error {
+    /// The core passes on the errors of the server's own hooks as errors of the disk.
+    pub(crate) fn from_disk(error: io::Error) -> Self {
+        error.downcast().unwrap_or_else(|error| JobError::Disk(error).into())
+    }
+}
+
+impl From<FinalizeError> for Error {
+    fn from(error: FinalizeError) -> Self {
+        match error {
+            FinalizeError::Section(BadBlock::Store(error)) => error.into(),
+            FinalizeError::Start(error) => Self::from_disk(error),
+            error => Self::BadBlock(error),
+        }
+    }
+}
+
+impl From<BadBlock> for Error {
+    fn from(error: BadBlock) -> Self {
+        FinalizeError::from(error).into()
+    }
 }

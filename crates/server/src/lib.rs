@@ -5,10 +5,10 @@
 //!
 //! | module | what it is |
 //! |---|---|
-//! | `host` | the process: threads, ports, certificate and signals. [`serve`] runs every approved round on them |
-//! | `http` | the public interface of the host and of each round |
+//! | `host` | the process: threads, ports, certificate and signals. [`serve`] runs every approved register on them |
+//! | `http` | the public interface of the host, and of each register and round |
 //! | `exchange` | receiving proposals, and passing them and one-time keys between nodes |
-//! | `node` | the tasks that drive one round's core |
+//! | `node` | the tasks that drive the core of a register, and that of a round |
 //! | `transfer` | moving blobs between nodes |
 //! | `peers` | the core's failure detector and downloads, shared between tasks |
 //! | `net`, [`disk`], [`folder`], `clock`, `threads` | sockets, files, time and cores |
@@ -36,7 +36,7 @@ mod transfer;
 
 pub use clock::unix_ms;
 pub use error::Error;
-pub use host::{MOST_IO_THREADS, Options, Wiring, serve, serve_with};
+pub use host::{MOST_IO_THREADS, Options, Wiring, WorkerParts, serve, serve_with};
 pub use http::{gzip, static_page};
 pub use net::Access;
 pub use node::{Driver, Node, WatchedLedger};

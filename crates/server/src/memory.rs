@@ -162,6 +162,16 @@ fn restrain_malloc() {
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 fn restrain_malloc() {}
 
+/// Gives the system back what a round has left free in the middle of the allocator's heaps.
+pub(crate) fn release_unused() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code, reason = "glibc has no other way to do this")]
+    // SAFETY: `malloc_trim` takes an integer, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// The least of the machine's memory, and the limits of this process's cgroup and of those above it.
 fn available(root: &Path) -> Option<u64> {
     let meminfo = fs::read_to_string(root.join("proc/meminfo")).ok()?;

@@ -47,6 +47,8 @@ pub struct Vitals {
     pub caught_up: bool,
     /// How long ago a quorum last said that it needs no block.
     pub board_rested_ago_ms: Option<u64>,
+    /// Whether the driver has no worker just now, because the round secret has yet to come, or has gone.
+    pub lacks_secret: bool,
     /// When the node last turned members away because of load, by its clock.
     pub shed_ms: Option<u64>,
 }

@@ -11,7 +11,7 @@ use crate::{
 
 impl Core {
     pub(super) fn beat(&self, vitals: Vitals, now: Now) -> Effects {
-        let Vitals { caught_up, board_rested_ago_ms, shed_ms } = vitals;
+        let Vitals { caught_up, board_rested_ago_ms, lacks_secret, shed_ms } = vitals;
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.running(now.uptime_ms());
         peers.link.sample(steady_ms);
@@ -29,7 +29,7 @@ impl Core {
         let server = self.ledger.round().as_server(self.ledger.me());
         let gave_up = server.and_then(|me| self.notices.lock().of(me, now.clock.unix_ms()));
         let heartbeat = Heartbeat {
-            can_work: self.mixer.is_some() && in_step,
+            can_work: self.mixer.is_some() && !lacks_secret && in_step,
             catching_up: !caught_up,
             gave_up,
             clock_ms: now.clock.unix_ms(),

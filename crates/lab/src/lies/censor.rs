@@ -15,7 +15,10 @@ impl Lie for Censor {
     fn proposes(&self, liar: &Liar, honest: &Proposal) -> Option<Proposal> {
         let mut entries = honest.entries.clone();
         entries.retain(|bytes| {
-            matches!(Entry::parse(liar.round(), bytes.clone()), Ok(Entry::Statement(_)))
+            matches!(
+                Entry::parse(liar.round(), bytes.clone()),
+                Ok(Entry::Statement(_) | Entry::Opening(_) | Entry::Close(_))
+            )
         });
         (entries.len() < honest.entries.len()).then_some(Proposal { entries, ..*honest })
     }

@@ -1,11 +1,11 @@
 //! `parmix-liar`: a real node whose worker, board and HTTP handlers are wrapped by a [`Liar`].
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     convert::Infallible,
     future::pending,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -20,28 +20,21 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::stream;
+use parking_lot::Mutex;
 use parmix_api::bundle::Frame;
-use parmix_board::{
-    App, Board, Config, Proposal, Verdict, Work,
-    lab::{self, Outlet},
-};
+use parmix_board::{App, Board, Config, lab};
 use parmix_core::{
-    Core, Event,
-    disk::Disk,
+    Event,
     gossip::{Gossip, Outgoing},
     job::Worker,
     tuning::remix::PATIENCE_MS,
     worker::Honest,
 };
-use parmix_crypto::{Digest, ServerId, sign::SigningKey};
-use parmix_protocol::{
-    Refusal, Round, Signed, Submission,
-    chain::{Block, Fork, NodeId},
-    manifest::ManifestError,
-};
-use parmix_server::{Node, Options, PASS_HEADER, Wiring, folder::Joined, unix_ms};
+use parmix_crypto::{Digest, ServerId};
+use parmix_protocol::{Refusal, Round, Signed, Submission, chain::NodeId, manifest::ManifestError};
+use parmix_server::{Node, Options, PASS_HEADER, Wiring, WorkerParts, unix_ms};
 
-use super::{Answer, Excuse, Liar, Parts, TimedLie};
+use super::{Answer, Excuse, Liar, Parts, TimedLie, voter::Voter};
 
 const TICK: Duration = Duration::from_millis(20);
 const DRIP: Duration = Duration::from_secs(1);
@@ -58,7 +51,7 @@ pub struct Args {
     /// A file that holds the milliseconds to add to the clock
     #[arg(long, value_name = "FILE")]
     clock_offset_file: Option<PathBuf>,
-    /// End when a round fails, instead of starting that round again
+    /// End when a register fails, instead of starting it again
     #[arg(long)]
     stop_on_failure: bool,
     /// A lie to tell, and from when: drop, or drop@step:3. With none, the node is honest, except that it
@@ -81,78 +74,64 @@ pub fn run(args: Args) -> Result<()> {
         clock_offset_file: args.clock_offset_file.clone(),
         stop_on_failure: args.stop_on_failure,
     };
-    let wire = move |joined: &Joined| -> Box<dyn Wiring> {
-        let Some(secret) = joined.round_secret.clone().filter(|_| !args.timed_lies.is_empty())
-        else {
-            return Box::new(AnyWitnesses { remix_after_ms: args.remix_after_ms });
-        };
-        let (me, key) = (ServerId(joined.me.0), SigningKey::from_seed(&joined.key_seed));
-        let (lies, accomplices) = (args.timed_lies.clone(), args.accomplices.clone());
-        let make = Box::new(move |core, disk| {
-            let parts = Parts { me, key: key.clone(), secret: secret.clone(), core, disk };
-            Liar::new(parts, lies.clone(), accomplices.iter().copied().map(ServerId).collect())
-        });
-        let honest = AnyWitnesses { remix_after_ms: args.remix_after_ms };
-        Box::new(LiarWiring { honest, make, liar: OnceLock::new() })
+    let args = Arc::new(args);
+    let wire = move || -> Box<dyn Wiring> {
+        Box::new(LiarWiring { args: args.clone(), liars: Arc::default() })
     };
     Ok(parmix_server::serve_with(&options, wire)?)
 }
 
-/// An honest node that waives the witness rule, so that faults can be played on small boards.
-struct AnyWitnesses {
-    remix_after_ms: u64,
+/// The liar of each round, by its chain. It outlives the round's secret, and goes on lying about the record.
+pub(super) type Liars = Mutex<BTreeMap<Digest, Arc<Liar>>>;
+
+struct LiarWiring {
+    args: Arc<Args>,
+    liars: Arc<Liars>,
 }
 
-impl Wiring for AnyWitnesses {
+impl Wiring for LiarWiring {
+    /// The witness rule is waived, so that faults can be played on small boards.
     fn admit(&self, _: &Round) -> Result<(), ManifestError> {
         Ok(())
     }
 
     fn remix_after_ms(&self) -> u64 {
-        self.remix_after_ms
-    }
-}
-
-type MakeLiar = dyn Fn(Arc<Core>, Arc<dyn Disk>) -> Liar;
-
-struct LiarWiring {
-    honest: AnyWitnesses,
-    make: Box<MakeLiar>,
-    liar: OnceLock<Arc<Liar>>,
-}
-
-/// The parts of a node are wired in the order of these methods.
-impl Wiring for LiarWiring {
-    fn admit(&self, round: &Round) -> Result<(), ManifestError> {
-        self.honest.admit(round)
+        self.args.remix_after_ms
     }
 
-    fn remix_after_ms(&self) -> u64 {
-        self.honest.remix_after_ms
-    }
-
-    fn worker(&self, _: Honest, core: Arc<Core>, disk: Arc<dyn Disk>) -> Arc<dyn Worker> {
-        self.liar.get_or_init(|| Arc::new((self.make)(core, disk))).clone()
+    fn worker(&self, honest: Honest, parts: WorkerParts, node: &Arc<Node>) -> Arc<dyn Worker> {
+        if self.args.timed_lies.is_empty() {
+            return Arc::new(honest);
+        }
+        let WorkerParts { me, key, secret, core, disk } = parts;
+        let accomplices = self.args.accomplices.iter().copied().map(ServerId).collect();
+        let parts = Parts { me, key, secret, core, disk };
+        let liar = Arc::new(Liar::new(parts, self.args.timed_lies.clone(), accomplices));
+        self.liars.lock().insert(node.round().id().0, liar.clone());
+        tokio::spawn(carry_out_plans(liar.clone(), node.clone()));
+        liar
     }
 
     fn board(&self, config: Config, honest: Arc<dyn App>) -> Result<Board, parmix_board::Error> {
-        let voter = Arc::new(Voter { honest, liar: self.liar.wait().clone() });
+        if self.args.timed_lies.is_empty() {
+            return Board::start(config, honest);
+        }
+        let voter = Arc::new(Voter::new(honest, self.liars.clone()));
         lab::start(config, voter.clone(), voter)
     }
 
     fn public(&self, router: Router, node: &Arc<Node>) -> Router {
-        tokio::spawn(carry_out_plans(self.liar.wait().clone(), node.clone()));
         self.blobs(router, node)
     }
 
     fn blobs(&self, router: Router, node: &Arc<Node>) -> Router {
-        router.layer(from_fn_with_state((self.liar.wait().clone(), node.clone()), intercept))
+        router.layer(from_fn_with_state((self.liars.clone(), node.clone()), intercept))
     }
 }
 
 async fn carry_out_plans(liar: Arc<Liar>, node: Arc<Node>) {
     let (mut blocks, mut fetching) = (node.ledger().subscribe(), HashSet::new());
-    loop {
+    while !node.is_finished() {
         let liar = liar.clone();
         let plan = tokio::task::spawn_blocking(move || (liar.gossip(unix_ms()), liar.plan()));
         let Ok((gossip, liar_plan)) = plan.await else { return };
@@ -174,78 +153,13 @@ async fn carry_out_plans(liar: Arc<Liar>, node: Arc<Node>) {
     }
 }
 
-struct Voter {
-    honest: Arc<dyn App>,
-    liar: Arc<Liar>,
-}
-
-impl App for Voter {
-    fn height(&self) -> u64 {
-        self.honest.height()
-    }
-
-    fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
-        self.honest.work(pending, now_ms)
-    }
-
-    fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
-        self.liar.propose(self.honest.propose(pending, now_ms))
-    }
-
-    fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
-        self.honest.gossiped(digests)
-    }
-
-    fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
-        self.liar.vote(self.honest.verify(pending, block, now_ms))
-    }
-
-    fn finalize(&self, block: Arc<Block>) {
-        self.honest.finalize(block);
-    }
-
-    fn forked(&self, _: Fork) {}
-
-    fn is_sealed(&self) -> bool {
-        self.honest.is_sealed()
-    }
-
-    fn takes_input(&self, block: &Block) -> bool {
-        self.honest.takes_input(block)
-    }
-
-    fn message(&self, from: NodeId, bytes: Bytes) {
-        self.honest.message(from, bytes);
-    }
-}
-
-impl Outlet for Voter {
-    fn reaches(&self, _: NodeId) -> bool {
-        !self.liar.is_silent()
-    }
-
-    fn wastes_its_view(&self) -> bool {
-        self.liar.wastes_its_view()
-    }
-
-    fn tells(&self, peer: NodeId, gossip: &Bytes) -> Bytes {
-        let words = Some(gossip).filter(|bytes| bytes.first() == Some(&Gossip::WORDS_TAG));
-        let told = words
-            .and_then(|bytes| borsh::from_slice(bytes).ok())
-            .map(|it| self.liar.tell(peer, it));
-        told.map_or_else(|| gossip.clone(), |told| told.to_bytes())
-    }
-
-    fn shows(&self, peer: NodeId, block: &Arc<Block>) -> Arc<Block> {
-        self.liar.show(peer, block)
-    }
-}
-
 async fn intercept(
-    State((liar, node)): State<(Arc<Liar>, Arc<Node>)>,
+    State((liars, node)): State<(Arc<Liars>, Arc<Node>)>,
     request: Request,
     honest: Next,
 ) -> Response {
+    let liar = liars.lock().get(&node.round().id().0).cloned();
+    let Some(liar) = liar else { return honest.run(request).await };
     if liar.is_silent() {
         return pending().await;
     }

@@ -44,6 +44,12 @@ pub fn join<'a>(sections: impl IntoIterator<Item = (Digest, &'a Block)>) -> Vec<
     entries
 }
 
+/// The chains that have a section in a valid block. This hashes nothing.
+pub fn chains_in(block: &Block) -> impl Iterator<Item = Digest> {
+    let markers = block.entries().iter().filter_map(|entry| entry.strip_prefix(&[MARKER_TAG]));
+    markers.filter_map(|marker| marker.first_chunk().copied().map(Digest))
+}
+
 /// The sections of a whole block. Each is checked against its marker.
 pub fn split(block: &Block) -> Result<Vec<Section>, ChainError> {
     let (mut sections, mut rest) = (Vec::new(), block.entries());

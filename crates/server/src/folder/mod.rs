@@ -18,6 +18,7 @@ mod files;
 mod moderation;
 mod one_time_keys;
 mod proposals;
+mod register;
 mod round;
 mod settings;
 #[cfg(test)]
@@ -42,6 +43,7 @@ use parmix_protocol::{
     chain::NodeId,
     federation::{Federation, Identity, OneTimeKey},
 };
+pub use register::{OpenedRegister, RegisterFolder};
 pub use round::{Joined, Opened, RoundFolder};
 use serde::{Deserialize, Serialize};
 pub use settings::{LETS_ENCRYPT, Listen, Peer, Settings, Tls};

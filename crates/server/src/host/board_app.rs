@@ -1,94 +1,237 @@
-//! The board's [`App`]: it hands the board's calls to the core, and its gossip to the inboxes.
+//! The board's [`App`]: it hands the board's calls to the register's core, and its gossip to the chain that it is for.
 
-use std::sync::Arc;
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
-use parmix_board::{App, Proposal, Verdict, Work};
-use parmix_core::{Core, Event, Unsaved, job::JobError};
-use parmix_crypto::Digest;
-use parmix_protocol::{
-    BadBlock, Entry,
-    chain::{Block, Fork, NodeId},
+use parking_lot::Mutex;
+use parmix_board::{App, Proposal, Stored, Verdict, Work};
+use parmix_core::{
+    gossip::{MAX_MESSAGE_BYTES, addressee},
+    job::JobError,
+    register::{RegisterCore, RegisterSetup},
 };
-use tokio::sync::mpsc;
+use parmix_crypto::{Digest, RoundId};
+use parmix_protocol::{
+    Round,
+    chain::{Block, Fork, NodeId, chains_in},
+    register::{Register, RegisterState, Standing},
+};
+use tokio::sync::{mpsc, watch};
 
+use super::{
+    checkpoint::{Checkpoint, Checkpoints},
+    followed::{Common, Followed},
+    live_rounds::LiveRounds,
+};
 use crate::{
     Error,
     clock::RoundClock,
-    disk::Files,
-    node::{Events, Inboxes, WatchedLedger},
+    durable::write_durably,
+    folder::{RegisterFolder, RoundState},
+    node::{Heights, section_of, series_file},
 };
 
+/// What the board's threads tell the register's tasks.
+pub(super) enum Notice {
+    /// The core is ready. Only a failure can come before this.
+    Resumed(Arc<RegisterCore>),
+    Began(Arc<Followed>),
+    /// This round had finished before the checkpoint.
+    FinishedEarlier(RoundId),
+    Failed(Error),
+}
+
 pub(super) struct BoardApp {
-    pub(super) core: Arc<Core>,
-    pub(super) ledger: Arc<WatchedLedger>,
-    pub(super) clock: RoundClock,
-    pub(super) files: Arc<Files>,
-    pub(super) events: Arc<Events>,
-    pub(super) inboxes: Inboxes,
-    pub(super) fatal: mpsc::UnboundedSender<Error>,
+    pub register: Arc<Register>,
+    pub folder: RegisterFolder,
+    pub common: Arc<Common>,
+    pub clock: RoundClock,
+    pub core: OnceLock<Arc<RegisterCore>>,
+    pub rounds: Arc<LiveRounds>,
+    pub finished: Mutex<Vec<RoundId>>,
+    pub checkpoints: Checkpoints,
+    /// Those of the register's own chain.
+    pub heights: Heights,
+    /// For gossip about the register's own chain, by sender.
+    pub inboxes: Vec<mpsc::Sender<Bytes>>,
+    pub blocks: watch::Sender<u64>,
+    pub notices: mpsc::UnboundedSender<Notice>,
 }
 
 impl BoardApp {
-    /// If the write fails, this stops the node and returns `None`.
-    fn save<T>(&self, unsaved: Unsaved<T>) -> Option<T> {
-        let saved = unsaved.save(self.files.as_ref());
-        saved.map_err(|error| self.fatal.send(JobError::Disk(error).into())).ok()
+    fn tell(&self, notice: Notice) {
+        let _ = self.notices.send(notice);
+    }
+
+    /// An error stops the register on this node.
+    fn unless_failed<T>(&self, outcome: Result<T, Error>) -> Option<T> {
+        outcome.map_err(|error| self.tell(Notice::Failed(error))).ok()
+    }
+
+    /// The last checkpoint, if it is of these blocks and all that it relies on is still here.
+    fn sound_checkpoint(&self, stored: &Stored) -> Result<Option<Checkpoint>, Error> {
+        let Some(checkpoint) = self.checkpoints.last() else { return Ok(None) };
+        let is_whole = |&id: &RoundId| {
+            let folder = self.common.resources.folder.round(id);
+            folder.state() == RoundState::Removed
+                || (folder.manifest().is_ok() && self.checkpoints.heights_of(id).is_some())
+        };
+        let block = stored.block(checkpoint.height)?.map(|block| block.digest());
+        let is_sound = block == Some(checkpoint.block) && checkpoint.finished.iter().all(is_whole);
+        Ok(is_sound.then_some(checkpoint))
+    }
+
+    /// Replays the register's own sections up to the checkpoint, and those of the rounds that had not finished then.
+    fn start_core(&self, stored: &Stored) -> Result<(), Error> {
+        let Checkpoint { height, live, finished, .. } =
+            self.sound_checkpoint(stored)?.unwrap_or_default();
+        let (id, mut state) = (self.register.id().0, RegisterState::new(self.register.clone()));
+        for &height in live.get(&id).into_iter().flatten() {
+            self.heights.push(height);
+            state.apply(&stored_section(stored, height, id)?)?;
+        }
+        let (rounds, stored) = (self.rounds.clone(), stored.clone());
+        let begin = move |round: &Arc<Round>| {
+            let followed = rounds.begin(round)?;
+            for &height in live.get(&round.id().0).into_iter().flatten() {
+                followed.heights.push(height);
+                followed.replay(&stored_section(&stored, height, round.id().0)?)?;
+            }
+            Ok::<_, Error>(followed.core.clone())
+        };
+        let setup =
+            RegisterSetup { state, height, me: self.common.me, key: self.common.key.clone() };
+        let core =
+            RegisterCore::start(setup, Box::new(move |it| begin(it).map_err(io::Error::other)));
+        let core = Arc::new(core.map_err(Error::from_disk)?);
+        self.blocks.send_replace(height);
+        self.tell(Notice::Resumed(self.core.get_or_init(|| core).clone()));
+        finished.iter().for_each(|&id| self.tell(Notice::FinishedEarlier(id)));
+        *self.finished.lock() = finished;
+        self.rounds.all().into_iter().for_each(|round| self.tell(Notice::Began(round)));
+        Ok(())
+    }
+
+    fn apply(&self, core: &RegisterCore, block: &Block) -> Result<(), Error> {
+        // A receipt may be asked for as soon as a core has applied its section.
+        let height = block.header().height;
+        for chain in chains_in(block) {
+            if chain == self.register.id().0 {
+                self.heights.push(height);
+            } else if let Some(round) = self.rounds.get(chain) {
+                round.heights.push(height);
+            }
+        }
+        let finalized = core.finalize(block, self.clock.now())?;
+        for (section, entries) in &finalized.sections {
+            self.rounds.get(section.chain).inspect(|round| round.announce(entries));
+        }
+        for began in &finalized.began {
+            let round = began.ledger().round().clone();
+            self.keep_series(core, &round).map_err(JobError::Disk)?;
+            self.rounds.get(round.id().0).into_iter().for_each(|it| self.tell(Notice::Began(it)));
+        }
+        for &(id, _) in &finalized.left {
+            let Some(round) = self.rounds.finish(id)? else { continue };
+            self.checkpoints.save_heights(id, &round.heights.to_vec()).map_err(JobError::Disk)?;
+            self.finished.lock().push(id);
+            round.is_finished.send_replace(true);
+        }
+        self.blocks.send_replace(height);
+        if !finalized.left.is_empty() {
+            self.checkpoints.save(&self.checkpoint_at(block)).map_err(JobError::Disk)?;
+        }
+        Ok(())
+    }
+
+    fn keep_series(&self, core: &RegisterCore, round: &Round) -> io::Result<()> {
+        let Some(id) = round.manifest().series.as_ref().map(|it| it.id) else { return Ok(()) };
+        match (core.state().series(id), series_file(&self.folder, id)) {
+            (Some(series), path) if !path.exists() => {
+                write_durably(&path, &series.file().to_bytes())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn checkpoint_at(&self, block: &Block) -> Checkpoint {
+        let rounds = self.rounds.all();
+        let of_rounds = rounds.iter().map(|round| (round.folder.id().0, round.heights.to_vec()));
+        Checkpoint {
+            height: block.header().height,
+            block: block.digest(),
+            live: of_rounds.chain([(self.register.id().0, self.heights.to_vec())]).collect(),
+            finished: self.finished.lock().clone(),
+        }
     }
 }
 
+fn stored_section(stored: &Stored, height: u64, chain: Digest) -> Result<Block, Error> {
+    let section = stored.block(height)?.and_then(|block| section_of(&block, chain));
+    Ok(section.ok_or(Error::MissingSection)?.block)
+}
+
 impl App for BoardApp {
+    fn resume(&self, stored: &Stored) -> Result<(), parmix_board::Error> {
+        self.unless_failed(self.start_core(stored)).ok_or(parmix_board::Error::Stopped)
+    }
+
     fn height(&self) -> u64 {
-        self.ledger.snapshot().height
+        *self.blocks.borrow()
     }
 
     fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
-        self.core.work(pending, now_ms)
+        self.core.get().map_or(Work::None, |core| core.work(pending, now_ms))
     }
 
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
-        self.save(self.core.propose(pending, now_ms)).unwrap_or_default()
+        let Some(core) = self.core.get() else { return Proposal::default() };
+        let saved = core.propose(pending, now_ms).save();
+        self.unless_failed(saved.map_err(Error::from_disk)).unwrap_or_default()
     }
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
-        self.ledger.pooled(digests)
+        self.core.get().map_or_else(|| vec![None; digests.len()], |core| core.pooled(digests))
     }
 
     fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
-        self.save(self.core.vote(pending, block, now_ms)).unwrap_or(Verdict::Reject)
+        let Some(core) = self.core.get() else { return Verdict::Reject };
+        let saved = core.vote(pending, block, now_ms).save();
+        self.unless_failed(saved.map_err(Error::from_disk)).unwrap_or(Verdict::Reject)
     }
 
     fn finalize(&self, block: Arc<Block>) {
-        let before = self.ledger.snapshot().progress;
-        match self.core.finalize(&block, self.clock.now()) {
-            Ok(entries) => {
-                self.ledger.announce_block();
-                for entry in &entries {
-                    if let Entry::Statement(signed) = entry {
-                        self.events.saw(signed);
-                    }
-                }
-                self.events.changed(&before, &self.ledger.snapshot().progress);
-            }
-            Err(BadBlock::Store(error)) => drop(self.fatal.send(error.into())),
-            Err(error) => drop(self.fatal.send(Error::BadBlock(error))),
+        // After a failure, later blocks may still come until the board has stopped.
+        if let Some(core) = self.core.get().filter(|_| block.header().height == self.height() + 1) {
+            self.unless_failed(self.apply(core, &block));
         }
     }
 
     fn forked(&self, fork: Fork) {
-        // The evidence goes out with the next heartbeat, so there is nothing to carry out.
-        self.save(self.core.handle(Event::Fork(fork.into()), self.clock.now()));
+        self.unless_failed(self.rounds.spread_fork(Some(fork)));
     }
 
     fn is_sealed(&self) -> bool {
-        self.ledger.snapshot().progress.seal().is_some()
+        let Some(state) = self.core.get().map(|core| core.state()) else { return false };
+        state.opening().and_then(|(_, round)| state.standing(round.0)) == Some(Standing::Sealed)
     }
 
     fn takes_input(&self, block: &Block) -> bool {
+        // Statements, acts and markers have these first bytes (spec 5.2).
         !block.entries().iter().all(|entry| matches!(entry.first(), Some(1 | 7 | 9)))
     }
 
     fn message(&self, from: NodeId, bytes: Bytes) {
-        self.inboxes.deliver(from, bytes);
+        let Some((chain, message)) = addressee(bytes) else { return };
+        if chain != self.register.id().0 {
+            self.rounds.deliver(from, chain, message);
+        } else if let Some(inbox) = self.inboxes.get(from.index())
+            && message.len() <= MAX_MESSAGE_BYTES
+        {
+            let _ = inbox.try_send(message);
+        }
     }
 }

@@ -1,9 +1,15 @@
 //! The process that a node runs in: its threads, clock, ports, certificate and signals.
 //!
-//! The host decides nothing about a round. It runs each round that its folder shows as approved, lends it
-//! [`Resources`], and serves the routes that it gets back.
+//! The host decides nothing about a round. It runs each register that its folder shows as approved, and lends it
+//! [`Resources`]. A register runs the rounds that its board approves.
 
+mod acts;
 mod board_app;
+mod checkpoint;
+mod finished;
+mod followed;
+mod live_rounds;
+mod register;
 mod retiring;
 mod round;
 mod runner;
@@ -12,9 +18,9 @@ mod wiring;
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
+use finished::{Finished, Room, Source};
 use futures::TryFutureExt;
-use parmix_board::Port;
-use round::Resources;
+use parmix_board::{Port, Stored};
 use runner::runtime;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use supervisor::Supervisor;
@@ -22,13 +28,13 @@ use tokio::{
     signal::unix::{SignalKind, signal},
     task::JoinSet,
 };
-pub use wiring::Wiring;
+pub use wiring::{Wiring, WorkerParts};
 
 use crate::{
     Error,
     clock::Clock,
     exchange::Exchange,
-    folder::{Folder, Joined, Settings},
+    folder::{Folder, Settings},
     http::Site,
     is_trial,
     memory::Budget,
@@ -43,6 +49,21 @@ pub const MOST_IO_THREADS: usize = 4;
 /// The limit on blocking threads for serving other nodes. On an overloaded host more threads only add to the load.
 const INNER_BLOCKING_THREADS: usize = 64;
 
+/// What all the registers of a host share.
+struct Resources {
+    folder: Folder,
+    clock: Arc<Clock>,
+    threads: Arc<Threads>,
+    /// How many threads a register gets for sockets and timers.
+    io_threads: usize,
+    budget: Budget,
+    port: Port,
+    site: Arc<Site>,
+    room: Room,
+    wire: Box<dyn Fn() -> Box<dyn Wiring> + Send + Sync>,
+    print_events: bool,
+}
+
 /// How to run a node.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -52,20 +73,20 @@ pub struct Options {
     pub events: bool,
     /// A file, read again and again, with the milliseconds to add to the clock. For rehearsals.
     pub clock_offset_file: Option<PathBuf>,
-    /// End the process when a round fails, instead of starting that round again. For rehearsals, in which no
+    /// End the process when a register fails, instead of starting it again. For rehearsals, in which no
     /// failure may go unnoticed.
     pub stop_on_failure: bool,
 }
 
 /// Runs a node until it is told to stop. The process must then end, since the public port's threads are left running.
 pub fn serve(options: &Options) -> Result<(), Error> {
-    serve_with(options, |_| Box::new(wiring::Plain))
+    serve_with(options, || Box::new(wiring::Plain))
 }
 
-/// As [`serve`], with the wiring that `wire` makes each time that a round starts.
+/// As [`serve`], with the wiring that `wire` makes each time that a register starts.
 pub fn serve_with(
     options: &Options,
-    wire: impl Fn(&Joined) -> Box<dyn Wiring> + Send + Sync + 'static,
+    wire: impl Fn() -> Box<dyn Wiring> + Send + Sync + 'static,
 ) -> Result<(), Error> {
     // A core dump would put round secrets where retiring a round cannot destroy them.
     let none = Rlimit { current: Some(0), maximum: Some(0) };
@@ -86,8 +107,10 @@ pub fn serve_with(
         settings.tls.as_ref().map(|tls| Certificate::load_or_do_without(folder.path(), tls));
     let (budget, port) =
         (Budget::new(settings.memory_mib), PortThreads::new(io_threads).map_err(Error::Start)?);
-    let site = Site::new(exchange.clone(), certificate, &settings, budget, &port);
+    let site = Site::new(folder.clone(), exchange.clone(), certificate, &settings, budget, &port);
     let resources = Resources {
+        folder,
+        room: Room::new(),
         clock,
         threads: Arc::new(Threads::new(cores).map_err(Error::Start)?),
         io_threads,
@@ -98,7 +121,7 @@ pub fn serve_with(
         print_events: options.events,
     };
     let inner = runtime(io_threads, INNER_BLOCKING_THREADS).build().map_err(Error::Start)?;
-    let outcome = inner.block_on(run(options, folder, settings, resources, exchange));
+    let outcome = inner.block_on(run(options, settings, Arc::new(resources), exchange));
     // A node is safe to kill at any moment, so there is nothing to wait for.
     // A connection moves between the port's runtimes with its timers, and would panic if either stopped first.
     std::mem::forget(port);
@@ -108,9 +131,8 @@ pub fn serve_with(
 
 async fn run(
     options: &Options,
-    folder: Folder,
     settings: Settings,
-    resources: Resources,
+    resources: Arc<Resources>,
     exchange: Arc<Exchange>,
 ) -> Result<(), Error> {
     let mut tasks = JoinSet::new();
@@ -134,7 +156,13 @@ async fn run(
     tasks.spawn(listen(ports.blobs, transfer::connections(), site.for_peers()));
     tasks.spawn(keep_fresh(certificate).map_err(Error::Start));
     exchange.start(&settings, &mut tasks).map_err(Error::Start)?;
-    tasks.spawn(Supervisor::new(folder, resources, options.stop_on_failure).run());
+    for folder in resources.folder.rounds()? {
+        if Stored::exists(&folder.data_dir()) {
+            let (resources, source) = (resources.clone(), Source::OwnBoard);
+            tasks.spawn(Finished { resources, folder, source }.serve(None));
+        }
+    }
+    tasks.spawn(Supervisor::new(resources, options.stop_on_failure).run());
     tracing::info!(http = %ports.http, arithmetic = parmix_crypto::arithmetic(), memory_mib, "started");
 
     loop {

@@ -1,20 +1,20 @@
 //! The end of a round's secret (spec 3.18). It follows the board, and no clock has a say.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use parmix_core::{Event, disk::Disk};
+use parmix_core::{
+    Event,
+    disk::{Disk, Note},
+};
+use parmix_crypto::RoundId;
 use parmix_protocol::{Progress, Statement};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
     Error,
-    node::{Mixing, Node},
+    disk::note_path,
+    folder::FolderError,
+    node::{Node, RegisterNode},
 };
 
 /// A statement may be lost on its way, or the board may lack a quorum.
@@ -59,33 +59,39 @@ fn holds_record(node: &Node, progress: &Progress) -> bool {
     progress.record_blobs().iter().all(|held| node.files.holds(held.blob))
 }
 
-/// Destroys the round secret once the board has retired its key.
-///
-/// The round is not started again for that, as it is after `parmix retire`: every server would drop its readers at the
-/// same moment, just after the result.
-pub(super) async fn destroy_secret(
-    node: Arc<Node>,
-    mixing: Option<Arc<Mixing>>,
-    has_shed_secret: Arc<AtomicBool>,
-) -> Result<(), Error> {
-    let mut blocks = node.ledger.subscribe();
-    if blocks.wait_for(|now| now.progress.is_key_retired()).await.is_err() {
-        return Ok(());
-    }
-    if node.folder.knows_of_fork() {
-        return Ok(());
-    }
-    mixing.inspect(|mixing| mixing.drop_worker());
-    has_shed_secret.store(true, SeqCst);
-    // The record is served whether or not the secret can be destroyed.
+/// Destroys the secret of each round that the board has retired, aborted or withdrawn, whether or not it ever began.
+pub(super) async fn destroy_secrets(node: Arc<RegisterNode>) -> Result<(), Error> {
+    let mut destroyed = BTreeSet::new();
     loop {
-        let folder = node.folder.clone();
-        match spawn_blocking(move || folder.follow_retired_key()).await? {
-            Ok(()) => return Ok(()),
-            Err(error) => {
-                tracing::error!(%error, "cannot destroy the round secret or its backup; trying again in a minute")
+        let (state, mut has_failed) = (node.core.state(), false);
+        for listed in state.listed() {
+            let is_over = listed.standing.is_final();
+            if listed.is_series || !is_over || destroyed.contains(&listed.id) {
+                continue;
+            }
+            let (node, id) = (node.clone(), RoundId(listed.id));
+            match spawn_blocking(move || destroy_secret(&node, id)).await? {
+                Ok(()) => drop(destroyed.insert(listed.id)),
+                // The record is served whether or not the secret can be destroyed.
+                Err(error) => {
+                    has_failed = true;
+                    tracing::error!(%error, "cannot destroy the secret of round {id:.12} or its backup; trying again in a minute");
+                }
             }
         }
-        sleep(TRY_AGAIN_AFTER).await;
+        tokio::select! {
+            () = node.section_after(state.height()) => {}
+            () = sleep(TRY_AGAIN_AFTER), if has_failed => {}
+        }
     }
+}
+
+fn destroy_secret(node: &RegisterNode, id: RoundId) -> Result<(), FolderError> {
+    let folder = node.host_folder.round(id);
+    let has_forked =
+        folder.knows_of_fork() || note_path(&node.folder.journal_dir(), Note::Fork).exists();
+    if has_forked || (folder.is_key_retired() && folder.is_secret_gone()) {
+        return Ok(());
+    }
+    folder.follow_retired_key()
 }

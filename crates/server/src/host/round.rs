@@ -1,251 +1,243 @@
-//! Starting one round from its folder, on what the host lends it.
+//! One round's tasks and routes, on its register's threads.
 
 use std::{
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
-use parmix_board::{Config, Port, Timeouts};
-use parmix_core::{Core, Event, Now, Setup, job::JobError, worker::Honest};
-use parmix_crypto::sign::SigningKey;
-use parmix_protocol::{Consent, Roll, Signed, State, federation::round_name};
-use parmix_store::{Alarm, DiskInputs};
+use parmix_api::Mirror as Verdict;
+use parmix_core::worker::Honest;
+use parmix_crypto::{RoundSecret, ServerId};
+use parmix_protocol::federation::round_name;
 use tokio::{
-    sync::mpsc,
     task::{JoinSet, spawn_blocking},
+    time::sleep,
 };
 
-use super::{board_app::BoardApp, retiring, wiring::Wiring};
+use super::{
+    followed::{Common, Followed},
+    register::watch_store,
+    retiring,
+    wiring::WorkerParts,
+};
 use crate::{
     Error,
-    clock::{Clock, RoundClock},
-    disk::Files,
-    folder::{Joined, RoundFolder},
-    http::{self, Served, Site},
-    memory::Budget,
-    node::{Driver, Events, Inboxes, Meters, Mirror, Mixing, Node, Results, WatchedLedger},
+    http::{self, Listed, Served},
+    node::{Chain, Driver, Meters, Mirror, Mixing, Node, RegisterNode, Results, Tasks},
     peers::SharedPeers,
-    threads::Threads,
     transfer::{self, Arriving, Fetcher},
 };
 
-type Wire = dyn Fn(&Joined) -> Box<dyn Wiring> + Send + Sync;
-
-/// What all the rounds of a host share.
-pub(super) struct Resources {
-    pub(super) clock: Arc<Clock>,
-    pub(super) threads: Arc<Threads>,
-    /// How many threads a round gets for sockets and timers.
-    pub(super) io_threads: usize,
-    pub(super) budget: Budget,
-    pub(super) port: Port,
-    pub(super) site: Arc<Site>,
-    pub(super) wire: Box<Wire>,
-    pub(super) print_events: bool,
-}
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// A round's tasks, which end when this is dropped.
 pub(super) struct RunningRound {
+    listed: Option<Listed>,
     node: Arc<Node>,
-    folder: RoundFolder,
-    tasks: JoinSet<Result<(), Error>>,
-    failures: mpsc::UnboundedReceiver<Error>,
+    common: Arc<Common>,
+    tasks: Tasks,
+    /// Gossip reaches the round for as long as this is held.
+    _followed: Arc<Followed>,
 }
 
 impl RunningRound {
+    /// A `verdict` is what this node found in an earlier run, and saves it verifying the record again.
     pub(super) fn start(
-        folder: &RoundFolder,
-        joined: Joined,
-        roll: Arc<Roll>,
-        alarm: Alarm,
-        resources: &Resources,
-        wiring: &dyn Wiring,
-        has_shed_secret: Arc<AtomicBool>,
+        followed: Arc<Followed>,
+        common: &Arc<Common>,
+        chain: Chain,
+        register: Option<&Arc<RegisterNode>>,
+        verdict: Option<Verdict>,
     ) -> Result<Self, Error> {
-        let Joined { round, me, key_seed, round_secret, settings } = joined;
-        let addresses = settings.addresses(&round);
-        let (server, key) = (round.as_server(me), SigningKey::from_seed(&key_seed));
-        let files =
-            Files::open(&folder.data_dir(), &folder.journal_dir()).map_err(JobError::Disk)?;
-        let (budget, scratch) = (resources.budget, folder.inputs_dir());
-        let inputs = DiskInputs::create(&scratch, &round, budget.indexes(), alarm.clone())?;
-        let files = Arc::new(files.with_cache(budget.blobs()));
-        let setup = Setup {
-            state: State::with_store(round.clone(), inputs),
-            roll,
-            me,
-            key: key.clone(),
-            has_worker: server.is_some() && round_secret.is_some(),
-            remix_after_ms: wiring.remix_after_ms(),
-        };
-        let core = Arc::new(Core::start(setup, files.clone()).map_err(JobError::Disk)?);
-        let ledger = Arc::new(WatchedLedger::new(core.ledger()));
-        let worker = server.zip(round_secret).map(|(me, secret)| {
-            let honest = Honest::new(me, secret, core.ledger(), files.clone());
-            wiring.worker(honest, core.clone(), files.clone())
-        });
-        let clock = RoundClock::start(resources.clock.clone());
-        for consent in folder.kept_consents()? {
-            take_consent(&core, consent, clock.now());
+        let node = Arc::new(assemble(&followed, common, chain, register)?);
+        let mut tasks = Tasks { set: JoinSet::new(), span: followed.span.clone() };
+        let verify = common.settings.verify && verdict.is_none();
+        if let Some(verdict) = verdict {
+            node.results.mirror.set_status(verdict);
         }
-        let has_lost_votes = folder.note_lost_journal()?;
-        let events = Arc::new(Events::new(round.id(), resources.print_events));
-        let (inboxes, unread) = Inboxes::new(core.clone(), files.clone(), clock.clone());
-        let gossip_received = inboxes.received.clone();
-        let (fatal, failures) = mpsc::unbounded_channel();
-        let board_app = BoardApp {
-            core: core.clone(),
-            clock: clock.clone(),
-            ledger: ledger.clone(),
-            files: files.clone(),
-            events: events.clone(),
-            inboxes,
-            fatal,
-        };
-        let config = Config {
-            committee: round.committee().clone(),
-            tolerate: round.manifest().tolerate.into(),
-            me,
-            key_seed,
-            port: resources.port.clone(),
-            peers: addresses.iter().map(|peer| peer.board.clone()).collect(),
-            journal_dir: folder.journal_dir(),
-            data_dir: folder.data_dir(),
-            blank_until_ms: round.manifest().times.blank_until_ms(),
-            clock_offset_ms: resources.clock.offset_ms.clone(),
-            timeouts: Timeouts::default(),
-        };
-        let board = wiring.board(config, Arc::new(board_app))?;
-
-        let peers = Arc::new(SharedPeers::new(core.clone(), clock.clone()));
-        let name = round_name(round.manifest().nonce);
-        let addresses = addresses.into_iter().map(|peer| format!("{}/rounds/{name}", peer.blobs));
-        let arriving = Arriving::new(budget.downloads(), scratch.clone());
-        let fetcher =
-            Fetcher::new(&round, me, &key, addresses, peers.clone(), files.clone(), arriving);
-        let (fetcher, threads) = (Arc::new(fetcher.map_err(Error::Start)?), &resources.threads);
-        let results = Arc::new(Results {
-            ledger: ledger.clone(),
-            files: files.clone(),
-            fetcher: fetcher.clone(),
-            threads: threads.clone(),
-            events: events.clone(),
-            meters: Meters { board: board.clone(), gossip_received, fetcher: fetcher.clone() },
-            answers: Default::default(),
-            published: Default::default(),
-            tallies_differ: Default::default(),
-            mirror: Mirror::new(
-                ledger.clone(),
-                board.clone(),
-                files.clone(),
-                fetcher.clone(),
-                threads.clone(),
-                peers.clone(),
-                (scratch, budget, wiring.remix_after_ms()),
-            ),
-        });
-        let driver = Arc::new(Driver {
-            core: core.clone(),
-            ledger: ledger.clone(),
-            board: board.clone(),
-            files: files.clone(),
-            fetcher: fetcher.clone(),
-            clock,
-            events: events.clone(),
-            turned_away: Default::default(),
-            tick_soon: Default::default(),
-        });
-        let node = Arc::new(Node {
-            me,
-            key,
-            has_worker: worker.is_some(),
-            has_lost_votes,
-            folder: folder.clone(),
-            clock: resources.clock.clone(),
-            budget,
-            core,
-            ledger,
-            board,
-            files,
-            fetcher,
-            turned_away: driver.turned_away.clone(),
-            driver,
-            peers,
-            results,
-            wait: Default::default(),
-        });
-
-        let mut tasks = JoinSet::new();
-        node.driver.start(unread, &mut tasks);
-        tasks.spawn(watch_stores(alarm));
-        tasks.spawn(watch_consent(folder.clone(), node.clone()));
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
-        let may_extend = server.is_some() && round.manifest().times.auto_extend_ms > 0;
-        if may_extend && resources.site.has_proxy() {
-            tasks.spawn(node.clone().watch_proxy());
-        }
         tasks.spawn(node.fetcher.clone().run());
-        tasks.spawn(node.results.clone().run(settings.mirror, settings.verify));
-        let mixing = worker.map(|worker| {
-            Arc::new(Mixing {
-                driver: node.driver.clone(),
-                ledger: node.ledger.clone(),
-                worker: Some(worker).into(),
-                fetcher: node.fetcher.clone(),
-                threads: threads.clone(),
-                events,
-            })
-        });
-        tasks.spawn(retiring::say_archived(node.clone()));
-        tasks.spawn(retiring::destroy_secret(node.clone(), mixing.clone(), has_shed_secret));
-        if let Some(mixing) = mixing {
-            tasks.spawn(mixing.clone().prepare());
-            tasks.spawn(mixing.run());
+        tasks.spawn(node.results.clone().run(common.settings.mirror, verify));
+        if let Some(unread) = followed.unread.lock().take() {
+            if let Some(server) = node.server() {
+                // The first heartbeat must not call a server unable that is about to read its secret.
+                node.driver.has_worker.store(followed.folder.has_secret(), SeqCst);
+                tasks.spawn(work(server, node.clone(), followed.clone(), common.clone()));
+                tasks.spawn(retiring::say_archived(node.clone()));
+                let may_extend = node.round().manifest().times.auto_extend_ms > 0;
+                if may_extend && common.resources.site.has_proxy() {
+                    tasks.spawn(node.clone().watch_proxy());
+                }
+            }
+            node.driver.start(unread, &mut tasks);
+            tasks.spawn(watch_store(followed.alarm.clone()));
+            tasks.spawn(watch_consents(followed.clone()));
+            followed.span.in_scope(|| tracing::info!(node = %node.me, "running"));
         }
-        tracing::info!(node = %me, "running");
-        Ok(Self { node, folder: folder.clone(), tasks, failures })
+        Ok(Self { listed: None, node, common: common.clone(), tasks, _followed: followed })
     }
 
-    /// What the round answers on the public port, and on the port where nodes fetch blobs.
-    pub(super) fn routes(&self, wiring: &dyn Wiring, site: &Site) -> Served {
-        let (node, round) = (&self.node, self.node.round().clone());
-        let public = wiring.public(http::router(node, self.folder.clone(), site), node);
+    pub(super) fn node(&self) -> &Arc<Node> {
+        &self.node
+    }
+
+    /// Begins to answer on the public port, and on the port where nodes fetch blobs.
+    pub(super) fn list(&mut self) {
+        let (node, wiring, site) = (&self.node, &self.common.wiring, &self.common.resources.site);
+        let public = wiring.public(http::router(node, site), node);
         let blobs =
             transfer::router(node.core.clone(), node.files.clone(), node.fetcher.arriving());
-        Served { round, node: node.clone(), public, blobs: wiring.blobs(blobs, node) }
+        let (round, blobs) = (node.round().clone(), wiring.blobs(blobs, node));
+        self.listed = Some(site.list(Served { round, node: node.clone(), public, blobs }));
     }
 
     /// Returns when the round can no longer keep its promises on this node.
     pub(super) async fn failed(&mut self) -> Error {
-        loop {
-            tokio::select! {
-                Some(ended) = self.tasks.join_next() => {
-                    if let Err(error) = ended.unwrap_or_else(|panic| Err(panic.into())) {
-                        return error;
-                    }
-                }
-                Some(error) = self.failures.recv() => return error,
-                error = self.node.board.failed() => return error.into(),
+        while let Some(ended) = self.tasks.set.join_next().await {
+            if let Err(error) = ended.unwrap_or_else(|panic| Err(panic.into())) {
+                return error;
             }
         }
+        std::future::pending().await
     }
 }
 
-/// Request handlers may still hold the node, so its board would not stop by itself.
-impl Drop for RunningRound {
-    fn drop(&mut self) {
-        self.tasks.abort_all();
-        self.node.board.stop();
-    }
+fn assemble(
+    followed: &Followed,
+    common: &Common,
+    chain: Chain,
+    register: Option<&Arc<RegisterNode>>,
+) -> Result<Node, Error> {
+    let Followed { folder, core, ledger, files, clock, events, .. } = followed;
+    let Common { me, key, settings, resources, wiring, .. } = common;
+    let (round, budget, scratch) = (ledger.round(), resources.budget, folder.inputs_dir());
+    let peers = Arc::new(SharedPeers::new(core.clone(), clock.clone()));
+    let name = round_name(round.manifest().nonce);
+    let addresses = settings.addresses(round);
+    let addresses = addresses.into_iter().map(|peer| format!("{}/rounds/{name}", peer.blobs));
+    let arriving = Arriving::new(budget.downloads(), scratch.clone());
+    let fetcher = Fetcher::new(round, *me, key, addresses, peers.clone(), files.clone(), arriving);
+    let (fetcher, threads) = (Arc::new(fetcher.map_err(Error::Start)?), &resources.threads);
+    let gossip_received = followed.inboxes.received.clone();
+    let results = Arc::new(Results {
+        ledger: ledger.clone(),
+        files: files.clone(),
+        fetcher: fetcher.clone(),
+        threads: threads.clone(),
+        events: events.clone(),
+        meters: Meters { chain: chain.clone(), gossip_received, fetcher: fetcher.clone() },
+        answers: Default::default(),
+        published: Default::default(),
+        news: Default::default(),
+        tallies_differ: Default::default(),
+        mirror: Mirror::new(
+            ledger.clone(),
+            chain.clone(),
+            files.clone(),
+            fetcher.clone(),
+            threads.clone(),
+            peers.clone(),
+            (scratch, budget, wiring.remix_after_ms()),
+        ),
+    });
+    let driver = Arc::new(Driver {
+        core: core.clone(),
+        ledger: ledger.clone(),
+        chain: chain.clone(),
+        files: files.clone(),
+        fetcher: fetcher.clone(),
+        clock: clock.clone(),
+        events: events.clone(),
+        has_worker: Default::default(),
+        turned_away: Default::default(),
+        tick_soon: Default::default(),
+    });
+    Ok(Node {
+        me: *me,
+        key: key.clone(),
+        register: register.cloned(),
+        is_finished: followed.is_finished.subscribe(),
+        folder: folder.clone(),
+        clock: resources.clock.clone(),
+        budget,
+        core: core.clone(),
+        ledger: ledger.clone(),
+        chain,
+        files: files.clone(),
+        fetcher,
+        turned_away: driver.turned_away.clone(),
+        driver,
+        peers,
+        results,
+        wait: Default::default(),
+    })
 }
 
-/// Ends the run once the inputs or the roll cannot be read. Until then the ledger leaves undecided whatever depends
-/// on them.
-async fn watch_stores(alarm: Alarm) -> Result<(), Error> {
+/// Does the server's jobs, from when it has the round secret until the round finishes or its operator retires it.
+///
+/// The secret comes late if the operator approves or restores the round after the board has begun it.
+async fn work(
+    me: ServerId,
+    node: Arc<Node>,
+    followed: Arc<Followed>,
+    common: Arc<Common>,
+) -> Result<(), Error> {
+    if let Err(error) = common.wiring.admit(node.round()) {
+        tracing::error!("this server will not work in the round: {error}");
+        node.driver.has_worker.store(false, SeqCst);
+        return Ok(());
+    }
+    let mix = async {
+        let secret = await_secret(&node).await?;
+        node.driver.has_worker.store(true, SeqCst);
+        let honest = Honest::new(me, secret.clone(), node.core.ledger(), node.files.clone());
+        let (key, core, disk) = (node.key.clone(), node.core.clone(), node.files.clone());
+        let worker =
+            common.wiring.worker(honest, WorkerParts { me, key, secret, core, disk }, &node);
+        let mixing = Arc::new(Mixing {
+            driver: node.driver.clone(),
+            ledger: node.ledger.clone(),
+            worker,
+            fetcher: node.fetcher.clone(),
+            threads: common.resources.threads.clone(),
+            events: followed.events.clone(),
+        });
+        tokio::try_join!(mixing.clone().prepare(), mixing.run()).map(drop)
+    };
+    let retired_by_hand = async {
+        while !node.folder.is_retired() {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    let mut is_finished = node.is_finished.clone();
+    // The secret leaves the memory with the worker, once the jobs that have begun are done.
+    tokio::select! {
+        failed = mix => failed?,
+        () = retired_by_hand => {}
+        _ = is_finished.wait_for(|&is_finished| is_finished) => {}
+    }
+    node.driver.has_worker.store(false, SeqCst);
+    Ok(())
+}
+
+/// A damaged secret stops neither the board nor another round.
+async fn await_secret(node: &Node) -> Result<RoundSecret, Error> {
+    let mut has_complained = false;
     loop {
-        alarm.check()?;
-        tokio::time::sleep(Duration::from_millis(250)).await;
+        if node.folder.has_secret() {
+            let folder = node.folder.clone();
+            match spawn_blocking(move || folder.read()).await?.map(|joined| joined.round_secret) {
+                Ok(Some(secret)) => return Ok(secret),
+                Err(error) if !has_complained => {
+                    has_complained = true;
+                    tracing::error!("this server cannot work in this round: {error}");
+                }
+                Ok(None) | Err(_) => {}
+            }
+        }
+        node.driver.has_worker.store(false, SeqCst);
+        sleep(LOOK_EVERY).await;
     }
 }
 
@@ -260,21 +252,13 @@ async fn retry_unreadable(node: Arc<Node>) -> Result<(), Error> {
     }
 }
 
-/// Picks up a consent that `parmix extend` left in the folder. It may not have reached this node, and only here is it
-/// known to be the operator's own.
-async fn watch_consent(folder: RoundFolder, node: Arc<Node>) -> Result<(), Error> {
-    while !node.ledger.snapshot().progress.closed() {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let folder = folder.clone();
+/// A consent that `parmix extend` left in the folder may not have reached this node in any other way.
+async fn watch_consents(round: Arc<Followed>) -> Result<(), Error> {
+    while !round.ledger.snapshot().progress.closed() {
+        sleep(Duration::from_secs(1)).await;
+        let round = round.clone();
         // A read that fails is tried again, and is no reason to stop the node.
-        for consent in spawn_blocking(move || folder.kept_consents()).await?.unwrap_or_default() {
-            take_consent(&node.core, consent, node.driver.clock.now());
-        }
+        let _ = spawn_blocking(move || round.take_consents()).await?;
     }
     Ok(())
-}
-
-/// Nobody waits for the answer, and an extension that it completes is saved before any vote.
-fn take_consent(core: &Core, consent: Signed<Consent>, now: Now) {
-    drop(core.handle(Event::OwnConsent(consent), now));
 }

@@ -5,20 +5,35 @@ use std::sync::Arc;
 use axum::Router;
 use parmix_board::{App, Board, Config};
 use parmix_core::{Core, disk::Disk, job::Worker, tuning::remix::PATIENCE_MS, worker::Honest};
+use parmix_crypto::{RoundSecret, ServerId, sign::SigningKey};
 use parmix_protocol::{Round, manifest::ManifestError};
 
 use crate::node::Node;
 
-/// Hooks for a program that embeds a node. Each may wrap or replace one part of it.
+/// What a server's worker in one round is made of.
+pub struct WorkerParts {
+    /// The server.
+    pub me: ServerId,
+    /// Its signing key.
+    pub key: SigningKey,
+    /// Its round secret.
+    pub secret: RoundSecret,
+    /// The round's core.
+    pub core: Arc<Core>,
+    /// The round's blobs and journal.
+    pub disk: Arc<dyn Disk>,
+}
+
+/// Hooks for a program that embeds a node. Each may wrap or replace one part of a register, or of one of its rounds.
 #[allow(unused_variables, reason = "the names are for those who override these methods")]
-pub trait Wiring {
-    /// Whether to take part in `round`.
+pub trait Wiring: Send + Sync {
+    /// Whether to work in `round`. A node votes in every round of its register.
     fn admit(&self, round: &Round) -> Result<(), ManifestError> {
         round.check_witnesses()
     }
 
-    /// The worker that does the mixer's jobs.
-    fn worker(&self, honest: Honest, core: Arc<Core>, disk: Arc<dyn Disk>) -> Arc<dyn Worker> {
+    /// The worker that does the mixer's jobs in a round.
+    fn worker(&self, honest: Honest, parts: WorkerParts, node: &Arc<Node>) -> Arc<dyn Worker> {
         Arc::new(honest)
     }
 
@@ -27,17 +42,17 @@ pub trait Wiring {
         PATIENCE_MS
     }
 
-    /// Starts the board.
+    /// Starts the register's board.
     fn board(&self, config: Config, app: Arc<dyn App>) -> Result<Board, parmix_board::Error> {
         Board::start(config, app)
     }
 
-    /// The routes of the public port.
+    /// A round's routes on the public port.
     fn public(&self, router: Router, node: &Arc<Node>) -> Router {
         router
     }
 
-    /// The routes of the port where other nodes fetch blobs.
+    /// A round's routes on the port where other nodes fetch blobs.
     fn blobs(&self, router: Router, node: &Arc<Node>) -> Router {
         router
     }

@@ -152,12 +152,12 @@ impl Layout {
         let mut log = LogWriter::new(Vec::new(), Extent::Whole)?;
         let (log_start, mut block_lens) = (log.drain(), Vec::new());
         for height in 1..=end_height {
-            let block = node.board.block(height).await.ok_or(io::ErrorKind::NotFound)?;
+            let block = node.chain.block(height).await.ok_or(io::ErrorKind::NotFound)?;
             log.push(&block)?;
             block_lens.push(log.drain().len());
         }
         let (_, finality) =
-            node.board.finalized(end_height).await.ok_or(io::ErrorKind::NotFound)?;
+            node.chain.finalized(end_height).await.ok_or(io::ErrorKind::NotFound)?;
         log.end(&finality)?;
         let mut blobs = progress.record_blobs();
         blobs.sort_by_key(|held| held.blob);

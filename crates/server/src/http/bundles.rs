@@ -133,7 +133,7 @@ pub(super) async fn submit(
     let has_new_ballot = admissions.as_slice().contains(&Admission::Accepted);
     api.port.turns.note_checked(origin, has_new_ballot);
     if has_new_ballot {
-        api.settle(origin, Admission::Accepted);
+        api.port.settle(origin, Admission::Accepted);
     }
 
     let answers = FuturesUnordered::new();

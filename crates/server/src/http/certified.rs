@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
-use parmix_board::Board;
 use parmix_protocol::{
     Place, Receipt,
     chain::{Block, Finality, Tree},
@@ -13,7 +12,10 @@ use tokio::{
     sync::{OnceCell, Semaphore},
 };
 
-use crate::net::{Accounts, Cost, Origin, Quota};
+use crate::{
+    net::{Accounts, Cost, Origin, Quota},
+    node::Chain,
+};
 
 /// How many of the newest blocks are cached, if there is memory for them. Their members are the ones who wait for receipts.
 const CACHED_BLOCKS: usize = 64;
@@ -30,7 +32,7 @@ struct Certified {
 }
 
 pub(super) struct Certifier {
-    board: Board,
+    chain: Chain,
     cache_bytes: usize,
     accounts: Arc<Accounts>,
     /// Where old blocks are decoded and hashed, so that this never holds up a ballot.
@@ -42,13 +44,13 @@ pub(super) struct Certifier {
 
 impl Certifier {
     pub(super) fn new(
-        board: Board,
+        chain: Chain,
         cache_bytes: usize,
         accounts: Arc<Accounts>,
         reading: Handle,
     ) -> Self {
         Self {
-            board,
+            chain,
             cache_bytes,
             accounts,
             reading,
@@ -62,17 +64,17 @@ impl Certifier {
     /// `None` means busy.
     pub(super) async fn receipt(&self, place: Place, origin: Origin) -> Option<Receipt> {
         if let Some(cell) = self.cell(place.height) {
-            let load = || async { Certified::load(&self.board, place.height).await.ok_or(()) };
+            let load = || async { Certified::load(&self.chain, place.height).await.ok_or(()) };
             return cell.get_or_try_init(load).await.ok()?.receipt(place.index);
         }
         let _waiting = self.old_waiting.take(origin)?;
         self.accounts.charge(origin, Cost::OldReceipt, Instant::now());
-        let (reading, board) =
-            (self.old_reads.clone().acquire_owned().await.ok()?, self.board.clone());
+        let (reading, chain) =
+            (self.old_reads.clone().acquire_owned().await.ok()?, self.chain.clone());
         let read = async move {
             // The read goes on if the client hangs up, so it keeps the permit.
             let _reading = reading;
-            Certified::load(&board, place.height).await?.receipt(place.index)
+            Certified::load(&chain, place.height).await?.receipt(place.index)
         };
         self.reading.spawn(read).await.ok()?
     }
@@ -94,8 +96,8 @@ impl Certifier {
 }
 
 impl Certified {
-    async fn load(board: &Board, height: u64) -> Option<Self> {
-        let (block, finality) = board.finalized(height).await?;
+    async fn load(chain: &Chain, height: u64) -> Option<Self> {
+        let (block, finality) = chain.finalized(height).await?;
         Some(Self { tree: block.tree(), block, finality })
     }
 

@@ -59,7 +59,7 @@ pub(super) async fn change(
 async fn decide(api: &Api, origin: Origin, change: &SignedChange) -> Result<Decision, Unavailable> {
     let (node, mut blocks) = (&api.node, api.node.ledger.subscribe());
     let admission = node.core.admit(change, node.clock.now_ms());
-    api.settle(origin, admission);
+    api.port.settle(origin, admission);
     match admission {
         Admission::Decided(decision) => return Ok(decision),
         Admission::Retry(retry) => return Err(retry.into()),

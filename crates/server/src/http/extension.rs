@@ -31,7 +31,7 @@ pub(super) async fn extend(
     node.driver.wake();
     let answer = move || {
         let ExtensionStatus { mut state, mut consents } = unsaved.save(node.files.as_ref()).ok()?;
-        if state == ExtensionState::Held && node.has_lost_votes {
+        if state == ExtensionState::Held && node.has_lost_votes() {
             state = ExtensionState::HeldAfterSealVote;
         }
         consents.retain(|consent| consent.body.cutoff_ms == cutoff_ms);

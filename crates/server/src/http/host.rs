@@ -12,12 +12,9 @@ use axum::{
     routing::get,
 };
 use futures::TryStreamExt;
-use parmix_api::{LOST_SECRET, ListedRound, NOT_RUNNING, Problem, RoundState, standing};
+use parmix_api::{LOST_SECRET, ListedRound, NOT_RUNNING, Problem, RoundState};
 use parmix_crypto::RoundId;
-use parmix_protocol::{
-    federation::{OneTimeKey, round_name},
-    manifest::Manifest,
-};
+use parmix_protocol::{federation::OneTimeKey, manifest::Manifest};
 use serde::Deserialize;
 use tokio_util::io::StreamReader;
 use tower::ServiceExt;
@@ -27,9 +24,9 @@ use super::{
     Unavailable,
     monitoring::OPEN_METRICS,
     openapi::{Binary, JSON},
-    site::{Served, Site},
+    site::{Entry, Served, Site},
 };
-use crate::{exchange::NotStored, folder::FolderError, net::Service};
+use crate::{exchange::NotStored, folder::FolderError, net::Service, unix_ms};
 
 type Shared = State<Arc<Site>>;
 
@@ -52,24 +49,58 @@ impl Site {
         self.public_with(super::for_the_public(own.with_state(self.clone())))
     }
 
-    fn entry(&self, served: &Served) -> ListedRound {
+    fn listed_round(&self, entry: &Entry) -> ListedRound {
         let membership = &self.exchange.membership;
         let own = membership.federation.nodes.get(membership.me.index());
-        let url = own.map_or("", |node| &node.url);
-        let Manifest { title, nonce, .. } = served.round.manifest();
-        let url = format!("{url}/rounds/{}", round_name(*nonce));
-        ListedRound { round: served.round.id(), title: title.to_string(), url }
+        let url = format!("{}/rounds/{}", own.map_or("", |node| &node.url), entry.name);
+        ListedRound { round: entry.id, title: entry.title.clone(), url }
+    }
+
+    /// Anyone may ask for this, so the folder is read once a second at most.
+    fn survey(&self) -> Arc<Survey> {
+        self.survey.get(unix_ms() / 1000, || {
+            let membership = &self.exchange.membership;
+            let is_server = membership.me.index() < membership.federation.server_count();
+            let mut survey = Survey::default();
+            for round in self.folder.rounds().unwrap_or_default() {
+                if round.is_retired() || round.register().is_none() {
+                    continue;
+                }
+                if round.has_begun() {
+                    survey.begun.push(round.id());
+                } else if is_server && round.state() == RoundState::Proposed && !round.has_secret()
+                {
+                    survey.without_secret.push(round.id());
+                }
+            }
+            survey
+        })
+    }
+
+    /// The rounds that have begun here and not finished.
+    fn live_rounds(&self) -> Vec<Arc<Served>> {
+        self.running().into_iter().filter(|served| !served.node.is_finished()).collect()
     }
 }
 
-fn problem(status: StatusCode, error: impl ToString) -> Response {
+/// What a node's folder says of the rounds that are not retired.
+#[derive(Default)]
+pub(super) struct Survey {
+    /// Those that the board has approved.
+    begun: Vec<RoundId>,
+    /// The proposed rounds in which this server could not work. A server that is restored without a round's
+    /// backup hears of that round as a proposal, although it may be open.
+    without_secret: Vec<RoundId>,
+}
+
+pub(super) fn problem(status: StatusCode, error: impl ToString) -> Response {
     (status, Json(Problem { error: error.to_string() })).into_response()
 }
 
 /// The rounds that this node serves, the latest first.
 #[utoipa::path(get, path = "/v1/rounds", tag = "host", responses((status = OK, body = Vec<ListedRound>)))]
 async fn rounds(State(site): Shared) -> Json<Vec<ListedRound>> {
-    Json(site.running().iter().map(|served| site.entry(served)).collect())
+    Json(site.rounds().iter().map(|entry| site.listed_round(entry)).collect())
 }
 
 const FRONT_STYLE: &str = include_str!("front.css");
@@ -82,10 +113,9 @@ async fn front_page(State(site): Shared) -> impl IntoResponse {
     let (name, federation) =
         (escape(own.map_or("", |it| &it.name)), escape(&membership.federation.name));
     let mut items = String::new();
-    for served in site.running() {
-        let (ListedRound { round, title, url, .. }, node) = (site.entry(&served), &served.node);
-        let stage = node.may_answer().then(|| node.ledger.snapshot().progress.stage());
-        let stage = stage.map_or("waiting for the other nodes", standing);
+    for entry in site.rounds() {
+        let (ListedRound { round, title, url }, stage) =
+            (site.listed_round(&entry), entry.standing);
         let (url, title) = (escape(&url), escape(&title));
         let _ =
             write!(items, "<li><a href=\"{url}/\">{title}</a> {stage} · <code>{round:.12}</code>");
@@ -113,8 +143,9 @@ struct Wanted {
     responses((status = OK, body = Manifest), (status = NOT_FOUND, body = Problem)),
 )]
 async fn find_manifest(State(site): Shared, Query(Wanted { round }): Query<Wanted>) -> Response {
-    match site.running().iter().find(|it| Some(it.round.id()) == round) {
-        Some(served) => ask(served, "/v1/manifest").await,
+    let listed = site.rounds().into_iter().find(|entry| Some(entry.id) == round);
+    match listed.and_then(|entry| std::fs::read(site.folder.round(entry.id).manifest_file()).ok()) {
+        Some(manifest) => (JSON, manifest).into_response(),
         None if round.is_some() => problem(StatusCode::NOT_FOUND, NOT_RUNNING),
         None => problem(
             StatusCode::NOT_FOUND,
@@ -179,23 +210,28 @@ async fn alive() -> &'static str {
     "alive\n"
 }
 
-/// Whether every round that is approved, and not retired or replaced, is running and ready, and no proposed round lacks its secret.
+/// Whether every approved register, and each of its rounds that has not finished, is running and ready, and no proposed round lacks its secret.
 #[utoipa::path(get, path = "/readyz", tag = "operator",
     responses((status = OK, body = String), Unavailable),
 )]
 async fn all_ready(State(site): Shared) -> Response {
     let mut troubles = Vec::new();
-    for (id, served) in site.expected() {
-        let trouble = match served {
-            Some(served) => {
-                let answer = text(ask(&served, "/readyz").await).await;
-                serde_json::from_str::<Problem>(&answer).ok().map(|problem| problem.error)
-            }
-            None => Some("it is starting, or has stopped; see the log".into()),
-        };
-        troubles.extend(trouble.map(|trouble| format!("round {id:.12}: {trouble}")));
+    let live = site.live_rounds();
+    for (id, node) in site.expected() {
+        // A live round says all that its register would.
+        if live.iter().all(|served| served.round.manifest().register != Some(id)) {
+            let stopped = || Some("it is starting, or has stopped; see the log".into());
+            let trouble = node.map_or_else(stopped, |node| node.trouble());
+            troubles.extend(trouble.map(|trouble| format!("register {:.12}: {trouble}", id.0)));
+        }
     }
-    for id in site.proposed_without_secret() {
+    for served in live {
+        let answer = text(ask(&served, "/readyz").await).await;
+        if let Ok(Problem { error }) = serde_json::from_str(&answer) {
+            troubles.push(format!("round {:.12}: {error}", served.round.id()));
+        }
+    }
+    for id in &site.survey().without_secret {
         troubles.push(format!("round {id:.12}: {LOST_SECRET}"));
     }
     if troubles.is_empty() {
@@ -234,12 +270,22 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
         let due = certificate.validity().map_or(0, |it| it.renew_at_ms() / 1000);
         pages.push(format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {due}\n"));
     }
-    for (id, served) in site.expected() {
-        let _ =
-            writeln!(all, "parmix_running{{round=\"{id:.12}\"}} {}", u8::from(served.is_some()));
-        if let Some(served) = served {
-            pages.push(text(ask(&served, "/metrics").await).await);
-        }
+    let (name, help) =
+        ("parmix_register_ready", "1 if the register's board runs here, and has a quorum.");
+    for (id, node) in site.expected() {
+        let is_ready = u8::from(node.is_some_and(|node| node.trouble().is_none()));
+        pages.push(format!(
+            "# HELP {name} {help}\n# TYPE {name} gauge\n{name}{{register=\"{:.12}\"}} {is_ready}\n",
+            id.0
+        ));
+    }
+    let served = site.rounds();
+    for id in site.survey().begun.iter().filter(|&&id| served.iter().all(|it| it.id != id)) {
+        let _ = writeln!(all, "parmix_running{{round=\"{id:.12}\"}} 0");
+    }
+    for served in site.live_rounds() {
+        let _ = writeln!(all, "parmix_running{{round=\"{:.12}\"}} 1", served.round.id());
+        pages.push(text(ask(&served, "/metrics").await).await);
     }
     ([(header::CONTENT_TYPE, OPEN_METRICS)], all + &merge_metrics(&pages))
 }

@@ -17,11 +17,11 @@ use tokio::time::timeout;
 use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary};
 
 /// A request that has waited this long for the board gives up its connection. Its submission stays pooled.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 const NO_KEY: Unavailable = Unavailable("the key is not ready; retry later");
 pub(super) const WITNESS: Unavailable = Unavailable("this node is a witness; submit to a server");
-const UNDECIDED: Unavailable =
+pub(super) const UNDECIDED: Unavailable =
     Unavailable("the board has not decided yet; send the same bytes again");
 
 /// The encryption key, as a receipt for its entry on the board.
@@ -96,7 +96,7 @@ async fn admit(
     submission: &Submission,
 ) -> Result<Decision, Unavailable> {
     let admission = api.node.core.admit(submission, api.node.clock.now_ms());
-    api.settle(origin, admission);
+    api.port.settle(origin, admission);
     if admission == Admission::Accepted {
         api.node.driver.wake();
     }

@@ -58,7 +58,7 @@ async fn proof_of_opening(api: &Api) -> Option<String> {
     if *tried_at == height || api.opened.get().is_some() {
         return api.opened.get().cloned();
     }
-    let (block, finality) = api.node.board.finalized(height).await?;
+    let (block, finality) = api.node.chain.finalized(height).await?;
     *tried_at = height;
     let header = block.header();
     if header.time_ms < api.node.round().manifest().times.open_ms {

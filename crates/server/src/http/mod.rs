@@ -8,15 +8,19 @@ mod changes;
 mod comments;
 mod crowd;
 mod extension;
+mod finder;
 mod host;
 mod intake;
 mod members;
 mod monitoring;
+mod on_disk;
 mod openapi;
+mod opening;
 mod pages;
 mod parts;
 mod range;
 mod record;
+mod register;
 mod results;
 mod site;
 
@@ -38,6 +42,7 @@ use bytes::Bytes;
 pub use cached::gzip;
 use cached::{File, Kept, Lifetime, Reader};
 use certified::Certifier;
+pub(crate) use on_disk::OnDisk;
 use openapi::Binary;
 pub use pages::static_page;
 use parmix_api::{Problem, Status};
@@ -47,13 +52,16 @@ use parmix_core::{
 };
 use parmix_crypto::MemberId;
 use parmix_protocol::{Entry, GiveUp, Signed, Statement};
-pub(crate) use site::{Served, Site};
-use tokio::{runtime::Handle, sync::OnceCell};
+pub(crate) use register::serve_register;
+pub(crate) use site::{Listed, Served, Site};
+use tokio::{
+    runtime::Handle,
+    sync::{OnceCell, Semaphore},
+};
 use tower_http::cors::CorsLayer;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    folder::RoundFolder,
     memory::Budget,
     net::{Accounts, Cost, Origin, Permit, Quota, connection_limit},
     node::Node,
@@ -101,6 +109,8 @@ struct PortLimits {
     reading: Handle,
     spare: Handle,
     submitting: Quota<MemberId>,
+    /// Pages that wait for news of a register.
+    watching: Semaphore,
     turns: bundles::Turns,
     visitors: crowd::Visitors,
 }
@@ -119,6 +129,7 @@ impl PortLimits {
             reading: threads.reading.handle().clone(),
             spare: threads.spare.handle().clone(),
             submitting: Quota::new(submitting, submitting),
+            watching: Semaphore::new(connections * 7 / 8),
             turns: bundles::Turns::new(connections),
             visitors: crowd::Visitors::new(),
         }
@@ -163,14 +174,14 @@ async fn say_if_plain(mut response: Response) -> Response {
 }
 
 /// One round's routes.
-pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Router {
+pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
     // A connection whose request is being handled cannot be evicted, so submissions may take only part of the
     // connections.
     let submitting = site.limits.connections * 3 / 4;
     let api = Api {
         node: node.clone(),
         certifier: Certifier::new(
-            node.board.clone(),
+            node.chain.clone(),
             node.budget.receipts(),
             site.limits.accounts.clone(),
             site.limits.reading.clone(),
@@ -186,7 +197,7 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
         crowd: crowd::Crowd::new(site.access.readers_mbit_s),
         overview: Kept::default(),
         archives: archive::Archives::new(),
-        results: results::Results::new(folder),
+        results: results::Results::new(node.folder.clone()),
         traffic: monitoring::Traffic::new(),
     };
     let api = Arc::new(api);
@@ -202,6 +213,8 @@ pub(crate) fn router(node: &Arc<Node>, folder: RoundFolder, site: &Site) -> Rout
 fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(record::manifest))
+        .routes(routes!(record::register))
+        .routes(routes!(record::series))
         .routes(routes!(record::roll))
         .routes(routes!(intake::key))
         .routes(routes!(intake::submit))
@@ -234,26 +247,34 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
 /// The description of the whole port.
 fn description() -> &'static str {
     static JSON: OnceLock<String> = OnceLock::new();
-    JSON.get_or_init(|| openapi::describe(host::routes().into_openapi(), routes().into_openapi()))
+    JSON.get_or_init(|| {
+        openapi::describe(
+            host::routes().into_openapi(),
+            register::routes().into_openapi(),
+            routes().into_openapi(),
+        )
+    })
 }
 
 async fn document() -> impl IntoResponse {
     (openapi::JSON, description())
 }
 
-impl Api {
+impl PortLimits {
     /// Charges `origin` for a refusal, or credits it for an entry that nobody had brought here before.
     fn settle(&self, origin: Origin, admission: Admission) {
         match admission {
-            Admission::Accepted => self.port.accounts.credit(origin, Instant::now()),
+            Admission::Accepted => self.accounts.credit(origin, Instant::now()),
             Admission::Decided(Decision::Refused(_)) => {
-                self.port.accounts.charge(origin, Cost::Refusal, Instant::now());
+                self.accounts.charge(origin, Cost::Refusal, Instant::now());
             }
             // A replay earns nothing: anyone can read ballots off the board.
             Admission::Decided(Decision::Input(_)) | Admission::Wait | Admission::Retry(_) => {}
         }
     }
+}
 
+impl Api {
     /// Says "busy" to `ballots` ballots, and keeps the record of that.
     fn turn_away(&self, ballots: usize) -> Unavailable {
         self.node.turned_away.note_ballots(self.node.clock.now_ms(), ballots as u64);

@@ -32,22 +32,30 @@ struct Frame;
 #[schema(value_type = String, format = Binary)]
 pub(super) struct Binary(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);
 
-/// Puts the routes of a round under their prefix, beside the host's own, and writes the JSON.
-pub(super) fn describe(host: Document, mut round: Document) -> String {
+/// Puts the routes of a register and of a round under their prefixes, beside the host's own, and writes the JSON.
+pub(super) fn describe(host: Document, register: Document, round: Document) -> String {
+    let register = with_name(register, "The first 16 characters of the register's id.");
+    let round = with_name(
+        round,
+        "The first 16 characters of the manifest's nonce. Each node's `url` there ends with it.",
+    );
+    let all = Frame::openapi().merge_from(host);
+    let all = all.nest("/registers/{name}", register).nest("/rounds/{name}", round);
+    all.to_pretty_json().expect("the document has only string keys") + "\n"
+}
+
+fn with_name(mut routes: Document, description: &str) -> Document {
     let name = ParameterBuilder::new()
         .name("name")
         .parameter_in(ParameterIn::Path)
         .required(Required::True)
-        .description(Some("The first 16 characters of the manifest's nonce. Each node's `url` there ends with it."))
+        .description(Some(description))
         .schema(Some(String::schema()))
         .build();
-    round
-        .paths
-        .paths
-        .values_mut()
-        .for_each(|path| path.parameters = Some(vec![name.clone().into()]));
-    let all = Frame::openapi().merge_from(host).nest("/rounds/{name}", round);
-    all.to_pretty_json().expect("the document has only string keys") + "\n"
+    for path in routes.paths.paths.values_mut() {
+        path.parameters = Some(vec![name.clone().into()]);
+    }
+    routes
 }
 
 impl IntoResponses for Unavailable {

@@ -173,13 +173,13 @@ async fn read(node: &Node, part: Part) -> io::Result<Vec<u8>> {
         Part::Block { height, is_short } => {
             let extent = if is_short { node.round().answers_extent() } else { Extent::Whole };
             let (block, finality) =
-                node.board.finalized(height).await.ok_or(io::ErrorKind::NotFound)?;
+                node.chain.finalized(height).await.ok_or(io::ErrorKind::NotFound)?;
             let mut bytes = borsh::to_vec(&(block.shortened(extent), finality))?;
             bytes.shrink_to_fit();
             Ok(bytes)
         }
         Part::Logged(height) => {
-            let block = node.board.block(height).await.ok_or(io::ErrorKind::NotFound)?;
+            let block = node.chain.block(height).await.ok_or(io::ErrorKind::NotFound)?;
             let mut log = LogWriter::resume(Vec::new());
             log.push(&block)?;
             let mut bytes = log.drain();

@@ -150,6 +150,24 @@ pub(super) async fn manifest(State(api): Shared, reader: Reader) -> Response {
     api.record.manifest.send(&reader)
 }
 
+/// The `register.json` of the round's register, byte for byte. A round of version 3 has none.
+#[utoipa::path(get, path = "/v1/register", tag = "round",
+    responses((status = OK, body = Object), (status = NOT_FOUND)),
+)]
+pub(super) async fn register(State(api): Shared) -> Result<impl IntoResponse, StatusCode> {
+    let bytes = api.node.register_file().ok_or(StatusCode::NOT_FOUND)?;
+    Ok((JSON, Lifetime::Settled.header(), bytes))
+}
+
+/// The `series.json` of the round's series, byte for byte, if it has one.
+#[utoipa::path(get, path = "/v1/series", tag = "round",
+    responses((status = OK, body = Object), (status = NOT_FOUND)),
+)]
+pub(super) async fn series(State(api): Shared) -> Result<impl IntoResponse, StatusCode> {
+    let bytes = api.node.series_file().await.ok_or(StatusCode::NOT_FOUND)?;
+    Ok((JSON, Lifetime::Settled.header(), bytes))
+}
+
 /// `roll.bin`, or the bytes of it that a `Range` names.
 #[utoipa::path(get, path = "/v1/roll", tag = "record",
     responses((status = OK, content_type = "application/octet-stream", body = Binary), Unavailable),

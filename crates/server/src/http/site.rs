@@ -1,50 +1,45 @@
-//! The rounds that a host serves, and how a request finds its own.
-//!
-//! On both ports, all that belongs to a round is under `/rounds/{name}`. The rest is the host's.
+//! The registers and rounds that a host serves, and how its ports treat each request for them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    num::NonZeroU32,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    http::{Method, StatusCode, Uri, request::Parts},
-    response::Redirect,
+    http::{Method, StatusCode, request::Parts},
 };
 use parking_lot::RwLock;
-use parmix_api::{Problem, bundle};
+use parmix_api::{Problem, bundle, standing};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Round, Submission, federation::round_name};
-use tokio::runtime::Handle;
+use parmix_protocol::{Round, Submission, federation::round_name, register::RegisterId};
+use tokio::{runtime::Handle, sync::Notify, time::timeout};
 
 use super::{
-    BUSY, PortLimits, Unavailable, any_origin,
+    BUSY, OnDisk, PortLimits, any_origin,
+    cached::Kept,
     crowd::{Need, Read, Shares, Uplink, bytes_per_second},
+    finder::{Finder, Scope},
     for_the_public,
+    host::Survey,
 };
 use crate::{
     Error,
     exchange::Exchange,
-    folder::Settings,
+    folder::{Folder, RoundFolder, Settings},
     memory::Budget,
     net::{
         Access, Accounts, Lane, Origin, RequestBody, Rights, Route, Season, Service, Shed, Spare,
         report_stalls,
     },
-    node::Node,
+    node::{Node, RegisterNode},
     threads::PortThreads,
     tls::Certificate,
 };
 
-const NO_SUCH_ROUND: Unavailable = Unavailable(
-    "this node is not running that round: it has yet to approve it, is starting it, or has removed it; try another",
-);
 const NO_BUNDLES: &str = "this node takes bundles only from the addresses in its `port.bundles_from`; send submissions one by one";
 const NO_METRICS: &str = "this node shows metrics only to its own machine, and to the addresses in its `port.metrics_from`";
 /// Room for an operator's statement, and for a submission that is a little too long to get its refusal.
 const SPARE_BODY_BYTES: usize = 4096;
+/// Room for a part of a proposal, and for a chair's call.
+const LONGEST_ACT: usize = parmix_protocol::chain::MAX_ENTRY_BYTES;
 /// Members begin to come this long before a round opens.
 const EARLY_MS: u64 = 3_600_000;
 /// The debtors' budget ends this long before the close, so that their line is empty by then.
@@ -54,8 +49,13 @@ const LATE_MS: u64 = 2 * 3_600_000;
 /// Room for one server's consent to an extension, in JSON.
 const CONSENT_BYTES: usize = 256;
 
+/// A request waits this long for a round to come into memory, and asks for it this often.
+const LOAD_PATIENCE: Duration = Duration::from_secs(5);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
 /// All that a host's two HTTP ports answer.
 pub(crate) struct Site {
+    pub(super) folder: Folder,
     pub(crate) exchange: Arc<Exchange>,
     pub(crate) certificate: Option<Arc<Certificate>>,
     pub(super) limits: Arc<PortLimits>,
@@ -63,12 +63,20 @@ pub(crate) struct Site {
     /// Whether requests from this machine may be the public's, through a proxy that the operator has not named.
     has_unnamed_proxy: bool,
     running: RwLock<BTreeMap<String, Arc<Served>>>,
-    /// The rounds that are approved and not retired. Each of them should be running.
-    expected: RwLock<Vec<RoundId>>,
-    /// The rounds that an approved correction replaces.
-    replaced: RwLock<BTreeSet<RoundId>>,
-    /// The rounds that wait for approval, and of which this node has no secret.
-    without_secret: RwLock<Vec<RoundId>>,
+    on_disk: RwLock<BTreeMap<String, Arc<OnDisk>>>,
+    registers: RwLock<BTreeMap<String, Arc<ServedRegister>>>,
+    /// Notified when a round is added to `running`.
+    listed: Notify,
+    /// The registers that are approved. Each of them should be running.
+    expected: RwLock<Vec<RegisterId>>,
+    /// What the folder says of its rounds, by the second in which it was read.
+    pub(super) survey: Kept<u64, Survey>,
+}
+
+/// A running register's routes.
+pub(super) struct ServedRegister {
+    pub node: Arc<RegisterNode>,
+    pub public: Router,
 }
 
 /// A running round's routes.
@@ -80,18 +88,16 @@ pub(crate) struct Served {
 }
 
 impl Served {
-    /// Whether its board holds a ballot or a change to the roll.
-    fn is_used(&self) -> bool {
-        let progress = self.node.ledger.snapshot().progress;
-        progress.inputs() > 0 || progress.credentials().changes().is_some()
-    }
-
     fn need(&self) -> Need {
         let (times, now_ms) = (self.round.manifest().times, self.node.clock.now_ms());
         let (cutoff_ms, progress) =
             (self.node.ledger.cutoff_ms(), self.node.ledger.snapshot().progress);
         let mix_begins_ms = cutoff_ms.max(times.reveal_ms);
-        if !progress.closed() && now_ms + EARLY_MS >= times.open_ms && now_ms < cutoff_ms + LATE_MS
+        if self.node.is_finished() {
+            Need::Nothing
+        } else if !progress.closed()
+            && now_ms + EARLY_MS >= times.open_ms
+            && now_ms < cutoff_ms + LATE_MS
         {
             Need::Ballots
         } else if progress.stage().is_busy() && now_ms < mix_begins_ms + LATE_MS {
@@ -113,11 +119,25 @@ impl Served {
     }
 }
 
-/// A round is served until this is dropped.
-pub(crate) struct Listed<'a>(&'a Site, String);
+/// A round or a register is served until this is dropped.
+pub(crate) struct Listed {
+    site: Arc<Site>,
+    name: String,
+    unlist: fn(&Site, &str),
+}
+
+/// A line in the host's list of rounds.
+pub(super) struct Entry {
+    pub id: RoundId,
+    pub name: String,
+    pub title: String,
+    open_ms: u64,
+    pub standing: &'static str,
+}
 
 impl Site {
     pub(crate) fn new(
+        folder: Folder,
         exchange: Arc<Exchange>,
         certificate: Option<Arc<Certificate>>,
         settings: &Settings,
@@ -130,13 +150,16 @@ impl Site {
         Self {
             limits: Arc::new(PortLimits::new(access.address_scale, budget, threads)),
             has_unnamed_proxy: has_proxy && access.proxies.is_empty(),
+            folder,
             exchange,
             certificate,
             access,
             running: RwLock::default(),
             expected: RwLock::default(),
-            replaced: RwLock::default(),
-            without_secret: RwLock::default(),
+            on_disk: RwLock::default(),
+            registers: RwLock::default(),
+            listed: Notify::new(),
+            survey: Kept::default(),
         }
     }
 
@@ -150,95 +173,171 @@ impl Site {
         self.limits.connections
     }
 
-    pub(crate) fn list(&self, served: Served) -> Listed<'_> {
+    pub(crate) fn list(self: &Arc<Self>, served: Served) -> Listed {
         let name = round_name(served.round.manifest().nonce);
         self.running.write().insert(name.clone(), Arc::new(served));
-        Listed(self, name)
+        self.listed.notify_waiters();
+        let unlist = |site: &Self, name: &str| {
+            // Freeing a round takes a while, which no request should wait for.
+            let served = site.running.write().remove(name);
+            drop(served);
+        };
+        Listed { site: self.clone(), name, unlist }
     }
 
-    pub(crate) fn expect(&self, rounds: Vec<RoundId>) {
-        *self.expected.write() = rounds;
+    /// Lists a finished round. A request for it then asks for it to be [listed](Self::list), and waits.
+    pub(crate) fn list_on_disk(
+        self: &Arc<Self>,
+        round: &Round,
+        folder: &RoundFolder,
+    ) -> (Arc<OnDisk>, Listed) {
+        let name = round_name(round.manifest().nonce);
+        let on_disk = Arc::new(OnDisk::new(round, folder.clone()));
+        self.on_disk.write().insert(name.clone(), on_disk.clone());
+        let unlist = |site: &Self, name: &str| drop(site.on_disk.write().remove(name));
+        (on_disk, Listed { site: self.clone(), name, unlist })
     }
 
-    pub(crate) fn note_replaced(&self, rounds: BTreeSet<RoundId>) {
-        *self.replaced.write() = rounds;
+    pub(super) fn list_register(self: &Arc<Self>, served: ServedRegister) -> Listed {
+        let name = served.node.register.name();
+        self.registers.write().insert(name.clone(), Arc::new(served));
+        let unlist = |site: &Self, name: &str| drop(site.registers.write().remove(name));
+        Listed { site: self.clone(), name, unlist }
     }
 
-    pub(crate) fn note_without_secret(&self, rounds: Vec<RoundId>) {
-        *self.without_secret.write() = rounds;
+    pub(crate) fn expect(&self, registers: Vec<RegisterId>) {
+        *self.expected.write() = registers;
     }
 
-    /// The proposed rounds in which this server could not work. A server that is restored without a round's
-    /// backup hears of that round as a proposal, although it may be open.
-    pub(super) fn proposed_without_secret(&self) -> Vec<RoundId> {
-        let membership = &self.exchange.membership;
-        let is_server = membership.me.index() < membership.federation.server_count();
-        if is_server { self.without_secret.read().clone() } else { Vec::new() }
+    /// The round with this name, if it is in memory.
+    pub(super) fn round(&self, name: &str) -> Option<Arc<Served>> {
+        self.running.read().get(name).cloned()
     }
 
-    /// The running rounds, the latest opening first.
+    /// The finished round with this name, whether or not it is in memory.
+    pub(super) fn on_disk(&self, name: &str) -> Option<Arc<OnDisk>> {
+        self.on_disk.read().get(name).cloned()
+    }
+
+    pub(super) fn register(&self, name: &str) -> Option<Arc<ServedRegister>> {
+        self.registers.read().get(name).cloned()
+    }
+
+    /// Waits a while for a round that is starting, or is on the disk.
+    pub(super) async fn await_round(&self, name: &str) -> Option<Arc<Served>> {
+        let found = async {
+            loop {
+                let listed = self.listed.notified();
+                if let Some(served) = self.round(name) {
+                    return Some(served);
+                }
+                if self
+                    .on_disk(name)
+                    .inspect(|round| round.want())
+                    .is_some_and(|it| it.is_removed())
+                {
+                    return None;
+                }
+                let _ = timeout(ASK_AGAIN_AFTER, listed).await;
+            }
+        };
+        timeout(LOAD_PATIENCE, found).await.ok()?
+    }
+
+    /// The rounds in memory.
     pub(super) fn running(&self) -> Vec<Arc<Served>> {
-        let mut running = Vec::from_iter(self.running.read().values().cloned());
-        running.sort_by_key(|it| std::cmp::Reverse(it.round.manifest().times.open_ms));
-        running
+        self.running.read().values().cloned().collect()
     }
 
-    /// Each round that should be running, and its routes if it is. A replaced round is left out while it is unused:
-    /// the other nodes may have removed it, and nobody waits for it.
-    pub(super) fn expected(&self) -> Vec<(RoundId, Option<Arc<Served>>)> {
-        let (running, replaced) = (self.running(), self.replaced.read());
-        let find = |&id| (id, running.iter().find(|it| it.round.id() == id).cloned());
-        let mut expected = Vec::from_iter(self.expected.read().iter().map(find));
-        expected.retain(|(id, served)| {
-            !replaced.contains(id) || served.as_ref().is_some_and(|served| served.is_used())
-        });
-        expected
+    /// Every round that is served, the latest opening first.
+    pub(super) fn rounds(&self) -> Vec<Entry> {
+        let mut entries = BTreeMap::new();
+        let on_disk = self.on_disk.read().clone();
+        for (name, round) in on_disk.into_iter().filter(|(_, round)| !round.is_removed()) {
+            let (id, title, open_ms) = (round.folder.id(), round.title.clone(), round.open_ms);
+            entries.insert(id, Entry { id, name, title, open_ms, standing: "ended" });
+        }
+        for served in self.running() {
+            let (id, manifest, node) = (served.round.id(), served.round.manifest(), &served.node);
+            let stage = node.may_answer().then(|| node.ledger.snapshot().progress.stage());
+            let entry = Entry {
+                id,
+                name: round_name(manifest.nonce),
+                title: manifest.title.to_string(),
+                open_ms: manifest.times.open_ms,
+                standing: stage.map_or("waiting for the other nodes", standing),
+            };
+            entries.insert(id, entry);
+        }
+        let mut entries = Vec::from_iter(entries.into_values());
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.open_ms));
+        entries
+    }
+
+    /// Each register that should be running, and its node if it is.
+    pub(super) fn expected(&self) -> Vec<(RegisterId, Option<Arc<RegisterNode>>)> {
+        let registers = self.registers.read();
+        let nodes = || registers.values().map(|served| &served.node);
+        let find = |&id| (id, nodes().find(|node| node.register.id() == id).cloned());
+        self.expected.read().iter().map(find).collect()
+    }
+
+    /// Whether a live round needs all of this node's link and cores.
+    pub(crate) fn is_closing_or_mixing(&self) -> bool {
+        let is_busy = |it: &Arc<Served>| it.need() == Need::Mix || it.season() == Season::Closing;
+        self.running.read().values().any(is_busy)
     }
 
     /// What the public port does, where `own` are the host's routes.
     pub(super) fn public_with(self: &Arc<Self>, own: Router) -> Service {
-        let (site, finder) = (self.clone(), Finder::new(self.clone(), own, for_the_public));
+        let (site, finder) =
+            (self.clone(), Finder::new(self.clone(), own, |served| &served.public, for_the_public));
         let (no_bundles, no_metrics) = (forbidden(NO_BUNDLES), forbidden(NO_METRICS));
         let (uplink, host) = (Arc::new(Uplink::new(self.access.readers_mbit_s)), self.clone());
         let shares = Shares { uplink, read: Read::Other, need: Arc::new(move || host.need()) };
         let routes = move |head: &mut Parts, rights: Rights| {
-            let (served, router) = finder.find(head, |served| &served.public);
-            let read = Read::of(head.uri.path(), served.is_some());
+            let (scope, router) = finder.find(head);
+            let read = Read::of(head.uri.path(), matches!(scope, Scope::Round { .. }));
             let route = |lane, body| Route { router, lane, body };
             let may_read_metrics =
                 rights.is_monitor || (rights.is_local && !site.has_unnamed_proxy);
             let (last, no_body) = (Lane::Intake { has_sequel: false }, RequestBody::Whole(0));
-            let chosen = match (served, &head.method, head.uri.path()) {
+            let chosen = match (scope, &head.method, head.uri.path()) {
                 (_, _, "/metrics") if !may_read_metrics => {
                     Route { router: no_metrics.clone(), lane: Lane::Reading, body: no_body }
                 }
-                (Some(_), &Method::POST, "/v1/bundles") if rights.may_send_bundles => {
+                (Scope::Round { .. }, &Method::POST, "/v1/bundles") if rights.may_send_bundles => {
                     route(Lane::Intake { has_sequel: true }, RequestBody::Whole(bundle::MOST_BYTES))
                 }
-                (Some(_), &Method::POST, "/v1/bundles") => Route {
+                (Scope::Round { .. }, &Method::POST, "/v1/bundles") => Route {
                     router: no_bundles.clone(),
                     lane: last,
                     body: RequestBody::Ignored(bundle::MOST_BYTES),
                 },
+                (Scope::Register, &Method::POST, path) => {
+                    let longest =
+                        if path == "/v1/changes" { SPARE_BODY_BYTES } else { LONGEST_ACT };
+                    route(Lane::Intake { has_sequel: true }, RequestBody::Whole(longest))
+                }
+                (Scope::Register, &Method::GET | &Method::HEAD, "/v1/opening") => {
+                    route(Lane::Watching, no_body)
+                }
                 // An issuer sends many changes, and a member one ballot.
-                (Some(served), &Method::POST, path) => {
+                (Scope::Round { longest_body }, &Method::POST, path) => {
                     let lane = Lane::Intake { has_sequel: path == "/v1/changes" };
-                    route(lane, RequestBody::Whole(longest_body(&served.round)))
+                    route(lane, RequestBody::Whole(longest_body))
                 }
                 // A page asks with `?keep` while its member reviews the ballot, which then needs no handshake.
                 // HEAD runs the same handler, so it must pay the same.
-                (Some(_), &Method::GET | &Method::HEAD, path) if is_look_up(path) => {
+                (Scope::Round { .. }, &Method::GET | &Method::HEAD, path) if is_look_up(path) => {
                     route(Lane::Intake { has_sequel: head.uri.query() == Some("keep") }, no_body)
                 }
                 // A proxy keeps connections for members' requests alone, and these must not move one among the readers.
-                (None, method, path)
-                    if path.starts_with("/rounds/")
-                        && (method == Method::POST || is_look_up(path)) =>
-                {
+                (Scope::Absent, method, path) if method == Method::POST || is_look_up(path) => {
                     route(last, RequestBody::Ignored(bundle::MOST_BYTES))
                 }
                 // The handler of the organiser's upload checks a pass before it reads any of it.
-                (None, &Method::PUT, path) if path.starts_with("/v1/proposals/") => {
+                (Scope::Host, &Method::PUT, path) if path.starts_with("/v1/proposals/") => {
                     route(Lane::Reading, RequestBody::Streamed)
                 }
                 _ => route(Lane::Reading, RequestBody::Ignored(bundle::MOST_BYTES)),
@@ -271,9 +370,14 @@ impl Site {
     /// What the port where nodes fetch blobs and proposals does, on the caller's threads.
     pub(crate) fn for_peers(self: &Arc<Self>) -> Service {
         // Any success earns credit on this port, so no layer may answer a stranger's OPTIONS.
-        let finder = Finder::new(self.clone(), self.exchange.router(), |router| router);
+        let finder = Finder::new(
+            self.clone(),
+            self.exchange.router(),
+            |served| &served.blobs,
+            |router| router,
+        );
         let routes = move |head: &mut Parts, _| {
-            let (_, router) = finder.find(head, |served| &served.blobs);
+            let (_, router) = finder.find_round(head);
             Route { router, lane: Lane::Peer, body: RequestBody::Whole(0) }
         };
         Service {
@@ -295,16 +399,12 @@ impl Site {
     /// handshakes without a bound would take the processor from the mix and from auditors.
     fn has_room_for(&self, origin: Origin) -> bool {
         let is_closed = |served: &Arc<Served>| served.node.ledger.snapshot().progress.closed();
-        let any_is_closed = self.running.read().values().any(is_closed);
+        let any_is_closed =
+            !self.on_disk.read().is_empty() || self.running.read().values().any(is_closed);
         !any_is_closed
-            || self.any_is_open()
+            || self.season() != Season::Shut
             || origin.is_listed()
             || self.limits.visitors.admit(origin)
-    }
-
-    /// Whether members may be coming to vote in some round.
-    fn any_is_open(&self) -> bool {
-        self.need() == Need::Ballots
     }
 
     fn need(&self) -> Need {
@@ -312,7 +412,13 @@ impl Site {
     }
 
     fn season(&self) -> Season {
-        self.running.read().values().map(|served| served.season()).max().unwrap_or(Season::Shut)
+        let of_rounds = self.running.read().values().map(|served| served.season()).max();
+        // In a meeting, members come between the votes too.
+        let is_sitting = || self.registers.read().values().any(|it| it.node.is_sitting());
+        match of_rounds.unwrap_or(Season::Shut) {
+            Season::Shut if is_sitting() => Season::Open,
+            season => season,
+        }
     }
 
     /// Tells the rounds whenever the public port's threads stand still. It must run on others.
@@ -336,46 +442,6 @@ impl Site {
     }
 }
 
-/// Finds the router of a request on one port.
-struct Finder {
-    site: Arc<Site>,
-    own: Router,
-    absent: Router,
-    to_page: Router,
-}
-
-impl Finder {
-    /// `with_layers` adds the port's layers to a router.
-    fn new(site: Arc<Site>, own: Router, with_layers: fn(Router) -> Router) -> Self {
-        let absent = with_layers(Router::new().fallback(async || NO_SUCH_ROUND));
-        // The round's page has relative links, so its address must end with a slash.
-        let to_page = Router::new().fallback(async |uri: Uri| {
-            Redirect::permanent(&format!("./{}/", uri.path().trim_start_matches("/rounds/")))
-        });
-        Self { site, own, absent, to_page: with_layers(to_page) }
-    }
-
-    /// If the request is for a running round, this returns that too, and takes its name off the path.
-    fn find(
-        &self,
-        head: &mut Parts,
-        of_round: fn(&Served) -> &Router,
-    ) -> (Option<Arc<Served>>, Router) {
-        let target = head.uri.path_and_query().map_or("/", |it| it.as_str());
-        let Some(named) = target.strip_prefix("/rounds/") else { return (None, self.own.clone()) };
-        let (name, rest) = named.split_at(named.find(['/', '?']).unwrap_or(named.len()));
-        let Some(served) = self.site.running.read().get(name).cloned() else {
-            return (None, self.absent.clone());
-        };
-        let Some(uri) = rest.parse().ok().filter(|_| rest.starts_with('/')) else {
-            return (None, self.to_page.clone());
-        };
-        head.uri = uri;
-        let router = of_round(&served).clone();
-        (Some(served), router)
-    }
-}
-
 fn is_look_up(path: &str) -> bool {
     path.contains("/v1/members/") || path.ends_with("/v1/key")
 }
@@ -386,12 +452,12 @@ fn forbidden(why: &'static str) -> Router {
 }
 
 /// The longest body of a POST, other than a bundle.
-fn longest_body(round: &Round) -> usize {
+pub(super) fn longest_body(round: &Round) -> usize {
     SPARE_BODY_BYTES + Submission::len(round).max(CONSENT_BYTES * round.server_count())
 }
 
-impl Drop for Listed<'_> {
+impl Drop for Listed {
     fn drop(&mut self) {
-        self.0.running.write().remove(&self.1);
+        (self.unlist)(&self.site, &self.name);
     }
 }

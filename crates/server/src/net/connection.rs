@@ -48,6 +48,8 @@ use super::{
 /// to make room for more of an answer.
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 const BUFFER_BYTES: usize = 16 << 10;
+/// See [`Lane::Watching`]. Only the board can end a wait so soon, so a client cannot repeat it at will.
+const LEAST_FREE_WAIT: Duration = Duration::from_millis(250);
 
 /// Says from a request's head where it goes. It may rewrite the path.
 pub(crate) type Routes = Arc<dyn Fn(&mut Parts, Rights) -> Route + Send + Sync>;
@@ -119,6 +121,9 @@ pub(crate) struct Route {
 pub(crate) enum Lane {
     /// On the intake threads. The connection is closed after the answer, unless more is about to come on it.
     Intake { has_sequel: bool },
+    /// A page's wait for news, on the intake threads. It may be evicted meanwhile. Its ballot comes next, so the
+    /// connection is kept. A request that has waited cannot be part of a flood, and so costs its address nothing.
+    Watching,
     /// On threads of their own, which give way to intake and to the board. The connection is kept.
     Reading,
     /// From another node. Only a pass gets a successful answer, so that earns credit, as a member's ballot does.
@@ -275,13 +280,18 @@ impl Connection {
         // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
         let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
         // A download may wait long for its turn, and so could be used to fill the readers' table.
-        let is_protected =
-            route.lane != Lane::Reading || matches!(route.body, RequestBody::Streamed);
+        let (may_wait, asked) =
+            (matches!(route.lane, Lane::Reading | Lane::Watching), Instant::now());
+        let is_protected = !may_wait || matches!(route.body, RequestBody::Streamed);
+        let is_first = !self.has_had_request.swap(true, Relaxed);
+        if route.lane == Lane::Watching {
+            // A page that loses this connection opens another, and no ballot is kept out.
+            self.meter.place().note_answered();
+        }
         let mut response = match self.read(body, route.body).await {
             Ok(body) => {
-                let is_first = !self.has_had_request.swap(true, Relaxed);
                 // Reading is free, so that people who watch the turnout cannot keep their neighbours from voting.
-                let is_free = route.lane == Lane::Reading;
+                let is_free = may_wait;
                 if !(has_place && (is_free || self.charge(&sender, is_first).await)) {
                     route.router = busy.clone();
                     if !is_free {
@@ -297,12 +307,17 @@ impl Connection {
         if route.lane == Lane::Peer && response.status().is_success() {
             accounts.credit(caller, now);
         }
+        let has_waited = route.lane == Lane::Watching && now >= asked + LEAST_FREE_WAIT;
+        if route.lane == Lane::Watching && !has_waited && !self.charge(&sender, is_first).await {
+            response = self.handle(busy.clone(), Request::default(), false).await;
+        }
         // A debtor's next request must pass the door again.
         let standing = self.standing(route.lane, now);
         let is_kept = match route.lane {
             Lane::Intake { has_sequel } => {
                 caller.is_listed() || ((has_sequel || is_spared) && !standing.is_debtor())
             }
+            Lane::Watching => has_waited || !standing.is_debtor(),
             Lane::Peer => !standing.is_debtor(),
             Lane::Reading => true,
         };
@@ -311,7 +326,7 @@ impl Connection {
         }
         self.meter.place().note_answered();
         // A stranger who reads gets a later place by taking data, and not by asking.
-        if is_protected || caller.is_listed() {
+        if is_protected || has_waited || caller.is_listed() {
             self.meter.place().waits_for_client(standing, now);
         }
         response
@@ -324,7 +339,9 @@ impl Connection {
             Lane::Reading if caller.is_listed() => Standing::Fresh,
             // An auditor's account looks no better than a flood's, so among readers the longest idle goes.
             Lane::Reading => Standing::Doubtful,
-            Lane::Intake { .. } | Lane::Peer => self.service.accounts.standing(caller, now),
+            Lane::Intake { .. } | Lane::Watching | Lane::Peer => {
+                self.service.accounts.standing(caller, now)
+            }
         }
     }
 

@@ -1,9 +1,15 @@
 //! Brings gossip and timers to the core as events, and carries out their effects.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
-use parmix_board::{Board, Mode};
+use parmix_board::Mode;
 use parmix_core::{
     Core, Effects, Event, PENALTY_MS, Vitals,
     gossip::{Cost, Outgoing},
@@ -13,29 +19,33 @@ use parmix_core::{
 use parmix_protocol::chain::NodeId;
 use tokio::{
     sync::{Notify, mpsc},
-    task::{JoinSet, spawn_blocking},
+    task::spawn_blocking,
     time::{sleep, timeout},
 };
 
-use super::{events::Events, inbox::Unread, ledger::WatchedLedger, turned_away::Spells};
+use super::{
+    Chain, Tasks, events::Events, inbox::Unread, ledger::WatchedLedger, turned_away::Spells,
+};
 use crate::{Error, clock::RoundClock, disk::Files, transfer::Fetcher};
 
 /// The core of one round, with all that its effects act on.
 pub struct Driver {
     pub(crate) core: Arc<Core>,
     pub(crate) ledger: Arc<WatchedLedger>,
-    pub(crate) board: Board,
+    pub(crate) chain: Chain,
     pub(crate) files: Arc<Files>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) clock: RoundClock,
     pub(crate) events: Arc<Events>,
+    /// Whether the node has its round secret, and so does a server's jobs.
+    pub(crate) has_worker: AtomicBool,
     pub(crate) turned_away: Arc<Spells>,
     pub(crate) tick_soon: Notify,
 }
 
 impl Driver {
     /// Starts its tasks.
-    pub(crate) fn start(self: &Arc<Self>, unread: Unread, tasks: &mut JoinSet<Result<(), Error>>) {
+    pub(crate) fn start(self: &Arc<Self>, unread: Unread, tasks: &mut Tasks) {
         for (from, queue) in unread.queues {
             tasks.spawn(self.clone().keep_reading(from, queue));
         }
@@ -56,19 +66,19 @@ impl Driver {
     }
 
     /// Sends a message.
-    pub fn send(&self, Outgoing { to, gossip }: &Outgoing) {
-        self.board.send(*to, gossip.to_bytes());
+    pub fn send(&self, outgoing: &Outgoing) {
+        self.chain.send(outgoing);
     }
 
     /// Says that the core has accepted something to relay and to propose.
     pub(crate) fn wake(&self) {
         self.tick_soon.notify_one();
-        self.board.wake();
+        self.chain.wake();
     }
 
     /// Whether the node has caught up with the board, and so votes.
     pub(crate) fn caught_up(&self) -> bool {
-        self.board.health().mode == Mode::Voting
+        self.chain.health().mode == Mode::Voting
     }
 
     pub(super) fn carry_out(&self, effects: Effects) {
@@ -82,7 +92,7 @@ impl Driver {
             self.send(outgoing);
         }
         if wake_board {
-            self.board.wake();
+            self.chain.wake();
         }
         if review_downloads {
             self.fetcher.review();
@@ -152,10 +162,11 @@ impl Driver {
 
     async fn keep_beating(self: Arc<Self>) -> Result<(), Error> {
         loop {
-            let board = self.board.health();
+            let board = self.chain.health();
             self.handle(Event::Heartbeat(Vitals {
                 caught_up: board.mode == Mode::Voting,
                 board_rested_ago_ms: board.last_seen_resting.map(|ago| ago.as_millis() as u64),
+                lacks_secret: !self.has_worker.load(SeqCst),
                 shed_ms: self.turned_away.last_overloaded_ms(),
             }))?;
             sleep(Duration::from_millis(HEARTBEAT_MS)).await;

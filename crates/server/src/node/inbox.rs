@@ -17,7 +17,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::{clock::RoundClock, disk::Files};
 
 /// The room for each peer's messages. Senders repeat what matters.
-const QUEUED_MESSAGES: usize = 64;
+pub(crate) const QUEUED_MESSAGES: usize = 64;
 
 /// The writing end of the queues, which the board fills.
 pub(crate) struct Inboxes {

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use parmix_api::{Usage, traffic::Meter};
-use parmix_board::Board;
 
+use super::Chain;
 use crate::transfer::Fetcher;
 
 #[derive(Clone)]
 pub(crate) struct Meters {
-    pub board: Board,
+    pub chain: Chain,
     pub gossip_received: Arc<Meter>,
     pub fetcher: Arc<Fetcher>,
 }
@@ -17,7 +17,7 @@ pub(crate) struct Meters {
 impl Meters {
     pub fn usage(&self) -> Usage {
         use nix::sys::{resource, time::TimeValLike};
-        let on_board = self.board.health().received.plus(self.gossip_received.read());
+        let on_board = self.chain.health().received.plus(self.gossip_received.read());
         let received = on_board.plus(self.fetcher.received());
         let traffic = Usage { received, received_bytes: received.total(), ..Usage::default() };
         let Ok(used) = resource::getrusage(resource::UsageWho::RUSAGE_SELF) else {

@@ -4,7 +4,6 @@ use std::{io, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use parmix_api::Mirror as Status;
-use parmix_board::Board;
 use parmix_core::{disk::Disk, job::JobError};
 use parmix_protocol::{Held, Progress, State, Track, store::StoreError};
 use parmix_record::{
@@ -19,6 +18,7 @@ use tokio::{
 };
 
 use super::{
+    Chain,
     ledger::WatchedLedger,
     turns::{Turns, track_of},
 };
@@ -37,7 +37,7 @@ const RETRY_AFTER_STORE_FAILED: Duration = Duration::from_secs(30);
 
 pub(crate) struct Mirror {
     ledger: Arc<WatchedLedger>,
-    board: Board,
+    chain: Chain,
     files: Arc<Files>,
     fetcher: Arc<Fetcher>,
     threads: Arc<Threads>,
@@ -65,7 +65,7 @@ impl From<StoreError> for Stop {
 impl Mirror {
     pub fn new(
         ledger: Arc<WatchedLedger>,
-        board: Board,
+        chain: Chain,
         files: Arc<Files>,
         fetcher: Arc<Fetcher>,
         threads: Arc<Threads>,
@@ -77,7 +77,7 @@ impl Mirror {
         let verified_to = watch::Sender::new(None);
         Self {
             ledger,
-            board,
+            chain,
             files,
             fetcher,
             threads,
@@ -104,7 +104,7 @@ impl Mirror {
         self.set_status(Status::Partial);
     }
 
-    fn set_status(&self, new: Status) {
+    pub fn set_status(&self, new: Status) {
         let mut status = self.status.lock();
         if !matches!(*status, Status::Refuted(_)) {
             *status = new;
@@ -246,8 +246,8 @@ impl Mirror {
         mut verifier: Verifier,
         heights: RangeInclusive<u64>,
     ) -> Result<Verifier, Stop> {
-        let (board, runtime) = (self.board.clone(), Handle::current());
-        let block = move |height| runtime.block_on(board.block(height)).ok_or_else(damaged);
+        let (chain, runtime) = (self.chain.clone(), Handle::current());
+        let block = move |height| runtime.block_on(chain.block(height)).ok_or_else(damaged);
         self.in_background(move || verifier.replay(heights.map(block)).map(|()| verifier)).await
     }
 

@@ -24,7 +24,7 @@ pub(crate) struct Mixing {
     pub(crate) driver: Arc<Driver>,
     pub(crate) ledger: Arc<WatchedLedger>,
     /// It holds the round secret, and goes with it.
-    pub(crate) worker: parking_lot::Mutex<Option<Arc<dyn Worker>>>,
+    pub(crate) worker: Arc<dyn Worker>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) events: Arc<Events>,
@@ -59,19 +59,13 @@ impl Mixing {
         }
     }
 
-    /// Wipes the round secret from memory, once the jobs that have begun are done. Lost blobs are still fetched.
-    pub(crate) fn drop_worker(&self) {
-        *self.worker.lock() = None;
-    }
-
     fn do_job(
         &self,
         job: &Job,
         queue: Option<Queue>,
         progress: &Progress,
     ) -> Result<Outcome, JobError> {
-        let Some(worker) = self.worker.lock().clone() else { return Ok(Outcome::default()) };
-        let run = || worker.run(job, progress);
+        let run = || self.worker.run(job, progress);
         let (task, checking) = match job.duty() {
             None => return run(),
             Some(Duty::Do(task)) => (task, None),

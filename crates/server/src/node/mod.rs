@@ -1,5 +1,6 @@
 //! A node's part in one round: the core, driven by the board, the disk and the clock.
 
+mod chain;
 mod driver;
 mod events;
 mod inbox;
@@ -8,6 +9,7 @@ mod meters;
 mod mirror;
 mod mixing;
 mod proxy;
+mod register;
 mod results;
 mod status;
 mod turned_away;
@@ -15,40 +17,56 @@ mod turns;
 
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
+pub(crate) use chain::{Chain, Heights, section_of};
 pub use driver::Driver;
 pub(crate) use events::Events;
-pub(crate) use inbox::Inboxes;
+pub(crate) use inbox::{Inboxes, QUEUED_MESSAGES, Unread};
 pub use ledger::WatchedLedger;
 pub(crate) use meters::Meters;
 pub(crate) use mirror::Mirror;
 pub(crate) use mixing::Mixing;
-use parmix_board::Board;
 use parmix_core::{Core, Health};
 use parmix_crypto::{ServerId, sign::SigningKey};
 use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId};
+pub(crate) use register::{RegisterNode, series_file};
 pub(crate) use results::{Published, Results};
 pub(crate) use status::Wait;
+use tokio::{sync::watch, task::JoinSet};
+use tracing::{Instrument, Span};
 use turned_away::Spells;
 
 use crate::{
-    clock::Clock, disk::Files, folder::RoundFolder, memory::Budget, peers::SharedPeers,
+    Error, clock::Clock, disk::Files, folder::RoundFolder, memory::Budget, peers::SharedPeers,
     transfer::Fetcher,
 };
+
+/// A round's tasks, which name it in the log.
+pub(crate) struct Tasks {
+    pub set: JoinSet<Result<(), Error>>,
+    pub span: Span,
+}
+
+impl Tasks {
+    pub(crate) fn spawn(&mut self, task: impl Future<Output = Result<(), Error>> + Send + 'static) {
+        self.set.spawn(task.instrument(self.span.clone()));
+    }
+}
 
 /// The parts of a running round, for the request handlers and for the node's status. The driver, mixing and the
 /// results each run on their own, and hold only the parts that they need.
 pub struct Node {
     pub(crate) me: NodeId,
     pub(crate) key: SigningKey,
-    pub(crate) has_worker: bool,
-    /// Whether it has ever lost its journal in this round.
-    pub(crate) has_lost_votes: bool,
+    /// A round of version 3 has none.
+    pub(crate) register: Option<Arc<RegisterNode>>,
+    pub(crate) is_finished: watch::Receiver<bool>,
     pub(crate) folder: RoundFolder,
     pub(crate) clock: Arc<Clock>,
     pub(crate) budget: Budget,
     pub(crate) core: Arc<Core>,
     pub(crate) ledger: Arc<WatchedLedger>,
-    pub(crate) board: Board,
+    pub(crate) chain: Chain,
     pub(crate) files: Arc<Files>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) driver: Arc<Driver>,
@@ -96,7 +114,40 @@ impl Node {
     }
 
     pub(crate) fn health(&self) -> Health {
-        self.core.health(self.caught_up(), self.driver.clock.now())
+        let mut health = self.core.health(self.caught_up(), self.driver.clock.now());
+        if self.is_finished() {
+            // Nodes send no heartbeats for a finished round, and it has no deadline left.
+            health.absent = self.chain.health().unheard;
+            health.catching_up.clear();
+            (health.stalled_for_ms, health.seal_wait) = (None, None);
+            (health.is_behind, health.has_just_woken, health.is_seal_overdue) =
+                (false, false, false);
+        }
+        health
+    }
+
+    /// Whether the round's chain takes nothing more.
+    pub fn is_finished(&self) -> bool {
+        *self.is_finished.borrow()
+    }
+
+    /// Whether it has ever lost its journal, and so may have forgotten a vote in this round.
+    pub(crate) fn has_lost_votes(&self) -> bool {
+        self.register.as_ref().is_some_and(|register| register.has_lost_votes)
+    }
+
+    /// `register.json`, unless the round is of version 3.
+    pub(crate) fn register_file(&self) -> Option<Bytes> {
+        Some(self.register.as_ref()?.register.file().to_bytes().into())
+    }
+
+    /// `series.json`, if the round has one.
+    pub(crate) async fn series_file(&self) -> Option<Bytes> {
+        self.register.as_ref()?.file(self.round().manifest().series.as_ref()?.id).await
+    }
+
+    fn has_worker(&self) -> bool {
+        self.driver.has_worker.load(std::sync::atomic::Ordering::SeqCst)
     }
 
     /// Returns once the blob is on this node's disk, however long that takes.

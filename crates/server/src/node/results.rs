@@ -69,6 +69,8 @@ pub(crate) struct Results {
     /// With comments apart, the result of the answers alone.
     pub answers: Latest,
     pub published: Latest,
+    /// Notified when either of those is set.
+    pub news: Notify,
     pub tallies_differ: Mutex<Vec<TalliesDiffer>>,
     pub mirror: Mirror,
 }
@@ -119,6 +121,7 @@ impl Results {
             self.await_tallies(|now| now.answers().is_some() || now.ended().is_some()).await?;
         if let Some(answers) = progress.answers().filter(|it| !self.answers.is_of(it)) {
             self.answers.set(self.add_up(answers, at_seal).await?);
+            self.news.notify_waiters();
         }
         let progress = self.await_tallies(|now| now.ended().is_some()).await?;
         let Some(ended) = progress.ended().cloned().map(Arc::new) else { return Ok(None) };
@@ -132,6 +135,7 @@ impl Results {
                 self.mirror.begin_again();
             }
             self.published.set(result);
+            self.news.notify_waiters();
             self.events.emit(Happened::Result { usage: self.meters.usage() });
         }
         if progress.ending().is_none() {
@@ -220,6 +224,14 @@ impl Results {
     /// The result of the round, or else that of its answers.
     pub(crate) fn latest(&self) -> Option<&Published> {
         self.published.get().or(self.answers.get())
+    }
+
+    /// Returns once there is a [latest](Self::latest) result.
+    pub(crate) async fn first(&self) {
+        let news = self.news.notified();
+        if self.latest().is_none() {
+            news.await;
+        }
     }
 
     /// Returns once this node holds the plaintexts of its latest result.

@@ -20,7 +20,7 @@ use parmix_protocol::{
 use super::Node;
 use crate::Error;
 
-const STRANDED: &str = "they have lost their journals, and too few nodes remember the board for them to \
+pub(super) const STRANDED: &str = "they have lost their journals, and too few nodes remember the board for them to \
                         vote safely. Waiting will not help: start them from the disks that they last ran \
                         on, or hold a new round";
 
@@ -208,7 +208,10 @@ impl Node {
 
     /// A retired round has no secret by design.
     fn lost_secret(&self) -> bool {
-        self.server().is_some() && !self.has_worker && !self.folder.is_retired()
+        self.server().is_some()
+            && !self.has_worker()
+            && !self.is_finished()
+            && !self.folder.is_retired()
     }
 
     fn lost_blobs(&self, health: &Health) -> Option<LostBlobs> {
@@ -228,7 +231,7 @@ impl Node {
 
     fn stalled(&self, health: &Health) -> Option<Stalled> {
         let for_ms = health.stalled_for_ms?;
-        if let stranded @ [_, ..] = self.board.health().stranded.as_slice() {
+        if let stranded @ [_, ..] = self.chain.health().stranded.as_slice() {
             let Waiting { nodes, message, .. } =
                 waiting_for(self.round(), stranded.to_vec(), STRANDED);
             let message = format!("the board has stopped, and is {message}");
@@ -236,7 +239,7 @@ impl Node {
         }
         let (nodes, message) = match waiting_for_quorum(self.round(), &self.missing(health)) {
             Some(Waiting { nodes, message, .. }) => (nodes, format!("the board has stopped, and is {message}")),
-            None if self.board.health().is_left_behind => (Vec::new(), "the board has stopped at this node, although the others have gone on; check whether its disk hangs or its link is slow".to_owned()),
+            None if self.chain.health().is_left_behind => (Vec::new(), "the board has stopped at this node, although the others have gone on; check whether its disk hangs or its link is slow".to_owned()),
             None => (Vec::new(), "the board has stopped, although this node hears votes from enough others; they may be overloaded, or unable to hear each other".to_owned()),
         };
         Some(Stalled { for_ms, nodes, for_good: false, message })
@@ -246,10 +249,10 @@ impl Node {
         let Contact { in_step, present, .. } =
             self.core.contact(self.caught_up(), self.driver.clock.now());
         let can_work =
-            |&it: &_| present.contains(&it) && (self.has_worker || Some(it) != self.server());
+            |&it: &_| present.contains(&it) && (self.has_worker() || Some(it) != self.server());
         let unable = self.round().servers().filter(|server| in_step && !can_work(server));
         let (absent, catching_up) = (health.absent.clone(), health.catching_up.clone());
-        let not_voting = self.board.health().not_voting;
+        let not_voting = self.chain.health().not_voting;
         Missing { absent, catching_up, not_voting, unable: unable.collect() }
     }
 }

@@ -1,0 +1,152 @@
+//! The part of a round that its chain feeds: its core and its files. It has no task, so the board's threads can make it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use parmix_core::{Core, Event, Setup, job::JobError};
+use parmix_crypto::sign::SigningKey;
+use parmix_protocol::{
+    Entry, Roll, Round, State,
+    chain::{Block, Fork, NodeId},
+};
+use parmix_store::{Alarm, DiskInputs};
+use tokio::sync::watch;
+
+use super::{Resources, wiring::Wiring};
+use crate::{
+    Error,
+    clock::RoundClock,
+    disk::Files,
+    durable::create_dir_durably,
+    folder::{RoundFolder, Settings},
+    node::{Events, Heights, Inboxes, Unread, WatchedLedger},
+};
+
+/// What is the same for all the rounds of a register on this node.
+pub(super) struct Common {
+    pub me: NodeId,
+    pub key: SigningKey,
+    pub roll: Arc<Roll>,
+    pub settings: Settings,
+    pub resources: Arc<Resources>,
+    pub wiring: Box<dyn Wiring>,
+}
+
+pub(super) struct Followed {
+    pub folder: RoundFolder,
+    pub core: Arc<Core>,
+    pub ledger: Arc<WatchedLedger>,
+    pub files: Arc<Files>,
+    pub clock: RoundClock,
+    pub events: Arc<Events>,
+    pub inboxes: Inboxes,
+    pub unread: Mutex<Option<Unread>>,
+    /// Goes off if the inputs' files fail.
+    pub alarm: Alarm,
+    pub heights: Heights,
+    /// Whether its chain takes nothing more.
+    pub is_finished: watch::Sender<bool>,
+    /// Names the round in the log.
+    pub span: tracing::Span,
+}
+
+/// Why a round is brought into memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// It has not finished.
+    TakePart,
+    /// It has finished, and this node has yet to copy and verify its record.
+    Complete,
+    Serve,
+}
+
+impl Followed {
+    /// The round before its first section.
+    pub(super) fn open(
+        common: &Common,
+        folder: RoundFolder,
+        round: &Arc<Round>,
+        purpose: Purpose,
+    ) -> Result<Self, Error> {
+        let (resources, is_live) = (&common.resources, purpose == Purpose::TakePart);
+        for dir in [folder.journal_dir(), folder.inputs_dir()] {
+            create_dir_durably(&dir).map_err(JobError::Disk)?;
+        }
+        let files =
+            Files::open(&folder.data_dir(), &folder.journal_dir()).map_err(JobError::Disk)?;
+        let files = Arc::new(files.with_cache(resources.budget.blobs()));
+        let (alarm, cache_bytes) = (Alarm::default(), resources.budget.indexes());
+        // A slow download may still hold an earlier copy of a finished round, so those share no files.
+        let inputs = if is_live {
+            DiskInputs::create(&folder.inputs_dir(), round, cache_bytes, alarm.clone())?
+        } else {
+            DiskInputs::scratch(&folder.inputs_dir(), round, cache_bytes)?
+        };
+        let setup = Setup {
+            state: State::with_store(round.clone(), inputs),
+            roll: common.roll.clone(),
+            me: common.me,
+            key: common.key.clone(),
+            // The secret may come later, and until then the server's heartbeats say that it cannot work.
+            has_worker: is_live,
+            remix_after_ms: common.wiring.remix_after_ms(),
+        };
+        let core = Arc::new(Core::start(setup, files.clone()).map_err(JobError::Disk)?);
+        let clock = RoundClock::start(resources.clock.clone());
+        let (inboxes, unread) = Inboxes::new(core.clone(), files.clone(), clock.clone());
+        let print_events = resources.print_events && purpose != Purpose::Serve;
+        let followed = Self {
+            folder,
+            ledger: Arc::new(WatchedLedger::new(core.ledger())),
+            core,
+            files,
+            clock,
+            events: Arc::new(Events::new(round.id(), print_events)),
+            inboxes,
+            unread: Mutex::new(is_live.then_some(unread)),
+            alarm,
+            heights: Heights::default(),
+            is_finished: watch::Sender::new(!is_live),
+            span: tracing::error_span!(parent: None, "round", id = %format_args!("{:.12}", round.id())),
+        };
+        followed.take_consents()?;
+        Ok(followed)
+    }
+
+    /// Picks up the consents that `parmix extend` left in the folder. Only there are they known to be the operator's own.
+    pub(super) fn take_consents(&self) -> Result<(), Error> {
+        for consent in self.folder.kept_consents()? {
+            // Nobody waits for the answer, and an extension that it completes is saved before any vote.
+            drop(self.core.handle(Event::OwnConsent(consent), self.clock.now()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_fork(&self, fork: Fork) -> Result<(), Error> {
+        // The evidence goes out with the next heartbeat, so there is nothing to carry out.
+        let unsaved = self.core.handle(Event::Fork(fork.into()), self.clock.now());
+        Ok(unsaved.save(self.files.as_ref()).map(drop).map_err(JobError::Disk)?)
+    }
+
+    /// Applies a stored section, which the register's core does not see.
+    pub(super) fn replay(&self, section: &Block) -> Result<(), Error> {
+        let entries = self.core.finalize(section, self.clock.now())?;
+        self.announce(&entries);
+        Ok(())
+    }
+
+    /// Tells the round's tasks, and the log, that the core has applied a section with these entries.
+    pub(super) fn announce(&self, entries: &[Entry]) {
+        let before = self.ledger.announce_block(entries).progress;
+        if *self.is_finished.borrow() {
+            return;
+        }
+        let _within = self.span.enter();
+        for entry in entries {
+            if let Entry::Statement(signed) = entry {
+                self.events.saw(signed);
+            }
+        }
+        self.events.changed(&before, &self.ledger.snapshot().progress);
+    }
+}

@@ -1,0 +1,191 @@
+//! Running one register: its board, its own tasks, and a task for each of its rounds.
+
+use std::{sync::Arc, time::Duration};
+
+use parmix_board::{Board, Config, Timeouts};
+use parmix_core::job::JobError;
+use parmix_crypto::sign::SigningKey;
+use parmix_protocol::{chain::NodeId, manifest::NodeInfo};
+use parmix_store::Alarm;
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+};
+use tracing::Instrument;
+
+use super::{
+    Resources, acts,
+    board_app::{BoardApp, Notice},
+    checkpoint::Checkpoints,
+    finished::{Finished, Source},
+    followed::{Common, Followed},
+    live_rounds::LiveRounds,
+    retiring,
+    round::RunningRound,
+};
+use crate::{
+    Error,
+    clock::RoundClock,
+    folder::{OpenedRegister, RegisterFolder},
+    http,
+    node::{Chain, QUEUED_MESSAGES, RegisterNode},
+};
+
+/// Stops the board, which request handlers may still hold.
+struct Stopper(Board);
+
+impl Drop for Stopper {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
+/// Runs until the register can no longer keep its promises on this node. `failed` is told at once, before the board's
+/// threads have ended.
+pub(super) async fn run(
+    folder: &RegisterFolder,
+    opened: &OpenedRegister,
+    resources: &Arc<Resources>,
+    failed: &dyn Fn(Error),
+) -> Result<(), Error> {
+    let OpenedRegister { register, me, key_seed, settings, roll, alarm, .. } = opened;
+    let wiring = (resources.wire)();
+    let common = Arc::new(Common {
+        me: *me,
+        key: SigningKey::from_seed(key_seed),
+        roll: roll.clone(),
+        settings: settings.clone(),
+        resources: resources.clone(),
+        wiring,
+    });
+    let (notices, mut noticed) = mpsc::unbounded_channel();
+    let (inboxes, unread): (Vec<_>, Vec<_>) =
+        register.nodes().map(|_| mpsc::channel(QUEUED_MESSAGES)).unzip();
+    let app = Arc::new(BoardApp {
+        register: register.clone(),
+        folder: folder.clone(),
+        common: common.clone(),
+        clock: RoundClock::start(resources.clock.clone()),
+        core: Default::default(),
+        rounds: Arc::new(LiveRounds::new(common.clone(), folder.clone())),
+        finished: Default::default(),
+        checkpoints: Checkpoints::open(&folder.data_dir()).map_err(JobError::Disk)?,
+        heights: Default::default(),
+        inboxes,
+        blocks: watch::Sender::new(0),
+        notices,
+    });
+    let has_lost_votes = folder.note_lost_journal()?;
+    let address = |(id, node): (NodeId, &NodeInfo)| {
+        settings.peers.get(&id).map_or(&node.board, |it| &it.board).clone()
+    };
+    let config = Config {
+        committee: register.committee().clone(),
+        tolerate: register.file().tolerate.into(),
+        me: *me,
+        key_seed: key_seed.clone(),
+        port: resources.port.clone(),
+        peers: register.nodes().zip(register.file().nodes()).map(address).collect(),
+        journal_dir: folder.journal_dir(),
+        data_dir: folder.data_dir(),
+        blank_until_ms: register.file().begin_by_ms,
+        clock_offset_ms: resources.clock.offset_ms.clone(),
+        timeouts: Timeouts::default(),
+    };
+    let Stopper(board) = &Stopper(common.wiring.board(config, app.clone())?);
+    let mut next_notice = async || {
+        tokio::select! {
+            biased;
+            Some(notice) = noticed.recv() => notice,
+            error = board.failed() => Notice::Failed(error.into()),
+        }
+    };
+
+    let core = match next_notice().await {
+        Notice::Resumed(core) => core,
+        Notice::Failed(error) => return Err(error),
+        Notice::Began(_) | Notice::FinishedEarlier(_) => return Err(Error::Panic),
+    };
+    let (id, heights) = (register.id().0, app.heights.clone());
+    let node = Arc::new(RegisterNode {
+        register: register.clone(),
+        me: *me,
+        key: common.key.clone(),
+        has_lost_votes,
+        host_folder: resources.folder.clone(),
+        folder: folder.clone(),
+        core,
+        board: board.clone(),
+        chain: Chain::Sections { id, board: board.clone(), heights },
+        clock: app.clock.clone(),
+        blocks: app.blocks.clone(),
+        tick_soon: Default::default(),
+    });
+    let mut tasks = JoinSet::new();
+    for (from, queue) in register.nodes().zip(unread) {
+        tasks.spawn(node.clone().keep_reading(from, queue));
+    }
+    tasks.spawn(node.clone().keep_ticking());
+    tasks.spawn(watch_store(alarm.clone()));
+    tasks.spawn(acts::post(node.clone(), app.rounds.clone()));
+    tasks.spawn(acts::offer_prekeys(node.clone()));
+    tasks.spawn(retiring::destroy_secrets(node.clone()));
+    let _listed = http::serve_register(&node, &resources.site, resources.budget, &mut tasks);
+
+    let finished = |id| {
+        let (common, register, checkpoints) =
+            (common.clone(), node.clone(), app.checkpoints.clone());
+        let source = Source::Register { common, register, checkpoints };
+        Finished { resources: resources.clone(), folder: resources.folder.round(id), source }
+    };
+    let error = loop {
+        tokio::select! {
+            biased;
+            notice = next_notice() => match notice {
+                Notice::Failed(error) => break error,
+                Notice::Resumed(_) => {}
+                Notice::FinishedEarlier(id) => drop(tasks.spawn(finished(id).serve(None))),
+                Notice::Began(round) => {
+                    let (span, then) = (round.span.clone(), finished(round.folder.id()));
+                    tasks.spawn(run_round(round, common.clone(), node.clone(), then).instrument(span));
+                }
+            },
+            Some(ended) = tasks.join_next() => {
+                if let Err(error) = ended.unwrap_or_else(|panic| Err(panic.into())) {
+                    break error;
+                }
+            }
+        }
+    };
+    failed(error);
+    Ok(())
+}
+
+/// Takes part in a round until it has finished, and then serves its record.
+async fn run_round(
+    round: Arc<Followed>,
+    common: Arc<Common>,
+    register: Arc<RegisterNode>,
+    then: Finished,
+) -> Result<(), Error> {
+    let mut is_finished = round.is_finished.subscribe();
+    let (id, heights) = (round.folder.id().0, round.heights.clone());
+    let chain = Chain::Sections { id, board: register.board.clone(), heights };
+    let mut running = RunningRound::start(round, &common, chain, Some(&register), None)?;
+    running.list();
+    tokio::select! {
+        error = running.failed() => return Err(error),
+        _ = is_finished.wait_for(|&is_finished| is_finished) => {}
+    }
+    // A node that is catching up has the live round to think of first.
+    then.serve(Some(running).filter(|_| register.caught_up())).await
+}
+
+/// Ends the run once the inputs or the roll cannot be read. Until then the ledger leaves undecided whatever depends
+/// on them.
+pub(super) async fn watch_store(alarm: Alarm) -> Result<(), Error> {
+    loop {
+        alarm.check()?;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}

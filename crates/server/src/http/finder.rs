@@ -1,0 +1,127 @@
+//! How a request finds its round or its register.
+//!
+//! On both ports, all that belongs to a round is under `/rounds/{name}`. On the public port, all that belongs to a
+//! register is under `/registers/{name}`. The rest is the host's.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Router,
+    extract::Request,
+    http::{Uri, request::Parts},
+    response::{IntoResponse, Redirect},
+};
+use tower::ServiceExt;
+
+use super::{
+    Unavailable,
+    site::{Served, Site, longest_body},
+};
+
+const NO_SUCH_ROUND: Unavailable = Unavailable(
+    "this node is not running that round: it has yet to be approved, or this node is starting or has removed it; try another",
+);
+const NO_SUCH_REGISTER: Unavailable = Unavailable(
+    "this node is not running that register: it has yet to approve it, is starting it, or has removed it; try another",
+);
+const LOADING: Unavailable = Unavailable("this node is reading that round from its disk; retry");
+
+/// Whose a request is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scope {
+    Host,
+    Register,
+    Round {
+        longest_body: usize,
+    },
+    /// It names a round or a register that is not served here.
+    Absent,
+}
+
+/// The name of a finished round that a request waits for.
+#[derive(Clone)]
+struct Awaited(String);
+
+/// Finds the router of a request on one port.
+pub(super) struct Finder {
+    site: Arc<Site>,
+    of_round: fn(&Served) -> &Router,
+    own: Router,
+    no_round: Router,
+    no_register: Router,
+    from_disk: Router,
+    to_page: Router,
+}
+
+impl Finder {
+    /// `with_layers` adds the port's layers to a router.
+    pub(super) fn new(
+        site: Arc<Site>,
+        own: Router,
+        of_round: fn(&Served) -> &Router,
+        with_layers: fn(Router) -> Router,
+    ) -> Self {
+        let say = |answer: Unavailable| with_layers(Router::new().fallback(async || answer));
+        // The public page has relative links, so its address must end with a slash.
+        let to_page = with_layers(Router::new().fallback(async |uri: Uri| {
+            let name = uri.path().rsplit('/').next().unwrap_or_default();
+            Redirect::permanent(&format!("./{name}/"))
+        }));
+        let (host, loading) = (site.clone(), say(LOADING));
+        let from_disk = async move |Extension(Awaited(name)), request: Request| {
+            let served = host.await_round(&name).await;
+            let router = served.map_or(loading, |served| of_round(&served).clone());
+            router.oneshot(request).await.into_response()
+        };
+        let (no_round, no_register) = (say(NO_SUCH_ROUND), say(NO_SUCH_REGISTER));
+        let from_disk = Router::new().fallback(from_disk);
+        Self { site, of_round, own, no_round, no_register, from_disk, to_page }
+    }
+
+    /// If the request is for a round that is served, this takes the round's name off its path.
+    pub(super) fn find_round(&self, head: &mut Parts) -> (Scope, Router) {
+        let Some((name, rest)) = named(&head.uri, "/rounds/") else {
+            return (Scope::Host, self.own.clone());
+        };
+        let on_disk = self.site.on_disk(&name).inspect(|round| round.note_read());
+        let (longest_body, router) = match (self.site.round(&name), on_disk) {
+            (Some(served), _) => (longest_body(&served.round), (self.of_round)(&served).clone()),
+            (None, Some(round)) => {
+                head.extensions.insert(Awaited(name));
+                (round.longest_body, self.from_disk.clone())
+            }
+            (None, None) => return (Scope::Absent, self.no_round.clone()),
+        };
+        self.enter(head, rest, Scope::Round { longest_body }, router)
+    }
+
+    /// The same for a round or a register.
+    pub(super) fn find(&self, head: &mut Parts) -> (Scope, Router) {
+        let Some((name, rest)) = named(&head.uri, "/registers/") else {
+            return self.find_round(head);
+        };
+        match self.site.register(&name) {
+            Some(served) => self.enter(head, rest, Scope::Register, served.public.clone()),
+            None => (Scope::Absent, self.no_register.clone()),
+        }
+    }
+
+    fn enter(
+        &self,
+        head: &mut Parts,
+        rest: Option<Uri>,
+        scope: Scope,
+        router: Router,
+    ) -> (Scope, Router) {
+        let Some(rest) = rest else { return (Scope::Host, self.to_page.clone()) };
+        head.uri = rest;
+        (scope, router)
+    }
+}
+
+/// The name that follows `prefix`, and the path after it if there is one.
+fn named(uri: &Uri, prefix: &str) -> Option<(String, Option<Uri>)> {
+    let named = uri.path_and_query()?.as_str().strip_prefix(prefix)?;
+    let (name, rest) = named.split_at(named.find(['/', '?']).unwrap_or(named.len()));
+    Some((name.to_owned(), rest.parse().ok().filter(|_| rest.starts_with('/'))))
+}

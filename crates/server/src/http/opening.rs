@@ -1,0 +1,165 @@
+//! The news that every open ballot page waits for: a round has opened, the chair has closed it, or it has its result.
+//!
+//! Each piece of news is made once. A page that waits costs a connection and a timer, and no thread.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    extract::{Query, State},
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use parmix_api::{Problem, register::Opening};
+use parmix_crypto::RoundId;
+use parmix_protocol::{Place, Receipt, federation::round_name};
+use serde::Deserialize;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::{
+    BUSY, Site, Unavailable,
+    host::problem,
+    openapi::JSON,
+    register::{RegisterApi, Shared},
+};
+use crate::{Error, Node};
+
+/// Shorter than the idle timeouts of proxies and of mobile networks.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+/// A request waits this long for the receipt of an opening that the board has.
+const RECEIPT_WAIT: Duration = Duration::from_secs(2);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
+
+/// The latest news, once a round has opened.
+#[derive(Default)]
+pub(super) struct Openings(watch::Sender<Option<News>>);
+
+struct News {
+    /// The opening's stage, and how far its round has come.
+    reached: (u32, u8),
+    with_receipt: Bytes,
+    without_receipt: Bytes,
+}
+
+impl Openings {
+    fn publish(&self, opening: &Opening) {
+        let json = |opening: &Opening| serde_json::to_vec(opening).unwrap_or_default().into();
+        self.0.send_replace(Some(News {
+            reached: (opening.stage, opening.news),
+            with_receipt: json(opening),
+            without_receipt: json(&Opening { receipt: None, ..opening.clone() }),
+        }));
+    }
+}
+
+/// Makes the news of each round that opens, until the next one does.
+pub(super) async fn follow(api: Arc<RegisterApi>, site: Arc<Site>) -> Result<(), Error> {
+    let (core, mut blocks) = (&api.node.core, api.node.subscribe());
+    loop {
+        // An old round's news would only bring it into memory.
+        while !api.node.caught_up() {
+            sleep(TRY_AGAIN_AFTER / 4).await;
+        }
+        let latest = core.state().opening();
+        let report = async {
+            if let Some((stage, round)) = latest {
+                while report(&api, &site, stage, round).await.is_none() {
+                    sleep(TRY_AGAIN_AFTER).await;
+                }
+            }
+            std::future::pending().await
+        };
+        let next_opening = async {
+            while core.state().opening() == latest {
+                let _ = blocks.changed().await;
+            }
+        };
+        tokio::select! {
+            () = next_opening => {}
+            () = report => {}
+        }
+    }
+}
+
+async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> Option<()> {
+    let state = api.node.core.state();
+    let name = state.listed().iter().find(|listed| listed.id == round.0)?.name()?;
+    let node = site.await_round(&name).await?.node.clone();
+    let mut blocks = node.ledger.subscribe();
+    let place = node.ledger.snapshot().progress.opening()?.place;
+    let mut opening = Opening {
+        stage,
+        round,
+        name: round_name(node.round().manifest().nonce),
+        news: Opening::OPEN,
+        receipt: Some(receipt(&node, place).await?),
+        close: None,
+    };
+    loop {
+        if let Some(place) = node.ledger.close_place() {
+            (opening.news, opening.close) = (Opening::CLOSED, Some(receipt(&node, place).await?));
+        }
+        if node.results.latest().is_some() {
+            opening.news = Opening::ENDED;
+        }
+        api.openings.publish(&opening);
+        if opening.news == Opening::ENDED {
+            return Some(());
+        }
+        let closed = async { drop(blocks.wait_for(|_| node.ledger.close_place().is_some()).await) };
+        tokio::select! {
+            () = closed, if opening.close.is_none() => {}
+            () = node.results.first() => {}
+        }
+    }
+}
+
+async fn receipt(node: &Node, place: Place) -> Option<String> {
+    let (section, finality) = node.chain.finalized(place.height).await?;
+    Some(hex::encode(Receipt::new(&section, &section.tree(), place.index, finality)?.to_bytes()))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Known {
+    /// The stage of the last opening that the reader has, or 0. Without it the node does not wait.
+    after: Option<u32>,
+    /// The last `news` that it has of that opening. By default it waits only for the next opening.
+    news: Option<u8>,
+}
+
+/// The latest opening. If the reader knows all that it says, the answer waits up to 20 seconds for news.
+#[utoipa::path(get, path = "/v1/opening", tag = "member", params(Known), responses(
+    (status = OK, body = Opening),
+    (status = NOT_FOUND, description = "No round has opened.", body = Problem),
+    Unavailable,
+))]
+pub(super) async fn opening(
+    State(api): Shared,
+    Query(known): Query<Known>,
+) -> Result<Response, Unavailable> {
+    let stage_on_board = api.ready()?.core.state().opening().map(|(stage, _)| stage);
+    let mut news = api.openings.0.subscribe();
+    let reached = |news: &Option<News>| news.as_ref().map(|news| news.reached);
+    // No answer may hide an opening that this node knows of.
+    let is_current = news.wait_for(|it| reached(it).map(|(stage, _)| stage) >= stage_on_board);
+    timeout(RECEIPT_WAIT, is_current).await.map(drop).or(Err(BUSY))?;
+    let seen = known.after.map(|stage| (stage, known.news.unwrap_or(Opening::ENDED)));
+    if seen.is_some() && reached(&news.borrow()) <= seen {
+        let _place = api.port.watching.try_acquire().or(Err(BUSY))?;
+        let _ = timeout(LONGEST_WAIT, news.wait_for(|it| reached(it) > seen)).await;
+    }
+    Ok(match &*news.borrow() {
+        Some(news) if Some(news.reached.0) > known.after => {
+            (JSON, NO_STORE, news.with_receipt.clone()).into_response()
+        }
+        Some(news) => (JSON, NO_STORE, news.without_receipt.clone()).into_response(),
+        None => {
+            (NO_STORE, problem(StatusCode::NOT_FOUND, "no round has opened yet")).into_response()
+        }
+    })
+}

@@ -1,0 +1,95 @@
+//! One chain of a register's board, which a round's tasks use as if it were a board of their own (spec 5.2).
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use parmix_board::{Board, Health, Stored};
+use parmix_core::gossip::{Outgoing, address};
+use parmix_crypto::Digest;
+use parmix_protocol::chain::{Block, Finality, Section, split};
+use tokio::task::spawn_blocking;
+
+/// The height of the block that holds each of a chain's sections, from the first.
+#[derive(Clone, Default)]
+pub(crate) struct Heights(Arc<RwLock<Vec<u64>>>);
+
+impl Heights {
+    pub(crate) fn push(&self, height: u64) {
+        self.0.write().push(height);
+    }
+
+    pub(crate) fn to_vec(&self) -> Vec<u64> {
+        self.0.read().clone()
+    }
+
+    fn of_section(&self, number: u64) -> Option<u64> {
+        self.0.read().get(usize::try_from(number.checked_sub(1)?).ok()?).copied()
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Chain {
+    Sections {
+        id: Digest,
+        board: Board,
+        heights: Heights,
+    },
+    /// The board that a round of version 3 had to itself. It no longer runs.
+    Stored(Stored),
+}
+
+impl Chain {
+    /// The section with this number.
+    pub(crate) async fn block(&self, number: u64) -> Option<Arc<Block>> {
+        match self.clone() {
+            Self::Sections { id, board, heights } => {
+                let block = board.block(heights.of_section(number)?).await?;
+                Some(Arc::new(section_of(&block, id)?.block))
+            }
+            Self::Stored(stored) => {
+                spawn_blocking(move || stored.block(number)).await.ok()?.ok()?
+            }
+        }
+    }
+
+    /// The same, with the proof that it is final.
+    pub(crate) async fn finalized(&self, number: u64) -> Option<(Arc<Block>, Finality)> {
+        match self.clone() {
+            Self::Sections { id, board, heights } => {
+                let (block, finality) = board.finalized(heights.of_section(number)?).await?;
+                let section = section_of(&block, id)?;
+                let finality =
+                    Finality::of_section(&block, &block.tree(), section.marker, finality);
+                Some((Arc::new(section.block), finality))
+            }
+            Self::Stored(stored) => {
+                spawn_blocking(move || stored.finalized(number)).await.ok()?.ok()?
+            }
+        }
+    }
+
+    /// Sends gossip to this chain's core on other nodes.
+    pub(crate) fn send(&self, Outgoing { to, gossip }: &Outgoing) {
+        if let Self::Sections { id, board, .. } = self {
+            board.send(*to, address(*id, gossip));
+        }
+    }
+
+    /// Tells the board that an entry may wait for a block.
+    pub(crate) fn wake(&self) {
+        if let Self::Sections { board, .. } = self {
+            board.wake();
+        }
+    }
+
+    pub(crate) fn health(&self) -> Health {
+        match self {
+            Self::Sections { board, .. } => board.health(),
+            Self::Stored(_) => Health::default(),
+        }
+    }
+}
+
+pub(crate) fn section_of(block: &Block, chain: Digest) -> Option<Section> {
+    split(block).ok()?.into_iter().find(|section| section.chain == chain)
+}

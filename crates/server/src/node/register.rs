@@ -1,0 +1,171 @@
+//! A node's part in one register: its core, driven by the board and the clock.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parmix_board::{Board, Mode};
+use parmix_core::{Effects, PENALTY_MS, register::RegisterCore};
+use parmix_crypto::{Digest, RoundId, ServerId, sign::SigningKey};
+use parmix_protocol::{
+    Signable, Signed,
+    chain::NodeId,
+    register::{Register, Standing},
+};
+use tokio::{
+    sync::{Notify, mpsc, watch},
+    task::spawn_blocking,
+    time::sleep,
+};
+
+use super::{Chain, status::STRANDED};
+use crate::{
+    Error,
+    clock::RoundClock,
+    folder::{Folder, RegisterFolder},
+};
+
+/// The parts of a running register, for the request handlers and for its rounds.
+pub(crate) struct RegisterNode {
+    pub register: Arc<Register>,
+    pub me: NodeId,
+    pub key: SigningKey,
+    /// Whether it has ever lost its journal on this register.
+    pub has_lost_votes: bool,
+    pub host_folder: Folder,
+    pub folder: RegisterFolder,
+    pub core: Arc<RegisterCore>,
+    pub board: Board,
+    /// The register's own chain.
+    pub chain: Chain,
+    pub clock: RoundClock,
+    /// The height of the board.
+    pub blocks: watch::Sender<u64>,
+    pub tick_soon: Notify,
+}
+
+/// Where the file of a series is kept for its rounds' records, which outlast it.
+pub(crate) fn series_file(folder: &RegisterFolder, series: Digest) -> PathBuf {
+    folder.data_dir().join(format!("chains/{series}.json"))
+}
+
+impl RegisterNode {
+    /// Wakes for each final block of the board.
+    pub(crate) fn subscribe(&self) -> watch::Receiver<u64> {
+        self.blocks.subscribe()
+    }
+
+    /// Returns once the register's own chain is longer than `height`.
+    pub(crate) async fn section_after(&self, height: u64) {
+        let mut blocks = self.subscribe();
+        while self.core.state().height() <= height {
+            let _ = blocks.changed().await;
+        }
+    }
+
+    /// Says that the core has accepted something to relay and to propose.
+    pub(crate) fn wake(&self) {
+        self.tick_soon.notify_one();
+        self.chain.wake();
+    }
+
+    pub(crate) fn caught_up(&self) -> bool {
+        self.board.health().mode == Mode::Voting
+    }
+
+    /// Whether a series is within its hours, or members may be gathering for it.
+    pub(crate) fn is_sitting(&self) -> bool {
+        const GATHERING_MS: u64 = 3_600_000;
+        let (state, now_ms) = (self.core.state(), self.clock.now_ms());
+        let approved = state.listed().iter().filter(|it| it.standing == Standing::Approved);
+        let mut hours =
+            approved.filter_map(|it| state.series(it.id)).flat_map(|it| &it.file().hours);
+        hours.any(|&[from_ms, to_ms]| now_ms + GATHERING_MS >= from_ms && now_ms <= to_ms)
+    }
+
+    pub(crate) fn server(&self) -> Option<ServerId> {
+        self.register.as_server(self.me)
+    }
+
+    /// Signs as a server, unless it is a witness.
+    pub(crate) fn sign<T: Signable>(&self, body: T) -> Option<Signed<T>> {
+        Some(Signed::new(self.register.id().as_round(), self.server()?, &self.key, body))
+    }
+
+    /// The manifest or the `series.json` that has this id.
+    pub(crate) async fn file(&self, id: Digest) -> Option<Bytes> {
+        let state = self.core.state();
+        if let Some(round) = state.round(RoundId(id)) {
+            return Some(round.manifest().to_bytes().into());
+        }
+        if let Some(series) = state.series(id) {
+            return Some(series.file().to_bytes().into());
+        }
+        let path = if state.listed().iter().find(|listed| listed.id == id)?.is_series {
+            series_file(&self.folder, id)
+        } else {
+            self.host_folder.round(RoundId(id)).manifest_file()
+        };
+        tokio::fs::read(path).await.ok().map(Bytes::from)
+    }
+
+    /// Why the board could take no entry from this node now, in words for its operator.
+    pub(crate) fn trouble(&self) -> Option<String> {
+        let (health, committee) = (self.board.health(), self.register.committee());
+        let (nodes, quorum) = (committee.keys().len(), committee.quorum());
+        let waiting_for = |out: &[NodeId], why: &str| {
+            let name = |&node| Some(format!("{} (node {node})", self.register.node(node)?.name));
+            let names = Vec::from_iter(out.iter().filter_map(name)).join(", ");
+            Some(format!("the board is waiting for {names}: {why}"))
+        };
+        let out = if health.mode == Mode::Voting { &health.not_voting } else { &health.unheard };
+        if !health.stranded.is_empty() {
+            waiting_for(&health.stranded, STRANDED)
+        } else if nodes - out.len() < quorum {
+            waiting_for(out, &format!("it needs {quorum} of its {nodes} nodes"))
+        } else {
+            (health.mode != Mode::Voting).then(|| "this node is catching up".to_owned())
+        }
+    }
+
+    pub(crate) fn carry_out(&self, effects: &Effects) {
+        for outgoing in &effects.send {
+            self.chain.send(outgoing);
+        }
+        if effects.wake_board {
+            self.wake();
+        }
+    }
+
+    /// Gives the core one peer's gossip about the register's own chain.
+    pub(crate) async fn keep_reading(
+        self: Arc<Self>,
+        from: NodeId,
+        mut queue: mpsc::Receiver<Bytes>,
+    ) -> Result<(), Error> {
+        while let Some(message) = queue.recv().await {
+            let this = self.clone();
+            let hear = move || this.core.hear(from, message, this.clock.now());
+            let effects = spawn_blocking(hear).await?;
+            self.carry_out(&effects);
+            if !effects.liars.is_empty() {
+                tracing::warn!(peer = %from, "a peer sent forged or malformed gossip");
+                sleep(Duration::from_millis(PENALTY_MS)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Relays what waits for a block, and sleeps while nothing does.
+    pub(crate) async fn keep_ticking(self: Arc<Self>) -> Result<(), Error> {
+        const LEAST_GAP: Duration = Duration::from_millis(5);
+        const LONGEST_GAP: Duration = Duration::from_millis(100);
+        loop {
+            tokio::select! {
+                () = self.tick_soon.notified() => {}
+                () = sleep(LONGEST_GAP), if self.core.is_waiting() => {}
+            }
+            self.carry_out(&self.core.tick(self.clock.now()));
+            sleep(LEAST_GAP).await;
+        }
+    }
+}
