@@ -4,7 +4,7 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
-import { buildSync } from "esbuild";
+import { type BuildOptions, buildSync } from "esbuild";
 import LANGUAGES from "../src/strings/languages.json";
 
 export const WEB = fileURLToPath(new URL("..", import.meta.url));
@@ -96,16 +96,20 @@ function scriptOf(root: string, name: Name): string {
   // A page compresses best if each language's words are together.
   const texts = LANGUAGES.map((tag) =>
     [read(`member.${tag}`), read(`member.messages.${tag}`)].map((words) =>
-      keys.map((key) => words[key] ?? ""),
+      keys.map((key) => words[key] ?? "").join("|"),
     ),
   );
-  const words = { keys, texts };
+  const words = { keys: keys.join("|"), texts };
   const worker = name === "audit" ? bundle(root, "src/audit/worker.ts") : "";
-  return bundle(root, entry, {
-    MEMBER_WORDS: JSON.stringify(words),
-    WORKER_SCRIPT: JSON.stringify(worker),
-  });
+  const define = { MEMBER_WORDS: JSON.stringify(words), WORKER_SCRIPT: JSON.stringify(worker) };
+  if (name === "audit") return bundle(root, entry, define);
+  // The audit page shares such names with its workers, and reports its errors. No other page does either.
+  return withoutErrorTexts(bundle(root, entry, define, { mangleProps: /[a-z]Ms$/ }));
 }
+
+/** Empties the literal with which an error's message begins. Those are mostly the libraries', and no member sees one. */
+const withoutErrorTexts = (code: string) =>
+  code.replace(/(?<=new (Type|Range)?Error\()("[^"\\]*"|'[^'\\]*'|`[^`\\]*`)(?=[)+])/g, '""');
 
 /** Whether the code has the key itself, or a template such as `group.${name}` or `${group}.name`. */
 function canName(code: string, key: string): boolean {
@@ -116,8 +120,9 @@ function canName(code: string, key: string): boolean {
   return code.includes(`"${group}"`) && endings.includes(rest.join("."));
 }
 
-function bundle(root: string, entry: string, define = {}): string {
+function bundle(root: string, entry: string, define = {}, more: BuildOptions = {}): string {
   const { outputFiles } = buildSync({
+    ...more,
     absWorkingDir: root,
     entryPoints: [entry],
     define,

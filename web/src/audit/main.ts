@@ -39,7 +39,7 @@ let choices: HTMLElement | undefined;
 async function offerLatest(module: WebAssembly.Module, servers: RegisterServers): Promise<void> {
   const opened = (await openedRounds(servers)) ?? [];
   const latest = opened.filter(({ standing }) => standing !== "open").at(-1) ?? opened[0];
-  const round = latest && (await servers.round(fromHex(latest.id), new AbortController().signal));
+  const round = latest && (await servers.round(fromHex(latest.id)));
   if (!round || round === ready || chosen !== ready) return;
   chosen = round;
   if (choices?.isConnected) showStart(module);

@@ -2,12 +2,12 @@
 //
 // It never takes a credential, so its host cannot vote for anyone.
 
+import { fromHex } from "../crypto/bytes.ts";
 import { entryForm, numberForm } from "../member/entry.ts";
-import { type Shown, follow } from "../member/following.ts";
 import { newsCard } from "../member/news.ts";
-import { roundPicker } from "../member/picker.ts";
+import { openedRounds, roundPicker } from "../member/picker.ts";
 import { builtIn, speakFor } from "../member/round.ts";
-import { actions, show } from "../member/screen.ts";
+import { actions, show, showWaiting } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { RegisterServers } from "../net/register.ts";
 import { Servers } from "../net/servers.ts";
@@ -24,28 +24,46 @@ const { register, round: ready, manifest } = builtIn();
 const anyone = Math.floor(Math.random() * manifest.servers.length ** 2);
 const rounds = register && new RegisterServers(register, anyone, ready);
 
-/** Those of the round on the screen. */
-let servers: Servers;
 /** Those of the latest round that has opened, which is the only one that a ballot page may offer. */
-let latest: Servers;
+let latest = ready && new Servers(ready, anyone);
+/** Those of another round, if the reader has chosen one. */
+let chosen: Servers | undefined;
 /** A part of the first screen. */
-let start: HTMLElement | undefined;
+let lead: HTMLElement;
 
-const report = async (verdict: Promise<Verdict>) => showVerdict(await verdict, showStart);
+/** It keeps what it had if too few servers answer, since a saved receipt can be checked with none. */
+async function findLatest(): Promise<Servers | undefined> {
+  const id = rounds && (await openedRounds(rounds))?.at(-1)?.id;
+  const round = id && (await rounds.round(fromHex(id)));
+  if (round && round !== latest?.round) latest = new Servers(round, anyone);
+  return latest;
+}
 
-/** A new round does not take a verdict off the screen. */
-function present(round: Round): Shown {
-  servers = latest = new Servers(round, anyone);
-  if (!start || start.isConnected) showStart();
-  return { servers, learn() {}, leave() {} };
+/** In a meeting, another vote may have opened since the page was loaded. */
+async function report(check: (servers: Servers) => Promise<Verdict>, own?: Servers) {
+  showWaiting(() => t("news.asking"));
+  showVerdict(await check(own ?? (await findLatest())!), showStart);
 }
 
 function choose(round: Round): void {
-  servers = round === latest.round ? latest : new Servers(round, anyone);
+  chosen = round === latest?.round ? undefined : new Servers(round, anyone);
   showStart();
 }
 
+async function begin(): Promise<void> {
+  const before = latest;
+  showStart();
+  if ((await findLatest()) !== before && lead.isConnected) showStart();
+}
+
 function showStart(): void {
+  const servers = chosen ?? latest;
+  if (!servers) {
+    return show(() => ({
+      title: t("checker.title"),
+      body: [(lead = h("p", {}, t("checker.noVote"))), actions(button("plain", t("retry"), begin))],
+    }));
+  }
   const { round } = servers;
   speakFor(round.manifest);
   // The letter sends members here for the result, so it comes first once there may be one.
@@ -53,11 +71,7 @@ function showStart(): void {
   show(() => ({
     title: t("checker.title"),
     body: [
-      (start = h(
-        "p",
-        { class: "lead" },
-        t("checker.lead", { title: words(round.manifest.title) }),
-      )),
+      (lead = h("p", { class: "lead" }, t("checker.lead", { title: words(round.manifest.title) }))),
       isOver && newsCard(servers, true),
       testCard(),
       receiptCard(),
@@ -68,7 +82,7 @@ function showStart(): void {
 }
 
 function testCard(): HTMLElement {
-  const check = (text: string) => void report(checkOpening(latest, rounds, text));
+  const check = (text: string) => void report((servers) => checkOpening(servers, rounds, text));
   const labels = { label: t("paste.label"), hint: t("paste.hint"), action: t("paste.action") };
   return h(
     "section",
@@ -81,8 +95,9 @@ function testCard(): HTMLElement {
 }
 
 function receiptCard(): HTMLElement {
-  const check = (member: number) => void report(checkNumber(servers, member));
-  const change = () => file.files?.[0] && void report(checkFile(servers, file.files[0]));
+  const check = (member: number) => void report((servers) => checkNumber(servers, member), chosen);
+  const change = () =>
+    file.files?.[0] && void report((servers) => checkFile(servers, file.files![0]!), chosen);
   const file = h("input", { id: "receipt", type: "file", change });
   return h(
     "section",
@@ -94,6 +109,4 @@ function receiptCard(): HTMLElement {
   );
 }
 
-if (!rounds) present(ready!);
-// A saved receipt can be checked with no server at all.
-else follow(rounds, present, ready && (() => void present(ready)));
+void begin();

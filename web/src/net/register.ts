@@ -34,7 +34,7 @@ export class RegisterServers implements Panel {
   }
 
   /** The round with this id. It asks until a server gives its manifest, or it is `stopped`. */
-  async round(id: Uint8Array, stopped: AbortSignal, first?: number): Promise<Round | undefined> {
+  async round(id: Uint8Array, stopped?: AbortSignal, first?: number): Promise<Round | undefined> {
     const [{ register, urls, unfinished, threshold, timing }, name] = [this, toHex(id)];
     const errand: Errand<Round> = {
       send: (server, cancelled) => {

@@ -41,8 +41,11 @@ test("known_issue_153: the ballot page and the checker are over 150 KB", () => {
 
 test("each of the members' strings is in some page", () => {
   const pages = Object.values(build()).join("");
-  const listed = pages.match(/keys:\[".*?"\]/g)!.join();
-  const isIn = (key: string) => listed.includes(`"${key}"`);
+  const listed = pages
+    .match(/(?<=keys:")[^"]*/g)!
+    .join("|")
+    .split("|");
+  const isIn = (key: string) => listed.includes(key);
   assert.deepEqual(
     Object.keys(memberWords).filter((key) => !isIn(key)),
     [],

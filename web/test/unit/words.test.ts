@@ -10,7 +10,7 @@ const FILES = readdirSync(join(WEB, "src/strings")).filter((file) => file !== "l
 
 /** Strings that are shown only if the round has questions. */
 const WITH_QUESTIONS =
-  /^(next\.stay|news\.live|left\.chair|audit\.(answers|result|receipt\.countedIn)|crowd\.(?!comment)|choose\.(one|upTo|ranked)|(comment|grid|secrecy)\.apart|secrecy\.together|(phase|mirror)\.answers|result\.(?!title|totals)|track\.|files\.(blt|later|answers))/;
+  /^(checker\.noVote|next\.stay|news\.live|left\.chair|audit\.(answers|result|receipt\.countedIn)|crowd\.(?!comment)|choose\.(one|upTo|ranked)|(comment|grid|secrecy)\.apart|secrecy\.together|(phase|mirror)\.answers|result\.(?!title|totals)|track\.|files\.(blt|later|answers))/;
 
 const read = (file: string): Record<string, string> =>
   JSON.parse(readFileSync(join(WEB, "src/strings", file), "utf8"));
@@ -22,6 +22,11 @@ test("every translation has the English strings, with their placeholders", () =>
     Object.entries(read(file)).map(([key, text]) => [key, placeholders(text)]);
   for (const file of FILES) {
     assert.deepEqual(shape(file), shape(file.replace(/\w+\.json/, "en.json")), file);
+    assert.doesNotMatch(
+      Object.values(read(file)).join(),
+      /\|/,
+      "the build joins strings with that",
+    );
   }
 });
 
