@@ -9,4 +9,7 @@ and about 60 are the libraries for the curve, the hashes and the QR code. It wou
 
 A smaller QR encoder has since paid for [more words](what-a-page-knows.md), and left the ballot page at 167 KB.
 
+[Following a register](one-page-for-a-register.md) took it to 181 KB, over the limit in force. The limit stayed. Joining each list of words into one string, shortening the names that end in `Ms`,
+and emptying error texts that no member sees brought it to 174 KB, or 61.9 KB compressed. Shortening every camel-case name would save 5 KB more, but would need a list of all the browser's own.
+
 **Test.** `known_issue_153` in `web/test/unit/build.test.ts` keeps the old limit, beside the limits in force.

@@ -39,11 +39,7 @@ async function findLatest(): Promise<Servers | undefined> {
   return latest;
 }
 
-/** In a meeting, another vote may have opened since the page was loaded. */
-async function report(check: (servers: Servers) => Promise<Verdict>, own?: Servers) {
-  showWaiting(() => t("news.asking"));
-  showVerdict(await check(own ?? (await findLatest())!), showStart);
-}
+const report = async (verdict: Promise<Verdict>) => showVerdict(await verdict, begin);
 
 function choose(round: Round): void {
   chosen = round === latest?.round ? undefined : new Servers(round, anyone);
@@ -74,7 +70,7 @@ function showStart(): void {
       (lead = h("p", { class: "lead" }, t("checker.lead", { title: words(round.manifest.title) }))),
       isOver && newsCard(servers, true),
       testCard(),
-      receiptCard(),
+      receiptCard(servers),
       !isOver && newsCard(servers, false),
       rounds && roundPicker(rounds, round, choose),
     ],
@@ -82,7 +78,11 @@ function showStart(): void {
 }
 
 function testCard(): HTMLElement {
-  const check = (text: string) => void report((servers) => checkOpening(servers, rounds, text));
+  const check = (text: string) => {
+    showWaiting(() => t("news.asking"));
+    // In a meeting, another vote may have opened since this screen was drawn.
+    void report(findLatest().then((servers) => checkOpening(servers!, rounds, text)));
+  };
   const labels = { label: t("paste.label"), hint: t("paste.hint"), action: t("paste.action") };
   return h(
     "section",
@@ -94,10 +94,9 @@ function testCard(): HTMLElement {
   );
 }
 
-function receiptCard(): HTMLElement {
-  const check = (member: number) => void report((servers) => checkNumber(servers, member), chosen);
-  const change = () =>
-    file.files?.[0] && void report((servers) => checkFile(servers, file.files![0]!), chosen);
+function receiptCard(servers: Servers): HTMLElement {
+  const check = (member: number) => void report(checkNumber(servers, member));
+  const change = () => file.files?.[0] && void report(checkFile(servers, file.files[0]));
   const file = h("input", { id: "receipt", type: "file", change });
   return h(
     "section",
