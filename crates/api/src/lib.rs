@@ -82,7 +82,7 @@ pub struct NoBallot {
     pub now_ms: u64,
     /// As in [`Status`].
     pub extension: Option<Extension>,
-    /// Proof that voting has opened: the header of a block from that time or later, and its finality, in hexadecimal.
+    /// Proof that voting has opened: the receipt of the round's opening, in hexadecimal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub opened: Option<String>,
 }
@@ -130,7 +130,7 @@ pub struct Extending {
 )]
 #[serde(rename_all = "kebab-case")]
 pub enum Voting {
-    /// Not yet, by the node's clock.
+    /// Not yet: the node's board has no opening.
     NotOpen,
     /// The opening has passed, and the board is not sealed.
     Open,

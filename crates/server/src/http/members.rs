@@ -9,7 +9,7 @@ use axum::{
 use parmix_api::{HalfState, NoBallot, Voting};
 use parmix_crypto::MemberId;
 
-use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary};
+use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary, opening::receipt_in_hex};
 
 /// The receipt of a member's ballot. It shows nothing that the public board does not.
 #[utoipa::path(get, path = "/v1/members/{member}", tag = "member",
@@ -37,7 +37,7 @@ pub(super) async fn member(
     let opened = if progress.closed() { None } else { proof_of_opening(&api).await };
     let voting = if progress.closed() {
         Voting::Closed
-    } else if opened.is_none() && now_ms < node.round().manifest().times.open_ms {
+    } else if opened.is_none() {
         Voting::NotOpen
     } else {
         Voting::Open
@@ -47,23 +47,10 @@ pub(super) async fn member(
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
 }
 
-/// A quorum's clocks must have passed the opening for a block to do so. So one server can prove it to a member's page.
+/// The receipt of the round's opening, so that one server can prove it to a member's page.
 async fn proof_of_opening(api: &Api) -> Option<String> {
-    if let Some(proof) = api.opened.get() {
-        return Some(proof.clone());
-    }
+    let place = api.node.ledger.snapshot().progress.opening()?.place;
     // No member signs without the proof, so those who come together all wait for the one reading of the block.
-    let mut tried_at = api.opening_tried_at.lock().await;
-    let height = api.node.ledger.snapshot().height;
-    if *tried_at == height || api.opened.get().is_some() {
-        return api.opened.get().cloned();
-    }
-    let (block, finality) = api.node.chain.finalized(height).await?;
-    *tried_at = height;
-    let header = block.header();
-    if header.time_ms < api.node.round().manifest().times.open_ms {
-        return None;
-    }
-    let proof = hex::encode(borsh::to_vec(&(header, finality)).ok()?);
-    Some(api.opened.get_or_init(|| proof).clone())
+    let make = async || receipt_in_hex(&api.node, place).await.ok_or(());
+    api.opened.get_or_try_init(make).await.ok().cloned()
 }

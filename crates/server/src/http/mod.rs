@@ -82,9 +82,8 @@ struct Api {
     certifier: Certifier,
     /// The key's receipt, which every member asks for.
     key: OnceCell<Bytes>,
-    /// The proof that voting has opened, and the height of the last block that was tried for it.
-    opened: OnceLock<String>,
-    opening_tried_at: tokio::sync::Mutex<u64>,
+    /// The proof that voting has opened.
+    opened: OnceCell<String>,
     /// Requests that wait for a block with their submission, by the credential that signed it.
     submitting: Quota<MemberId>,
     /// The same for those that came in bundles, by the listed address that sent them.
@@ -187,8 +186,7 @@ pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
             site.limits.reading.clone(),
         ),
         key: OnceCell::new(),
-        opened: OnceLock::new(),
-        opening_tried_at: 0.into(),
+        opened: OnceCell::new(),
         submitting: Quota::new(submitting, WAITING_PER_MEMBER),
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
         port: site.limits.clone(),

@@ -96,12 +96,13 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
         round,
         name: round_name(node.round().manifest().nonce),
         news: Opening::OPEN,
-        receipt: Some(receipt(&node, place).await?),
+        receipt: Some(receipt_in_hex(&node, place).await?),
         close: None,
     };
     loop {
         if let Some(place) = node.ledger.close_place() {
-            (opening.news, opening.close) = (Opening::CLOSED, Some(receipt(&node, place).await?));
+            (opening.news, opening.close) =
+                (Opening::CLOSED, Some(receipt_in_hex(&node, place).await?));
         }
         if node.results.latest().is_some() {
             opening.news = Opening::ENDED;
@@ -118,7 +119,7 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
     }
 }
 
-async fn receipt(node: &Node, place: Place) -> Option<String> {
+pub(super) async fn receipt_in_hex(node: &Node, place: Place) -> Option<String> {
     let (section, finality) = node.chain.finalized(place.height).await?;
     Some(hex::encode(Receipt::new(&section, &section.tree(), place.index, finality)?.to_bytes()))
 }
