@@ -7,14 +7,14 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as pause } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 import { parseArgs } from "node:util";
 import { launchEither, press, textOf, chooseFile } from "../test/support/either.ts";
-import { auditPage } from "../test/support/audit.ts";
+import { builtPage } from "../test/support/built.ts";
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
@@ -27,7 +27,12 @@ const record = resolve(process.env.INIT_CWD ?? ".", positionals[0]!);
 const scratch = mkdtempSync(join(tmpdir(), "parmix-audit-"));
 process.on("exit", () => rmSync(scratch, { recursive: true }));
 const [html, archive] = [join(scratch, "audit.html"), join(scratch, "record.tar")];
-writeFileSync(html, auditPage(readFileSync(join(record, "manifest.json")), true));
+const registerPath = join(record, "register.json");
+const register = existsSync(registerPath) ? readFileSync(registerPath, "utf8") : undefined;
+writeFileSync(
+  html,
+  builtPage("audit", readFileSync(join(record, "manifest.json")), true, register),
+);
 
 /** The memory and the CPU time of a process and all below it. Shared pages are counted once. */
 function usageOf(pid: number | string): { mb: number; seconds: number } {

@@ -9,7 +9,7 @@ import { type TestContext, after, before, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { Page } from "puppeteer-core";
 import type { Signer } from "../src/audit/messages.ts";
-import { auditPage } from "./support/audit.ts";
+import { builtPage } from "./support/built.ts";
 import { PHONE, device, heading, inspect, launch } from "./support/browser.ts";
 import { PATIENCE_MS, PROGRAMS } from "./support/cluster.ts";
 import { chooseFile, launchEither, press, textOf } from "./support/either.ts";
@@ -41,7 +41,7 @@ before(() => {
     const isUsable = one.check !== "manifest" && one.check !== "version" && existsSync(own);
     const manifest = readFileSync(isUsable ? own : join(corpus, cases[0]!.name, "manifest.json"));
     const page = pageOf.get(String(manifest)) ?? join(dir, `${one.name}.html`);
-    if (!existsSync(page)) writeFileSync(page, auditPage(manifest));
+    if (!existsSync(page)) writeFileSync(page, builtPage("audit", manifest));
     pageOf.set(String(manifest), page);
     all.push({ ...one, path: page });
     execFileSync("tar", ["cf", join(dir, `${one.name}.tar`), "-C", corpus, one.name]);

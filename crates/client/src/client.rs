@@ -112,7 +112,10 @@ impl Client {
             // Answers that were written for a round could mean other options in its correction.
             (None, [only]) if !only.is_correction => Some(only),
             _ if is_guess => None,
-            _ => rounds.iter().rfind(|round| round.has_opened).or(rounds.last()),
+            _ => match register.opening().await? {
+                Some(opened) => return register.round(opened.round).await,
+                None => rounds.last(),
+            },
         };
         if let Some(meant) = meant {
             let client = register.round(meant.id).await?;

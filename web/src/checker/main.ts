@@ -33,8 +33,9 @@ let lead: HTMLElement;
 
 /** It keeps what it had if too few servers answer, since a saved receipt can be checked with none. */
 async function findLatest(): Promise<Servers | undefined> {
-  const id = rounds && (await openedRounds(rounds))?.at(-1)?.id;
-  const round = id && (await rounds.round(fromHex(id)));
+  const opened = (rounds && (await openedRounds(rounds))) ?? [];
+  const id = (opened.find(({ standing }) => standing === "open") ?? opened.at(-1))?.id;
+  const round = id && (await rounds!.round(fromHex(id)));
   if (round && round !== latest?.round) latest = new Servers(round, anyone);
   return latest;
 }

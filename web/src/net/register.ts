@@ -58,7 +58,9 @@ export class RegisterServers implements Panel {
   /** The rounds that are approved and not withdrawn, oldest first, if T+1 servers list the same. */
   async rounds(): Promise<ListedRound[] | undefined> {
     const gist = ({ rounds }: RegisterStatus) =>
-      JSON.stringify(rounds.filter(isHeld).map((it) => [it.id, it.title, it.has_opened]));
+      JSON.stringify(
+        rounds.filter(isHeld).map((it) => [it.id, it.title, it.has_opened, it.standing === "open"]),
+      );
     const { agreed } = await survey(this, "/v1/status", gist, this.timing.lookUpMs);
     return agreed?.rounds.filter(isHeld);
   }

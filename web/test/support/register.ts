@@ -9,12 +9,16 @@ import { certify, manifest } from "./pretend.ts";
 
 const { tolerate, servers, witnesses, roll } = manifest;
 
-export const register = readRegister(utf8(JSON.stringify({ tolerate, servers, witnesses, roll })));
+const asFile = (value: object) => `${JSON.stringify(value, null, 2)}\n`;
+
+export const REGISTER_JSON = asFile({ tolerate, servers, witnesses, roll });
+export const register = readRegister(utf8(REGISTER_JSON));
 
 export const manifestBytes = (changed: Partial<Manifest>) =>
-  utf8(JSON.stringify({ ...manifest, register: toHex(register.id), ...changed }));
+  utf8(asFile({ ...manifest, register: toHex(register.id), ...changed }));
 
-export const roundCalled = (title: string) => roundOf(register, manifestBytes({ title }));
+export const roundCalled = (title: string, changed: Partial<Manifest> = {}) =>
+  roundOf(register, manifestBytes({ title, ...changed }));
 
 /** A receipt for the only entry of a section of `round`'s chain. */
 export function certifyIn(round: Round, entry: Uint8Array, signers = register.quorum): Uint8Array {

@@ -1,4 +1,4 @@
-// The audit page for a record that no cluster is serving, and a reader who gives it that record.
+// A page for a round that no cluster is serving.
 
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -13,17 +13,23 @@ const attribute = (value: unknown) =>
   JSON.stringify(value).replaceAll("'", "\\u0027").replaceAll("&", "\\u0026");
 
 /** What `parmix invite` would write, but the page may connect to the nodes only if `isOnline`. */
-export function auditPage(manifest: Uint8Array, isOnline = false, register = "null"): string {
+export function builtPage(
+  page: string,
+  manifest: Uint8Array,
+  isOnline = false,
+  register = "null",
+): string {
   const round = readRound(manifest);
   const origins = nodesOf(round.manifest).map(({ url }) => new URL(url).origin);
   const values: Record<string, string> = {
     ROUND: toHex(round.id),
+    SERVERS: origins.join(" "),
     NODES: isOnline ? origins.join(" ") : "'none'",
     MANIFEST: attribute(round.manifest),
     REGISTER: attribute(JSON.parse(register)),
     TRANSLATIONS: toBase64Url(utf8("{}")),
     VERIFIER: built("verifier.wasm").toString("base64"),
   };
-  const placeholder = /%(ROUND|NODES|MANIFEST|REGISTER|KEY|AUDIT|TRANSLATIONS|VERIFIER)%/g;
-  return String(built("audit.html")).replace(placeholder, (_, name) => values[name] ?? "");
+  const placeholder = /%(ROUND|SERVERS|NODES|MANIFEST|REGISTER|KEY|AUDIT|TRANSLATIONS|VERIFIER)%/g;
+  return String(built(`${page}.html`)).replace(placeholder, (_, name) => values[name] ?? "");
 }
