@@ -32,6 +32,7 @@ use tokio::{
 };
 
 use super::{Api, BUSY, Origin, Permit, Quota, Shared};
+use crate::net::InCredit;
 
 const PAGES: [&str; 6] =
     ["/", "/v1/overview", "/v1/summary", "/v1/winners", "/v1/result.csv", "/v1/comments"];
@@ -374,6 +375,9 @@ pub(super) async fn pace(
     request: Request,
     next: Next,
 ) -> Response {
+    if request.extensions().get::<InCredit>().is_some() {
+        return next.run(request).await;
+    }
     // A request with no origin is the host's own.
     let Some(Extension(origin)) = origin.filter(|_| PAGES.contains(&route.as_str())) else {
         let response = next.run(request).await;

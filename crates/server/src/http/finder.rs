@@ -33,6 +33,8 @@ pub(super) enum Scope {
     Register,
     Round {
         longest_body: usize,
+        /// Whether it is in memory, and a chair called it.
+        is_called: bool,
     },
     /// It names a round or a register that is not served here.
     Absent,
@@ -84,7 +86,9 @@ impl Finder {
             return (Scope::Host, self.own.clone());
         };
         let on_disk = self.site.on_disk(&name).inspect(|round| round.note_read());
-        let (longest_body, router) = match (self.site.round(&name), on_disk) {
+        let served = self.site.round(&name);
+        let is_called = served.as_ref().is_some_and(|it| it.round.manifest().series.is_some());
+        let (longest_body, router) = match (served, on_disk) {
             (Some(served), _) => (longest_body(&served.round), (self.of_round)(&served).clone()),
             (None, Some(round)) => {
                 head.extensions.insert(Awaited(name));
@@ -92,7 +96,7 @@ impl Finder {
             }
             (None, None) => return (Scope::Absent, self.no_round.clone()),
         };
-        self.enter(head, rest, Scope::Round { longest_body }, router)
+        self.enter(head, rest, Scope::Round { longest_body, is_called }, router)
     }
 
     /// The same for a round or a register.

@@ -2,9 +2,13 @@
 //!
 //! Each piece of news is made once. A page that waits costs a connection and a timer, and no thread.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
+    Extension,
     extract::{Query, State},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
@@ -20,7 +24,7 @@ use tokio::{
 };
 
 use super::{
-    BUSY, Site, Unavailable,
+    BUSY, Origin, Site, Unavailable,
     host::problem,
     openapi::JSON,
     register::{RegisterApi, Shared},
@@ -141,6 +145,7 @@ pub(super) struct Known {
 ))]
 pub(super) async fn opening(
     State(api): Shared,
+    Extension(origin): Extension<Origin>,
     Query(known): Query<Known>,
 ) -> Result<Response, Unavailable> {
     let stage_on_board = api.ready()?.core.state().opening().map(|(stage, _)| stage);
@@ -153,6 +158,11 @@ pub(super) async fn opening(
     if seen.is_some() && reached(&news.borrow()) <= seen {
         let _place = api.port.watching.try_acquire().or(Err(BUSY))?;
         let _ = timeout(LONGEST_WAIT, news.wait_for(|it| reached(it) > seen)).await;
+        // A close calls for no further request, and credit given then could only serve a flood.
+        let told = reached(&news.borrow()).filter(|&told| Some(told) > seen);
+        if told.is_some_and(|(_, news)| news != Opening::CLOSED) && api.node.is_sitting() {
+            api.port.accounts.credit_news(origin, Instant::now());
+        }
     }
     Ok(match &*news.borrow() {
         Some(news) if Some(news.reached.0) > known.after => {

@@ -26,8 +26,8 @@ use crate::{
     folder::{Folder, RoundFolder, Settings},
     memory::Budget,
     net::{
-        Access, Accounts, Lane, Origin, RequestBody, Rights, Route, Season, Service, Shed, Spare,
-        report_stalls,
+        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season, Service,
+        Shed, Spare, report_stalls,
     },
     node::{Node, RegisterNode},
     threads::PortThreads,
@@ -302,6 +302,7 @@ impl Site {
             let may_read_metrics =
                 rights.is_monitor || (rights.is_local && !site.has_unnamed_proxy);
             let (last, no_body) = (Lane::Intake { has_sequel: false }, RequestBody::Whole(0));
+            let is_in_credit = head.extensions.remove::<InCredit>().is_some();
             let chosen = match (scope, &head.method, head.uri.path()) {
                 (_, _, "/metrics") if !may_read_metrics => {
                     Route { router: no_metrics.clone(), lane: Lane::Reading, body: no_body }
@@ -322,8 +323,22 @@ impl Site {
                 (Scope::Register, &Method::GET | &Method::HEAD, "/v1/opening") => {
                     route(Lane::Watching, no_body)
                 }
+                // After each piece of news a whole room asks for these, far faster than one address may read.
+                (Scope::Register, &Method::GET, path)
+                    if is_in_credit && path.starts_with("/v1/files/") && site.is_sitting() =>
+                {
+                    route(Lane::Intake { has_sequel: true }, no_body)
+                }
+                (
+                    Scope::Round { is_called: true, .. },
+                    &Method::GET,
+                    "/v1/summary" | "/v1/winners",
+                ) if is_in_credit => {
+                    head.extensions.insert(InCredit);
+                    route(last, no_body)
+                }
                 // An issuer sends many changes, and a member one ballot.
-                (Scope::Round { longest_body }, &Method::POST, path) => {
+                (Scope::Round { longest_body, .. }, &Method::POST, path) => {
                     let lane = Lane::Intake { has_sequel: path == "/v1/changes" };
                     route(lane, RequestBody::Whole(longest_body))
                 }
@@ -414,11 +429,14 @@ impl Site {
     fn season(&self) -> Season {
         let of_rounds = self.running.read().values().map(|served| served.season()).max();
         // In a meeting, members come between the votes too.
-        let is_sitting = || self.registers.read().values().any(|it| it.node.is_sitting());
         match of_rounds.unwrap_or(Season::Shut) {
-            Season::Shut if is_sitting() => Season::Open,
+            Season::Shut if self.is_sitting() => Season::Open,
             season => season,
         }
+    }
+
+    fn is_sitting(&self) -> bool {
+        self.registers.read().values().any(|served| served.node.is_sitting())
     }
 
     /// Tells the rounds whenever the public port's threads stand still. It must run on others.

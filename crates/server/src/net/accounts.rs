@@ -24,6 +24,8 @@ const DOUBTFUL_DEBT: f32 = 64.0;
 /// What a ballot pays: enough for the neighbours who only look, or whose ballots go to other servers.
 const BALLOT_CREDIT: f32 = 16.0;
 const MAX_CREDIT: f32 = 256.0;
+/// What a page in a meeting needs at each of its servers after news: a connection, and a request or two.
+const NEWS_CREDIT: f32 = 2.0;
 /// What all debtors together may cost the intake threads in a second. It is about a tenth of a core, so a flood
 /// leaves the rest to the board and the mix.
 const DEBTORS_PER_SECOND: f32 = 400.0;
@@ -216,9 +218,21 @@ impl Accounts {
     /// address whose members all came to look first would never stand well again.
     pub(crate) fn credit(&self, origin: Origin, now: Instant) {
         self.update(origin, now, |account| {
-            account.debt = (account.debt.min(0.0) - BALLOT_CREDIT).max(-MAX_CREDIT * self.scale);
+            let floor = account.debt.min(-MAX_CREDIT * self.scale);
+            account.debt = (account.debt.min(0.0) - BALLOT_CREDIT).max(floor);
             account.ballots = account.ballots.saturating_add(1);
         });
+    }
+
+    /// Pays in advance for what a page does once it has waited for news of a vote. A whole room does that at once, before
+    /// any of its ballots could pay. Only the board makes news, and only so many pages can wait, which bounds this.
+    pub(crate) fn credit_news(&self, origin: Origin, now: Instant) {
+        self.update(origin, now, |account| account.debt = account.debt.min(0.0) - NEWS_CREDIT);
+    }
+
+    /// Whether `origin` has paid in advance for one more request.
+    pub(super) fn has_credit(&self, origin: Origin, now: Instant) -> bool {
+        self.read(origin, now).debt <= -Cost::Request.amount()
     }
 
     /// How long it is until a debtor may be served, which is zero if one may be now.
@@ -320,6 +334,19 @@ mod tests {
 
     fn origin(number: u32) -> Origin {
         Origin::of(Ipv4Addr::from_bits(number).into())
+    }
+
+    #[test]
+    fn a_room_that_was_told_of_an_opening_stands_well_until_all_have_looked() {
+        let (accounts, now) = (Accounts::new(NonZeroU32::MIN), Instant::now());
+        let room = Origin::of([192, 0, 2, 1].into());
+        (0..6700).for_each(|_| accounts.charge(room, Cost::Connection, now));
+        (0..6700).for_each(|_| accounts.credit_news(room, now));
+        accounts.credit(room, now);
+        (0..6700).for_each(|_| accounts.charge(room, Cost::Connection, now));
+        assert!(accounts.has_credit(room, now) && accounts.standing(room, now) == Standing::Fresh);
+        (0..6800).for_each(|_| accounts.charge(room, Cost::Connection, now));
+        assert!(!accounts.has_credit(room, now) && accounts.standing(room, now).is_debtor());
     }
 
     #[test]

@@ -109,6 +109,10 @@ impl Shed {
     }
 }
 
+/// Marks a request whose address has paid for it in advance.
+#[derive(Clone, Copy)]
+pub(crate) struct InCredit;
+
 /// Where one request goes.
 pub(crate) struct Route {
     pub(crate) router: Router,
@@ -274,6 +278,9 @@ impl Connection {
         let Service { access, accounts, routes, busy, .. } = &*self.service;
         let (mut head, body) = request.into_parts();
         let sender = access.sender(self.peer, self.own, &head.headers);
+        if accounts.has_credit(sender.origin, Instant::now()) {
+            head.extensions.insert(InCredit);
+        }
         let mut route = routes(&mut head, sender.rights);
         let has_place = self.move_to(route.lane).await;
         head.extensions.insert(sender.origin);
