@@ -13,9 +13,11 @@
 pub mod corpus;
 mod files;
 pub mod fuzz;
+mod home;
 mod parties;
 mod play;
 
 pub use files::Files;
+pub use home::{Home, NOTICE_MS, WINDOW_MS, series_like};
 pub use parties::{Parties, Plan, Region, TIMES};
 pub use play::{Attempt, Play};

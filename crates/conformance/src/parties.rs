@@ -8,13 +8,16 @@ use parmix_protocol::{
     Action, Change, Consent, Extension, IssuerId, Loss, Remix, RemixConsent, Roll, Round,
     ServerSignature, Signed, Stamp, Statement, Stub,
     ballot::{Ballot, Comments, Form, Kind, Question},
-    chain::{Certificate, Finality, Header, NodeId},
+    chain::{self, Block, Certificate, Finality, Header, NodeId},
     constituency::Constituency,
     manifest::{IssuerInfo, Issuing, Manifest, NodeInfo, Times, VERSION},
     outcome::{Base, Comparison, Decides, Fraction, Motion, Rule, Turnout},
+    register::{Register, Series},
     text::Text,
 };
 use rayon::prelude::*;
+
+use crate::home::{self, Home};
 
 const START_MS: u64 = 1_800_000_000_000;
 
@@ -35,6 +38,7 @@ pub const TIMES: Times = Times {
 #[allow(missing_docs, reason = "the fields are the manifest's")]
 pub struct Plan {
     pub title: &'static str,
+    pub home: Home,
     pub servers: u16,
     pub witnesses: u16,
     pub tolerate: u16,
@@ -81,6 +85,7 @@ impl Plan {
     /// Seven servers and a witness, T = 2, and eleven inputs in three batches.
     pub const SMALL: Self = Self {
         title: "A \"small\" round\tà la carte",
+        home: Home::Alone,
         servers: 7,
         witnesses: 1,
         tolerate: 2,
@@ -238,11 +243,20 @@ pub struct Parties {
     pub round: Arc<Round>,
     /// The members' public keys.
     pub roll: Roll,
+    /// The round's register, if it has one.
+    pub register: Option<Arc<Register>>,
+    /// Its series, if it has one.
+    pub series: Option<Arc<Series>>,
 }
 
 impl Parties {
     /// Makes the roll and the manifest.
     pub fn new(plan: Plan) -> Self {
+        Self::edited(plan, |_| ())
+    }
+
+    /// The same, with a last change to the manifest, which its register and its series do not follow.
+    pub fn edited(plan: Plan, edit: impl FnOnce(&mut Manifest)) -> Self {
         let members = plan.inputs + 3;
         let keys = (0..plan.issuers).into_par_iter().flat_map(|issuer| {
             (0..members)
@@ -300,8 +314,12 @@ impl Parties {
         if plan.translated {
             translate(&mut manifest);
         }
+        let register = (plan.home != Home::Alone).then(|| home::put_on_register(&mut manifest));
+        let called_on = register.as_ref().filter(|_| plan.home == Home::Series);
+        let series = called_on.map(|register| home::put_in_series(register, &mut manifest));
+        edit(&mut manifest);
         let round = Arc::new(Round::new(manifest).unwrap());
-        Self { plan, roll: Roll::new(&round, roll).unwrap(), round }
+        Self { plan, roll: Roll::new(&round, roll).unwrap(), round, register, series }
     }
 
     /// [`Plan::ballot`], with an answer to any local question.
@@ -396,7 +414,10 @@ impl Parties {
             is_stamped.then_some(Stamp { stage: 0, request: *request.first_chunk().unwrap() });
         let change =
             Change { stamp, member: MemberId(member), issuer: IssuerId(issuer), version, action };
-        change.sign(self.round.id(), &Self::issuer_key(signer)).to_entry()
+        let line = self.round.line().filter(|_| is_stamped);
+        change
+            .sign(line.map_or(self.round.id(), |line| line.as_round()), &Self::issuer_key(signer))
+            .to_entry()
     }
 
     /// A node's signing key.
@@ -437,8 +458,18 @@ impl Parties {
         Remix(servers.into_iter().map(consent).collect())
     }
 
-    /// The votes of the last nodes, just enough for a quorum.
+    /// The proof that a block of the round is final. On a register, that is a section, and its marker is put in a block.
     pub fn certify(&self, header: &Header) -> Finality {
+        let Some(register) = &self.register else { return self.certify_block(header) };
+        let own = Block::new(1, register.chain_committee().genesis(), header.time_ms, vec![]);
+        let mut entries = chain::join([(register.id().0, &own)]);
+        entries.push(borsh::to_vec(&(9u8, self.round.id(), header)).unwrap().into());
+        let block = Block::new(header.view, Digest::default(), header.time_ms, entries);
+        Finality::of_section(&block, &block.tree(), 1, self.certify_block(block.header()))
+    }
+
+    /// The votes of the last nodes, just enough for a quorum.
+    pub fn certify_block(&self, header: &Header) -> Finality {
         let committee = self.round.committee();
         let voters = committee.nodes().skip(committee.keys().len() - committee.quorum());
         let keys: Vec<_> = voters.map(|node| (node, Self::node_key(node))).collect();

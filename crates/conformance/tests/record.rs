@@ -33,7 +33,7 @@ fn verified(dir: &TempDir) -> Verified {
 }
 
 fn writer(dir: &TempDir, play: &Play) -> Result<Writer, Error> {
-    Writer::open(dir.path(), play.round(), play.parties.roll.clone(), |state, _| state)
+    Writer::open(dir.path(), play.round(), &[], play.parties.roll.clone(), |state, _| state)
 }
 
 fn push(writer: &mut Writer, blocks: &[Block], finality: &Finality) -> Result<(), Error> {
@@ -134,7 +134,7 @@ fn a_download_of_everything_starts_afresh_in_a_folder_with_short_blocks() {
     let (play, dir) = (finished(Plan::APART), tempdir().unwrap());
     let open = |answers_only: bool| {
         let new = |state: State, _| if answers_only { state.answers_only() } else { state };
-        Writer::open(dir.path(), play.round(), play.parties.roll.clone(), new).unwrap()
+        Writer::open(dir.path(), play.round(), &[], play.parties.roll.clone(), new).unwrap()
     };
     let short = [play.blocks[0].shortened(play.round().answers_extent())];
     push(&mut open(true), &short, &play.parties.certify(short[0].header())).unwrap();

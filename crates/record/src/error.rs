@@ -7,6 +7,7 @@ use parmix_protocol::{
     Invalid, OfferId, Place, WrongRoll,
     chain::ChainError,
     manifest::{ManifestError, OtherVersion, VERSION},
+    register::RegisterError,
     store::StoreError,
 };
 use serde::Serialize;
@@ -49,6 +50,8 @@ pub enum Flaw {
     TooLarge(String),
     #[error(transparent)]
     Manifest(#[from] ManifestError),
+    #[error("register.json or series.json does not go with the manifest: {0}")]
+    Papers(#[from] RegisterError),
     #[error("this is the record of round {found}, not of round {expected}")]
     OtherRound { found: RoundId, expected: RoundId },
     #[error(transparent)]
@@ -92,7 +95,7 @@ impl Flaw {
     pub fn check(&self) -> &'static str {
         match self {
             Self::Missing(_) | Self::Added(_) | Self::TooLarge(_) | Self::Blob(_) => "files",
-            Self::Manifest(_) | Self::OtherRound { .. } => "manifest",
+            Self::Papers(_) | Self::Manifest(_) | Self::OtherRound { .. } => "manifest",
             Self::Roll(_) => "roll",
             Self::Uncertified { .. } => "board",
             Self::Entry { .. } => "entry",
@@ -107,7 +110,7 @@ impl Flaw {
     pub fn may_be_damage(&self) -> bool {
         match self {
             Self::Missing(_) | Self::TooLarge(_) | Self::Blob(_) | Self::Result(_) => true,
-            Self::Manifest(_) | Self::Roll(_) | Self::Uncertified { .. } => true,
+            Self::Papers(_) | Self::Manifest(_) | Self::Roll(_) | Self::Uncertified { .. } => true,
             Self::Unfinished(_) | Self::Overlong(_) => true,
             Self::Added(_) | Self::OtherRound { .. } => false,
             Self::Entry { .. } | Self::FalseWork { .. } | Self::FalseBlame { .. } => false,

@@ -13,13 +13,18 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Blob, Progress, Roll, Round, State, WrongRoll,
     manifest::{MAX_MANIFEST_BYTES, OtherVersion},
+    register::{Register, Series},
 };
 use parmix_store::{Alarm, DiskInputs, DiskRoll};
 
-use crate::{Error, Flaw, error::at, log::LogReader};
+use crate::{Error, Flaw, Paper, error::at, log::LogReader};
 
 /// The manifest's file.
 pub const MANIFEST: &str = "manifest.json";
+/// The register's file.
+pub const REGISTER: &str = "register.json";
+/// The series' file.
+pub const SERIES: &str = "series.json";
 /// The roll's file.
 pub const ROLL: &str = "roll.bin";
 /// The board's file.
@@ -86,8 +91,23 @@ impl<F: Files> Folder<F> {
         self.0.path(name)
     }
 
-    /// The round of its manifest.
+    /// The round of its manifest, which must fit the register and the series that it names.
     pub fn round(&self) -> Result<Round, Error> {
+        let round = self.unfitted_round()?;
+        let (manifest, limit) = (round.manifest(), MAX_MANIFEST_BYTES as u64);
+        if manifest.register.is_none() {
+            return Ok(round);
+        }
+        let register = Register::parse(&self.read(REGISTER, limit)?).map_err(Flaw::from)?;
+        register.fits(manifest).map_err(Flaw::from)?;
+        if manifest.series.is_some() {
+            let series = Series::parse(&self.read(SERIES, limit)?).map_err(Flaw::from)?;
+            series.made(&register, manifest).map_err(Flaw::from)?;
+        }
+        Ok(round)
+    }
+
+    fn unfitted_round(&self) -> Result<Round, Error> {
         let manifest = self.read(MANIFEST, MAX_MANIFEST_BYTES as u64)?;
         if let Some(other) = OtherVersion::of(&manifest) {
             return Err(Error::OtherVersion(other));
@@ -97,7 +117,7 @@ impl<F: Files> Folder<F> {
 
     /// The id of its round, whichever version that is of.
     pub(crate) fn round_id(&self) -> Result<RoundId, Error> {
-        match self.round() {
+        match self.unfitted_round() {
             Err(Error::OtherVersion(other)) => Ok(other.round),
             round => Ok(round?.id()),
         }
@@ -163,8 +183,9 @@ impl<F: Files> Folder<F> {
     /// Checks that the folder holds the record's files and nothing else.
     pub fn check_names(&self, progress: &Progress) -> Result<(), Error> {
         let blobs = progress.record_blobs().into_iter().map(|held| blob_name(held.blob.digest));
-        let files: BTreeSet<_> =
-            [MANIFEST, ROLL, BOARD, RESULT].map(String::from).into_iter().chain(blobs).collect();
+        let papers = Paper::of(progress.round()).map(Paper::file_name);
+        let fixed = [MANIFEST, ROLL, BOARD, RESULT].into_iter().chain(papers);
+        let files: BTreeSet<_> = fixed.map(String::from).chain(blobs).collect();
         files.iter().try_for_each(|name| self.len(name).map(drop))?;
 
         let found = self.0.names()?;

@@ -3,6 +3,7 @@
 //! | file | content |
 //! |---|---|
 //! | `manifest.json` | the manifest, whose hash is the round's id |
+//! | `register.json`, `series.json` | those that the manifest names, if any |
 //! | `roll.bin` | the members' keys |
 //! | `board.log` | every block up to the one that ends the round, and the proof that this one is final |
 //! | `blobs/<digest>` | the accepted shuffles and outputs, and the evidence against blamed servers |
@@ -17,6 +18,7 @@ pub mod folder;
 mod known;
 pub mod log;
 mod page;
+mod papers;
 mod record;
 mod replay;
 mod size;
@@ -26,6 +28,7 @@ mod writer;
 pub use error::{Error, Flaw, Signer};
 pub use known::{Known, KnownError, Recognized, TrackAnonymity};
 pub use page::{Page, Tip};
+pub use papers::Paper;
 pub use record::{Input, Output, Record};
 pub use replay::Replay;
 pub use size::Size;

@@ -250,6 +250,7 @@ impl Client {
         new_replay: fn(State, Roll) -> R,
     ) -> Result<Writer<R>, Error> {
         let (dir, round, roll) = (dir.to_owned(), self.round().clone(), parts.roll().await?);
+        let papers = parts.papers().await?;
         let answers_only = self.0.options.answers_only;
         let new_replay = move |state: State, roll| {
             let state = state.record_from(wanted.least_height());
@@ -260,7 +261,7 @@ impl Client {
         let turn = self.0.opening.clone().lock_owned().await;
         let open = move || {
             let _turn = turn;
-            Writer::open(&dir, &round, roll, new_replay)
+            Writer::open(&dir, &round, &papers, roll, new_replay)
         };
         Ok(off_thread(open).await?)
     }

@@ -7,8 +7,9 @@ use parking_lot::Mutex;
 use parmix_protocol::{
     Blob, Held, Roll, Round,
     chain::{Block, Extent, Finality, read_page},
+    manifest::MAX_MANIFEST_BYTES,
 };
-use parmix_record::{Blobs, Page, Replay, Tip, Writer};
+use parmix_record::{Blobs, Page, Paper, Replay, Tip, Writer};
 use tokio::{
     sync::{OnceCell, Semaphore, mpsc},
     time::{Instant, sleep},
@@ -17,6 +18,7 @@ use tokio::{
 use super::sources::{Setback, Sources, Wanted};
 use crate::{Error, Failures, NodeError};
 
+const USUAL_PAPER_BYTES: u64 = 4 << 10;
 const PAGE_BYTES: u64 = 4 << 20;
 pub(super) const MAX_PAGE_BYTES: usize = 32 << 20;
 /// Pages that are downloaded ahead of the one being checked.
@@ -77,6 +79,23 @@ impl<'a> Parts<'a> {
         limit: usize,
     ) -> Wanted<'b> {
         Wanted { what, path, len, limit, first: self.first, holders: &self.nodes }
+    }
+
+    pub async fn papers(&self) -> Result<Vec<(Paper, Bytes)>, Error> {
+        let mut papers = Vec::new();
+        for paper in Paper::of(self.round) {
+            let path = || paper.path().into();
+            let wanted =
+                self.of_any_node(paper.file_name(), &path, USUAL_PAPER_BYTES, MAX_MANIFEST_BYTES);
+            let accept =
+                |bytes: Bytes| paper.check(&bytes).map(|()| (paper, bytes)).map_err(NodeError::lie);
+            papers.push(
+                self.sources
+                    .get(wanted, |bytes| ready(accept(bytes).map_err(Setback::Node)))
+                    .await?,
+            );
+        }
+        Ok(papers)
     }
 
     pub async fn roll(&self) -> Result<Roll, Error> {

@@ -6,6 +6,7 @@ mod declared;
 mod divided;
 mod forged;
 mod honest;
+mod registered;
 mod remixed;
 mod short;
 mod tampered;

@@ -14,7 +14,7 @@ use parmix_crypto::{
     submission::encrypt,
 };
 use parmix_protocol::{
-    Blamed, Changes, Extension, Round, Statement, Submission, Track,
+    Blamed, Changes, Entry, Extension, Round, Statement, Submission, Track,
     chain::Block,
     constituency::Turnout,
     manifest::Manifest,
@@ -54,6 +54,7 @@ pub struct Play {
     pub counts_late_slots: bool,
     keys: Option<Arc<RoundKeys>>,
     key_shares: BTreeMap<ServerId, KeyShare>,
+    close_ms: u64,
     extensions: Vec<Extension>,
     seal: Option<Digest>,
     mixing: Option<Mixing>,
@@ -63,8 +64,14 @@ pub struct Play {
 impl Play {
     /// A round with an empty board.
     pub fn new(plan: Plan) -> Self {
+        Self::of(Parties::new(plan))
+    }
+
+    /// The same for these parties.
+    pub fn of(parties: Parties) -> Self {
         Self {
-            parties: Arc::new(Parties::new(plan)),
+            parties: Arc::new(parties),
+            close_ms: TIMES.close_ms,
             blocks: Vec::new(),
             now_ms: TIMES.deal_by_ms - 1,
             inputs: Vec::new(),
@@ -173,8 +180,22 @@ impl Play {
         Statement::Key(self.key().to_bytes())
     }
 
-    /// Plays what is left of key generation, and sets the time to the opening of intake.
+    /// Plays up to intake. On a register, that ends with the opening.
     pub fn open(&mut self) -> &mut Self {
+        if self.announce().parties.register.is_some() {
+            self.post([Entry::opening(1)]);
+        }
+        self
+    }
+
+    /// Posts the chair's close, and counts on it.
+    pub fn close(&mut self, close_ms: u64) -> &mut Self {
+        self.close_ms = close_ms;
+        self.post([self.parties.close(close_ms)])
+    }
+
+    /// Plays what is left of key generation, and sets the time to the opening of intake.
+    pub fn announce(&mut self) -> &mut Self {
         if self.keys.is_none() {
             let everyone = 0..self.parties.plan.servers;
             let missing = |&s: &u16| {
@@ -242,7 +263,8 @@ impl Play {
     }
 
     fn cutoff_ms(&self) -> u64 {
-        self.extensions.last().map_or(TIMES.cutoff_ms, |extension| extension.cutoff_ms)
+        let cutoff_ms = self.close_ms + TIMES.closing_ms();
+        self.extensions.last().map_or(cutoff_ms, |extension| extension.cutoff_ms)
     }
 
     /// Posts the first block at the cutoff.

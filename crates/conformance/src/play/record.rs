@@ -122,7 +122,17 @@ impl Play {
             .iter()
             .filter(|_| !is_aborted)
             .map(|(&digest, blob)| (folder::blob_name(digest), blob.clone()));
-        Files(blobs.collect())
+        let register = self
+            .parties
+            .register
+            .iter()
+            .map(|register| (folder::REGISTER.into(), register.file().to_bytes()));
+        let series = self
+            .parties
+            .series
+            .iter()
+            .map(|series| (folder::SERIES.into(), series.file().to_bytes()));
+        Files(blobs.chain(register).chain(series).collect())
             .with(folder::MANIFEST, self.round().manifest().to_bytes())
             .with(folder::ROLL, self.parties.roll.to_bytes().unwrap())
             .with(folder::RESULT, self.result().to_bytes())

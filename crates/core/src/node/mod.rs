@@ -201,13 +201,18 @@ impl Core {
     /// If the store fails, or the block is invalid, which takes more dishonest nodes than the round tolerates.
     pub fn finalize(&self, block: &Block, now: Now) -> Result<Vec<Entry>, BadBlock> {
         let entries = self.ledger.finalize(block)?;
-        let (progress, time_ms) = (self.ledger.snapshot().progress, block.header().time_ms);
+        self.note_block(block.header().time_ms, now);
+        Ok(entries)
+    }
+
+    /// Notes that the board moves. On a register, a block shows that to a round that has no section in it, too.
+    pub(crate) fn note_block(&self, time_ms: u64, now: Now) {
+        let progress = self.ledger.snapshot().progress;
         // Until the seal no block is dated after the cutoff, however late it is made.
         let is_held_back = time_ms.saturating_add(1) == progress.cutoff_ms();
         let age_ms = if is_held_back { 0 } else { now.clock.unix_ms().saturating_sub(time_ms) };
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.block(progress.inputs(), age_ms, steady_ms, now.uptime_ms());
-        Ok(entries)
     }
 
     /// What this node knows of the others. `caught_up` is the board's word on whether it has caught up.

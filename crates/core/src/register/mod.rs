@@ -188,6 +188,7 @@ impl RegisterCore {
             sections.push((section.clone(), entries));
         }
         let (left, began) = (board.drop_ended_rounds(), board.begin_rounds(&self.factory)?);
+        board.cores.values().for_each(|core| core.note_block(block.header().time_ms, now));
         let (board, mut pools) = (Arc::new(board), self.pools.lock());
         *self.board.write() = board.clone();
         self.splits.forget_up_to(board.height);
