@@ -14,6 +14,7 @@ pub mod workload;
 mod auditor;
 mod authority;
 mod browsers;
+mod chair;
 mod clients;
 mod clock;
 mod cluster;
@@ -43,15 +44,15 @@ pub use cluster::{Front, Ports, Process, Usage};
 pub use flood::run as run_flood;
 use parmix_client::{Client, Credential};
 use parmix_crypto::MemberId;
-use parmix_protocol::Round;
+use parmix_protocol::{Round, register::Register};
 pub use play::Played;
 pub use remote::{Hosts, prepare};
 pub use testbed::Testbed;
 use tokio::runtime::Runtime;
 
 use crate::{
-    clock::Clock, cluster::Cluster, events::Events, out::Out, script::Line, setup::Seed,
-    workload::Workload,
+    chair::Chair, clock::Clock, cluster::Cluster, events::Events, out::Out, script::Line,
+    setup::Seed, workload::Workload,
 };
 
 /// How the nodes are run.
@@ -134,6 +135,10 @@ pub struct Rehearsal {
     options: Options,
     out: Out,
     round: Arc<Round>,
+    /// None if the nodes run elsewhere.
+    register: Option<Arc<Register>>,
+    /// Who called the round, if it is one of a series.
+    chair: Option<Chair>,
     seed: Seed,
     clock: Clock,
     lines: Vec<Line>,
@@ -156,10 +161,23 @@ impl Rehearsal {
         &self.round
     }
 
+    /// What the members' pages are built from. One set serves a whole series.
+    pub fn basis(&self) -> parmix_pages::Basis<'_> {
+        let register = self.register.as_deref();
+        match &self.chair {
+            Some(chair) => parmix_pages::Basis::of_series(register, &chair.series),
+            None => parmix_pages::Basis::of_round(register, &self.round),
+        }
+    }
+
     /// The credentials of [`Options::guests`].
     pub fn guests(&self) -> impl Iterator<Item = Credential> {
         let members = self.workload.round.members..self.round.manifest().members;
-        members.map(|member| self.seed.issuer().credential(self.round.id(), MemberId(member)))
+        members.map(|member| {
+            self.seed
+                .issuer()
+                .credential(parmix_client::named_by_codes(&self.round), MemberId(member))
+        })
     }
 
     /// Stops the nodes that it started.

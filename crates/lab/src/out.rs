@@ -30,6 +30,7 @@ files! {
     timeline "timeline.jsonl",
     anonymity "anonymity.json",
     summary "summary.json",
+    summaries "summaries.jsonl",
     record "record",
     logs "logs",
     nodes "nodes",

@@ -98,6 +98,9 @@ impl Rehearsal {
             let beside = self.beside.as_ref().map(|it| scope.spawn(|| it.follow()));
             (self.follow(), beside.map(join).transpose())
         });
+        if !self.is_last() {
+            self.await_short_faults();
+        }
         let began =
             self.cluster.as_ref().map(|it| it.end_faults()).transpose()?.unwrap_or_default();
         let flooded = self.cluster.as_ref().map_or(0, |cluster| cluster.flooded());
@@ -276,6 +279,22 @@ impl Rehearsal {
             };
             thread::sleep(shifted(result, fault.at_ms) + FAULT_POLL - Instant::now());
             while fault.for_ms.is_some_and(|ms| ms <= GONE_MS) && !cluster.is_over(number) {
+                thread::sleep(FAULT_POLL);
+            }
+        }
+    }
+
+    /// Lets the nodes come back that are to, since the next round of a series runs on them.
+    fn await_short_faults(&self) {
+        let Some(cluster) = &self.cluster else { return };
+        for (number, line) in self.workload.faults.iter().enumerate() {
+            let FaultLine::Timed(Fault {
+                harm: Harm::Kill { .. }, for_ms: Some(..=GONE_MS), ..
+            }) = line
+            else {
+                continue;
+            };
+            while !cluster.is_over(number) {
                 thread::sleep(FAULT_POLL);
             }
         }

@@ -67,7 +67,7 @@ pub fn prepare(
             cluster::remove(setup::folder(&out.nodes(), node).path())?;
         }
     }
-    fs::write(out.manifest(), proposed.round.manifest().to_bytes())?;
+    fs::write(out.manifest(), proposed.subject.manifest().to_bytes())?;
     if workload.round.has_browsers() {
         fs::write(out.authority(), seed.authority()?.root())?;
     }

@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    fs, io,
+    fs,
+    io::{self, Write},
     path::Path,
     time::Instant,
 };
@@ -128,6 +129,11 @@ impl Rehearsal {
             close_to_verified_s: played.audit.map(|audit| after_close_s(audit.at)),
             cutoff_to_verified_s: (played.audit)
                 .map(|audit| rounded((self.clock.ms(audit.at) - judge.cutoff_ms()) / 1000.0)),
+            call_to_verified_s: self
+                .chair
+                .iter()
+                .flat_map(|it| it.times_with(played.audit))
+                .collect(),
             auditor_cpu_s: played.audit.map(|audit| rounded(audit.usage.cpu.as_secs_f64())),
             auditor_rss_mib: played.audit.map(|audit| summary::mib(audit.usage.peak_rss_bytes)),
             close_to_answers_s: played.answers_served.map(after_close_s),
@@ -157,6 +163,11 @@ impl Rehearsal {
             broken: played.broken,
         };
         jsonl::write_one(&self.out.summary(), &summary)?;
+        if self.chair.is_some() {
+            let mut all =
+                fs::File::options().create(true).append(true).open(self.out.summaries())?;
+            writeln!(all, "{}", serde_json::to_string(&summary)?)?;
+        }
         Ok(summary)
     }
 

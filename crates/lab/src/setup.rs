@@ -16,8 +16,9 @@ use parmix_protocol::{
     ballot::{Form, Kind, Question},
     chain::NodeId,
     constituency::Constituency,
-    federation::{Federation, RoundKeys, RoundProposal, Terms},
+    federation::{Document, Federation, OnRegister, RoundKeys, SignedTerms, Terms},
     manifest::{self, Issuing, Manifest, Times},
+    register::{LEAST_LENGTH_MS, Register, Series, SeriesFile},
 };
 use parmix_server::{
     Access,
@@ -30,6 +31,9 @@ use crate::{NodeOptions, authority::Authority, workload};
 
 /// The root certificate, in a front's folder.
 pub const AUTHORITY_FILE: &str = "authority.pem";
+
+/// How long a series' chair may call rounds.
+const SERIES_MS: u64 = 7 * 24 * 3_600_000;
 
 /// All of a rehearsal's keys and randomness come from this, so it is good for rehearsals only.
 #[derive(Clone, Copy)]
@@ -51,6 +55,10 @@ impl Seed {
     /// The authority behind the nodes' TLS certificates.
     pub fn authority(&self) -> Result<Authority> {
         Authority::new([0, 1].map(|number| self.derive("certificate authority", number)))
+    }
+
+    pub fn chair(&self) -> SigningKey {
+        SigningKey::from_seed(&self.derive("chair", 0))
     }
 
     pub fn issuer(&self) -> Issuer {
@@ -215,12 +223,31 @@ impl Bodies {
             .try_for_each(|node| folder(dir, node).join(&federation).map(drop))?;
         Ok(Self { dir: dir.to_owned(), federation, organiser })
     }
+
+    /// Has every node offer a one-time key for this `purpose`, which lasts `until_ms`.
+    fn keys(&self, seed: Seed, purpose: &str, until_ms: u64) -> Result<RoundKeys> {
+        let offer = |node| {
+            let secret = seed.derive(purpose, node as i64);
+            folder(&self.dir, node).add_key(&secret, until_ms).map(Some)
+        };
+        let nodes = 0..self.federation.nodes.len();
+        let of_nodes = nodes.into_par_iter().map(offer).collect::<Result<_, _>>()?;
+        Ok(RoundKeys { salt: Digest(seed.derive(purpose, -1)), of_nodes })
+    }
+
+    fn sign(&self, keys: RoundKeys, document: Document) -> (SignedTerms, Document) {
+        // No real time goes in, so that several machines can each prepare the same round.
+        let on = OnRegister::new(&document, None, 0, &self.organiser);
+        let terms = Terms::of(&self.federation, keys, &document, on);
+        (SignedTerms::new(terms, &self.organiser), document)
+    }
 }
 
-/// A round, with the organiser's proposal of it.
-pub struct Proposed {
-    pub round: Arc<Round>,
-    proposal: RoundProposal,
+/// A register with one round or series, and the organiser's proposals of both.
+pub struct Proposed<T> {
+    pub register: Arc<Register>,
+    pub subject: Arc<T>,
+    proposals: [(SignedTerms, Document); 2],
 }
 
 /// The organiser of a rehearsed round, who has issued the credentials.
@@ -248,16 +275,65 @@ impl<'a> Organiser<'a> {
         self.roll.len()
     }
 
-    /// Has every node offer a one-time key, and makes the manifest that takes them.
-    pub fn assemble(&self, bodies: &Bodies, times: Times) -> Result<Proposed> {
-        let (settings, federation) = (self.settings, &bodies.federation);
-        let offer = |node| {
-            let secret = self.seed.derive("one-time key", node as i64);
-            folder(&bodies.dir, node).add_key(&secret, times.latest_cutoff_ms).map(Some)
+    /// Founds a register with one round.
+    pub fn assemble(&self, bodies: &Bodies, times: Times) -> Result<Proposed<Round>> {
+        let keys = bodies.keys(self.seed, "round's key", times.latest_cutoff_ms)?;
+        let mut manifest = self.manifest(&bodies.federation, &keys, times);
+        let (register, founding) = self.found(bodies, &mut manifest, times.latest_cutoff_ms)?;
+        let subject = Arc::new(Round::new(manifest)?);
+        let proposals = [founding, bodies.sign(keys, Document::Round(subject.clone()))];
+        Ok(Proposed { register, subject, proposals })
+    }
+
+    /// Founds a register with a series, whose chair can call the workload's round `repeat` times.
+    pub fn assemble_series(&self, bodies: &Bodies, from_ms: u64) -> Result<Proposed<Series>> {
+        let times = times(self.settings, from_ms, from_ms);
+        let no_keys = RoundKeys {
+            salt: Digest(self.seed.derive("series", 0)),
+            of_nodes: vec![None; self.settings.nodes()],
         };
-        let of_nodes =
-            (0..federation.nodes.len()).into_par_iter().map(offer).collect::<Result<_, _>>()?;
-        let keys = RoundKeys { salt: Digest(self.seed.derive("salt", 0)), of_nodes };
+        let mut template = self.manifest(&bodies.federation, &no_keys, times);
+        let width = template.form.width().try_into()?;
+        template.form.questions.clear();
+        template.servers.iter_mut().for_each(|server| server.box_key = None);
+        // With a smaller least crowd, each round would have to be announced a minute ahead.
+        template.assumed_known = template.assumed_known.max(template.members.div_ceil(5) * 2);
+        template.min_inputs = template.min_inputs.max(template.assumed_known + 1);
+        let (register, founding) =
+            self.found(bodies, &mut template, times.latest_cutoff_ms + SERIES_MS)?;
+        let subject = Arc::new(Series::new(SeriesFile {
+            version: manifest::VERSION,
+            chair: self.seed.chair().public(),
+            hours: vec![[from_ms, from_ms + SERIES_MS]],
+            least_window_ms: LEAST_LENGTH_MS,
+            notice_ms: LEAST_LENGTH_MS,
+            announce_ms: 0,
+            width,
+            most_rounds: self.settings.repeat,
+            template,
+        })?);
+        let no_keys = RoundKeys { of_nodes: Vec::new(), ..no_keys };
+        let proposals = [founding, bodies.sign(no_keys, Document::Series(subject.clone()))];
+        Ok(Proposed { register, subject, proposals })
+    }
+
+    /// Makes a register for `manifest`, and puts that on it.
+    fn found(
+        &self,
+        bodies: &Bodies,
+        manifest: &mut Manifest,
+        ends_ms: u64,
+    ) -> Result<(Arc<Register>, (SignedTerms, Document))> {
+        let keys = bodies.keys(self.seed, "register's key", ends_ms)?;
+        let file =
+            bodies.federation.register_for(manifest, &keys, manifest.times.deal_by_ms, ends_ms);
+        let register = Arc::new(Register::new(file)?);
+        manifest.register = Some(register.id());
+        Ok((register.clone(), bodies.sign(keys, Document::Register(register))))
+    }
+
+    fn manifest(&self, federation: &Federation, keys: &RoundKeys, times: Times) -> Manifest {
+        let settings = self.settings;
         let (servers, witnesses) = keys.nodes(federation);
         let (mut form, members) = (form(settings), (self.roll.len() / 32) as u32);
         let batches = manifest::default_batches(&form, settings.members, settings.servers);
@@ -265,7 +341,7 @@ impl<'a> Organiser<'a> {
         if let Some((last, others)) = form.constituencies.split_last_mut() {
             last.members = members - others.iter().map(|it| it.members).sum::<u32>();
         }
-        let round = Arc::new(Round::new(Manifest {
+        Manifest {
             version: manifest::VERSION,
             register: None,
             line: None,
@@ -293,28 +369,29 @@ impl<'a> Organiser<'a> {
             // A workload that names its batches gets them, however small they are.
             min_cell: if settings.batches.is_some() { 1 } else { manifest::DEFAULT_MIN_CELL },
             strict_secrecy: settings.strict_secrecy,
-        })?);
-        let terms = Terms::of(federation, keys, &round);
-        Ok(Proposed { round, proposal: RoundProposal::new(terms, &bodies.organiser) })
+        }
     }
 
-    /// Gives a node the proposal as its port would, and approves it.
-    pub fn approve(
+    /// Gives a node the proposals as its port would, and approves them.
+    pub fn approve<T>(
         &self,
         bodies: &Bodies,
         node: usize,
-        Proposed { round, proposal }: &Proposed,
+        proposed: &Proposed<T>,
         options: &NodeOptions,
     ) -> Result<()> {
-        if !options.any_witnesses {
-            let hint = "`parmix` refuses this round; --any-witnesses plays it all the same";
-            round.check_witnesses().context(hint)?;
-        }
         let folder = folder(&bodies.dir, node);
-        let stored = folder.store_proposal(proposal, unix_ms())?;
-        folder.store_files(round.id(), &round.manifest().to_bytes(), &self.roll[..])?;
-        folder.approve(round.id(), unix_ms())?;
-        stored.set_moderation(&Moderation { show: true, ..<_>::default() })?;
+        for (terms, document) in &proposed.proposals {
+            folder.adopt(terms, document, &self.roll, unix_ms())?;
+            let Document::Round(round) = document else { continue };
+            if !options.any_witnesses {
+                let hint = "`parmix` refuses this round; --any-witnesses plays it all the same";
+                round.check_witnesses().context(hint)?;
+            }
+            folder
+                .round(round.id())
+                .set_moderation(&Moderation { show: true, ..<_>::default() })?;
+        }
         Ok(())
     }
 }

@@ -41,16 +41,17 @@ const CLIENT_THREADS: usize = 6;
 /// up this machine's ports, which members on their own machines do not share.
 const MOST_CONNECTIONS: usize = 6000;
 
-type Surveyed<'a> = (&'a Workload, Survey);
+pub(crate) type Surveyed<'a> = (&'a Workload, Survey);
 
 /// What a round's clients need beyond its manifest.
-struct Secrets {
+#[derive(Clone)]
+pub(crate) struct Secrets {
     /// The source of the members' credentials.
-    seed: Seed,
+    pub seed: Seed,
     /// The root of the nodes' certificates, if they serve TLS.
-    authority: Option<String>,
+    pub authority: Option<String>,
     /// The nodes' public ports without the distance that the manifest's have. Empty if the nodes run elsewhere.
-    near_ports: Vec<u16>,
+    pub near_ports: Vec<u16>,
 }
 
 /// The window opened before the rehearsal was ready.
@@ -71,6 +72,10 @@ impl Rehearsal {
             "--port-core would take the ports off the server_cores"
         );
         let cores = pinning::allot(counts)?;
+        if workload.round.repeat > 1 {
+            ensure!(beside.is_none(), "no round can run beside a series");
+            return Self::start_series(first, out, options, &cores);
+        }
         let attempt =
             |patience| Self::start_once(&first, beside.as_ref(), out, options, &cores, patience);
         let mut patience = 1;
@@ -91,6 +96,7 @@ impl Rehearsal {
     /// Takes the clients' part in a round that [`prepare`](crate::prepare) set up in `out`, and whose
     /// nodes someone else runs.
     pub fn attach(workload: &Workload, out: &Path, options: &Options) -> Result<Self> {
+        ensure!(workload.round.repeat == 1, "a series can be played only on this machine");
         let out = Out::existing(out);
         let (round, seed) = remote::prepared(&out)?;
         let (manifest, settings) = (round.manifest(), &workload.round);
@@ -122,15 +128,9 @@ impl Rehearsal {
         let (out, seed, runtime) = (Out::fresh(out)?, Seed::random(), runtime()?);
         let organiser = Organiser::new(&workload.round, seed, options.guests);
         let other = beside.map(|(it, _)| (*it, Organiser::new(&it.round, Seed::random(), 0)));
-        let mut cluster = runtime.block_on(async { Cluster::wire(workload, &out.nodes()) })?;
-        cluster.cores = cores.to_vec();
-        let near_ports = Vec::from_iter(cluster.sites.iter().map(|site| site.public_port));
-        let round_trip = Duration::from_secs_f64(workload.round.node_round_trip_ms / 1000.0);
-        if !round_trip.is_zero() {
-            runtime.block_on(async { cluster.set_apart(round_trip) })?;
-        }
-        let (nodes, sites) = (cluster.sites.len(), &cluster.sites);
-        let bodies = Bodies::federate(&out.nodes(), sites, &workload.round, seed, &options.nodes)?;
+        let (mut cluster, bodies, secrets) =
+            federate(workload, &out, seed, options, cores, &runtime)?;
+        let (nodes, round_trip) = (cluster.sites.len(), workload.round.node_round_trip());
 
         let organisers = [&organiser].into_iter().chain(other.iter().map(|(_, it)| it));
         let keys: Duration = organisers
@@ -149,18 +149,15 @@ impl Rehearsal {
             if workload.troubled_at_setup().is_empty() { Duration::ZERO } else { keys };
         let (keys_by_ms, open_ms) =
             (after(keys.mul_f64(0.8)), after(keys + after_deadline + encryption + lead));
-        let authority = authority(workload, seed)?;
         let propose = |workload: &Workload, organiser: &Organiser, out: Out, runtime| {
             let times = setup::times(&workload.round, keys_by_ms, open_ms);
             let proposed = organiser.assemble(&bodies, times)?;
             let approve = |node| organiser.approve(&bodies, node, &proposed, &options.nodes);
             (0..nodes).into_par_iter().try_for_each(approve)?;
-            let secrets = Secrets {
-                seed: organiser.seed,
-                authority: authority.clone(),
-                near_ports: near_ports.clone(),
-            };
-            let it = Self::new(workload, options, out, proposed.round, secrets, runtime, false)?;
+            let secrets = Secrets { seed: organiser.seed, ..secrets.clone() };
+            let mut it =
+                Self::new(workload, options, out, proposed.subject, secrets, runtime, false)?;
+            it.register = Some(proposed.register);
             // Written last, since onlookers wait for it.
             fs::write(it.out.manifest(), it.round.manifest().to_bytes())?;
             anyhow::Ok(it)
@@ -172,14 +169,9 @@ impl Rehearsal {
         }
 
         let also = rehearsal.beside.as_ref().map(|it| &it.events);
-        cluster.start(
-            workload,
-            &rehearsal.round,
-            &rehearsal.options.nodes,
-            &rehearsal.out.logs(),
-            &rehearsal.events,
-            also,
-        )?;
+        cluster.install(workload, &options.nodes, &rehearsal.out.logs())?;
+        cluster.strike(workload, &rehearsal.round, &rehearsal.events, also)?;
+        cluster.switch_on()?;
         rehearsal.cluster = Some(cluster.into());
         rehearsal.get_ready(survey)?;
         if let Some((other, (_, survey))) = rehearsal.beside.as_mut().zip(beside) {
@@ -189,7 +181,7 @@ impl Rehearsal {
         Ok(rehearsal)
     }
 
-    fn new(
+    pub(crate) fn new(
         workload: &Workload,
         options: &Options,
         out: Out,
@@ -224,6 +216,8 @@ impl Rehearsal {
             observer: Client::new(round.clone(), near_urls, observer)?,
             events: Arc::new(Events::new(round.id())),
             round,
+            register: None,
+            chair: None,
             beside: None,
             cluster: None,
             is_attached,
@@ -304,6 +298,27 @@ impl Rehearsal {
     }
 }
 
+/// Makes the folders of a cluster's nodes, which have joined one federation.
+pub(crate) fn federate(
+    workload: &Workload,
+    out: &Out,
+    seed: Seed,
+    options: &Options,
+    cores: &[CpuSet],
+    runtime: &Runtime,
+) -> Result<(Cluster, Bodies, Secrets)> {
+    let mut cluster = runtime.block_on(async { Cluster::wire(workload, &out.nodes()) })?;
+    cluster.cores = cores.to_vec();
+    let near_ports = Vec::from_iter(cluster.sites.iter().map(|site| site.public_port));
+    let round_trip = workload.round.node_round_trip();
+    if !round_trip.is_zero() {
+        runtime.block_on(async { cluster.set_apart(round_trip) })?;
+    }
+    let bodies =
+        Bodies::federate(&out.nodes(), &cluster.sites, &workload.round, seed, &options.nodes)?;
+    Ok((cluster, bodies, Secrets { seed, authority: authority(workload, seed)?, near_ports }))
+}
+
 fn with_port(url: &str, port: u16) -> Result<String> {
     let own = url.parse::<hyper::Uri>()?.port_u16().context("a node's address has no port")?;
     Ok(url.replacen(&format!(":{own}"), &format!(":{port}"), 1))
@@ -327,7 +342,7 @@ fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn runtime() -> Result<Runtime> {
+pub(crate) fn runtime() -> Result<Runtime> {
     let threads = cores().min(CLIENT_THREADS.max(cores() / 3));
     Ok(runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
 }

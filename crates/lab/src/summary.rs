@@ -24,6 +24,9 @@ pub struct Summary {
     pub close_to_verified_s: Option<f64>,
     /// The same, from the final cutoff.
     pub cutoff_to_verified_s: Option<f64>,
+    /// In a series, for each round so far: the same, from the chair's call.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub call_to_verified_s: Vec<Option<f64>>,
     /// That auditor's CPU time, from before the window.
     pub auditor_cpu_s: Option<f64>,
     /// The most memory that it held.
@@ -237,6 +240,13 @@ impl fmt::Display for Summary {
         }
         if let Some(after) = self.close_to_answers_s {
             writeln!(f, "The answers came first, {after:.1} s after the close.")?;
+        }
+        if let Some(Some(seconds)) = self.call_to_verified_s.last() {
+            let number = self.call_to_verified_s.len();
+            writeln!(
+                f,
+                "Round {number} took {seconds:.1} s from the chair's call until it was verified."
+            )?;
         }
         if let Some((close, cutoff)) = self.close_to_verified_s.zip(self.cutoff_to_verified_s) {
             writeln!(

@@ -64,5 +64,5 @@ fn approve(
     for node in 0..settings.nodes() {
         organiser.approve(bodies, node, &proposed, options)?;
     }
-    Ok((proposed.round, seed.issuer()))
+    Ok((proposed.subject, seed.issuer()))
 }

@@ -14,7 +14,7 @@ const DATA: &str = "data";
 /// Copies to `saved` the part of each round's folder that `disk` brings back. The node must be paused or
 /// dead.
 pub fn save(node: &Path, disk: Disk, saved: &Path) -> io::Result<()> {
-    each_round(node, saved, |round, saved| match disk {
+    each_folder(node, saved, |round, saved| match disk {
         Disk::Kept | Disk::Empty => Ok(()),
         Disk::Old => copy(&round.join(DATA), saved),
         Disk::Restored => copy(&round.join(SECRETS), saved),
@@ -23,7 +23,7 @@ pub fn save(node: &Path, disk: Disk, saved: &Path) -> io::Result<()> {
 
 /// Leaves each round of a dead node as `disk` says. Its public files stay: anyone can supply them again.
 pub fn damage(node: &Path, disk: Disk, saved: &Path) -> io::Result<()> {
-    each_round(node, saved, |round, saved| {
+    each_folder(node, saved, |round, saved| {
         let bring_back = |part: &str| {
             // If no snapshot has been taken yet, the node keeps what it has.
             if !saved.exists() {
@@ -45,13 +45,17 @@ pub fn damage(node: &Path, disk: Disk, saved: &Path) -> io::Result<()> {
     })
 }
 
-/// Calls `visit` with each round's folder, and the place for that round's snapshot.
-fn each_round(
+/// Calls `visit` with the folder of each register and each round, and the place for its snapshot.
+fn each_folder(
     node: &Path,
     saved: &Path,
     visit: impl Fn(&Path, &Path) -> io::Result<()>,
 ) -> io::Result<()> {
-    let rounds = Folder::new(node).rounds().map_err(io::Error::other)?;
+    let folder = Folder::new(node);
+    for register in folder.registers().map_err(io::Error::other)? {
+        visit(register.path(), &saved.join(register.id().0.to_string()))?;
+    }
+    let rounds = folder.rounds().map_err(io::Error::other)?;
     rounds.iter().try_for_each(|round| visit(round.path(), &saved.join(round.id().to_string())))
 }
 

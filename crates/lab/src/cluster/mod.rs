@@ -61,8 +61,8 @@ pub struct Cluster {
     machines: Vec<Arc<Machine>>,
     fronts: Vec<Front>,
     network: Arc<Network>,
-    /// The events that time the faults, once the nodes are started.
-    events: Option<Arc<Events>>,
+    /// The events of the rounds that are being played. The first time the faults.
+    events: Arc<Mutex<Vec<Arc<Events>>>>,
     /// The thread of each fault, by its line in the workload.
     strikes: Mutex<BTreeMap<usize, FaultThread>>,
     /// The connections and requests that floods have sent.
@@ -114,7 +114,7 @@ impl Cluster {
             machines: Vec::new(),
             fronts: Vec::new(),
             network: network.into(),
-            events: None,
+            events: Arc::default(),
             strikes: Mutex::default(),
             flooded: Arc::default(),
             dir: dir.to_owned(),
@@ -147,16 +147,12 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts every node, once its folder is made, and the faults. Honest nodes run `parmix serve`.
-    /// `events` time the faults, and `also` are those of a second round.
-    pub fn start(
+    /// Makes a machine for every node, once its folder is made. Honest nodes will run `parmix serve`.
+    pub fn install(
         &mut self,
         workload: &Workload,
-        round: &Round,
         options: &NodeOptions,
         logs: &Path,
-        events: &Arc<Events>,
-        also: Option<&Arc<Events>>,
     ) -> Result<()> {
         fs::create_dir_all(logs).with_context(|| format!("cannot create {}", logs.display()))?;
         for (node, site) in self.sites.iter().enumerate() {
@@ -166,17 +162,33 @@ impl Cluster {
                 self.fronts.push(Front::start(&dir, address, site.listen.http, workers)?);
             }
             let (program, args) = command(workload, options, node, &dir)?;
-            let rounds = Vec::from_iter([events].into_iter().chain(also).cloned());
+            let rounds = self.events.clone();
             let on_line =
-                Arc::new(move |line: &str| rounds.iter().for_each(|it| it.hear(node, line)));
+                Arc::new(move |line: &str| rounds.lock().iter().for_each(|it| it.hear(node, line)));
             let log = logs.join(format!("node-{node}.log"));
             let cores = self.cores.get(node).copied();
             let launch = Launch { program, args, dir, log, cores, on_line };
             self.machines.push(Machine::new(launch)?.into());
         }
-        self.events = Some(events.clone());
+        Ok(())
+    }
+
+    /// Starts a round's faults, which its `events` time. `also` are those of a second round.
+    pub fn strike(
+        &self,
+        workload: &Workload,
+        round: &Round,
+        events: &Arc<Events>,
+        also: Option<&Arc<Events>>,
+    ) -> Result<()> {
+        *self.events.lock() = [events].into_iter().chain(also).cloned().collect();
         self.start_faults(workload, events)?;
         self.start_floods(workload, round, events);
+        Ok(())
+    }
+
+    /// Starts every node that no fault holds down.
+    pub fn switch_on(&self) -> Result<()> {
         self.machines.iter().try_for_each(|machine| machine.switch_on())
     }
 
@@ -253,7 +265,7 @@ impl Cluster {
 
     /// Ends every fault. Returns when each began that did, by its line in the workload.
     pub fn end_faults(&self) -> Result<BTreeMap<usize, Instant>> {
-        self.events.iter().for_each(|events| events.cues.reach(RunState::Over));
+        self.events.lock().first().inspect(|events| events.cues.reach(RunState::Over));
         let threads = std::mem::take(&mut *self.strikes.lock());
         let ended = Vec::from_iter(threads.into_iter().map(|(number, it)| (number, it.join())));
         let mut began = BTreeMap::new();

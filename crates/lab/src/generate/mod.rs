@@ -104,6 +104,9 @@ pub struct Shape {
     /// Put nginx in front of each server, with this many workers
     #[arg(long, default_value_t = 0, requires = "browsers")]
     pub front_workers: u8,
+    /// Play the workload so many times, as a series on one register
+    #[arg(long, default_value_t = 1)]
+    pub repeat: u32,
     /// The share of the browsers that use those addresses; 1 for a hall
     #[arg(long, default_value_t = workload::default_shared_share(), default_value_if("meeting", "true", "1"))]
     pub shared_share: f64,
@@ -222,6 +225,7 @@ impl Shape {
             shared_addresses: self.shared_addresses,
             front_workers: self.front_workers,
             shared_share: self.shared_share,
+            repeat: self.repeat,
             think_s: self.think_s,
             node_round_trip_ms: self.node_round_trip_ms,
             server_cores: self.server_cores.clone(),

@@ -80,6 +80,9 @@ pub struct Round {
     /// How long before its `at_ms` a browser opens the link.
     #[serde(default = "default_think_s")]
     pub think_s: f64,
+    /// The workload is played so many times, as a series on one register.
+    #[serde(default = "default_repeat")]
+    pub repeat: u32,
     /// Between nodes, and to the auditor.
     #[serde(default)]
     pub node_round_trip_ms: f64,
@@ -168,6 +171,10 @@ fn default_give_up_s() -> f64 {
 
 pub(crate) fn default_closing_s() -> f64 {
     DEFAULT_CLOSING_MS as f64 / 1000.0
+}
+
+fn default_repeat() -> u32 {
+    1
 }
 
 pub(crate) fn default_shared_share() -> f64 {
@@ -264,6 +271,11 @@ impl Round {
         self.has_browsers() && self.front_workers > 0
     }
 
+    /// Between nodes, and to the auditor.
+    pub fn node_round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.node_round_trip_ms / 1000.0)
+    }
+
     /// How long before its `at_ms` a client needs the nodes.
     pub fn think_ms(&self) -> i64 {
         if self.has_browsers() { (self.think_s * 1000.0).round() as i64 } else { 0 }
@@ -279,6 +291,7 @@ impl Round {
         ensure!(self.servers > 0, "a round needs at least one server");
         ensure!((0.001..YEAR_S).contains(&self.window_s), "window_s must be above 0, under a year");
         ensure!((0.001..=3600.0).contains(&self.closing_s), "closing_s must be above 0, to 3600");
+        ensure!((1..=1000).contains(&self.repeat), "repeat must be from 1 to 1000");
         ensure!((0.0..=1.0).contains(&self.shared_share), "shared_share must be from 0 to 1");
         ensure!((0.0..YEAR_S).contains(&self.give_up_s), "give_up_s must be from 0 to a year");
         ensure!(

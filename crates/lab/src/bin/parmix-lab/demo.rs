@@ -14,7 +14,6 @@ use parmix_lab::{
     programs,
     workload::{self, FaultLine, Wording},
 };
-use parmix_pages::Page;
 use parmix_protocol::{Evidence, OfferId, Offered, Task};
 use parmix_record::Record;
 use serde_json::json;
@@ -23,7 +22,7 @@ use crate::page_hosts::PageHosts;
 
 /// Above this size, eleven copies of the record would cost more time and disk than the vote.
 const MOST_MIRRORED: u32 = 20_000;
-const GUESTS: u32 = 3;
+pub const GUESTS: u32 = 3;
 const CRASHER: usize = 4;
 const CHEAT: usize = 7;
 
@@ -38,17 +37,23 @@ pub struct Args {
     /// Ask no questions: members send anonymous messages
     #[arg(long)]
     messages: bool,
+    /// Hold a meeting: three votes in a row, with one link for each member
+    #[arg(long, conflicts_with = "messages")]
+    meeting: bool,
     /// Where to leave the record
     #[arg(long, value_name = "DIR", default_value = "out/demo")]
     out: PathBuf,
 }
 
-pub fn run(Args { submissions, open, messages, out }: Args) -> Result<ExitCode> {
+pub fn run(Args { submissions, open, messages, meeting, out }: Args) -> Result<ExitCode> {
     // The closing surge then stays within what this machine can take in.
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let least_window_s = (f64::from(submissions) / (70 * cores.min(32)) as f64).max(6.0).ceil();
     let window_s = least_window_s.max(60.0 * open.unwrap_or(0.0));
     let wording = wording(messages)?;
+    if meeting {
+        return crate::meeting::run(submissions, window_s, open.is_some(), wording, &out);
+    }
     let shape = Shape {
         submissions,
         window_s,
@@ -93,7 +98,7 @@ pub fn run(Args { submissions, open, messages, out }: Args) -> Result<ExitCode> 
         .map(|node| node.url.clone())
         .unwrap_or_default();
     println!("\nThe round is open for {window_s} s. Follow it at {page}/");
-    let _hosts = open.map(|_| invite_guests(&rehearsal)).transpose()?;
+    let _hosts = open.map(|_| PageHosts::invite_guests(&rehearsal)).transpose()?;
     println!();
 
     let summary = rehearsal.report(rehearsal.play()?)?;
@@ -157,16 +162,4 @@ fn tell_what_went_wrong(record: &Record, round: &workload::Round) {
             );
         }
     }
-}
-
-/// Prints what each guest's letter would say. The links work until the hosts are dropped.
-fn invite_guests(rehearsal: &Rehearsal) -> Result<PageHosts> {
-    let mut hosts = PageHosts::new()?;
-    let ballot = hosts.serve(Page::Ballot, rehearsal.round())?;
-    for credential in rehearsal.guests() {
-        println!("Voter number {}: vote at {}", credential.member(), *credential.link(&ballot));
-    }
-    println!("Check a ballot at {}", hosts.serve(Page::Checker, rehearsal.round())?);
-    println!("Verify the count at {}", hosts.serve(Page::Audit, rehearsal.round())?);
-    Ok(hosts)
 }

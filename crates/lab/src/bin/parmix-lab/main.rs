@@ -3,6 +3,7 @@
 mod bench;
 mod demo;
 mod exit;
+mod meeting;
 mod page_hosts;
 mod rehearse;
 mod workload;

@@ -1,9 +1,8 @@
 //! Stand-ins for the web hosts of an organiser and a scrutineer.
 
 use anyhow::Result;
-use parmix_lab::Ports;
-use parmix_pages::Page;
-use parmix_protocol::Round;
+use parmix_lab::{Ports, Rehearsal};
+use parmix_pages::{Extras, Page};
 use parmix_server::static_page;
 use tokio::{net::TcpListener, runtime::Runtime};
 
@@ -14,21 +13,29 @@ pub struct PageHosts {
 }
 
 impl PageHosts {
-    pub fn new() -> Result<Self> {
+    /// Prints what each guest's letter would say. The links work until the hosts are dropped.
+    pub fn invite_guests(rehearsal: &Rehearsal) -> Result<Self> {
+        let mut hosts = Self::new()?;
+        let ballot = hosts.serve(Page::Ballot, rehearsal)?;
+        for credential in rehearsal.guests() {
+            println!("Voter number {}: vote at {}", credential.member(), *credential.link(&ballot));
+        }
+        println!("Check a ballot at {}", hosts.serve(Page::Checker, rehearsal)?);
+        println!("Verify the count at {}", hosts.serve(Page::Audit, rehearsal)?);
+        Ok(hosts)
+    }
+
+    fn new() -> Result<Self> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         Ok(Self { runtime, ports: Ports::default() })
     }
 
     /// Returns the page's address.
-    pub fn serve(&mut self, page: Page, round: &Round) -> Result<String> {
+    fn serve(&mut self, page: Page, rehearsal: &Rehearsal) -> Result<String> {
         let address = self.ports.reserve()?;
         let listener = self.runtime.block_on(TcpListener::bind(address))?;
-        let router =
-            static_page(page.build(
-                &parmix_pages::Basis::of_round(None, round),
-                &parmix_pages::Extras::default(),
-            ));
+        let router = static_page(page.build(&rehearsal.basis(), &Extras::default()));
         self.runtime.spawn(axum::serve(listener, router).into_future());
         Ok(format!("http://{address}/"))
     }

@@ -37,6 +37,17 @@ pub fn run(Args { workload, out, options, prepare, attach, hosts }: Args) -> Res
     }
     let begin = if attach { Rehearsal::attach } else { Rehearsal::start };
     let mut rehearsal = begin(&workload, &out, &options)?;
+    let mut earlier = Vec::new();
+    while !rehearsal.is_last() {
+        let summary = rehearsal.report(rehearsal.play()?)?;
+        println!("{summary}\n");
+        // The next round's files would replace the evidence.
+        if !summary.broken.is_empty() {
+            return Ok(crate::exit::code([&summary].into_iter()));
+        }
+        rehearsal = rehearsal.call_next(&summary)?;
+        earlier.push(summary);
+    }
     let mut played = rehearsal.play()?;
     // Nodes that are still busy would share the cores with the verifier, and spoil its timing.
     rehearsal.stop();
@@ -44,5 +55,5 @@ pub fn run(Args { workload, out, options, prepare, attach, hosts }: Args) -> Res
     let summary = rehearsal.report(played)?;
     println!("{summary}");
     beside.iter().for_each(|beside| println!("\nThe round beside it\n{beside}"));
-    Ok(crate::exit::code([&summary].into_iter().chain(&beside)))
+    Ok(crate::exit::code([&summary].into_iter().chain(&beside).chain(&earlier)))
 }
