@@ -28,6 +28,7 @@
 //! # Ok(()) }
 //! ```
 
+mod acts;
 mod ask;
 mod client;
 mod credential;
