@@ -12,7 +12,7 @@ use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
     Roll,
     chain::NodeId,
-    federation::{Federation, OneTimeKey, RoundProposal, upload_digest},
+    federation::{Federation, OneTimeKey, SignedTerms, upload_digest},
 };
 use reqwest::Body;
 use tokio::sync::Semaphore;
@@ -57,9 +57,9 @@ impl<'a> FederationClient<'a> {
         join_all(self.nodes.iter().map(ask)).await
     }
 
-    /// Sends a proposal without its manifest and roll. That is enough for a node to learn which round it replaces.
-    pub async fn mention(&self, proposal: &RoundProposal, organiser: &SigningKey) {
-        let (round, head) = (proposal.terms.round, proposal.framed());
+    /// Sends a proposal without its files. That is enough for a node to spend the one-time key that it takes.
+    pub async fn mention(&self, proposal: &SignedTerms, organiser: &SigningKey) {
+        let (round, head) = (proposal.terms.id, proposal.framed());
         let path = format!("/v1/proposals/{round}");
         let uploads =
             self.federation.nodes.iter().zip(&self.nodes).map(async |(node, endpoint)| {
@@ -74,12 +74,12 @@ impl<'a> FederationClient<'a> {
     /// Sends a proposal to every node, and yields each one's answer as it comes.
     pub fn propose(
         &self,
-        proposal: &RoundProposal,
-        manifest: &[u8],
-        roll: &Roll,
+        proposal: &SignedTerms,
+        file: &[u8],
+        roll: Option<&Roll>,
         organiser: &SigningKey,
     ) -> impl Stream<Item = (NodeId, Result<RoundState, NodeError>)> {
-        let (round, head) = (proposal.terms.round, [&proposal.framed(), manifest].concat());
+        let (round, head) = (proposal.terms.id, [&proposal.framed(), file].concat());
         let len = head.len() as u64 + proposal.terms.roll_bytes;
         let patience = 12 * PROBE_TIMEOUT + UPLOAD_TIME_PER_BYTE.mul_f64(len as f64);
         // A node drops an upload that is too slow, so they must not all share a thin link. Liars who stall cannot
@@ -87,7 +87,8 @@ impl<'a> FederationClient<'a> {
         let turns = Arc::new(Semaphore::new(usize::from(self.federation.tolerate) + 1));
         let uploads = self.federation.numbered().zip(&self.nodes).map(|((id, node), endpoint)| {
             let pass = organiser.sign(&upload_digest(round, node.key).0);
-            let pieces = std::iter::once(Ok(head.clone())).chain(roll.pieces());
+            let pieces = std::iter::once(Ok(head.clone()))
+                .chain(roll.map(Roll::pieces).into_iter().flatten());
             let body = Body::wrap_stream(stream::iter(pieces));
             let turns = turns.clone();
             let upload = async move {

@@ -16,7 +16,7 @@ use parmix_protocol::{
     ballot::{Form, Kind, Question},
     chain::NodeId,
     constituency::Constituency,
-    federation::{Federation, RoundKeys, RoundProposal, Terms},
+    federation::{Document, Federation, RoundKeys, SignedTerms},
     manifest::{self, Issuing, Manifest, Times},
 };
 use parmix_server::{
@@ -220,7 +220,7 @@ impl Bodies {
 /// A round, with the organiser's proposal of it.
 pub struct Proposed {
     pub round: Arc<Round>,
-    proposal: RoundProposal,
+    proposals: [(SignedTerms, Document); 2],
 }
 
 /// The organiser of a rehearsed round, who has issued the credentials.
@@ -251,13 +251,16 @@ impl<'a> Organiser<'a> {
     /// Has every node offer a one-time key, and makes the manifest that takes them.
     pub fn assemble(&self, bodies: &Bodies, times: Times) -> Result<Proposed> {
         let (settings, federation) = (self.settings, &bodies.federation);
-        let offer = |node| {
-            let secret = self.seed.derive("one-time key", node as i64);
-            folder(&bodies.dir, node).add_key(&secret, times.latest_cutoff_ms).map(Some)
+        let keys_for = |purpose| {
+            let offer = |node| {
+                let secret = self.seed.derive(purpose, node as i64);
+                folder(&bodies.dir, node).add_key(&secret, times.latest_cutoff_ms).map(Some)
+            };
+            let of_nodes =
+                (0..federation.nodes.len()).into_par_iter().map(offer).collect::<Result<_, _>>()?;
+            anyhow::Ok(RoundKeys { salt: Digest(self.seed.derive("salt", 0)), of_nodes })
         };
-        let of_nodes =
-            (0..federation.nodes.len()).into_par_iter().map(offer).collect::<Result<_, _>>()?;
-        let keys = RoundKeys { salt: Digest(self.seed.derive("salt", 0)), of_nodes };
+        let (founding_keys, keys) = (keys_for("founding key")?, keys_for("one-time key")?);
         let (servers, witnesses) = keys.nodes(federation);
         let (mut form, members) = (form(settings), (self.roll.len() / 32) as u32);
         let batches = manifest::default_batches(&form, settings.members, settings.servers);
@@ -265,7 +268,7 @@ impl<'a> Organiser<'a> {
         if let Some((last, others)) = form.constituencies.split_last_mut() {
             last.members = members - others.iter().map(|it| it.members).sum::<u32>();
         }
-        let round = Arc::new(Round::new(Manifest {
+        let mut manifest = Manifest {
             version: manifest::VERSION,
             register: None,
             line: None,
@@ -293,9 +296,24 @@ impl<'a> Organiser<'a> {
             // A workload that names its batches gets them, however small they are.
             min_cell: if settings.batches.is_some() { 1 } else { manifest::DEFAULT_MIN_CELL },
             strict_secrecy: settings.strict_secrecy,
-        })?);
-        let terms = Terms::of(federation, keys, &round);
-        Ok(Proposed { round, proposal: RoundProposal::new(terms, &bodies.organiser) })
+        };
+        let file = federation.register_for(
+            &manifest,
+            &founding_keys,
+            times.deal_by_ms,
+            times.latest_cutoff_ms,
+        );
+        let register = parmix_protocol::register::Register::new(file)?;
+        manifest.register = Some(register.id());
+        let round = Arc::new(Round::new(manifest)?);
+        let proposals = [
+            (founding_keys, Document::Register(register.into())),
+            (keys, Document::Round(round.clone())),
+        ]
+        .map(|(keys, document)| {
+            (SignedTerms::of(federation, keys, &document, &bodies.organiser), document)
+        });
+        Ok(Proposed { round, proposals })
     }
 
     /// Gives a node the proposal as its port would, and approves it.
@@ -303,7 +321,7 @@ impl<'a> Organiser<'a> {
         &self,
         bodies: &Bodies,
         node: usize,
-        Proposed { round, proposal }: &Proposed,
+        Proposed { round, proposals }: &Proposed,
         options: &NodeOptions,
     ) -> Result<()> {
         if !options.any_witnesses {
@@ -311,10 +329,10 @@ impl<'a> Organiser<'a> {
             round.check_witnesses().context(hint)?;
         }
         let folder = folder(&bodies.dir, node);
-        let stored = folder.store_proposal(proposal, unix_ms())?;
-        folder.store_files(round.id(), &round.manifest().to_bytes(), &self.roll[..])?;
-        folder.approve(round.id(), unix_ms())?;
-        stored.set_moderation(&Moderation { show: true, ..<_>::default() })?;
+        for (proposal, document) in proposals {
+            folder.adopt(proposal, document, &self.roll, unix_ms())?;
+        }
+        folder.round(round.id()).set_moderation(&Moderation { show: true, ..<_>::default() })?;
         Ok(())
     }
 }

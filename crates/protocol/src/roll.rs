@@ -39,17 +39,39 @@ impl RollStore for NoKeys {
 impl Roll {
     /// The length of a round's `roll.bin`.
     pub fn file_len(round: &Round) -> u64 {
-        KEY_LEN as u64 * u64::from(round.manifest().members) * round.issuer_count() as u64
+        Self::len_for(round.manifest().members, round.issuer_count())
     }
 
     /// Checks `roll.bin` against the manifest. Plain bytes are a store that keeps it in memory.
     pub fn new(round: &Round, store: impl RollStore + 'static) -> Result<Self, WrongRoll> {
-        let (manifest, len) = (round.manifest(), Self::file_len(round));
-        if store.name() == (manifest.roll, len) {
-            Ok(Self { store: Arc::new(store), len, members: manifest.members })
-        } else {
-            Err(WrongRoll)
+        let manifest = round.manifest();
+        Self::checked(store, manifest.roll, manifest.members, round.issuer_count())
+    }
+
+    /// Checks `roll.bin` against a register.
+    pub fn of_register(
+        register: &crate::register::Register,
+        store: impl RollStore + 'static,
+    ) -> Result<Self, WrongRoll> {
+        let file = register.file();
+        Self::checked(store, file.roll, file.members, file.issuing.issuers.len())
+    }
+
+    fn checked(
+        store: impl RollStore + 'static,
+        digest: Digest,
+        members: u32,
+        issuers: usize,
+    ) -> Result<Self, WrongRoll> {
+        let len = Self::len_for(members, issuers);
+        if store.name() != (digest, len) {
+            return Err(WrongRoll);
         }
+        Ok(Self { store: Arc::new(store), len, members })
+    }
+
+    pub(crate) fn len_for(members: u32, issuers: usize) -> u64 {
+        KEY_LEN as u64 * u64::from(members) * issuers as u64
     }
 
     /// The same roll with no memory behind it. Every read of it fails.

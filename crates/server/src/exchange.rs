@@ -1,7 +1,7 @@
 //! How proposals and one-time keys get around: the organiser uploads a proposal to each node that it can reach,
 //! and nodes ask each other for what they have missed.
 //!
-//! A proposal travels as its length, its JSON, the manifest and the roll. The signed JSON is checked before any
+//! A proposal travels as its length, its JSON, its file, and a register's roll. The signed JSON is checked before any
 //! more is read, and gives the lengths of the rest. Nodes ask on the port for blobs, with a pass.
 //!
 //! That port is plain HTTP, and a node destroys secrets when its peers say that a key is retired. So news travels behind its
@@ -27,7 +27,7 @@ use hex::FromHex;
 use parmix_crypto::{Digest, RoundId, sign::Signature};
 use parmix_protocol::{
     chain::NodeId,
-    federation::{MAX_PROPOSAL_BYTES, OneTimeKey, RoundProposal, Terms, upload_digest},
+    federation::{Kind, MAX_PROPOSAL_BYTES, OneTimeKey, SignedTerms, Terms, upload_digest},
 };
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -75,14 +75,14 @@ pub(crate) struct Exchange {
     /// The rounds whose keys each peer called retired, in its last news.
     retired_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RoundId>>>,
     /// Why each proposal that the log has told of was refused. Peers offer it again with every news.
-    refusals: parking_lot::Mutex<BTreeMap<RoundId, String>>,
+    refusals: parking_lot::Mutex<BTreeMap<Digest, String>>,
 }
 
 /// What a node tells a peer that asks.
 #[derive(Serialize, Deserialize)]
 struct News {
     box_keys: Vec<OneTimeKey>,
-    proposals: Vec<RoundId>,
+    proposals: Vec<Digest>,
     /// Those of them whose boards have retired the key.
     #[serde(default)]
     retired: BTreeSet<RoundId>,
@@ -128,17 +128,17 @@ impl Exchange {
     }
 
     /// Whether the organiser has signed this upload to this node.
-    pub(crate) fn is_organisers(&self, round: RoundId, headers: &HeaderMap) -> bool {
+    pub(crate) fn is_organisers(&self, id: Digest, headers: &HeaderMap) -> bool {
         let Membership { federation, key, .. } = &self.membership;
         let pass = headers.get(PASS_HEADER).and_then(|pass| FromHex::from_hex(pass).ok());
-        let signed = upload_digest(round, key.public());
+        let signed = upload_digest(id, key.public());
         pass.is_some_and(|pass| federation.organiser.verify(&signed.0, &Signature(pass)).is_ok())
     }
 
-    /// Reads the proposal of round `id`, and stores as much of it as this node lacks.
+    /// Reads the proposal `id`, and stores as much of it as this node lacks.
     pub(crate) async fn receive(
         self: &Arc<Self>,
-        id: RoundId,
+        id: Digest,
         source: &mut (impl AsyncRead + Unpin),
     ) -> Result<RoundState, NotStored> {
         let outcome = self.store(id, source).await;
@@ -155,10 +155,10 @@ impl Exchange {
         outcome
     }
 
-    fn log_refusal(&self, id: RoundId, why: String) {
+    fn log_refusal(&self, id: Digest, why: String) {
         let mut refusals = self.refusals.lock();
         if refusals.get(&id) != Some(&why) {
-            tracing::warn!("the proposal of round {id:.12} is refused: {why}");
+            tracing::warn!("the proposal {id:.12} is refused: {why}");
             if refusals.len() >= MOST_AT_A_TIME {
                 refusals.clear();
             }
@@ -177,14 +177,14 @@ impl Exchange {
 
     async fn store(
         self: &Arc<Self>,
-        id: RoundId,
+        id: Digest,
         source: &mut (impl AsyncRead + Unpin),
     ) -> Result<RoundState, NotStored> {
         let len = timeout(PATIENCE, source.read_u32_le()).await.map_err(io::Error::from)??;
         let json = read(source, (len as usize).min(MAX_PROPOSAL_BYTES) as u64).await?;
-        let proposal: RoundProposal = serde_json::from_slice(&json).map_err(io::Error::from)?;
-        let Terms { round, manifest_bytes, roll_bytes, .. } = proposal.terms;
-        if round != id {
+        let proposal: SignedTerms = serde_json::from_slice(&json).map_err(io::Error::from)?;
+        let Terms { id: proposed, kind, file_bytes, roll_bytes, .. } = proposal.terms;
+        if proposed != id {
             return Err(io::Error::other("it is another round's").into());
         }
         let store = move |it: &Self| {
@@ -195,16 +195,17 @@ impl Exchange {
             (self.blocking(store.clone()).await??, self.receiving.acquire().await);
         if folder.state() == RoundState::Fetching {
             // The roll is received into one file, and copied from there.
-            let needed = manifest_bytes + 2 * roll_bytes + SPARE_DISK_BYTES;
+            let needed = file_bytes + 2 * roll_bytes + SPARE_DISK_BYTES;
             if free_bytes(self.folder.path())? < needed {
                 return Err(NotStored::DiskFull);
             }
-            let manifest = read(source, manifest_bytes).await?;
+            let file = read(source, file_bytes).await?;
             let roll = spool(source, roll_bytes, folder.path()).await?;
-            self.blocking(move |it| it.folder.store_files(id, &manifest, roll)).await??;
+            let item = folder.clone();
+            self.blocking(move |it| it.folder.store_files(&item, &file, roll)).await??;
             self.blocking(store).await??;
-            if folder.state() == RoundState::Proposed {
-                tracing::info!("round {id:.12} is proposed; `parmix approve` shows it");
+            if folder.state() == RoundState::Proposed && kind != Kind::Register {
+                tracing::info!("{} {id:.12} is proposed; `parmix approve` shows it", kind.noun());
             }
         }
         Ok(folder.state())
@@ -266,7 +267,7 @@ impl Exchange {
     pub(crate) fn news(&self, asker: NodeId, nonce: Digest) -> Result<Vec<u8>, FolderError> {
         let proposals = self.folder.recent_proposals(self.clock.now_ms())?;
         let is_retired = |id: &RoundId| self.folder.round(*id).is_key_retired();
-        let retired = proposals.iter().copied().filter(is_retired).collect();
+        let retired = proposals.iter().copied().map(RoundId).filter(is_retired).collect();
         let news = News { box_keys: self.folder.unused_keys()?, proposals, retired };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
@@ -335,7 +336,7 @@ impl Exchange {
         peer: NodeId,
         nonce: Digest,
         source: impl AsyncRead + Unpin,
-    ) -> io::Result<BTreeSet<RoundId>> {
+    ) -> io::Result<Vec<Digest>> {
         let mut answer = Vec::new();
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
@@ -347,11 +348,19 @@ impl Exchange {
                 // They are only a copy, and are tried again with the next news.
                 let _ = it.folder.keep_peers_keys(node.key, box_keys);
             }
-            let lacks = |id: &RoundId| {
-                let round = it.folder.round(*id);
-                round.state() == RoundState::Fetching || round.proposal().is_none()
+            let lacks = |id: &Digest| {
+                it.folder.find_item(*id).is_none_or(|item| {
+                    item.state() == RoundState::Fetching || item.proposal().is_none()
+                })
             };
-            proposals.into_iter().filter(lacks).take(MOST_AT_A_TIME).collect()
+            // The order stays, since a round needs its register first.
+            let mut seen = BTreeSet::new();
+            proposals
+                .into_iter()
+                .filter(|id| seen.insert(*id))
+                .filter(lacks)
+                .take(MOST_AT_A_TIME)
+                .collect()
         })
         .await
     }
@@ -408,19 +417,21 @@ async fn news(
     news.await.ok().flatten().ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }
 
-/// A node that lacks the manifest and the roll sends the proposal alone. That is enough for the peer to erase the
+/// A node that lacks the files sends the proposal alone. That is enough for the peer to erase the
 /// key that it takes.
 async fn proposal(
     State(exchange): State<Arc<Exchange>>,
-    Path(id): Path<RoundId>,
+    Path(id): Path<Digest>,
     headers: HeaderMap,
 ) -> Result<Body, StatusCode> {
     let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
     let permit = exchange.serving.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    let round = exchange.folder.round(id);
-    let paths = [round.manifest_file(), round.roll_file()];
-    let proposal = exchange.blocking(move |_| round.proposal()).await.ok().flatten();
-    let head = Bytes::from(proposal.ok_or(StatusCode::NOT_FOUND)?.framed());
+    let found = exchange.blocking(move |it| {
+        let item = it.folder.find_item(id)?;
+        Some((item.proposal()?, item.proposed_files()))
+    });
+    let (proposal, paths) = found.await.ok().flatten().ok_or(StatusCode::NOT_FOUND)?;
+    let head = Bytes::from(proposal.framed());
     let files = stream::iter(paths).filter_map(async |path| File::open(path).await.ok());
     let files = files.flat_map(|file| ReaderStream::with_capacity(file, 1 << 18));
     Ok(Body::from_stream(stream::iter([Ok(head)]).chain(files).inspect(move |_| {

@@ -194,7 +194,10 @@ fn secrets(folder: &RoundFolder, node: &Joined) -> Finding {
 
 /// A node without its journal votes only once its peers have shown that this is safe.
 async fn journal(folder: &RoundFolder, node: &Joined, client: &Client) -> Result<Finding> {
-    if folder.has_journal()? {
+    let Some(register) = folder.register() else {
+        return Ok((Grade::Ok, "a round of version 3 is only served, and needs none".into()));
+    };
+    if register.has_journal()? {
         return Ok((Grade::Ok, "the node has the record of its own votes".into()));
     }
     let probes = node.round.nodes().map(|id| timeout(WAIT, client.status(id)));
@@ -349,11 +352,10 @@ async fn clock(node: &Joined, client: &Client) -> Finding {
 
 /// All rounds share one disk, so it must also have room for each other round that is approved and has not ended.
 async fn space(host: &Folder, folder: &RoundFolder) -> Result<Finding> {
-    let replaced = folder.proposal().map(|it| host.replaced_by(&it.terms)).transpose()?;
     let mut beside = 0;
     for other in host.rounds()? {
-        let is_replaced = replaced.iter().flatten().any(|old| old.id() == other.id());
-        if other.id() != folder.id() && other.state() == RoundState::Approved && !is_replaced {
+        let is_corrected = host.is_corrected(other.digest())?;
+        if other.id() != folder.id() && other.state() == RoundState::Approved && !is_corrected {
             // A round that cannot be read fails its own check.
             beside += still_needed(&other).await.map_or(0, |(bytes, _)| bytes);
         }

@@ -14,7 +14,7 @@ use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Stage, chain::Extent, federation::Terms, manifest::VERSION};
 use parmix_server::{
     check_time,
-    folder::{Folder, FolderError, RoundFolder, RoundState},
+    folder::{FolderError, RoundFolder, RoundState},
     is_real, unix_ms,
 };
 use serde_json::{Value, json};
@@ -78,8 +78,7 @@ pub async fn list(args: &List) -> Result<ExitCode> {
     folder.membership()?;
     let mut rounds = folder.rounds()?;
     rounds.retain(|round| round.state() != RoundState::Removed);
-    rounds.sort_by_cached_key(|round| round.proposal().map(|it| it.terms.latest_cutoff_ms));
-    let replaced = folder.replaced_rounds()?;
+    rounds.sort_by_cached_key(|round| round.proposal().map(|it| it.terms.until_ms));
     for (round, stage) in rounds.iter().zip(join_all(rounds.iter().map(stage)).await) {
         let state = round.state();
         let is_overdue = round.manifest().is_ok_and(|it| {
@@ -95,14 +94,9 @@ pub async fn list(args: &List) -> Result<ExitCode> {
             "secret_gone": round.is_secret_gone(),
             "secret_overdue": is_overdue,
         });
-        let is_corrected = state == RoundState::Proposed && folder.is_corrected(round.id())?;
-        let name = if is_corrected {
-            "corrected".to_owned()
-        } else if !round.is_retired() && replaced.contains(&round.id()) {
-            "replaced".to_owned()
-        } else {
-            format!("{state:?}").to_lowercase()
-        };
+        let is_corrected = state == RoundState::Proposed && folder.is_corrected(round.digest())?;
+        let name =
+            if is_corrected { "corrected".to_owned() } else { format!("{state:?}").to_lowercase() };
         let words = match (is_over(round, stage), stage) {
             (Some(how), _) => format!("{how}: remove it"),
             (None, Some(stage)) => format!("{name}, {}", standing(stage)),
@@ -155,10 +149,10 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         );
         return args.output.done(json!({"approved": id}), words);
     }
-    let stands = |it: &RoundFolder| !folder.is_corrected(it.id()).unwrap_or(false);
+    let stands = |it: &RoundFolder| !folder.is_corrected(it.digest()).unwrap_or(false);
     let proposed = args.round.find_rather(&[RoundState::Proposed], stands)?;
     let (id, round) = (proposed.id(), proposed.manifest()?);
-    if folder.is_corrected(id)? {
+    if folder.is_corrected(id.0)? {
         // The other bodies may have turned the correction down.
         ensure!(
             has_a_key(&proposed)?,
@@ -172,9 +166,8 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         check_time(&folder.settings()?).context("nothing was approved")?;
     }
     let terms = proposed.proposal().context("its proposal is missing; let the node run")?.terms;
-    refuse_to_replace_a_used_round(&folder, &terms)?;
     let lacks_secret = !folder.identity()?.witness && !proposed.has_secret();
-    explain::show(&round, args.output, &notes(&folder, &round, &terms, lacks_secret)?)?;
+    explain::show(&round, args.output, &notes(&round, &terms, lacks_secret)?)?;
     if is_over(&proposed, source::block_on(async { Ok(stage(&proposed).await) })?).is_some() {
         eprintln!(
             "\nTHIS ROUND IS OVER, the other nodes say. It needs no approval: drop it with \
@@ -193,34 +186,13 @@ pub fn approve(args: &Approve) -> Result<ExitCode> {
         Err(FolderError::NoSecret) => (Value::Null, NO_BACKUP.to_owned()),
         written => backup::describe(&written?),
     };
-    let removed = folder.approve(id, unix_ms())?;
+    folder.approve(id.0, unix_ms())?;
     let mut words = format!("\nApproved round {id:.12}. ");
     words += match folder.lock() {
         Ok(_) => "The node is NOT running: start it.",
         Err(_) => "The node starts it now.",
     };
-    for old in &removed {
-        words += &format!("\nRound {old:.12} is removed. Destroy the paper with its key.");
-    }
-    args.output.done(
-        json!({"approved": id, "removed": removed, "backup": backup}),
-        format!("{words}\n\n{keep}"),
-    )
-}
-
-/// Ballots and changes to the roll show that a round has letters. Its correction would give the vote a second result.
-fn refuse_to_replace_a_used_round(folder: &Folder, terms: &Terms) -> Result<()> {
-    for old in folder.replaced_by(terms)? {
-        if let Ok(round) = old.manifest() {
-            ensure!(
-                !crate::organiser::propose::is_used(round)?,
-                "this proposal replaces round {:.12}, whose letters are in use. Do not approve it, and tell the \
-                 organiser: a round with letters can only be aborted, and held again as a new vote",
-                old.id()
-            );
-        }
-    }
-    Ok(())
+    args.output.done(json!({"approved": id, "backup": backup}), format!("{words}\n\n{keep}"))
 }
 
 /// Whether some node proves that enough bodies have approved the round for it to get its key.
@@ -232,7 +204,7 @@ fn has_a_key(folder: &RoundFolder) -> Result<bool> {
 }
 
 /// What the manifest does not show.
-fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> Result<String> {
+fn notes(round: &Round, terms: &Terms, lacks_secret: bool) -> Result<String> {
     let mut notes =
         "\nThe proposal\n  Your federation's organiser signed it. Its nodes are the federation's, \
                      each with a one-time key that it signed itself.\n"
@@ -247,18 +219,6 @@ fn notes(folder: &Folder, round: &Round, terms: &Terms, lacks_secret: bool) -> R
     if lacks_secret {
         notes += "  This node lacks its secret for the round, so it could neither mix nor decrypt.\n  If you have a backup of this round, restore that instead. If the round has not \
                   opened, ask for a new proposal.\n";
-    }
-    for old in folder.replaced_by(terms)? {
-        notes += &format!("  It replaces round {:.12}", old.id());
-        let is_blank =
-            old.manifest().is_ok_and(|it| unix_ms() < it.manifest().times.blank_until_ms());
-        notes += if old.is_retired() {
-            ".\n"
-        } else if is_blank || !old.was_approved()? {
-            ", which approving this one removes.\n"
-        } else {
-            ", whose letters may be in use by now.\n"
-        };
     }
     Ok(notes)
 }

@@ -23,7 +23,7 @@ use parmix_crypto::{
     sign::{SigningKey, VerifyingKey},
 };
 use parmix_protocol::{
-    federation::{Federation, Identity, OneTimeKey, RoundKeys, RoundProposal, Terms},
+    federation::{Federation, Identity, OneTimeKey, RoundKeys, SignedTerms, Terms},
     manifest::witnesses_fit,
 };
 use parmix_server::{
@@ -268,17 +268,15 @@ impl Office {
         let ask = || block_on(async { Ok(client.offered_keys().await) });
         let answers = ask()?;
         let Some(terms) = self.holds_the_stock(&answers)? else { return Ok(answers) };
-        let corrects = terms.replaces.map(|old| format!(", which corrects round {old:.12}"));
         if !confirm(&format!(
             "Proposals that reached no node have taken the nodes' one-time keys. The nodes offer new ones once they \
-             hear of one.\nShall they be told of round {:.12}{}? Nobody can approve it unless you propose it again.",
-            terms.round,
-            corrects.unwrap_or_default()
+             hear of one.\nShall they be told of proposal {:.12}? Nobody can approve it unless you propose it again.",
+            terms.id
         ))? {
             return Ok(answers);
         }
         let (key, began) = (self.key()?, Instant::now());
-        let proposal = RoundProposal::new(terms, &key);
+        let proposal = SignedTerms::new(terms, &key);
         block_on(async {
             client.mention(&proposal, &key).await;
             Ok(())

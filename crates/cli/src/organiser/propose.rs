@@ -13,7 +13,7 @@ use parmix_client::{Client, FederationClient, NodeError, Options, printable};
 use parmix_crypto::{RoundId, sign::VerifyingKey};
 use parmix_protocol::{
     IssuerId, Roll, Round,
-    federation::{RoundProposal, Terms},
+    federation::{SignedTerms, Terms},
     store::RollStore,
 };
 use parmix_server::unix_ms;
@@ -284,10 +284,9 @@ fn ask_about_new_round(
     let round = build(plan, office, &proposed)?;
     // Mistakes in these would otherwise show only after every body has approved.
     Roll::new(&round, files::open_roll(Path::new(ROLL_FILE))?)?;
-    let mut terms = Terms::of(&office.federation, proposed.keys.clone(), &round);
-    terms.replaces = replaces.map(|old| office.last_not_refused(old)).transpose()?;
-    terms.check(&office.federation)?;
-    terms.check_manifest(&office.federation, &round)?;
+    let document =
+        parmix_protocol::federation::Document::Round(build(plan, office, &proposed)?.into());
+    let terms = Terms::of(&office.federation, proposed.keys.clone(), &document, None);
     proposed.terms = Some(terms);
     plan.hosts(round.manifest())?;
     let mut notes = pages::warnings(
@@ -328,9 +327,8 @@ async fn send(office: &Office, round: &Round, output: Output) -> Result<ExitCode
     let (id, federation, key) = (round.id(), &office.federation, office.key()?);
     let terms = office.proposed(id)?.terms.context("an older version proposed this round")?;
     let roll = Roll::new(round, files::open_roll(Path::new(ROLL_FILE))?)?;
-    let proposal = RoundProposal::new(terms, &key);
+    let proposal = SignedTerms::new(terms, &key);
     proposal.check(federation)?;
-    proposal.terms.check_manifest(federation, round)?;
 
     let (client, manifest) = (FederationClient::new(federation)?, round.manifest().to_bytes());
     // Nodes find the rounds to drop by following the corrections back, so they must have heard of each one.
@@ -338,10 +336,10 @@ async fn send(office: &Office, round: &Round, output: Output) -> Result<ExitCode
         if let Proposed { reception: Reception::Unknown, terms: Some(terms), .. } =
             office.proposed(old)?
         {
-            client.mention(&RoundProposal::new(terms, &key), &key).await;
+            client.mention(&SignedTerms::new(terms, &key), &key).await;
         }
     }
-    let mut answers = pin!(client.propose(&proposal, &manifest, &roll, &key));
+    let mut answers = pin!(client.propose(&proposal, &manifest, Some(&roll), &key));
     let (mut holders, mut approvals, mut refusals) = (0, 0, 0);
     while let Some((node, answer)) = answers.next().await {
         holders += usize::from(matches!(answer, Ok(RoundState::Proposed | RoundState::Approved)));

@@ -14,10 +14,10 @@ use crate::{encode::encode, manifest::NodeInfo};
 /// How long a node keeps a one-time key that no round has taken.
 pub const KEY_LIFE_MS: u64 = 360 * 24 * 3_600_000;
 
-/// A box key that a node offers for any one round.
+/// A box key that a node offers for any one round, or for founding one register.
 ///
 /// Witnesses have them too, although nothing is encrypted to theirs. A node that finds an unused key of its
-/// own in a round knows that it has never voted in that round.
+/// own in a register's proposal knows that it has never voted on that board.
 #[derive(
     Clone,
     Copy,

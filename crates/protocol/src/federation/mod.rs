@@ -3,14 +3,18 @@
 //! Nothing here enters the record. It is how a node knows that a manifest comes from its organiser, and
 //! lists the bodies that it agreed to work with, each under a box key of that body's own.
 
+mod document;
 mod keys;
 mod proposal;
 
 use std::collections::BTreeSet;
 
+pub use document::{Document, Kind};
 pub use keys::{KEY_LIFE_MS, OneTimeKey, RoundKeys};
 use parmix_crypto::{Digest, sign::VerifyingKey};
-pub use proposal::{BadProposal, MAX_PROPOSAL_BYTES, RoundProposal, Terms, upload_digest};
+pub use proposal::{
+    BadProposal, MAX_PROPOSAL_BYTES, OnRegister, SignedTerms, Terms, upload_digest,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{

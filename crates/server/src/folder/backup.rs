@@ -1,5 +1,5 @@
 //! What a backup holds: the node's identity and settings, and at most one round's secret. It never holds an
-//! unused one-time key or a journal.
+//! unused one-time key, a journal, or any secret of a series.
 
 use std::{fs, path::PathBuf};
 
@@ -21,8 +21,9 @@ use super::{
     files::{
         Lock, Seed, destroy_seed, list, read_if_there, read_seed, unless_missing, write, write_json,
     },
+    item::{APPROVED, REMOVED},
     one_time_keys::box_key,
-    round::{APPROVED, RoundFolder},
+    round::RoundFolder,
 };
 use crate::durable::{UNFINISHED, create_dir_durably, sync_parent, write_secret};
 
@@ -95,8 +96,8 @@ impl Folder {
     /// Puts a backup into a new folder, or adds its round to a folder that was restored from another backup
     /// of the same node. There it also replaces a secret that is damaged.
     ///
-    /// The round gets no journal, so the node knows that it may have voted in it. Once it runs, it fetches the
-    /// manifest and the roll from its peers, and makes new one-time keys.
+    /// The round's register gets no journal, so the node knows that it may have voted there. Once it runs, it fetches the
+    /// register, the manifest and the roll from its peers, and makes new one-time keys.
     pub fn restore(&self, backup: &Backup, key: &BackupKey) -> Result<(), FolderError> {
         let contents = Contents::open(backup, key)?;
         let mut damaged = Vec::new();
@@ -133,10 +134,20 @@ impl Folder {
         let Some(round) = backup.label.round.map(|id| self.round(id)) else { return Ok(()) };
         // A node that is restored without this backup drops the round as a stale proposal, though it may be live.
         round.reinstate()?;
-        // The backup shows that the round was approved. If this disk says otherwise it is an old one, and its
-        // empty journal is false.
-        if !round.try_has(APPROVED)? {
-            unless_missing(fs::remove_dir_all(round.journal_dir())).at(round.path())?;
+        // The backup shows that the round was approved. If this disk says otherwise it is an old one, and so is its
+        // journal, unless the node has begun that afresh since.
+        match round.register() {
+            Some(register) if !round.try_has(APPROVED)? && !register.has_lost_journal()? => {
+                create_dir_durably(register.path()).at(register.path())?;
+                let _stopped = Lock::try_on(register.path())?;
+                unless_missing(fs::remove_dir_all(register.journal_dir())).at(register.path())?;
+                register.unmark(&[REMOVED])?;
+                register.mark(APPROVED)?;
+            }
+            Some(_) => {}
+            // A disk from before the proposal holds the register's founding key, as if the node had never voted.
+            None if !round.try_has(APPROVED)? => self.destroy_unused_keys()?,
+            None => {}
         }
         create_private_dir(&round.secrets_dir())?;
         if damaged.contains(&round.secret_file()) {
@@ -240,7 +251,11 @@ impl Folder {
 impl RoundFolder {
     /// The round's secret, which must be the one that the manifest lists for the node `own_key`. A witness has none.
     fn checked_secret(&self, own_key: VerifyingKey) -> Result<Option<Seed>, FolderError> {
-        let Some(listed) = listed(&self.manifest()?, own_key)? else { return Ok(None) };
+        let round = self.manifest()?;
+        if round.manifest().series.is_some() {
+            return Err(FolderError::SeriesSecret);
+        }
+        let Some(listed) = listed(&round, own_key)? else { return Ok(None) };
         let secret = read_seed(&self.secret_file())?.ok_or(FolderError::NoSecret)?;
         if box_key(&secret) != listed {
             return Err(FolderError::Damaged(self.secret_file()));

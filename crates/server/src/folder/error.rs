@@ -9,8 +9,8 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     WrongRoll,
     chain::NodeId,
-    federation::{BadFederation, BadProposal},
-    manifest::ManifestError,
+    federation::{BadFederation, BadProposal, Kind},
+    register::RegisterError,
 };
 
 /// Why a command cannot use a node's folder.
@@ -63,11 +63,12 @@ pub enum FolderError {
          upgrade and propose it again, and decline it with `parmix retire --round {0:.12} --remove`"
     )]
     OldVersion(RoundId),
+    #[error("this node lacks register {0:.12}; it gets that from the organiser or its peers")]
+    NoRegister(Digest),
     #[error(
-        "this node runs round {0:.12} of the same vote, whose letters may be in use, so nothing was approved. Only if that \
-         round was aborted, or has never started, remove it with `parmix retire --round {0:.12} --remove`, and approve again"
+        "a chair called this round, and no backup may outlast it; the other servers can finish it without this one"
     )]
-    OtherRoundOfVote(RoundId),
+    SeriesSecret,
     #[error("this backup's round is retired here, and stays so; destroy the backup's key")]
     RetiredBackup,
     #[error(
@@ -99,16 +100,19 @@ pub enum FolderError {
         "the federation changes this node's name, role or addresses; do not join, and tell the organiser"
     )]
     Misdescribed,
-    #[error("round {0:.12} is not retired; a node changes its federation only between rounds")]
-    Unretired(RoundId),
-    #[error("round {0:.12} is not approved on this node")]
-    NotApproved(RoundId),
-    #[error("the proposal is for a round that is over, or has been replaced")]
+    #[error(
+        "{what} {1:.12} is not retired; a node changes its federation only between rounds",
+        what = if *.0 == Kind::Round { "round" } else { "a series on register" }
+    )]
+    Unretired(Kind, Digest),
+    #[error("{0:.12} is not approved on this node")]
+    NotApproved(Digest),
+    #[error("the proposal is for a round that is over, or has been withdrawn")]
     Stale,
-    #[error("round {1:.12} has taken the same one-time key of {0:?}; make the manifest again")]
-    KeyTaken(String, RoundId),
+    #[error("proposal {1:.12} has taken the same one-time key of {0:?}; make the manifest again")]
+    KeyTaken(String, Digest),
     #[error("round {0:.12} has the same address; make the manifest again")]
-    AddressTaken(RoundId),
+    AddressTaken(Digest),
     #[error(
         "too many proposals wait for this node's approval; replace one, or ask its operator to remove one"
     )]
@@ -120,7 +124,7 @@ pub enum FolderError {
     #[error(transparent)]
     Proposal(#[from] BadProposal),
     #[error(transparent)]
-    Manifest(#[from] ManifestError),
+    Document(#[from] RegisterError),
     #[error(transparent)]
     Roll(#[from] WrongRoll),
     #[error(transparent)]

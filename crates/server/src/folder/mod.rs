@@ -1,4 +1,4 @@
-//! A node's folder: its lasting identity, and a folder for each round.
+//! A node's folder: its lasting identity, and a folder for each register, round and series.
 //!
 //! | path | what | if lost |
 //! |---|---|---|
@@ -9,12 +9,15 @@
 //! | `peers-keys.json` | the one-time keys that other nodes offer | fetched again |
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |
+//! | `registers/ID/` | a [`RegisterFolder`] | see there |
+//! | `series/ID/` | an [`ItemFolder`] | see there |
 //! | `rounds/ID/` | a [`RoundFolder`] | see there |
 
 mod backup;
 mod encrypted;
 mod error;
 mod files;
+mod item;
 mod moderation;
 mod one_time_keys;
 mod proposals;
@@ -35,13 +38,15 @@ pub use encrypted::{Backup, BackupKey, Label};
 pub use error::FolderError;
 pub use files::Lock;
 pub(crate) use files::random_seed;
+pub use item::ItemFolder;
 pub use moderation::Moderation;
 pub(crate) use moderation::ModerationStamp;
 pub use parmix_api::RoundState;
 use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{
     chain::NodeId,
-    federation::{Federation, Identity, OneTimeKey},
+    federation::{Federation, Identity, Kind, OneTimeKey},
+    manifest::NodeInfo,
 };
 pub use register::{OpenedRegister, RegisterFolder};
 pub use round::{Joined, Opened, RoundFolder};
@@ -156,16 +161,20 @@ impl Folder {
         let earlier = read_if_there(&self.federation_file())?;
         if let Some(earlier) = earlier.filter(|bytes| *bytes != federation.to_bytes()) {
             self.check_peers(Federation::parse(&earlier).ok().as_ref(), federation)?;
-            let (mut proposals, replaced) = (Vec::new(), self.replaced_rounds()?);
-            for round in self.rounds()? {
-                let is_left_over = !round.is_retired() && replaced.contains(&round.id());
-                if is_left_over || !round.was_approved()? {
-                    proposals.push(round);
-                } else if !round.is_retired() {
-                    return Err(FolderError::Unretired(round.id()));
+            let mut proposals = Vec::new();
+            for item in self.items()? {
+                // A register goes on serving its records. It holds secrets only while a series is under way.
+                let is_under_way = match item.kind() {
+                    Kind::Round => !item.is_retired(),
+                    Kind::Register | Kind::Series => !item.is_secret_gone(),
+                };
+                if !item.was_approved()? {
+                    proposals.push(item);
+                } else if is_under_way {
+                    return Err(FolderError::Unretired(item.kind(), item.digest()));
                 }
             }
-            proposals.iter().try_for_each(RoundFolder::remove)?;
+            proposals.iter().try_for_each(ItemFolder::remove)?;
         }
         write(&self.federation_file(), &federation.to_bytes()).map(|()| me)
     }
@@ -210,6 +219,18 @@ impl Folder {
             .map_err(|error| self.bad_settings(error))
     }
 
+    /// The settings, with the peers numbered as among `nodes`.
+    fn settings_among<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a NodeInfo>,
+    ) -> Result<Settings, FolderError> {
+        let mut settings = self.settings()?;
+        if !settings.peers.is_empty() {
+            settings.renumber_peers(&self.membership()?.federation, nodes);
+        }
+        Ok(settings)
+    }
+
     /// They take effect at the node's next start.
     pub fn set_settings(&self, settings: &Settings) -> Result<(), FolderError> {
         let text = toml::to_string(settings).map_err(|error| self.bad_settings(error))?;
@@ -225,7 +246,7 @@ impl Folder {
     /// the operator's commands both do.
     fn lock_rounds(&self) -> Result<Lock, FolderError> {
         self.check_owner()?;
-        let dir = self.rounds_dir();
+        let dir = self.dir_of(Kind::Round);
         if !dir.is_dir() {
             create_dir_durably(&dir).at(&dir)?;
         }
@@ -284,10 +305,6 @@ impl Folder {
     fn backup_file(&self, round: Option<RoundId>) -> PathBuf {
         let name = round.map_or("identity".into(), |id| id.to_string());
         self.backups_dir().join(name + ".backup")
-    }
-
-    fn rounds_dir(&self) -> PathBuf {
-        self.0.join("rounds")
     }
 
     fn bad_settings(&self, error: impl ToString) -> FolderError {

@@ -20,9 +20,9 @@ use super::{
 };
 use crate::durable::write_secret;
 
-/// How many keys a node keeps ready that have half their life ahead. So many rounds can be proposed while it
-/// is away.
-const FRESH_KEYS: usize = 8;
+/// How many keys a node keeps ready that have half their life ahead. Half as many votes can be proposed while
+/// it is away, since a new register takes one too.
+const FRESH_KEYS: usize = 16;
 
 impl Folder {
     /// The keys that this node offers, those that last longest first.
@@ -44,6 +44,10 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn destroy_unused_keys(&self) -> Result<(), FolderError> {
+        list(&self.keys_dir())?.iter().try_for_each(|path| destroy_seed(path).map(drop))
     }
 
     /// Destroys the keys that are damaged, and makes new ones until there are enough.
@@ -120,7 +124,7 @@ pub(super) fn box_key(seed: &[u8; 32]) -> BoxKey {
     RoundSecret::from_bytes(*seed).box_key()
 }
 
-fn read_name(path: impl AsRef<std::path::Path>) -> Option<(u64, BoxKey)> {
+pub(super) fn read_name(path: impl AsRef<std::path::Path>) -> Option<(u64, BoxKey)> {
     let (expires_ms, key) = path.as_ref().file_name()?.to_str()?.split_once('-')?;
     Some((expires_ms.parse().ok()?, BoxKey(key.parse::<Digest>().ok()?.0)))
 }

@@ -3,61 +3,62 @@
 //! A round takes its one-time key as soon as the node hears of it, approved or not. The other servers may
 //! already have encrypted shares to that key, so it must be erased with the round.
 //!
-//! A *correction* is a proposal that `replaces` another. The organiser makes one only of a round without letters, so a
-//! replaced round gets no ballot. A node cannot check that, and so removes an approved round only while its board can
-//! hold neither a ballot nor a change to the roll.
+//! Approving a round or a series approves its register too, and leaves the acts that the node posts on that board.
+//! The board alone decides which round of a vote is in force.
 
 use std::{
-    collections::BTreeSet,
     fs,
     io::{self, Read},
     path::PathBuf,
 };
 
 use parmix_api::RoundState;
-use parmix_crypto::RoundId;
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    Roll, Round,
-    federation::{BadProposal, KEY_LIFE_MS, RoundProposal, Terms, round_name},
-    manifest::VERSION,
+    Roll,
+    federation::{
+        BadProposal, Document, KEY_LIFE_MS, Kind, OnRegister, SignedTerms, Terms, round_name,
+    },
+    register::{Act, TEXT_PART_BYTES},
 };
 use parmix_store::{Alarm, DiskRoll};
 
 use super::{
-    Folder, Membership, create_private_dir,
+    Folder, ItemFolder, Membership,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    round::{APPROVED, PROPOSAL, REMOVED, RoundFolder},
+    item::{APPROVED, PROPOSAL, REMOVED, RETIRED, ROLL},
 };
-use crate::durable::{Draft, create_dir_durably, move_durably};
+use crate::durable::{Draft, create_dir_durably};
 
-/// So long after its latest cutoff, a proposal is over. That only makes room: it costs no secret.
+/// So long after its last moment, a proposal is over. That only makes room: it costs no secret.
 const OVER_AFTER_MS: u64 = 7 * 24 * 3_600_000;
 /// The most proposals that wait for approval: not corrected, and with their cutoffs ahead.
 pub(super) const MOST_WAITING: usize = 8;
-/// The most unapproved proposals that keep a manifest and a roll, whether or not they still wait.
+/// The most unapproved proposals of one kind that keep their files, whether or not they still wait.
 pub(super) const MOST_HELD: usize = 8 * MOST_WAITING;
-/// The most proposals that are taken although they were never approved: of those that are over, and of the others.
+/// The most of one kind that are taken although they were never approved: of those that are over, and of the others.
 const MOST_UNAPPROVED: usize = 256;
 /// The most of both together. Every proposal is over in the end, so without this a stolen key could fill the disk.
 const MOST_REMEMBERED: usize = 4 * MOST_UNAPPROVED;
 
+type Known = [(ItemFolder, Terms)];
+
 impl Folder {
-    /// Checks a proposal and stores it, unless it is known already. Its round is then
-    /// [`Fetching`](RoundState::Fetching), or [`Removed`](RoundState::Removed) if its correction is approved, or it is over
-    /// and the node has no secret of it.
+    /// Checks a proposal and stores it, unless it is known already. It is then [`Fetching`](RoundState::Fetching), or
+    /// [`Removed`](RoundState::Removed) if it is over and the node has no secret of it.
     pub fn store_proposal(
         &self,
-        proposal: &RoundProposal,
+        proposal: &SignedTerms,
         now_ms: u64,
-    ) -> Result<RoundFolder, FolderError> {
+    ) -> Result<ItemFolder, FolderError> {
         let (membership, terms) = (self.membership()?, &proposal.terms);
         proposal.check(&membership.federation)?;
         let _lock = self.lock_rounds()?;
-        let round = self.round(terms.round);
-        if round.read_proposal()?.is_none() {
+        let item = self.item(terms.kind, terms.id);
+        if item.read_proposal()?.is_none() {
             // A restored round is approved before its proposal is here.
-            if !round.was_approved()? {
+            if !item.was_approved()? {
                 let room = self.check_room(&membership, terms, now_ms);
                 // The organiser will not take this key again, so it must make way for a new one.
                 if let (Err(FolderError::KeyTaken(..)), Some(unused)) =
@@ -67,146 +68,107 @@ impl Folder {
                 }
                 room?;
             }
-            create_dir_durably(round.path()).at(round.path())?;
-            write_json(&round.path().join(PROPOSAL), proposal)?;
+            // A register that was removed comes back, unapproved, for a new round.
+            if let Some(register) = terms.on.as_ref().map(|on| self.register(on.register))
+                && register.try_has(REMOVED)?
+                && (!is_over(terms, now_ms) || item.is_approved())
+            {
+                register.unmark(&[APPROVED, RETIRED, REMOVED])?;
+            }
+            create_dir_durably(item.path()).at(item.path())?;
+            write_json(&item.path().join(PROPOSAL), proposal)?;
         }
         let known = self.proposals()?;
-        // It may be the missing link between an approved correction and the rounds before it.
-        let mut concerned = known
-            .iter()
-            .filter(|(_, it)| it.round == terms.round || Some(it.round) == terms.replaces);
-        concerned
-            .try_for_each(|(round, it)| self.settle(&membership, round, it, &known, now_ms))?;
-        Ok(round)
+        for (item, stored) in known.iter().filter(|(known, _)| known.path() == item.path()) {
+            self.settle(&membership, item, stored, &known, now_ms)?;
+        }
+        Ok(item)
     }
 
-    /// Checks the manifest and the roll of a stored proposal, and stores them.
+    /// Checks the file of a stored proposal, and a register's roll, and stores them. A round or a series needs its
+    /// register to be here.
     pub fn store_files(
         &self,
-        id: RoundId,
-        manifest: &[u8],
+        item: &ItemFolder,
+        file: &[u8],
         mut roll: impl Read,
     ) -> Result<(), FolderError> {
-        let (folder, round) = (self.round(id), Round::parse(manifest)?);
-        // Once a round is approved, its id alone vouches for the manifest.
-        if !(folder.is_approved() && round.id() == id) {
-            self.check_proposed(&folder, &round)?;
+        let document = Document::parse(item.kind(), file)?;
+        self.check_proposed(item, &document)?;
+        let (path, mut draft) = (item.path().join(ROLL), None);
+        if let Document::Register(register) = &document {
+            // The roll may be larger than the memory, so it is checked in the file that will hold it.
+            let draft = draft.insert(Draft::beside(&path).at(&path)?);
+            io::copy(&mut roll, &mut draft.file()).at(&path)?;
+            Roll::of_register(register, DiskRoll::open(draft.path(), Alarm::default())?)?;
         }
-        // The roll may be larger than the memory, so it is checked in the file that will hold it.
-        let path = folder.roll_file();
-        let draft = Draft::beside(&path).at(&path)?;
-        io::copy(&mut roll, &mut draft.file()).at(&path)?;
-        Roll::new(&round, DiskRoll::open(draft.path(), Alarm::default())?)?;
         let _lock = self.lock_rounds()?;
-        if folder.state() == RoundState::Fetching {
-            draft.persist(&path).at(&path)?;
-            write(&folder.manifest_file(), manifest)?;
+        if item.state() == RoundState::Fetching {
+            draft.map_or(Ok(()), |draft| draft.persist(&path)).at(&path)?;
+            write(&item.document_file(), file)?;
         }
         Ok(())
     }
 
-    /// Has the node take part in a proposed round. The rounds that it replaces are removed, and so are their other corrections.
-    /// It is refused if the board of one that is approved could hold a change or a ballot by now: any two quorums share an
-    /// honest node, so only one round of a vote can then run. Returns the ids of the approved ones that are removed.
-    pub fn approve(&self, id: RoundId, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
-        let (membership, round) = (self.membership()?, self.round(id));
+    /// Stores a proposal with its files, as the node's port does. Only a register has a `roll`.
+    pub fn take_proposal(
+        &self,
+        proposal: &SignedTerms,
+        file: &[u8],
+        roll: impl Read,
+        now_ms: u64,
+    ) -> Result<ItemFolder, FolderError> {
+        self.store_files(&self.store_proposal(proposal, now_ms)?, file, roll)?;
+        self.store_proposal(proposal, now_ms)
+    }
+
+    /// Stores a proposal and approves it, for a rehearsal. A register comes before its rounds and series.
+    pub fn adopt(
+        &self,
+        proposal: &SignedTerms,
+        document: &Document,
+        roll: &[u8],
+        now_ms: u64,
+    ) -> Result<(), FolderError> {
+        self.take_proposal(proposal, &document.to_bytes(), roll, now_ms)?;
+        self.approve(document.id(), now_ms)
+    }
+
+    /// Has the node take part in a proposed round or series, and run its register. A register can be approved by itself too.
+    pub fn approve(&self, id: Digest, now_ms: u64) -> Result<(), FolderError> {
+        let membership = self.membership()?;
+        let item = self.find_item(id).ok_or(BadProposal::NotTheOrganisers)?;
         let _lock = self.lock_rounds()?;
-        let manifest = round.manifest()?;
-        let terms = self.check_proposed(&round, &manifest)?;
-        if manifest.manifest().version < VERSION && !round.was_approved()? {
-            return Err(FolderError::OldVersion(id));
-        }
-        let known = self.proposals()?;
-        self.settle(&membership, &round, &terms, &known, now_ms)?;
-        round.sync()?;
-        if round.is_retired() {
+        let terms = self.check_proposed(&item, &item.document()?)?;
+        self.settle(&membership, &item, &terms, &self.proposals()?, now_ms)?;
+        item.sync()?;
+        if item.is_retired() {
             return Err(FolderError::Stale);
         }
-        // The removals come first, since nobody runs `approve` again once the mark is there.
-        let (mut removed, others) = (Vec::new(), self.other_rounds_of_vote(&terms, &known)?);
-        for other in &others {
-            let is_blank =
-                other.manifest().is_ok_and(|it| now_ms < it.manifest().times.blank_until_ms());
-            if !is_blank && other.was_approved()? && !other.try_has(REMOVED)? {
-                return Err(FolderError::OtherRoundOfVote(other.id()));
-            }
-        }
-        let replaced = Vec::from_iter(self.replaced_by(&terms)?.iter().map(RoundFolder::id));
-        for old in others {
-            let must_go = replaced.contains(&old.id()) || old.was_approved()?;
-            if must_go && old.path().is_dir() && !old.is_retired() {
-                old.remove_locked()?;
-                removed.extend(old.is_approved().then(|| old.id()));
-            }
-        }
-        round.mark(APPROVED)?;
-        Ok(removed)
+        item.mark(APPROVED)?;
+        terms.on.map_or(Ok(()), |on| self.bring_to_board(&membership, &item, &on))
     }
 
-    /// The rounds that a chain of corrections joins to this one, in either direction.
-    fn other_rounds_of_vote(
-        &self,
-        terms: &Terms,
-        known: &[(RoundFolder, Terms)],
-    ) -> Result<Vec<RoundFolder>, FolderError> {
-        let first = self.replaced_by(terms)?.last().map_or(terms.round, RoundFolder::id);
-        let (mut to_visit, mut all) = (vec![first], BTreeSet::new());
-        while let Some(id) = to_visit.pop() {
-            if all.insert(id) {
-                to_visit.extend(corrections(id, known).map(RoundFolder::id));
-            }
-        }
-        all.remove(&terms.round);
-        Ok(all.into_iter().map(|id| self.round(id)).collect())
-    }
-
-    /// Whether the organiser has sent a correction of this round.
-    pub fn is_corrected(&self, id: RoundId) -> Result<bool, FolderError> {
-        Ok(corrections(id, &self.proposals()?).next().is_some())
+    /// Whether the organiser has sent a later proposal for the same vote. That only tells the operator which to read.
+    pub fn is_corrected(&self, id: Digest) -> Result<bool, FolderError> {
+        let known = self.proposals()?;
+        Ok(known.iter().any(|(_, terms)| terms.id == id && is_corrected(terms, &known)))
     }
 
     /// How many proposals wait for the operator: those that are not corrected, and have their cutoffs ahead.
     pub fn waiting_proposals(&self, now_ms: u64) -> Result<usize, FolderError> {
         let known = self.proposals()?;
-        let waits = |(round, terms): &&(RoundFolder, Terms)| {
-            round.state() == RoundState::Proposed
-                && corrections(round.id(), &known).next().is_none()
-                && round.may_be_wanted(terms, now_ms)
-        };
-        Ok(known.iter().filter(waits).count())
+        let is_whole = |(item, _): &&(ItemFolder, Terms)| item.state() == RoundState::Proposed;
+        Ok(known.iter().filter(is_whole).filter(|it| waits(it, &known, now_ms)).count())
     }
 
-    /// The rounds that an approved correction replaces, directly or through others.
-    pub fn replaced_rounds(&self) -> Result<BTreeSet<RoundId>, FolderError> {
-        let mut replaced = BTreeSet::new();
-        for round in self.rounds()?.iter().filter(|round| round.is_approved()) {
-            if let Some(proposal) = round.read_proposal()? {
-                replaced.extend(self.replaced_by(&proposal.terms)?.iter().map(RoundFolder::id));
-            }
-        }
-        Ok(replaced)
-    }
-
-    /// The rounds that a proposal replaces, the newest first. A correction may itself be corrected before anyone
-    /// has approved it, so this follows the chain to its end.
-    pub fn replaced_by(&self, terms: &Terms) -> Result<Vec<RoundFolder>, FolderError> {
-        let (mut chain, mut next) = (Vec::<RoundFolder>::new(), terms.replaces);
-        while let Some(id) = next {
-            if id == terms.round || chain.iter().any(|old| old.id() == id) {
-                break;
-            }
-            let old = self.round(id);
-            next = old.read_proposal()?.and_then(|proposal| proposal.terms.replaces);
-            chain.push(old);
-        }
-        Ok(chain)
-    }
-
-    /// The proposals that peers may still need to hear of. Older ones name only keys that have expired.
-    pub fn recent_proposals(&self, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
+    /// The proposals that peers may still need to hear of, registers first. Older ones name only keys that have expired.
+    pub fn recent_proposals(&self, now_ms: u64) -> Result<Vec<Digest>, FolderError> {
         let (federation, known) = (self.membership()?.federation.id(), self.proposals()?);
-        let is_recent = |terms: &Terms| terms.federation == federation && !is_old(terms, now_ms);
-        Ok(known.into_iter().map(|(_, terms)| terms).filter(is_recent).map(|it| it.round).collect())
+        let is_recent = |terms: &Terms| {
+            terms.federation == federation && !terms.is_of_version_3() && !is_old(terms, now_ms)
+        };
+        Ok(known.into_iter().map(|(_, terms)| terms).filter(is_recent).map(|it| it.id).collect())
     }
 
     /// Does what time has made due, and finishes what a crash cut short. Trouble with one round does not keep
@@ -214,36 +176,46 @@ impl Folder {
     pub fn tidy(&self, now_ms: u64) -> Result<(), FolderError> {
         let (membership, lock) = (self.membership()?, self.lock_rounds()?);
         let (known, mut outcome) = (self.proposals()?, Ok(()));
-        for (round, terms) in &known {
-            outcome = outcome.and(self.settle(&membership, round, terms, &known, now_ms));
-            let never_approved = round.was_approved().is_ok_and(|was| !was);
-            if round.is_retired() && never_approved && is_old(terms, now_ms) {
-                outcome = outcome.and(fs::remove_dir_all(round.path()).at(round.path()));
+        for (item, terms) in &known {
+            outcome = outcome.and(self.settle(&membership, item, terms, &known, now_ms));
+            let never_approved = || item.was_approved().is_ok_and(|was| !was);
+            if is_old(terms, now_ms) && item.is_retired() && never_approved() {
+                outcome = outcome.and(fs::remove_dir_all(item.path()).at(item.path()));
             }
         }
-        for round in self.rounds()? {
-            outcome = outcome.and(round.clear());
+        for item in self.items()? {
+            outcome = outcome.and(item.clear());
         }
         drop(lock);
         outcome.and(self.renew_keys(now_ms))
     }
 
-    fn proposals(&self) -> Result<Vec<(RoundFolder, Terms)>, FolderError> {
+    fn proposals(&self) -> Result<Vec<(ItemFolder, Terms)>, FolderError> {
         let mut proposals = Vec::new();
-        for round in self.rounds()? {
+        for item in self.items()? {
             // A read error must not hide a proposal, or a second one could take the same one-time keys.
-            if let Some(proposal) = round.read_proposal()? {
-                proposals.push((round, proposal.terms));
+            if let Some(proposal) = item.read_proposal()? {
+                proposals.push((item, proposal.terms));
             }
         }
         Ok(proposals)
     }
 
-    fn check_proposed(&self, folder: &RoundFolder, round: &Round) -> Result<Terms, FolderError> {
+    fn check_proposed(&self, item: &ItemFolder, document: &Document) -> Result<Terms, FolderError> {
         let federation = self.membership()?.federation;
-        let proposal = folder.proposal().ok_or(BadProposal::NotTheOrganisers)?;
+        let proposal = item.proposal().ok_or(BadProposal::NotTheOrganisers)?;
+        if proposal.terms.is_of_version_3() {
+            return Err(FolderError::OldVersion(RoundId(item.digest())));
+        }
         proposal.check(&federation)?;
-        proposal.terms.check_manifest(&federation, round)?;
+        proposal.terms.check_document(&federation, document)?;
+        if let Some((on, manifest)) = proposal.terms.on.as_ref().zip(document.manifest()) {
+            let register = self.register(on.register);
+            if matches!(register.state(), RoundState::Fetching | RoundState::Removed) {
+                return Err(FolderError::NoRegister(on.register.0));
+            }
+            register.read()?.fits(manifest)?;
+        }
         Ok(proposal.terms)
     }
 
@@ -253,29 +225,28 @@ impl Folder {
             return Err(FolderError::Stale);
         }
         let known = self.proposals()?;
-        // Any two boards share an honest node, so this keeps a key from serving two rounds even if its
-        // owner is away, or has had its disk rolled back.
+        let name = |terms: &Terms| round_name(terms.keys.nonce(&node.federation));
+        let own_name = name(terms);
         for (_, other) in &known {
+            // Any two boards share an honest node, so this keeps a key from serving two rounds even if its
+            // owner is away, or has had its disk rolled back.
             if let Some(owner) = terms.keys.clash_with(&other.keys) {
                 let name = node.federation.nodes.get(owner).map(|it| it.name.clone());
-                return Err(FolderError::KeyTaken(name.unwrap_or_default(), other.round));
+                return Err(FolderError::KeyTaken(name.unwrap_or_default(), other.id));
+            }
+            let are_rounds = (terms.kind, other.kind) == (Kind::Round, Kind::Round);
+            if other.id == terms.id || (are_rounds && name(other) == own_name) {
+                return Err(FolderError::AddressTaken(other.id));
             }
         }
-        let name = |terms: &Terms| round_name(terms.keys.nonce(&node.federation));
-        if let Some((_, other)) = known.iter().find(|(_, other)| name(other) == name(terms)) {
-            return Err(FolderError::AddressTaken(other.round));
-        }
-        let unapproved = known
-            .iter()
-            .filter(|(round, it)| !round.is_approved() && it.federation == terms.federation);
-        let is_corrected = |id| terms.replaces == Some(id) || corrections(id, &known).count() > 0;
-        let held = unapproved.clone().filter(|(round, _)| !round.is_retired());
+        let unapproved = known.iter().filter(|(item, it)| {
+            (it.kind, it.federation) == (terms.kind, terms.federation) && !item.is_approved()
+        });
+        let held = unapproved.clone().filter(|(item, _)| !item.is_retired());
         // A restored node hears again of last week's rounds, which wait for nobody.
-        let waiting = held
-            .clone()
-            .filter(|(round, it)| !is_corrected(round.id()) && round.may_be_wanted(it, now_ms));
-        let would_wait =
-            now_ms <= terms.latest_cutoff_ms && corrections(terms.round, &known).next().is_none();
+        let waiting =
+            held.clone().filter(|other| waits(other, &known, now_ms) && !corrects(terms, &other.1));
+        let would_wait = now_ms <= terms.until_ms && !is_corrected(terms, &known);
         let is_crowded = (would_wait && waiting.count() >= MOST_WAITING)
             || (!is_over(terms, now_ms) && held.count() >= MOST_HELD);
         // A restored node hears again of a year's proposals, and those must not keep out a new one.
@@ -288,47 +259,102 @@ impl Folder {
         Ok(())
     }
 
-    /// Gives a round that is not approved yet its one-time key, and removes it if it is obsolete.
+    /// Gives a proposal its one-time key, removes it if it is obsolete, and completes its approval.
     fn settle(
         &self,
         node: &Membership,
-        round: &RoundFolder,
+        item: &ItemFolder,
         terms: &Terms,
-        known: &[(RoundFolder, Terms)],
+        known: &Known,
         now_ms: u64,
     ) -> Result<(), FolderError> {
-        if round.was_approved()? {
-            return Ok(());
+        if item.try_has(APPROVED)? {
+            let on = terms.on.as_ref().filter(|_| !item.is_retired());
+            return on.map_or(Ok(()), |on| self.bring_to_board(node, item, on));
         }
-        let unused = self.own_unused_key(node, terms)?;
-        // A clock may be wrong, so it takes nothing from a node that could still play its part.
-        let is_useless = || -> Result<bool, FolderError> {
-            Ok(is_surely_over(round, terms, now_ms)?
-                && unused.is_none()
-                && round.is_secret_gone()
-                && !round.has_journal()?)
-        };
-        if !round.try_has(REMOVED)? && (has_approved_correction(round.id(), known) || is_useless()?)
+        if let Some(unused) = self.own_unused_key(node, terms)? {
+            if item.kind() == Kind::Register && !item.was_approved()? {
+                // The key was still unused, so the node cannot have voted on this board. Nothing else gives a register
+                // an empty journal: without one, the node waits until its peers show that voting is safe.
+                let journal = item.journal_dir();
+                create_dir_durably(&journal).at(&journal)?;
+                parmix_board::init_journal(&journal).map_err(io::Error::other).at(&journal)?;
+            }
+            if item.kind() == Kind::Round && node.me.index() < node.federation.server_count() {
+                self.round(RoundId(terms.id)).take_secret(&unused)?;
+            } else {
+                destroy_seed(&unused)?;
+            }
+        }
+        if !item.try_has(REMOVED)?
+            && !item.was_approved()?
+            && self.is_useless(item, terms, known, now_ms)?
         {
-            round.remove_locked()?;
+            item.remove_locked()?;
         }
-        let Some(unused) = unused else { return Ok(()) };
-        if round.is_retired() {
-            return destroy_seed(&unused).map(drop);
-        }
-        // The key was still unused, so the node cannot have voted in this round. Nothing else gives a round an
-        // empty journal: without one, the node waits until its peers show that voting is safe.
-        let journal = round.journal_dir();
-        create_dir_durably(&journal).at(&journal)?;
-        parmix_board::init_journal(&journal).map_err(io::Error::other).at(&journal)?;
-        if node.me.index() >= node.federation.server_count() {
-            return destroy_seed(&unused).map(drop);
-        }
-        create_private_dir(&round.secrets_dir())?;
-        move_durably(&unused, &round.secret_file()).at(&unused)
+        Ok(())
     }
 
-    /// The file of this node's key in a proposal, if no round has taken it yet.
+    /// Whether an unapproved proposal can go. A clock may be wrong, so it takes nothing from a node that could still
+    /// play its part.
+    fn is_useless(
+        &self,
+        item: &ItemFolder,
+        terms: &Terms,
+        known: &Known,
+        now_ms: u64,
+    ) -> Result<bool, FolderError> {
+        if !is_over(terms, now_ms) || !item.is_secret_gone() {
+            return Ok(false);
+        }
+        if item.kind() == Kind::Register {
+            let is_on_it = |other: &Terms| other.on.iter().any(|on| on.register.0 == terms.id);
+            return Ok(!known.iter().any(|(item, other)| is_on_it(other) && !item.is_retired()));
+        }
+        if let Some(on) = &terms.on
+            && self.register(on.register).has_journal()?
+        {
+            return Ok(false);
+        }
+        // Under an embargo the round may still need this node, so the week counts from the embargo's end.
+        let document = item.document_if_sound()?;
+        let reveal_ms = document.as_ref().and_then(Document::manifest).map(|it| it.times.reveal_ms);
+        Ok(now_ms > reveal_ms.unwrap_or(0) + OVER_AFTER_MS)
+    }
+
+    /// Approves the register of an approved round or series, and leaves the acts that put it on that board. After a
+    /// restore this waits until the files have been fetched.
+    fn bring_to_board(
+        &self,
+        node: &Membership,
+        item: &ItemFolder,
+        on: &OnRegister,
+    ) -> Result<(), FolderError> {
+        let (register, id) = (self.register(on.register), item.digest());
+        match register.state() {
+            RoundState::Approved => {}
+            RoundState::Proposed => {
+                // The founding key must be spent before the board runs, or it would later vouch for a lost journal.
+                let Some(founding) = register.read_proposal()? else { return Ok(()) };
+                self.settle(node, &register, &founding.terms, &[], 0)?;
+                register.sync()?;
+                register.mark(APPROVED)?;
+            }
+            _ => return Ok(()),
+        }
+        if register.acts_dir().join(id.to_string()).exists() {
+            return Ok(());
+        }
+        let Some(document) = item.document_if_sound()? else { return Ok(()) };
+        let mut acts = on.acts();
+        for (part, bytes) in (0..).zip(document.to_bytes().chunks(TEXT_PART_BYTES)) {
+            acts.push(Act::Text { id, part, bytes: bytes.to_vec() }.sign(on.register, &node.key));
+        }
+        acts.extend(register.sign(|server| Act::Approve { id, server })?);
+        register.keep_acts(&id.to_string(), &acts)
+    }
+
+    /// The file of this node's key in a proposal, if nothing has taken it yet.
     fn own_unused_key(
         &self,
         node: &Membership,
@@ -340,47 +366,33 @@ impl Folder {
     }
 }
 
-impl RoundFolder {
-    /// Whether a proposed round has its cutoff ahead. Without a manifest, only the latest cutoff is known.
-    fn may_be_wanted(&self, terms: &Terms, now_ms: u64) -> bool {
-        now_ms <= self.manifest().map_or(terms.latest_cutoff_ms, |it| it.manifest().times.cutoff_ms)
-    }
+/// Whether a round or a series is its vote's latest, and has its cutoff ahead. Without a manifest, only the latest
+/// cutoff is known.
+fn waits((item, terms): &(ItemFolder, Terms), known: &Known, now_ms: u64) -> bool {
+    let cutoff_ms = || match item.document() {
+        Ok(Document::Round(round)) => round.manifest().times.cutoff_ms,
+        _ => terms.until_ms,
+    };
+    terms.on.is_some() && !is_corrected(terms, known) && now_ms <= cutoff_ms()
 }
 
-/// Whether a proposal's round is over, unless it has an embargo.
+fn is_corrected(terms: &Terms, known: &Known) -> bool {
+    known.iter().any(|(_, other)| corrects(other, terms))
+}
+
+fn corrects(later: &Terms, earlier: &Terms) -> bool {
+    let both = later.on.as_ref().zip(earlier.on.as_ref());
+    both.is_some_and(|(later, earlier)| later.vote == earlier.vote && later.at_ms > earlier.at_ms)
+}
+
+/// Whether a proposal is over, unless it has an embargo, or is a register with a round that is not.
 fn is_over(terms: &Terms, now_ms: u64) -> bool {
-    now_ms > terms.latest_cutoff_ms.saturating_add(OVER_AFTER_MS)
+    now_ms > terms.until_ms.saturating_add(OVER_AFTER_MS)
 }
 
-/// As [`is_over`]. Under an embargo the round may still need this node, so the week counts from the embargo's end.
-fn is_surely_over(round: &RoundFolder, terms: &Terms, now_ms: u64) -> Result<bool, FolderError> {
-    Ok(is_over(terms, now_ms) && is_over(terms, now_ms.saturating_sub(round.embargo_ms()?)))
-}
-
-/// The proposals that name the round `id` as the one that they correct.
-fn corrections(id: RoundId, known: &[(RoundFolder, Terms)]) -> impl Iterator<Item = &RoundFolder> {
-    known.iter().filter(move |(_, it)| it.replaces == Some(id)).map(|(round, _)| round)
-}
-
-/// Whether the operator has approved a correction of the round `id`, or a correction of that, and so on.
-fn has_approved_correction(id: RoundId, known: &[(RoundFolder, Terms)]) -> bool {
-    let (mut to_visit, mut seen) = (vec![id], Vec::new());
-    while let Some(id) = to_visit.pop() {
-        for correction in corrections(id, known) {
-            if correction.is_approved() {
-                return true;
-            }
-            // The organiser can make the chain a loop.
-            if !seen.contains(&correction.id()) {
-                seen.push(correction.id());
-                to_visit.push(correction.id());
-            }
-        }
-    }
-    false
-}
-
-/// Whether every key that a proposal takes has expired, so that nothing is lost by forgetting it.
+/// Whether every key that a proposal takes has expired, and a register's term has ended, so that nothing is lost by
+/// forgetting it.
 fn is_old(terms: &Terms, now_ms: u64) -> bool {
-    now_ms > terms.latest_cutoff_ms.saturating_add(KEY_LIFE_MS)
+    let lives = if terms.kind == Kind::Register { 2 } else { 1 };
+    now_ms > terms.until_ms.saturating_add(lives * KEY_LIFE_MS)
 }

@@ -1,65 +1,261 @@
-//! The interface of a register's folder, as the host calls it.
-#![allow(missing_docs, clippy::todo, reason = "the folder replaces this file")]
-use super::*;
-#[derive(Clone)]
-pub struct RegisterFolder;
+//! A register's folder, `registers/ID`: its roll, its board, and what this node has yet to post there.
+
+use std::{fs, io, ops::Deref, path::PathBuf, sync::Arc};
+
+use bytes::Bytes;
+use parmix_api::RoundState;
+use parmix_crypto::{BoxKey, Digest, sign::SigningKey};
+use parmix_protocol::{
+    Roll, Round,
+    chain::NodeId,
+    federation::Kind,
+    register::{Act, MAX_PREKEYS, Register, RegisterId, SignedAct},
+    store::StoreError,
+};
+use parmix_store::{Alarm, DiskRoll};
+use zeroize::Zeroizing;
+
+use super::{
+    Folder, ItemFolder, RoundFolder, Settings, create_private_dir,
+    error::{At, FolderError},
+    files::{Lock, destroy_seed, list, random_seed, read_if_there, write},
+    item::{APPROVED, BEGUN, REMOVED, ROLL},
+    one_time_keys::{box_key, read_name},
+};
+use crate::durable::{create_dir_durably, move_durably, write_secret};
+
+const LOST_JOURNAL: &str = "lost-journal";
+
+/// Where a node keeps one register. It has these beside the files of an [`ItemFolder`]:
+///
+/// | path | what | if lost |
+/// |---|---|---|
+/// | `roll.bin` | the members' keys | fetched again |
+/// | `journal/` | the node's votes | the node stays silent until it is safe to vote |
+/// | `data/` | the board | fetched again |
+/// | `acts/` | what the operator has signed for the board, a file for each round or series | approvals are written again |
+/// | `secrets/` | the prekeys, for rounds that a chair will call. No backup holds them | the node makes new ones |
+/// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
+#[derive(Clone, Debug)]
+pub struct RegisterFolder(ItemFolder);
+
+/// All that a node needs to run a register's board.
 pub struct OpenedRegister {
-    pub register: std::sync::Arc<parmix_protocol::register::Register>,
+    /// The register.
+    pub register: Arc<Register>,
+    /// This node's number.
     pub me: NodeId,
-    pub key_seed: Seed,
+    /// Its signing key.
+    pub key_seed: Zeroizing<[u8; 32]>,
+    /// Its local settings, with the peers numbered as in the register.
     pub settings: Settings,
-    pub roll: std::sync::Arc<parmix_protocol::Roll>,
-    pub alarm: parmix_store::Alarm,
+    /// The roll.
+    pub roll: Arc<Roll>,
+    /// Goes off if the roll's file fails while the board runs.
+    pub alarm: Alarm,
+    /// Keep this for as long as the board runs.
     pub lock: Lock,
 }
+
 impl Folder {
+    /// Names a register's folder, without touching it.
+    pub fn register(&self, id: RegisterId) -> RegisterFolder {
+        RegisterFolder(self.item(Kind::Register, id.0))
+    }
+
+    /// Every register that the node knows of, by id.
     pub fn registers(&self) -> Result<Vec<RegisterFolder>, FolderError> {
-        Ok(Vec::new())
+        let ids = self.ids_of(Kind::Register)?;
+        Ok(ids.into_iter().map(|id| self.register(RegisterId(id))).collect())
     }
 }
-impl RoundFolder {
-    pub fn register(&self) -> Option<RegisterFolder> {
-        todo!()
-    }
-    pub fn has_begun(&self) -> bool {
-        todo!()
+
+impl Deref for RegisterFolder {
+    type Target = ItemFolder;
+
+    fn deref(&self) -> &ItemFolder {
+        &self.0
     }
 }
+
 impl RegisterFolder {
-    pub fn id(&self) -> parmix_protocol::register::RegisterId {
-        todo!()
+    /// The register's id.
+    pub fn id(&self) -> RegisterId {
+        RegisterId(self.digest())
     }
-    pub fn state(&self) -> RoundState {
-        todo!()
+
+    /// `roll.bin`.
+    pub fn roll_file(&self) -> PathBuf {
+        self.path().join(ROLL)
     }
-    pub fn is_approved(&self) -> bool {
-        todo!()
+
+    /// The checked `register.json`.
+    pub fn read(&self) -> Result<Register, FolderError> {
+        let path = self.document_file();
+        let register = Register::parse(&fs::read(&path).at(&path)?).ok();
+        register.filter(|register| register.id() == self.id()).ok_or(FolderError::Corrupt(path))
     }
-    pub fn path(&self) -> &Path {
-        todo!()
+
+    /// Whether the node has its record of its own votes. After a restore it has none.
+    pub fn has_journal(&self) -> Result<bool, FolderError> {
+        let journal = self.journal_dir();
+        parmix_board::has_journal(&journal).map_err(io::Error::other).at(&journal)
     }
-    pub fn journal_dir(&self) -> PathBuf {
-        todo!()
-    }
-    pub fn data_dir(&self) -> PathBuf {
-        todo!()
-    }
+
+    /// Whether this node has ever been without its journal, and so may have forgotten a vote for a seal. It must be
+    /// asked before the board starts, which gives the node a journal again.
     pub fn note_lost_journal(&self) -> Result<bool, FolderError> {
-        todo!()
+        if !self.has_journal()? {
+            write(&self.path().join(LOST_JOURNAL), b"")?;
+        }
+        self.has_lost_journal()
     }
+
+    pub(super) fn has_lost_journal(&self) -> Result<bool, FolderError> {
+        self.try_has(LOST_JOURNAL)
+    }
+
+    /// Takes an approved register for one run alone, and checks all of it.
     pub fn open(&self) -> Result<OpenedRegister, FolderError> {
-        todo!()
+        let lock = Lock::try_on(self.path())?;
+        if self.state() != RoundState::Approved {
+            return Err(FolderError::NotApproved(self.digest()));
+        }
+        let (register, key_seed) = (Arc::new(self.read()?), self.node.key_seed()?);
+        let me = number_in(&register, &SigningKey::from_seed(&key_seed))?;
+        let settings = self.node.settings_among(register.file().nodes())?;
+        let (alarm, path) = (Alarm::default(), self.roll_file());
+        let Ok(roll) = Roll::of_register(&register, DiskRoll::open(&path, alarm.clone())?) else {
+            // Without a roll the register is `Fetching` again, and peers supply one.
+            move_durably(&path, &path.with_extension("damaged")).at(&path)?;
+            return Err(StoreError::Damaged { file: path.display().to_string() }.into());
+        };
+        for dir in [self.journal_dir(), self.data_dir(), self.acts_dir()] {
+            create_dir_durably(&dir).at(&dir)?;
+        }
+        Ok(OpenedRegister { register, me, key_seed, settings, roll: Arc::new(roll), alarm, lock })
     }
-    pub fn acts_to_post(&self) -> Result<Vec<bytes::Bytes>, FolderError> {
-        todo!()
+
+    /// Makes the folder of a round that the board has approved, and gives it this server's secret if that is still
+    /// among the unused keys. A chair's round is approved here if its series is.
+    pub fn begin_round(&self, round: &Round) -> Result<RoundFolder, FolderError> {
+        let (folder, manifest) = (self.node.round(round.id()), round.manifest());
+        let _lock = self.node.lock_rounds()?;
+        if !folder.try_has(BEGUN)? {
+            create_dir_durably(folder.path()).at(folder.path())?;
+            let own_key = SigningKey::from_seed(&*self.node.key_seed()?).public();
+            let own = manifest.servers.iter().find(|server| server.key == own_key);
+            // A proposed round gets its key only with its proposal, which shows that the other servers' keys are theirs.
+            let listed =
+                own.and_then(|server| server.box_key).filter(|_| manifest.series.is_some());
+            for (_, key, path) in self.held_prekeys()? {
+                if Some(key) == listed {
+                    folder.take_secret(&path)?;
+                }
+            }
+        }
+        if folder.try_has(REMOVED)? {
+            return Ok(folder);
+        }
+        if folder.document_if_sound()?.is_none() {
+            write(&folder.manifest_file(), &manifest.to_bytes())?;
+        }
+        let series = manifest.series.map(|series| self.node.item(Kind::Series, series.id));
+        if series.is_some_and(|series| series.state() == RoundState::Approved)
+            && !folder.is_approved()
+        {
+            folder.mark(APPROVED)?;
+        }
+        if !folder.has_begun() {
+            folder.mark(BEGUN)?;
+        }
+        Ok(folder)
     }
-    pub fn begin_round(&self, _: &parmix_protocol::Round) -> Result<RoundFolder, FolderError> {
-        todo!()
+
+    /// The entries that the operator's decisions call for, in the order in which the board takes them.
+    pub fn acts_to_post(&self) -> Result<Vec<Bytes>, FolderError> {
+        let (mut paths, mut entries) = (list(&self.acts_dir())?, Vec::new());
+        paths.sort();
+        for path in paths {
+            let id = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            let item = id.and_then(|id| self.node.find_item(id));
+            let is_an_end = path.extension().is_some();
+            if item.is_some_and(|item| is_an_end || !item.is_retired())
+                && let Some(bytes) = read_if_there(&path)?
+            {
+                match borsh::from_slice::<Vec<SignedAct>>(&bytes) {
+                    Ok(acts) => entries.extend(acts.iter().map(SignedAct::to_entry)),
+                    // Tidying writes an approval again.
+                    Err(_) => fs::remove_file(&path).at(&path)?,
+                }
+            }
+        }
+        Ok(entries)
     }
-    pub fn prekeys(&self) -> Result<Vec<parmix_crypto::BoxKey>, FolderError> {
-        todo!()
+
+    /// Has this server ask to end a series, as soon as the node runs. Its later rounds are not approved here.
+    pub fn end_series(&self, id: Digest) -> Result<(), FolderError> {
+        if let Some(act) = self.sign(|server| Act::EndSeries { id, server })? {
+            self.keep_acts(&format!("{id}.end"), &[act])?;
+        }
+        self.node.item(Kind::Series, id).retire().map(drop)
     }
+
+    /// The box keys that this server offers for a chair's rounds, the oldest first. It makes new ones in place of those
+    /// that rounds have taken.
+    pub fn prekeys(&self) -> Result<Vec<BoxKey>, FolderError> {
+        let _lock = self.node.lock_rounds()?;
+        let held = self.held_prekeys()?;
+        let next_number = held.last().map_or(0, |(number, ..)| number + 1);
+        let mut keys = Vec::from_iter(held.iter().map(|&(_, key, _)| key));
+        for number in (next_number..).take(MAX_PREKEYS.saturating_sub(keys.len())) {
+            let seed = random_seed();
+            let path = self.secrets_dir().join(format!("{number}-{}", box_key(&seed)));
+            create_private_dir(&self.secrets_dir())?;
+            write_secret(&path, &*seed).at(&path)?;
+            keys.push(box_key(&seed));
+        }
+        keys.truncate(MAX_PREKEYS);
+        Ok(keys)
+    }
+
+    /// Destroys the prekeys, once no series is left to take them.
     pub fn destroy_prekeys(&self) -> Result<(), FolderError> {
-        todo!()
+        let _lock = self.node.lock_rounds()?;
+        list(&self.secrets_dir())?.iter().try_for_each(|path| destroy_seed(path).map(drop))
     }
+
+    fn held_prekeys(&self) -> Result<Vec<(u64, BoxKey, PathBuf)>, FolderError> {
+        let mut held = Vec::new();
+        for path in list(&self.secrets_dir())? {
+            held.extend(read_name(&path).map(|(number, key)| (number, key, path.clone())));
+        }
+        held.sort();
+        Ok(held)
+    }
+
+    /// Signs an act as this server. A witness signs none.
+    pub(super) fn sign(
+        &self,
+        act: impl FnOnce(parmix_crypto::ServerId) -> Act,
+    ) -> Result<Option<SignedAct>, FolderError> {
+        let (register, key) = (self.read()?, SigningKey::from_seed(&*self.node.key_seed()?));
+        let server = register.as_server(number_in(&register, &key)?);
+        Ok(server.map(|server| act(server).sign(self.id(), &key)))
+    }
+
+    pub(super) fn keep_acts(&self, name: &str, acts: &[SignedAct]) -> Result<(), FolderError> {
+        let path = self.acts_dir().join(name);
+        create_dir_durably(&self.acts_dir()).at(&path)?;
+        write(&path, &borsh::to_vec(acts).at(&path)?)
+    }
+
+    pub(super) fn acts_dir(&self) -> PathBuf {
+        self.path().join("acts")
+    }
+}
+
+fn number_in(register: &Register, key: &SigningKey) -> Result<NodeId, FolderError> {
+    let mut nodes = register.nodes().zip(register.file().nodes());
+    nodes.find(|(_, node)| node.key == key.public()).map(|(me, _)| me).ok_or(FolderError::NotListed)
 }

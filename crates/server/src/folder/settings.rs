@@ -103,9 +103,13 @@ impl Settings {
     }
 
     /// `peers` goes by the numbers of `federation`. A round of an earlier federation has other numbers.
-    pub(super) fn renumber_peers(&mut self, federation: &Federation, round: &Round) {
+    pub(super) fn renumber_peers<'a>(
+        &mut self,
+        federation: &Federation,
+        nodes: impl Iterator<Item = &'a NodeInfo>,
+    ) {
         let mut by_federation = std::mem::take(&mut self.peers);
-        for (id, node) in round.nodes().zip(round.manifest().nodes()) {
+        for (id, node) in (0..=u16::MAX).map(NodeId).zip(nodes) {
             let moved = federation.number_of(node.key).and_then(|it| by_federation.remove(&it));
             self.peers.extend(moved.map(|moved| (id, moved)));
         }

@@ -182,14 +182,14 @@ async fn propose(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    if !site.exchange.is_organisers(round, &headers) {
+    if !site.exchange.is_organisers(round.0, &headers) {
         return problem(
             StatusCode::FORBIDDEN,
             "only the organiser of this node's federation can propose a round",
         );
     }
     let mut source = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
-    let outcome = site.exchange.receive(round, &mut source).await;
+    let outcome = site.exchange.receive(round.0, &mut source).await;
     // A client that is still sending when the connection closes may never see the answer.
     let mut sink = tokio::io::sink();
     let rest = tokio::io::copy(&mut source, &mut sink);

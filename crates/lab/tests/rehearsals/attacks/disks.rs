@@ -143,7 +143,7 @@ fn a_node_relies_on_no_file_of_its_journal_whose_sync_may_have_failed() {
     nodes.kill(0);
     // The power goes, and the disk turns out never to have stored the start of those files.
     doubtful.iter().for_each(|file| file.write_all_at(&[0; 16], 0).unwrap());
-    assert!(nodes.round_folder(0).has_journal().unwrap());
+    assert!(nodes.round_folder(0).register().unwrap().has_journal().unwrap());
     nodes.start(0);
     nodes.until_status(0, |_| true);
     assert!(!nodes.log(0).contains("starting a new one"), "{}", nodes.log(0));

@@ -132,7 +132,7 @@ fn a_node_reads_no_upload_and_tells_no_news_without_a_pass() {
     nodes.until_listening([0]);
     let (round, proposal) = (&nodes.stage.round, nodes.round_folder(0).proposal().unwrap());
     let peer = SigningKey::from_seed(&nodes.round_folder(1).read().unwrap().key_seed);
-    let peers_pass = peer.sign(&upload_digest(round.id(), round.manifest().servers[0].key).0);
+    let peers_pass = peer.sign(&upload_digest(round.id().0, round.manifest().servers[0].key).0);
     let blobs = nodes.settings(0).listen.blobs;
     for pass in [
         String::new(),

@@ -226,7 +226,7 @@ fn a_server_without_its_round_secret_is_not_ready_and_says_what_to_do() {
         let (code, said) = get(&nodes, &host).ok()?;
         (code == StatusCode::SERVICE_UNAVAILABLE && said.contains(ADVICE)).then_some(())
     });
-    folder.approve(nodes.stage.round.id(), unix_ms()).unwrap();
+    folder.approve(nodes.stage.round.id().0, unix_ms()).unwrap();
     nodes.until_status(1, |status| status.lost_secret);
     assert_says_everywhere(&nodes, 1, ADVICE);
 

@@ -12,8 +12,9 @@ use parmix_conformance::{Parties, Plan};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Round,
-    federation::{RoundKeys, RoundProposal, Terms},
+    federation::{Document, OnRegister, RoundKeys, SignedTerms, Terms},
     manifest::Manifest,
+    register::Register,
 };
 use tempfile::TempDir;
 
@@ -38,13 +39,15 @@ struct Bodies {
 /// What the organiser sends.
 #[derive(Clone)]
 struct Sent {
-    proposal: RoundProposal,
+    founding: SignedTerms,
+    register: Document,
+    proposal: SignedTerms,
     manifest: Manifest,
 }
 
 impl Sent {
     fn id(&self) -> RoundId {
-        self.proposal.terms.round
+        RoundId(self.proposal.terms.id)
     }
 }
 
@@ -84,11 +87,11 @@ impl Bodies {
         self.propose_with(self.new_keys(), None, |_| ())
     }
 
-    /// A round that opens in a day and closes in two.
+    /// A round that opens in a day and closes in two, on a register of its own unless it `corrects` another.
     fn propose_with(
         &self,
         keys: RoundKeys,
-        replaces: Option<RoundId>,
+        corrects: Option<&Sent>,
         change: impl Fn(&mut Manifest),
     ) -> Sent {
         let mut manifest = self.template.round.manifest().clone();
@@ -99,25 +102,46 @@ impl Bodies {
         (times.cutoff_ms, times.latest_cutoff_ms) =
             (times.open_ms + DAY_MS, times.open_ms + DAY_MS);
         (times.deal_by_ms, times.close_ms) = (times.open_ms, times.cutoff_ms - 10_000);
+        let (founding, register) = match corrects {
+            Some(earlier) => (earlier.founding.clone(), earlier.register.clone()),
+            None => self.found(&manifest),
+        };
+        manifest.register = Some(parmix_protocol::register::RegisterId(register.id()));
+        manifest.follows = corrects.map(Sent::id);
         change(&mut manifest);
-        let round = Round::new(manifest.clone()).unwrap();
-        let terms = Terms::of(&self.federation, keys, &round);
-        Sent {
-            proposal: RoundProposal::new(Terms { replaces, ..terms }, &self.organiser),
-            manifest,
-        }
+        let round = Document::Round(Round::new(manifest.clone()).unwrap().into());
+        let earlier = corrects.and_then(|earlier| earlier.proposal.terms.on.as_ref());
+        let at_ms = earlier.map_or(0, |earlier| earlier.at_ms + 1);
+        let on = OnRegister::new(&round, earlier, at_ms, &self.organiser);
+        let terms = Terms::of(&self.federation, keys, &round, on);
+        Sent { founding, register, proposal: SignedTerms::new(terms, &self.organiser), manifest }
+    }
+
+    fn found(&self, manifest: &Manifest) -> (SignedTerms, Document) {
+        let (keys, begin_by_ms) = (self.new_keys(), manifest.times.deal_by_ms);
+        let ends_ms = begin_by_ms + 300 * DAY_MS;
+        let file = self.federation.register_for(manifest, &keys, begin_by_ms, ends_ms);
+        let register = Document::Register(Register::new(file).unwrap().into());
+        (SignedTerms::of(&self.federation, keys, &register, &self.organiser), register)
+    }
+
+    fn deliver_register(&self, sent: &Sent, to: &Folder) -> Result<ItemFolder, FolderError> {
+        let roll = self.template.roll.to_bytes().unwrap();
+        to.take_proposal(&sent.founding, &sent.register.to_bytes(), &roll[..], self.now_ms)
     }
 
     fn deliver(&self, sent: &Sent, to: &Folder) -> Result<RoundFolder, FolderError> {
         to.store_proposal(&sent.proposal, self.now_ms)?;
-        let roll = self.template.roll.to_bytes().unwrap();
-        to.store_files(sent.id(), &sent.manifest.to_bytes(), &roll[..])?;
-        to.store_proposal(&sent.proposal, self.now_ms)
+        self.deliver_register(sent, to)?;
+        if to.round(sent.id()).state() == RoundState::Fetching {
+            to.take_proposal(&sent.proposal, &sent.manifest.to_bytes(), &[][..], self.now_ms)?;
+        }
+        Ok(to.round(sent.id()))
     }
 
     fn approve(&self, sent: &Sent, node: usize) -> RoundFolder {
         let round = self.deliver(sent, &self.folders[node]).unwrap();
-        self.folders[node].approve(sent.id(), self.now_ms).unwrap();
+        self.folders[node].approve(sent.id().0, self.now_ms).unwrap();
         round
     }
 
@@ -141,6 +165,10 @@ impl Bodies {
             self.exchange_at(peer.into(), self.now_ms).news(asker.membership.me, NONCE).unwrap();
         asker.read_news(NodeId(peer), NONCE, &news[..]).await.unwrap();
     }
+}
+
+fn has_journal(round: &RoundFolder) -> bool {
+    round.register().unwrap().has_journal().unwrap()
 }
 
 fn new_node(node: usize) -> NewNode {
@@ -192,7 +220,7 @@ fn a_node_joins_only_as_it_described_itself_and_changes_federation_only_between_
     let other = Federation { name: "Renamed".into(), ..bodies.federation.clone() };
     let (round, waiting) = (bodies.approve(&bodies.propose(), 0), bodies.propose());
     let waiting = bodies.deliver(&waiting, folder).unwrap();
-    assert!(matches!(folder.join(&other), Err(FolderError::Unretired(_))));
+    assert!(matches!(folder.join(&other), Err(FolderError::Unretired(..))));
     round.retire().unwrap();
     folder.join(&other).unwrap();
     assert!(round.open().is_ok() && !waiting.has_secret());

@@ -16,7 +16,7 @@ use crate::{clock::Clock, exchange::Exchange};
 fn assert_refused(bodies: &Bodies, sent: &Sent, why: BadProposal) {
     let outcome = bodies.deliver(sent, &bodies.folders[0]);
     assert!(matches!(&outcome, Err(FolderError::Proposal(it)) if *it == why), "{outcome:?}");
-    assert!(bodies.folders[0].approve(sent.id(), bodies.now_ms).is_err());
+    assert!(bodies.folders[0].approve(sent.id().0, bodies.now_ms).is_err());
 }
 
 #[test]
@@ -24,12 +24,12 @@ fn only_the_listed_organiser_can_make_a_node_store_a_proposal() {
     let bodies = Bodies::new();
     let mut forged = bodies.propose();
     let a_server = bodies.folders[1].membership().unwrap().key;
-    forged.proposal = RoundProposal::new(forged.proposal.terms, &a_server);
+    forged.proposal = SignedTerms::new(forged.proposal.terms, &a_server);
     let mut changed = bodies.propose();
-    changed.proposal.terms.replaces = Some(forged.id());
+    changed.proposal.terms.on = forged.proposal.terms.on.clone();
     let mut foreign = bodies.propose();
     let terms = Terms { federation: Digest::default(), ..foreign.proposal.terms };
-    foreign.proposal = RoundProposal::new(terms, &bodies.organiser);
+    foreign.proposal = SignedTerms::new(terms, &bodies.organiser);
     for sent in [forged, changed, foreign] {
         assert_refused(&bodies, &sent, BadProposal::NotTheOrganisers);
     }
@@ -86,7 +86,10 @@ fn a_strict_round_needs_a_key_of_each_server_that_must_confirm() {
         keys.of_nodes[keyless] = None;
         let sent = bodies.propose_with(keys, None, |it| it.strict_secrecy = is_strict);
         sent.proposal.check(&bodies.federation)?;
-        sent.proposal.terms.check_manifest(&bodies.federation, &Round::new(sent.manifest).unwrap())
+        sent.proposal.terms.check_document(
+            &bodies.federation,
+            &Document::Round(Round::new(sent.manifest).unwrap().into()),
+        )
     };
     assert_eq!(check(2, true), Err(BadProposal::TooFewToConfirm(3)));
     assert_eq!([check(2, false), check(WITNESS, true)], [Ok(()), Ok(())]);
@@ -119,7 +122,7 @@ fn a_proposal_that_a_liar_spoils_with_a_used_key_leaves_the_others_with_new_keys
     assert!(matches!(bodies.deliver(&spoiled, folder), Err(FolderError::KeyTaken(..))));
     folder.tidy(bodies.now_ms).unwrap();
     let offered = folder.unused_keys().unwrap();
-    assert!(offered.len() == 8 && !offered.contains(&keys.of_nodes[0].unwrap()));
+    assert!(offered.len() == 16 && !offered.contains(&keys.of_nodes[0].unwrap()));
 }
 
 #[test]
@@ -143,20 +146,22 @@ fn a_liar_cannot_stop_a_round_by_offering_no_key_or_anothers() {
 fn a_replaced_declined_or_old_proposal_cannot_be_replayed() {
     let mut bodies = Bodies::new();
     let (replaced, declined, old) = (bodies.propose(), bodies.propose(), bodies.propose());
-    let better = bodies.propose_with(bodies.new_keys(), Some(replaced.id()), |_| ());
+    let better = bodies.propose_with(bodies.new_keys(), Some(&replaced), |_| ());
     for (node, order) in [(0, [&replaced, &better]), (1, [&better, &replaced])] {
         let folder = &bodies.folders[node];
         order.iter().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
-        assert_eq!(folder.approve(better.id(), bodies.now_ms).unwrap(), []);
+        folder.approve(better.id().0, bodies.now_ms).unwrap();
+        // The board has withdrawn it.
+        folder.round(replaced.id()).follow_retired_key().unwrap();
         bodies.deliver(&declined, folder).unwrap().remove().unwrap();
         for sent in [&replaced, &declined] {
             let round = bodies.deliver(sent, folder).unwrap();
             assert!(
                 round.state() == RoundState::Removed
                     && !round.has_secret()
-                    && !round.roll_file().exists()
+                    && !round.manifest_file().exists()
             );
-            assert!(folder.approve(sent.id(), bodies.now_ms).is_err());
+            assert!(folder.approve(sent.id().0, bodies.now_ms).is_err());
         }
     }
     bodies.now_ms += KEY_LIFE_MS + 3 * DAY_MS;
@@ -164,23 +169,6 @@ fn a_replaced_declined_or_old_proposal_cannot_be_replayed() {
     assert!(matches!(bodies.deliver(&old, &bodies.folders[0]), Err(FolderError::Stale)));
     let kept = Vec::from_iter(bodies.folders[0].rounds().unwrap().iter().map(RoundFolder::id));
     assert_eq!(kept, [better.id()]);
-}
-
-#[test]
-fn a_replacement_removes_an_approved_round_only_with_approval_and_while_its_board_is_blank() {
-    let mut bodies = Bodies::new();
-    let first = bodies.propose();
-    let second = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
-    let [early, late] = [0, 1].map(|node| bodies.approve(&first, node));
-    bodies.deliver(&second, &bodies.folders[0]).unwrap();
-    bodies.folders[0].tidy(bodies.now_ms).unwrap();
-    assert!(early.has_secret());
-    bodies.approve(&second, 0);
-    // A clock that is a minute slow shows this when the board takes its first change.
-    bodies.now_ms = first.manifest.times.deal_by_ms - 60_000;
-    bodies.approve(&second, 1);
-    assert_eq!([early.state(), late.state()], [RoundState::Removed, RoundState::Approved]);
-    assert!(bodies.folders[1].replaced_rounds().unwrap().contains(&first.id()));
 }
 
 /// A restored node hears again of last year's proposals, which it then holds as never approved.
@@ -203,32 +191,18 @@ fn a_restored_node_takes_a_new_round_after_a_busy_year() {
 }
 
 #[test]
-fn approving_the_last_of_several_corrections_removes_the_first_round() {
-    let mut bodies = Bodies::new();
-    let first = bodies.propose();
-    let approved = bodies.approve(&first, 0);
-    let second = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
-    bodies.deliver(&second, &bodies.folders[0]).unwrap();
-    let third = bodies.propose_with(bodies.new_keys(), Some(second.id()), |_| ());
-    bodies.approve(&third, 0);
-    assert!(approved.state() == RoundState::Removed && !approved.has_secret());
-    bodies.now_ms += DAY_MS;
-    bodies.folders[0].tidy(bodies.now_ms).unwrap();
-    assert_eq!(bodies.folders[0].round(third.id()).state(), RoundState::Approved);
-}
-
-#[test]
 fn even_the_organiser_can_store_only_a_few_proposals_that_nobody_approves() {
     let bodies = Bodies::new();
     let folder = &bodies.folders[0];
-    let waiting = [(); MOST_WAITING].map(|()| bodies.deliver(&bodies.propose(), folder).unwrap());
+    let waiting = [(); MOST_WAITING].map(|()| bodies.propose());
+    waiting.iter().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
     assert!(matches!(bodies.deliver(&bodies.propose(), folder), Err(FolderError::TooMany)));
-    let better = bodies.propose_with(bodies.new_keys(), Some(waiting[0].id()), |_| ());
+    let better = bodies.propose_with(bodies.new_keys(), Some(&waiting[0]), |_| ());
     bodies.deliver(&better, folder).unwrap();
 
     let mut huge = bodies.propose();
-    huge.proposal = RoundProposal::new(
-        Terms { roll_bytes: (1 << 38) + 1, ..huge.proposal.terms },
+    huge.proposal = SignedTerms::new(
+        Terms { file_bytes: (16 << 20) + 1, ..huge.proposal.terms },
         &bodies.organiser,
     );
     assert_refused(&bodies, &huge, BadProposal::TooLong);
@@ -240,34 +214,19 @@ async fn a_peer_that_stalls_in_a_proposal_does_not_keep_an_honest_one_from_sendi
     let (folder, sent) = (&bodies.folders[0], bodies.propose());
     let exchange = Exchange::new(folder.clone(), folder.membership().unwrap(), Clock::new().into());
     let exchange = Arc::new(exchange);
-    let (head, roll) = (sent.proposal.framed(), &bodies.template.roll.to_bytes().unwrap());
-    let whole = [&head[..], &sent.manifest.to_bytes(), roll].concat();
+    let (head, roll) = (sent.founding.framed(), &bodies.template.roll.to_bytes().unwrap());
+    let whole = [&head[..], &sent.register.to_bytes(), roll].concat();
     let (mut liar, mut stalled) = tokio::io::duplex(1);
     let honest = async {
         // The last of these bytes fits only once the node has begun to read the manifest.
         liar.write_all(&whole[..head.len() + 2]).await.unwrap();
-        exchange.receive(sent.id(), &mut whole.as_slice()).await
+        exchange.receive(sent.register.id(), &mut whole.as_slice()).await
     };
     let first = tokio::select! {
-        outcome = exchange.receive(sent.id(), &mut stalled) => outcome,
+        outcome = exchange.receive(sent.register.id(), &mut stalled) => outcome,
         outcome = honest => outcome,
     };
     assert_eq!(first.unwrap(), RoundState::Proposed);
-}
-
-#[test]
-fn a_correction_leaves_a_round_that_has_opened_for_a_latecomer_to_approve() {
-    let mut bodies = Bodies::new();
-    let open = bodies.propose();
-    bodies.deliver(&open, &bodies.folders[0]).unwrap();
-    bodies.now_ms += DAY_MS;
-    let correction = bodies.propose_with(bodies.new_keys(), Some(open.id()), |_| ());
-    // Node 1 was down, and hears of the correction first.
-    for node in [0, 1] {
-        bodies.deliver(&correction, &bodies.folders[node]).unwrap();
-        bodies.folders[node].tidy(bodies.now_ms).unwrap();
-        assert!(bodies.approve(&open, node).has_secret());
-    }
 }
 
 #[test]
@@ -275,16 +234,16 @@ fn corrections_that_pile_up_keep_out_no_new_round_and_cannot_fill_the_disk() {
     let bodies = Bodies::new();
     let (folder, first) = (&bodies.folders[0], bodies.propose());
     let round = bodies.deliver(&first, folder).unwrap();
-    let mut last = first.id();
+    let mut last = first.clone();
     let mut correct = || {
-        let correction = bodies.propose_with(bodies.new_keys(), Some(last), |_| ());
-        bodies.deliver(&correction, folder).map(|stored| last = stored.id())
+        let correction = bodies.propose_with(bodies.new_keys(), Some(&last), |_| ());
+        bodies.deliver(&correction, folder).map(|_| last = correction.clone())
     };
     (0..2 * MOST_WAITING).for_each(|_| correct().unwrap());
     assert!(bodies.deliver(&bodies.propose(), folder).unwrap().has_secret());
     assert!(matches!((0..MOST_HELD).try_for_each(|_| correct()), Err(FolderError::TooMany)));
     folder.tidy(bodies.now_ms).unwrap();
-    let kept = folder.rounds().unwrap().into_iter().filter(|it| it.roll_file().exists());
+    let kept = folder.rounds().unwrap().into_iter().filter(|it| it.manifest_file().exists());
     assert!(kept.count() == MOST_HELD && round.has_secret());
 }
 
@@ -309,11 +268,12 @@ fn a_date_takes_nothing_from_a_node_that_could_still_join_a_round() {
     for node in [0, WITNESS] {
         let (folder, late_ms) = (&bodies.folders[node], bodies.now_ms + 30 * DAY_MS);
         bodies.deliver(&waiting, folder).unwrap();
+        folder.store_proposal(&unheard.founding, late_ms).unwrap();
         folder.store_proposal(&unheard.proposal, late_ms).unwrap();
         folder.tidy(late_ms + 2 * KEY_LIFE_MS).unwrap();
         for sent in [&waiting, &unheard] {
             let round = bodies.approve(sent, node);
-            assert!(round.has_journal().unwrap() && round.has_secret() == (node != WITNESS));
+            assert!(has_journal(&round) && round.has_secret() == (node != WITNESS));
         }
     }
 }
@@ -322,13 +282,13 @@ fn a_date_takes_nothing_from_a_node_that_could_still_join_a_round() {
 fn a_latecomer_can_join_a_round_that_opens_although_it_was_corrected() {
     let mut bodies = Bodies::new();
     let first = bodies.propose();
-    let correction = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
+    let correction = bodies.propose_with(bodies.new_keys(), Some(&first), |_| ());
     let approved = [1, 2, 3, WITNESS].map(|node| bodies.approve(&first, node));
     let late = bodies.deliver(&first, &bodies.folders[0]).unwrap();
     bodies.folders.iter().for_each(|folder| _ = bodies.deliver(&correction, folder).unwrap());
     bodies.now_ms += DAY_MS;
     assert!(approved.iter().all(|round| round.state() == RoundState::Approved));
-    let has_joined = bodies.folders[0].approve(first.id(), bodies.now_ms).is_ok();
+    let has_joined = bodies.folders[0].approve(first.id().0, bodies.now_ms).is_ok();
     assert!(
         has_joined && late.has_secret(),
         "a correction that nobody approved has cost a latecomer its secret"
@@ -336,47 +296,23 @@ fn a_latecomer_can_join_a_round_that_opens_although_it_was_corrected() {
 }
 
 #[test]
-fn a_round_that_arrives_after_the_approval_of_a_later_correction_is_removed() {
-    let bodies = Bodies::new();
-    let first = bodies.propose();
-    let second = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
-    let third = bodies.propose_with(bodies.new_keys(), Some(second.id()), |_| ());
-    bodies.approve(&third, 0);
-    for sent in [&second, &first] {
-        let round = bodies.deliver(sent, &bodies.folders[0]).unwrap();
-        assert!(round.state() == RoundState::Removed && !round.has_secret());
-    }
-}
-
-#[test]
-fn a_slow_clock_does_not_let_an_unapproved_correction_remove_a_round_that_has_opened() {
-    let bodies = Bodies::new();
-    let (folder, first) = (&bodies.folders[0], bodies.propose());
-    let round = bodies.deliver(&first, folder).unwrap();
-    let correction = bodies.propose_with(bodies.new_keys(), Some(first.id()), |_| ());
-    let open_ms = first.manifest.times.open_ms;
-    folder.store_proposal(&correction.proposal, open_ms - 1).unwrap();
-    folder.tidy(open_ms - 1).unwrap();
-    assert!(folder.approve(first.id(), open_ms).is_ok() && round.has_secret());
-}
-
-#[test]
 fn a_latecomer_can_join_a_round_that_opens_after_eight_unapproved_corrections() {
     let mut bodies = Bodies::new();
     let (folder, first) = (bodies.folders[0].clone(), bodies.propose());
     let approved = [1, 2, 3, WITNESS].map(|node| bodies.approve(&first, node));
-    let mut last = first.id();
+    let mut last = first.clone();
     // A node that was down gets the proposals from its peers, in any order.
     for _ in 0..MOST_WAITING {
-        let correction = bodies.propose_with(bodies.new_keys(), Some(last), |_| ());
-        last = bodies.deliver(&correction, &folder).unwrap().id();
+        let correction = bodies.propose_with(bodies.new_keys(), Some(&last), |_| ());
+        bodies.deliver(&correction, &folder).unwrap();
+        last = correction;
         folder.tidy(bodies.now_ms).unwrap();
     }
     let late = bodies.deliver(&first, &folder).unwrap();
     bodies.now_ms += DAY_MS;
     assert!(approved.iter().all(|round| round.state() == RoundState::Approved));
     assert!(
-        folder.approve(first.id(), bodies.now_ms).is_ok() && late.has_secret(),
+        folder.approve(first.id().0, bodies.now_ms).is_ok() && late.has_secret(),
         "bug 116: corrections that nobody approved have cost a latecomer its secret"
     );
 }

@@ -69,10 +69,6 @@ async fn a_server_that_never_takes_part_erases_its_key_whenever_it_hears_of_the_
         assert!(copies(folder, sent).is_empty());
         assert_eq!(folder.round(sent.id()).state(), RoundState::Removed);
     }
-    let corrected = bodies.propose();
-    bodies.approve(&bodies.propose_with(bodies.new_keys(), Some(corrected.id()), |_| ()), 0);
-    folder.store_proposal(&corrected.proposal, bodies.now_ms).unwrap();
-    assert!(copies(folder, &corrected).is_empty());
     bodies.exchange_at(0, bodies.now_ms + KEY_LIFE_MS).tidy().unwrap();
     assert!(copies(folder, &never).is_empty() && !folder.unused_keys().unwrap().is_empty());
 }
@@ -111,25 +107,26 @@ fn a_secret_is_overdue_too_in_a_round_that_does_not_run() {
 fn a_first_mark_that_cannot_be_written_does_not_count_as_a_lost_journal() {
     let bodies = Bodies::new();
     let (folder, sent) = (&bodies.folders[0], bodies.propose());
-    let (journal, draft) = (folder.round(sent.id()).journal_dir(), "board/draft");
+    let (journal, draft) =
+        (folder.item(Kind::Register, sent.register.id()).journal_dir(), "board/draft");
     fs::create_dir_all(journal.join(draft)).unwrap();
     assert!(bodies.deliver(&sent, folder).is_err() && !journal.join("board/mark").exists());
     fs::remove_dir(journal.join(draft)).unwrap();
-    assert!(bodies.approve(&sent, 0).has_journal().unwrap());
+    assert!(has_journal(&bodies.approve(&sent, 0)));
 }
 
 #[test]
 fn a_restored_node_has_its_rounds_secrets_no_journal_and_none_of_its_unused_keys() {
     let bodies = Bodies::new();
     let (folder, sent) = (&bodies.folders[0], bodies.propose());
-    assert!(bodies.approve(&sent, 0).has_journal().unwrap());
+    assert!(has_journal(&bodies.approve(&sent, 0)));
     let (backup, key) = back_up(folder, Some(sent.id()));
     let restored = Folder::new(bodies.temp.path().join("b"));
     assert!(matches!(bodies.folders[1].restore(&backup, &key), Err(FolderError::OtherBackup)));
     restored.restore(&backup, &key).unwrap();
     restored.tidy(bodies.now_ms).unwrap();
     let round = bodies.deliver(&sent, &restored).unwrap();
-    assert!(round.open().unwrap().joined.round_secret.is_some() && !round.has_journal().unwrap());
+    assert!(round.open().unwrap().joined.round_secret.is_some() && !has_journal(&round));
     let (old, new) = (folder.unused_keys().unwrap(), restored.unused_keys().unwrap());
     assert!(!new.is_empty() && new.iter().all(|new| old.iter().all(|old| old.key != new.key)));
 
@@ -204,23 +201,24 @@ fn a_node_that_is_proposed_a_round_again_after_a_loss_gets_no_new_journal() {
     for node in [0, WITNESS] {
         let (backup, key) = back_up(&bodies.folders[node], None);
         let round = bodies.approve(&sent, node);
-        fs::remove_dir_all(round.journal_dir()).unwrap();
-        assert!(!bodies.approve(&sent, node).has_journal().unwrap());
-        fs::remove_dir_all(round.path()).unwrap();
-        assert!(!bodies.approve(&sent, node).has_journal().unwrap());
+        let register = round.register().unwrap();
+        fs::remove_dir_all(register.journal_dir()).unwrap();
+        assert!(!has_journal(&bodies.approve(&sent, node)));
+        fs::remove_dir_all(register.path()).unwrap();
+        assert!(!has_journal(&bodies.approve(&sent, node)));
 
         let restored = Folder::new(bodies.temp.path().join(format!("restored-{node}")));
         restored.restore(&backup, &key).unwrap();
         restored.tidy(bodies.now_ms).unwrap();
-        // Not even if the organiser wraps the same manifest with a new key of this node's.
+        // Not even if the organiser wraps the same register with a new key of this node's.
         let mut rewrapped = sent.clone();
-        rewrapped.proposal.terms.keys.of_nodes[node] = restored.unused_keys().unwrap().pop();
-        rewrapped.proposal = RoundProposal::new(rewrapped.proposal.terms, &bodies.organiser);
+        rewrapped.founding.terms.keys.of_nodes[node] = restored.unused_keys().unwrap().pop();
+        rewrapped.founding = SignedTerms::new(rewrapped.founding.terms, &bodies.organiser);
         assert!(bodies.deliver(&rewrapped, &restored).is_err());
         let _ = bodies.deliver(&sent, &restored);
-        let _ = restored.approve(sent.id(), bodies.now_ms);
-        let round = restored.round(sent.id());
-        assert!(!(round.open().is_ok() && round.has_journal().unwrap()));
+        let _ = restored.approve(sent.id().0, bodies.now_ms);
+        let register = restored.round(sent.id()).register().unwrap();
+        assert!(!(register.open().is_ok() && register.has_journal().unwrap()));
     }
 }
 
@@ -244,11 +242,11 @@ fn a_round_whose_approval_cannot_be_read_or_is_lost_is_not_removed() {
     assert!(round.has_secret());
 
     fs::remove_file(&mark).unwrap();
-    fs::create_dir_all(round.data_dir().join("board")).unwrap();
+    round.register().unwrap().begin_round(&round.manifest().unwrap()).unwrap();
     folder.tidy(late_ms).unwrap();
-    assert!(matches!(folder.join(&other), Err(FolderError::Unretired(_))));
-    folder.approve(sent.id(), late_ms).unwrap();
-    assert!(round.has_secret() && round.has_journal().unwrap());
+    assert!(matches!(folder.join(&other), Err(FolderError::Unretired(..))));
+    folder.approve(sent.id().0, late_ms).unwrap();
+    assert!(round.has_secret() && has_journal(&round));
 }
 
 #[test]
@@ -269,18 +267,6 @@ fn a_secret_is_overdue_a_day_after_the_round_should_have_ended_or_its_embargo_ha
 }
 
 #[test]
-fn a_node_approves_no_new_round_of_version_3_and_keeps_one_that_it_has() {
-    let bodies = Bodies::new();
-    let old = |it: &mut Manifest| (it.version, it.times.close_ms) = (3, 0);
-    let (folder, sent) = (&bodies.folders[0], bodies.propose_with(bodies.new_keys(), None, old));
-    let round = bodies.deliver(&sent, folder).unwrap();
-    assert!(matches!(folder.approve(sent.id(), bodies.now_ms), Err(FolderError::OldVersion(_))));
-    round.mark("approved").unwrap();
-    folder.approve(sent.id(), bodies.now_ms).unwrap();
-    assert!(round.open().unwrap().joined.round_secret.is_some());
-}
-
-#[test]
 fn a_round_that_a_restored_node_has_dropped_as_a_stale_proposal_can_be_restored() {
     let mut bodies = Bodies::new();
     let (folder, sent) = (bodies.folders[0].clone(), embargoed(&bodies));
@@ -297,7 +283,7 @@ fn a_round_that_a_restored_node_has_dropped_as_a_stale_proposal_can_be_restored(
     restored.restore(&whole.0, &whole.1).unwrap();
     restored.tidy(bodies.now_ms).unwrap();
     let round = bodies.deliver(&sent, &restored).unwrap();
-    assert!(round.open().unwrap().joined.round_secret.is_some() && !round.has_journal().unwrap());
+    assert!(round.open().unwrap().joined.round_secret.is_some() && !has_journal(&round));
     round.remove().unwrap();
     assert!(matches!(restored.restore(&whole.0, &whole.1), Err(FolderError::RetiredBackup)));
     assert!(!round.has_secret() && !restored.backup_file(Some(sent.id())).exists());
@@ -324,7 +310,7 @@ fn a_damaged_secret_replaces_no_backup_and_the_backup_mends_it() {
         assert!(matches!(checked, Err(FolderError::DamagedSecret(path)) if path == secret));
         folder.restore(&backup, &key).unwrap();
         folder.check_backup(&backup, &key).unwrap();
-        assert!(round.read().unwrap().round_secret.is_some() && round.has_journal().unwrap());
+        assert!(round.read().unwrap().round_secret.is_some() && has_journal(&round));
     }
 
     flip_a_bit(&round.secret_file());

@@ -1,0 +1,285 @@
+//! What the folders of registers, rounds and series share: the organiser's proposal, its file, and the marks of its state.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use parmix_api::RoundState;
+use parmix_crypto::{Digest, RoundId};
+use parmix_protocol::federation::{Document, Kind, SignedTerms};
+
+use super::{
+    Folder,
+    error::{At, FolderError},
+    files::{Lock, destroy_seed, list, read_if_there, unless_missing, write},
+};
+use crate::durable::{remove_durably, sync_parent};
+
+pub(super) const PROPOSAL: &str = "proposal.json";
+pub(super) const APPROVED: &str = "approved";
+pub(super) const RETIRED: &str = "retired";
+pub(super) const REMOVED: &str = "removed";
+pub(super) const KEY_RETIRED: &str = "key-retired";
+pub(super) const BEGUN: &str = "begun";
+pub(super) const ROLL: &str = "roll.bin";
+const JOURNAL: &str = "journal";
+/// Registers come first, since the others need theirs.
+const KINDS: [Kind; 3] = [Kind::Register, Kind::Round, Kind::Series];
+
+/// Where a node keeps a register, a round or a series.
+///
+/// | path | what | if lost |
+/// |---|---|---|
+/// | `proposal.json`, and `register.json`, `manifest.json` or `series.json` | what the organiser proposed | fetched again |
+/// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
+#[derive(Clone, Debug)]
+pub struct ItemFolder {
+    pub(super) node: Folder,
+    kind: Kind,
+    digest: Digest,
+    dir: PathBuf,
+}
+
+impl Folder {
+    /// Names a folder, without touching it.
+    pub fn item(&self, kind: Kind, digest: Digest) -> ItemFolder {
+        let dir = self.dir_of(kind).join(digest.to_string());
+        ItemFolder { node: self.clone(), kind, digest, dir }
+    }
+
+    /// The folder with this id, of whatever kind.
+    pub fn find_item(&self, id: Digest) -> Option<ItemFolder> {
+        KINDS.into_iter().map(|kind| self.item(kind, id)).find(|item| item.dir.is_dir())
+    }
+
+    /// Every register, round and series that the node knows of, in that order.
+    pub fn items(&self) -> Result<Vec<ItemFolder>, FolderError> {
+        let mut items = Vec::new();
+        for kind in KINDS {
+            items.extend(self.ids_of(kind)?.into_iter().map(|id| self.item(kind, id)));
+        }
+        Ok(items)
+    }
+
+    pub(super) fn ids_of(&self, kind: Kind) -> Result<Vec<Digest>, FolderError> {
+        let id = |path: &PathBuf| path.file_name()?.to_str()?.parse().ok();
+        let mut ids = Vec::from_iter(list(&self.dir_of(kind))?.iter().filter_map(id));
+        ids.sort();
+        Ok(ids)
+    }
+
+    pub(super) fn dir_of(&self, kind: Kind) -> PathBuf {
+        self.0.join(match kind {
+            Kind::Register => "registers",
+            Kind::Round => "rounds",
+            Kind::Series => "series",
+        })
+    }
+}
+
+impl ItemFolder {
+    /// What it holds.
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// The id of what it holds.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// The folder itself.
+    pub fn path(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The folder for the journal: what the node has signed. It is small, and no other node can supply it
+    /// again.
+    pub fn journal_dir(&self) -> PathBuf {
+        self.dir.join(JOURNAL)
+    }
+
+    /// Bulk data, which other nodes can supply again.
+    pub fn data_dir(&self) -> PathBuf {
+        self.dir.join("data")
+    }
+
+    /// The files that follow its proposal, in their order.
+    pub fn proposed_files(&self) -> Vec<PathBuf> {
+        let roll = (self.kind == Kind::Register).then(|| self.dir.join(ROLL));
+        [self.document_file()].into_iter().chain(roll).collect()
+    }
+
+    /// How far it has come on this node.
+    pub fn state(&self) -> RoundState {
+        if self.has(REMOVED) {
+            RoundState::Removed
+        } else if !self.proposed_files().iter().all(|path| path.exists()) {
+            RoundState::Fetching
+        } else if self.has(RETIRED) {
+            RoundState::Retired
+        } else if self.is_approved() {
+            RoundState::Approved
+        } else {
+            RoundState::Proposed
+        }
+    }
+
+    /// Whether the operator has ever approved it.
+    pub fn is_approved(&self) -> bool {
+        self.has(APPROVED)
+    }
+
+    /// As [`is_approved`](Self::is_approved), for a decision to delete. A read error is passed on, and whatever has
+    /// run here counts as approved even without the mark.
+    pub fn was_approved(&self) -> Result<bool, FolderError> {
+        Ok(self.try_has(APPROVED)? || self.try_has(BEGUN)? || self.try_has("data/board")?)
+    }
+
+    /// Whether it is retired or removed.
+    pub fn is_retired(&self) -> bool {
+        self.has(RETIRED) || self.has(REMOVED)
+    }
+
+    /// Whether it is certain that no secret of it is here.
+    pub fn is_secret_gone(&self) -> bool {
+        list(&self.secrets_dir()).is_ok_and(|files| files.is_empty())
+    }
+
+    /// The organiser's proposal, unless it is missing or damaged. A running node then fetches it again.
+    pub fn proposal(&self) -> Option<SignedTerms> {
+        self.read_proposal().ok().flatten()
+    }
+
+    pub(super) fn read_proposal(&self) -> Result<Option<SignedTerms>, FolderError> {
+        let bytes = read_if_there(&self.dir.join(PROPOSAL))?;
+        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    }
+
+    /// The checked file.
+    pub fn document(&self) -> Result<Document, FolderError> {
+        let path = self.document_file();
+        self.parse(&fs::read(&path).at(&path)?).ok_or(FolderError::Corrupt(path))
+    }
+
+    /// The checked file, unless it is missing or damaged.
+    pub(super) fn document_if_sound(&self) -> Result<Option<Document>, FolderError> {
+        Ok(read_if_there(&self.document_file())?.and_then(|bytes| self.parse(&bytes)))
+    }
+
+    fn parse(&self, bytes: &[u8]) -> Option<Document> {
+        Document::parse(self.kind, bytes).ok().filter(|document| document.id() == self.digest)
+    }
+
+    /// Destroys its secrets. With a round's go the key share and every permutation. Returns whether there was one.
+    pub fn retire(&self) -> Result<bool, FolderError> {
+        let _lock = self.node.lock_rounds()?;
+        self.mark(RETIRED)?;
+        self.destroy_secrets()
+    }
+
+    /// Destroys its secrets, and deletes all but the proposal.
+    pub fn remove(&self) -> Result<(), FolderError> {
+        let _lock = self.node.lock_rounds()?;
+        self.remove_locked()
+    }
+
+    pub(super) fn remove_locked(&self) -> Result<(), FolderError> {
+        self.mark(REMOVED)?;
+        self.clear()
+    }
+
+    /// Finishes a retirement or a removal. Files that are still in use are left for a later call.
+    pub(super) fn clear(&self) -> Result<(), FolderError> {
+        if self.is_retired() {
+            self.destroy_secrets()?;
+        }
+        let stopped = self.has(REMOVED).then(|| Lock::try_on(&self.dir).ok());
+        let Some(_lock) = stopped.flatten() else { return Ok(()) };
+        let mut kept = vec![PROPOSAL, APPROVED, REMOVED, KEY_RETIRED];
+        // A later round brings its register back, and the node must then know how it has voted, if at all.
+        kept.extend((self.kind == Kind::Register).then_some(JOURNAL));
+        for path in list(&self.dir)? {
+            if kept.iter().any(|kept| path.ends_with(kept)) {
+                continue;
+            }
+            if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
+                .at(&path)?;
+        }
+        Ok(())
+    }
+
+    /// The node's own copy of the backup goes too, in case its key outlives the round.
+    pub(super) fn destroy_secrets(&self) -> Result<bool, FolderError> {
+        // A restored node drops proposals that it never approved. Their backups are from its lost disk, and may be
+        // about to be restored.
+        let is_own_backup = self.try_has(APPROVED)? || self.try_has(RETIRED)?;
+        // A `restore` that was killed leaves a draft of the secret beside it.
+        let mut destroyed = false;
+        for path in list(&self.secrets_dir())? {
+            destroyed |= destroy_seed(&path)?;
+        }
+        if is_own_backup || destroyed {
+            destroy_seed(&self.node.backup_file(Some(RoundId(self.digest))))?;
+        }
+        Ok(destroyed)
+    }
+
+    pub(super) fn mark(&self, step: &str) -> Result<(), FolderError> {
+        let path = self.dir.join(step);
+        if self.try_has(step)? {
+            return sync_parent(&path).at(&path);
+        }
+        match write(&path, b"") {
+            // Removing a round is how to make room. A full disk may refuse a new file, and take a second name for
+            // an old one. Only a mark's name counts.
+            Err(FolderError::Io(_, error)) if error.kind() == io::ErrorKind::StorageFull => {
+                let linked = fs::hard_link(self.dir.join(PROPOSAL), &path)
+                    .or_else(|_| fs::hard_link(self.dir.join(BEGUN), &path));
+                linked.map_err(|_| error).and_then(|()| sync_parent(&path)).at(&path)
+            }
+            written => written,
+        }
+    }
+
+    pub(super) fn unmark(&self, steps: &[&str]) -> Result<(), FolderError> {
+        for path in steps.iter().map(|step| self.dir.join(step)) {
+            unless_missing(remove_durably(&path)).at(&path)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the folder, its marks and its secret last. A step that failed at its last sync leaves them
+    /// readable, and not yet safe from a power cut.
+    pub fn sync(&self) -> Result<(), FolderError> {
+        let secret = self.secret_file();
+        unless_missing(sync_parent(&secret)).at(&secret)?;
+        for path in [self.dir.join(APPROVED), self.dir.clone(), self.node.dir_of(self.kind)] {
+            sync_parent(&path).at(&path)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn document_file(&self) -> PathBuf {
+        self.dir.join(self.kind.file_name())
+    }
+
+    pub(super) fn secrets_dir(&self) -> PathBuf {
+        self.dir.join("secrets")
+    }
+
+    pub(super) fn secret_file(&self) -> PathBuf {
+        self.secrets_dir().join("round.secret")
+    }
+
+    pub(super) fn has(&self, step: &str) -> bool {
+        self.dir.join(step).exists()
+    }
+
+    /// As `has`, which takes a read error for an absence.
+    pub(super) fn try_has(&self, name: &str) -> Result<bool, FolderError> {
+        let path = self.dir.join(name);
+        path.try_exists().at(&path)
+    }
+}
