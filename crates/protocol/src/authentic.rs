@@ -1,6 +1,7 @@
 //! Whether an entry comes from whom it names. Members' keys are on the roll, or in changes on the board.
 
 use parmix_crypto::{
+    RoundId,
     sign::{self, Signature, VerifyingKey},
     submission as encrypted,
 };
@@ -57,12 +58,24 @@ impl Submission {
     /// Checks the signatures, under the keys of the versions that it names, and the proof. No later block
     /// can change the verdict, unless it is [`Invalid::NotOpen`] or [`Invalid::Early`].
     pub fn check(&self, roll: &Roll, board: &Progress) -> Result<(), Invalid> {
-        let (key, mut signings) = (board.key().ok_or(Invalid::NotOpen)?, Vec::new());
-        self.push_signings(roll, board, &mut signings)?;
+        let key = board.key().ok_or(Invalid::NotOpen)?;
+        self.check_signatures(roll, board, board.round().id())?;
+        Ok(self.check_proof(board.round(), key)?)
+    }
+
+    /// Checks only that its member signed it for `round`, which may be another of the same register.
+    pub fn check_signatures(
+        &self,
+        roll: &Roll,
+        board: &Progress,
+        round: RoundId,
+    ) -> Result<(), Invalid> {
+        let mut signings = Vec::new();
+        self.push_signings(roll, board, round, &mut signings)?;
         for (signer, digest, signature) in signings {
             signer.verify(&digest, &signature).map_err(|_| Reason::BadSignature)?;
         }
-        Ok(self.check_proof(board.round(), key)?)
+        Ok(())
     }
 
     /// Whether each passes [`Submission::check`]. Many together take a fraction of the work.
@@ -72,7 +85,8 @@ impl Submission {
         };
         let mut signings = Vec::with_capacity(all.len() * board.round().issuer_count());
         let bodies = all.iter().map(|one| (one.member(), one.encrypted()));
-        all.iter().all(|one| one.push_signings(roll, board, &mut signings).is_ok())
+        all.iter()
+            .all(|one| one.push_signings(roll, board, board.round().id(), &mut signings).is_ok())
             && sign::verify_all(&signings).is_ok()
             && encrypted::check_all(board.round().id(), key, bodies).is_ok()
     }
@@ -81,10 +95,11 @@ impl Submission {
         &self,
         roll: &Roll,
         board: &Progress,
+        round: RoundId,
         signings: &mut Vec<Signing>,
     ) -> Result<(), Invalid> {
         board.credentials().knows(self)?;
-        let (digest, signatures) = self.signed(board.round().id());
+        let (digest, signatures) = self.signed(round);
         let halves = (0..).map(IssuerId).zip(board.credentials().halves(self.member()));
         let signed = self.versions().iter().zip(signatures);
         for ((issuer, half), (&version, &signature)) in halves.zip(signed) {

@@ -197,7 +197,9 @@ impl Play {
     /// Plays what is left of key generation, and sets the time to the opening of intake.
     pub fn announce(&mut self) -> &mut Self {
         if self.keys.is_none() {
-            let everyone = 0..self.parties.plan.servers;
+            // A called round's key is fixed by its first M − T deals.
+            let Plan { servers, tolerate, .. } = self.parties.plan;
+            let everyone = 0..servers - if self.parties.series.is_some() { tolerate } else { 0 };
             let missing = |&s: &u16| {
                 !self.deals.contains_key(&ServerId(s)) && !self.blamed.contains_key(&ServerId(s))
             };

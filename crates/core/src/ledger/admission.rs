@@ -108,7 +108,11 @@ impl Ledger {
             let refuse = |reason| Admission::Decided(Decision::Refused(reason));
             match submission.check(&self.roll, &progress) {
                 Ok(()) => {}
-                Err(Invalid::Refused(reason)) => return refuse(reason),
+                Err(Invalid::Refused(reason)) => {
+                    let is_signed_for =
+                        |other| submission.check_signatures(&self.roll, &progress, other).is_ok();
+                    return refuse(self.explain(reason, is_signed_for));
+                }
                 Err(Invalid::Store(_)) => return self.turn_away(Retry::Busy, arrived_ms),
                 Err(_) if progress.closed() => return refuse(Reason::Closed),
                 Err(Invalid::Early) => return Admission::Retry(Retry::Early),

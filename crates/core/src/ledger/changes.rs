@@ -123,6 +123,8 @@ impl Ledger {
             return Admission::Decided(Decision::Refused(Reason::Malformed));
         }
         if let Err(reason) = change.check(&self.round) {
+            let issuing = &self.round.manifest().issuing;
+            let reason = self.explain(reason, |other| change.check_in(other, issuing).is_ok());
             return Admission::Decided(Decision::Refused(reason));
         }
         let (state, mut intake) = (self.state.read(), self.intake.lock());

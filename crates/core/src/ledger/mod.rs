@@ -17,13 +17,13 @@ mod tick;
 mod view;
 mod voting;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use admission::{Admission, Retry};
 pub(crate) use changes::ChangePool;
 use intake::Intake;
 use parking_lot::{Mutex, RwLock};
-use parmix_crypto::BatchId;
+use parmix_crypto::{BatchId, RoundId};
 use parmix_protocol::{
     BadBlock, Draft, Entry, Invalid, Mix, Place, Progress, Reason, Roll, Round, Signed, State,
     Statement, Submission,
@@ -61,6 +61,8 @@ pub(crate) struct Ledger {
     round: Arc<Round>,
     roll: Arc<Roll>,
     me: NodeId,
+    /// The round that members and desks are likeliest to take for this one.
+    neighbour: OnceLock<RoundId>,
     state: RwLock<State>,
     statements: Mutex<StatementPool>,
     /// The extensions as they were last written to the journal.
@@ -79,6 +81,7 @@ impl Ledger {
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
+            neighbour: OnceLock::new(),
             round,
             roll,
             me,
@@ -93,6 +96,18 @@ impl Ledger {
     /// The node whose ledger this is.
     pub(crate) fn me(&self) -> NodeId {
         self.me
+    }
+
+    /// Names the one other round under which a false signature is tried, since each try doubles what a forgery costs.
+    pub(crate) fn set_neighbour(&self, round: RoundId) {
+        self.neighbour.get_or_init(|| round);
+    }
+
+    /// Makes a refusal more exact, if what it refuses was signed for the neighbouring round.
+    fn explain(&self, reason: Reason, is_signed_for: impl FnOnce(RoundId) -> bool) -> Reason {
+        let is_astray = reason == Reason::BadSignature
+            && self.neighbour.get().copied().is_some_and(is_signed_for);
+        if is_astray { Reason::OtherRound } else { reason }
     }
 
     /// The latest final state.

@@ -23,8 +23,8 @@ const ENOUGH_SUBMISSIONS: usize = 64;
 pub(crate) struct FromRegister {
     /// The changes, and any close, that the section must repeat.
     pub(crate) copies: Vec<Bytes>,
-    /// Whether the round then has all the register's changes.
-    pub(crate) is_caught_up: bool,
+    /// Whether the register lets it take marks after those.
+    pub(crate) takes_marks: bool,
     /// The stage that an opening would begin, if the register allows one.
     pub(crate) opening: Option<u32>,
     /// The section's share of the block.
@@ -52,6 +52,16 @@ impl Drafted {
 impl Ledger {
     /// Whether a block after `pending` would carry an entry or pass a deadline, and how soon it is needed.
     pub(crate) fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work {
+        self.section_work(pending, now_ms, true)
+    }
+
+    /// The same for a round whose register may not let it take marks yet.
+    pub(crate) fn section_work(
+        &self,
+        pending: &[Arc<Block>],
+        now_ms: u64,
+        takes_marks: bool,
+    ) -> Work {
         self.statements.lock().drop_lapsed(now_ms);
         let Snapshot { height, progress } = self.snapshot();
         let pending = above(pending, height);
@@ -76,7 +86,8 @@ impl Ledger {
         if now_ms >= progress.cutoff_ms() {
             return idle;
         }
-        if self.intake.lock().changes.next().any(|change| is_new(&change.to_entry())) {
+        if takes_marks && self.intake.lock().changes.next().any(|change| is_new(&change.to_entry()))
+        {
             return Work::Urgent;
         }
         let in_pending: usize = pending.clone().map(|block| block.entries().len()).sum();
@@ -96,7 +107,7 @@ impl Ledger {
     pub(crate) fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
         let alone = FromRegister {
             copies: Vec::new(),
-            is_caught_up: true,
+            takes_marks: true,
             opening: None,
             room: MAX_BLOCK_BYTES,
         };
@@ -167,7 +178,7 @@ impl Ledger {
             if let Some(stage) = register.opening {
                 block.add(&Entry::Opening(stage), &Entry::opening(stage));
             }
-            if register.is_caught_up {
+            if register.takes_marks {
                 block.add_changes(&intake);
             }
             block.add_submissions(&intake);

@@ -118,7 +118,7 @@ impl RegisterCore {
             return Admission::Decided(Decision::Refused(reason));
         }
         let (mut pools, board) = (self.pools.lock(), self.board());
-        let place = board.state.credentials().place_of(change);
+        let place = board.state.place_of_change(change);
         admission(place, board.allows_change(change), || {
             pools.changes.insert(change.clone(), is_own)
         })
@@ -133,7 +133,7 @@ impl RegisterCore {
     /// The same for a change.
     pub fn change_decision(&self, change: &SignedChange) -> Option<Decision> {
         let board = self.board();
-        decision(board.state.credentials().place_of(change), &board.allows_change(change))
+        decision(board.state.place_of_change(change), &board.allows_change(change))
     }
 
     /// Takes gossip about the register's own chain. It may check hundreds of signatures.

@@ -217,7 +217,13 @@ impl Board {
         for round in self.state.live_rounds() {
             if let std::collections::btree_map::Entry::Vacant(place) = self.cores.entry(round.id())
             {
-                began.push(place.insert(factory(round)?).clone());
+                let core = place.insert(factory(round)?);
+                if let Some(neighbour) =
+                    round.manifest().follows.or(self.state.listed_before(round.id()))
+                {
+                    core.chain().set_neighbour(neighbour);
+                }
+                began.push(core.clone());
             }
         }
         Ok(began)

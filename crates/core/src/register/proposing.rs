@@ -16,7 +16,9 @@ use parmix_protocol::{
 use super::{
     RegisterCore, UnsavedVote,
     acts::Deadline,
-    tip::{RoundTip, Tip, closed_by, is_pending, live_rounds, note_facts, stage_to_open},
+    tip::{
+        RoundTip, Tip, closed_by, is_pending, live_rounds, note_facts, stage_to_open, takes_marks,
+    },
 };
 use crate::ledger::FromRegister;
 
@@ -93,7 +95,7 @@ impl RegisterCore {
             let from_register = FromRegister {
                 room: (room - left).max(room_for(&copies)),
                 copies,
-                is_caught_up: copied == tip.state.changes().len(),
+                takes_marks: takes_marks(&tip.state, copied),
                 opening: stage_to_open(&tip.state, id, copied),
             };
             let drafted =
@@ -201,7 +203,11 @@ impl Tip {
         if may_open || self.lags(id, round, clock_ms) {
             return Work::Urgent;
         }
-        round.core.work(&round.pending, clock_ms)
+        round.core.chain().section_work(
+            &round.pending,
+            clock_ms,
+            takes_marks(&self.state, round.copied()),
+        )
     }
 }
 

@@ -107,6 +107,11 @@ pub(super) fn is_pending(state: &RegisterState, round: RoundId) -> bool {
     state.standing(round.0).is_some_and(Standing::is_pending)
 }
 
+/// Whether a round that has `copied` so many changes may take marks.
+pub(super) fn takes_marks(state: &RegisterState, copied: usize) -> bool {
+    state.has_begun() && copied == state.changes().len()
+}
+
 /// The stage that an opening of `round` would begin, if the register allows one. The round has `copied` so many changes.
 pub(super) fn stage_to_open(state: &RegisterState, round: RoundId, copied: usize) -> Option<u32> {
     let is_ready =

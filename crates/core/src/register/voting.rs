@@ -13,7 +13,7 @@ use parmix_protocol::{
 use super::{
     Board, RegisterCore, UnsavedVote,
     acts::Deadline,
-    tip::{closed_by, is_pending, live_rounds, note_facts, stage_to_open},
+    tip::{closed_by, is_pending, live_rounds, note_facts, stage_to_open, takes_marks},
 };
 use crate::closing::timers::LOOK_AGAIN_MS;
 
@@ -158,7 +158,7 @@ fn check_copies(
             Kind::Act => {
                 require(close.take() == Some(entry), "a round has a close that the register lacks")?
             }
-            Kind::Mark => require(copied == all, "a round takes a mark before it has all changes")?,
+            Kind::Mark => require(takes_marks(state, copied), "a round takes a mark too soon")?,
             Kind::Opening => {
                 let allowed = stage_to_open(state, id, copied).map(Entry::opening);
                 require(

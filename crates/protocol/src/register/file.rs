@@ -63,7 +63,7 @@ pub struct RegisterFile {
     pub version: u32,
     /// What it is called.
     pub name: String,
-    /// Random, so that no two registers share an id.
+    /// Random, so that no two registers share an id. A successor's is [`RegisterFile::successor_nonce`].
     pub nonce: Digest,
     /// T, the number of dishonest servers tolerated.
     pub tolerate: u16,
@@ -109,7 +109,7 @@ pub struct Previous {
     pub register: RegisterId,
     /// The first register of the line.
     pub first: RegisterId,
-    /// The plain hash of the handover.
+    /// The digest of the handover.
     pub handover: Digest,
 }
 
@@ -125,6 +125,10 @@ pub enum RegisterError {
     Manifest(#[from] ManifestError),
     #[error("a register must end after it begins, and within 366 days")]
     Term,
+    #[error(
+        "this is not the successor, or not the handover, that the old register's servers agreed to"
+    )]
+    Successor,
     #[error("the round does not fit its register in its {0}; propose it on a new register")]
     Misfit(&'static str),
     #[error("the series cannot be used: {0}")]
@@ -146,6 +150,12 @@ impl RegisterFile {
     /// The one form in which it is written, and hashed.
     pub fn to_bytes(&self) -> Vec<u8> {
         canonical_json(self)
+    }
+
+    /// The nonce of a successor. It covers all its other fields, so that servers who agree to it agree to one file.
+    pub fn successor_nonce(&self) -> Digest {
+        let blank = Self { nonce: Digest::default(), ..self.clone() };
+        Digest::tagged("parmix v4 successor", &[&blank.to_bytes()])
     }
 
     /// Servers, then witnesses.

@@ -21,4 +21,4 @@ pub use series::{
     Call, InSeries, LEAST_ANNOUNCE_MS, LEAST_LENGTH_MS, MAX_WORDING_BYTES, Series, SeriesFile,
     Wording,
 };
-pub use state::{Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing};
+pub use state::{Handover, Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing};

@@ -85,6 +85,12 @@ impl RegisterState {
         Arc::make_mut(&mut self.listed).iter_mut().rfind(|listed| listed.id == id)
     }
 
+    /// The last round that was listed before this one.
+    pub fn listed_before(&self, round: RoundId) -> Option<RoundId> {
+        let earlier = self.listed.iter().take_while(|listed| listed.id != round.0);
+        earlier.filter(|listed| !listed.is_series).last().map(|listed| RoundId(listed.id))
+    }
+
     /// How a round or a series stands, if it is listed.
     pub fn standing(&self, id: Digest) -> Option<Standing> {
         self.find(id).map(|listed| listed.standing)

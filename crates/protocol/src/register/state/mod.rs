@@ -3,6 +3,7 @@
 //! It reads no round's chain. [`Fact`]s tell it how far each has come, and voters check those.
 
 mod calls;
+mod handover;
 mod listing;
 mod proposals;
 
@@ -13,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 pub use calls::{MAX_PREKEYS, Prekeys};
+pub use handover::Handover;
 pub use listing::{Listed, Standing};
 use parmix_crypto::{Digest, RoundId, ServerId, sign::VerifyingKey};
 pub use proposals::MAX_WAITING;
@@ -38,6 +40,10 @@ pub struct RegisterState {
     opening: Option<(u32, RoundId)>,
     credentials: Credentials,
     changes: VectorSync<Bytes>,
+    changes_digest: Digest,
+    has_roll: bool,
+    /// Each handover's digest and successor's nonce that a server has agreed to.
+    agreements: Arc<BTreeSet<(Digest, Digest, ServerId)>>,
     /// Every round and series that there has been, in order.
     listed: Arc<Vec<Listed>>,
     /// More about those that have not come to their end.
@@ -62,7 +68,7 @@ enum File {
 }
 
 impl RegisterState {
-    /// The state before the first section.
+    /// The state before the first section. A successor needs [`RegisterState::succeeding`].
     pub fn new(register: Arc<Register>) -> Self {
         Self {
             next: Place { height: 0, index: 0 },
@@ -75,6 +81,9 @@ impl RegisterState {
                 &register.file().issuing,
             ),
             changes: VectorSync::new_sync(),
+            changes_digest: Digest::default(),
+            has_roll: register.file().previous.is_none(),
+            agreements: Arc::default(),
             listed: Arc::default(),
             live: BTreeMap::new(),
             proposed_bytes: 0,
@@ -215,16 +224,29 @@ impl RegisterState {
     /// Whether the register allows an authentic change to come next. Each pending round must allow it too.
     pub fn allows(&self, change: &Change) -> Result<(), Invalid> {
         self.credentials.allows_at(self.stage, change)?;
+        self.check_roll()?;
         if self.has_begun { Ok(()) } else { Err(Invalid::NotOpen) }
     }
 
     /// Applies one authentic change to a draft. An error leaves the draft as it was.
     pub fn apply_change(&mut self, change: &SignedChange) -> Result<(), Invalid> {
         self.allows(&change.body)?;
-        self.credentials.apply(change, self.next);
-        self.changes.push_back_mut(change.to_entry().to_vec().into());
-        self.next.index += 1;
+        self.add_change(change);
         Ok(())
+    }
+
+    fn add_change(&mut self, change: &SignedChange) {
+        // The copy leaves the encoder's spare room behind.
+        let entry = Bytes::copy_from_slice(&change.to_entry());
+        self.credentials.apply(change, self.next);
+        self.changes_digest = handover::link(self.changes_digest, &entry);
+        self.changes.push_back_mut(entry);
+        self.next.index += 1;
+    }
+
+    /// Where this very change is in the register's chain. One that it has inherited is nowhere.
+    pub fn place_of_change(&self, change: &SignedChange) -> Option<Place> {
+        self.credentials.place_of(change).filter(|place| place.height > 0)
     }
 
     /// Applies one authentic act to a draft. An error leaves the draft as it was, and [`Invalid::Refused`] says that the
@@ -240,7 +262,7 @@ impl RegisterState {
             }
             Act::Call(call) => self.call(call),
             Act::EndSeries { id, server } => self.end_series(*id, *server),
-            Act::Handover { .. } => Err(Invalid::OutOfTurn),
+            Act::Handover { server, digest, nonce } => self.hand_over(*server, *digest, *nonce),
             Act::Close { round, .. } => self.close(*round),
             Act::Fact { round, fact } => self.note(*round, *fact),
         }?;

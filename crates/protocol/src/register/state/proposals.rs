@@ -68,6 +68,7 @@ impl RegisterState {
         if self.find(id).is_some() {
             return Err(Reason::AlreadyDone.into());
         }
+        self.check_roll()?;
         if proposed_bytes > MAX_PROPOSED_BYTES {
             return Err(Reason::RegisterFull.into());
         }

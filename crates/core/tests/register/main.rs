@@ -1,0 +1,19 @@
+//! A register's board with several nodes, real keys and real mixes, but no sockets and no consensus.
+
+#![allow(
+    clippy::unwrap_used,
+    clippy::indexing_slicing,
+    clippy::panic,
+    reason = "this is test code"
+)]
+
+mod chair;
+mod changes;
+mod corrections;
+mod leaders;
+mod net;
+mod officers;
+mod seeded;
+mod successors;
+#[path = "../support/mod.rs"]
+mod support;
