@@ -162,7 +162,7 @@ impl Rehearsal {
     }
 
     /// What the members' pages are built from. One set serves a whole series.
-    pub fn basis(&self) -> parmix_pages::Basis<'_> {
+    pub fn basis(&self) -> parmix_pages::Basis {
         let register = self.register.as_deref();
         match &self.chair {
             Some(chair) => parmix_pages::Basis::of_series(register, &chair.series),
