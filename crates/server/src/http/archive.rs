@@ -17,7 +17,7 @@ use futures::{
 };
 use parmix_protocol::{Held, Progress, Roll, chain::Extent};
 use parmix_record::{
-    folder::{BOARD, MANIFEST, RESULT, ROLL, blob_name},
+    folder::{BOARD, MANIFEST, REGISTER, RESULT, ROLL, SERIES, blob_name},
     log::LogWriter,
 };
 use tokio::{fs::File, sync::Mutex, time::timeout};
@@ -73,12 +73,14 @@ pub(super) async fn record(
     let published = node.results.published.get().ok_or(NO_RESULT)?;
     let layout = api.archives.layout(node, &published.progress).await?;
     let roll_len = Roll::file_len(node.round());
-    let files = [
+    let mut files = vec![
         Entry::whole(MANIFEST, layout.manifest.clone()),
         Entry::new(ROLL, roll_len, api.record.roll_content(0..roll_len, origin)),
         Entry::new(RESULT, published.json_len, result_content(published)),
         Entry::new(BOARD, layout.log_len(), layout.clone().log(&api, origin)),
     ];
+    files.extend(node.register_file().map(|bytes| Entry::whole(REGISTER, bytes)));
+    files.extend(node.series_file().await.map(|bytes| Entry::whole(SERIES, bytes)));
     let lens = files.iter().map(|file| file.len).chain(layout.blobs.iter().map(|it| it.blob.len));
     let len = lens.map(|len| SECTOR + len.next_multiple_of(SECTOR)).sum::<u64>() + 2 * SECTOR;
 
