@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     Error,
+    folder::RoundFolder,
     http::{self, Listed, Served},
     node::{Chain, Driver, Meters, Mirror, Mixing, Node, RegisterNode, Results, Tasks},
     peers::SharedPeers,
@@ -62,7 +63,7 @@ impl RunningRound {
         if let Some(unread) = followed.unread.lock().take() {
             if let Some(server) = node.server() {
                 // The first heartbeat must not call a server unable that is about to read its secret.
-                node.driver.has_worker.store(followed.folder.has_secret(), SeqCst);
+                node.driver.has_worker.store(may_have_secret(&node.folder), SeqCst);
                 tasks.spawn(work(server, node.clone(), followed.clone(), common.clone()));
                 tasks.spawn(retiring::say_archived(node.clone()));
                 let may_extend = node.round().manifest().times.auto_extend_ms > 0;
@@ -158,6 +159,7 @@ fn assemble(
         key: key.clone(),
         register: register.cloned(),
         is_finished: followed.is_finished.subscribe(),
+        is_secret_damaged: Default::default(),
         folder: folder.clone(),
         clock: resources.clock.clone(),
         budget,
@@ -221,16 +223,18 @@ async fn work(
     Ok(())
 }
 
+fn may_have_secret(folder: &RoundFolder) -> bool {
+    folder.is_approved() && folder.has_secret()
+}
+
 /// A damaged secret stops neither the board nor another round.
 async fn await_secret(node: &Node) -> Result<RoundSecret, Error> {
-    let mut has_complained = false;
     loop {
-        if node.folder.has_secret() {
+        if may_have_secret(&node.folder) {
             let folder = node.folder.clone();
             match spawn_blocking(move || folder.read()).await?.map(|joined| joined.round_secret) {
                 Ok(Some(secret)) => return Ok(secret),
-                Err(error) if !has_complained => {
-                    has_complained = true;
+                Err(error) if !node.is_secret_damaged.swap(true, SeqCst) => {
                     tracing::error!("this server cannot work in this round: {error}");
                 }
                 Ok(None) | Err(_) => {}

@@ -15,7 +15,13 @@ mod status;
 mod turned_away;
 mod turns;
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use bytes::Bytes;
 pub(crate) use chain::{Chain, Heights, section_of};
@@ -61,6 +67,7 @@ pub struct Node {
     /// A round of version 3 has none.
     pub(crate) register: Option<Arc<RegisterNode>>,
     pub(crate) is_finished: watch::Receiver<bool>,
+    pub(crate) is_secret_damaged: AtomicBool,
     pub(crate) folder: RoundFolder,
     pub(crate) clock: Arc<Clock>,
     pub(crate) budget: Budget,
@@ -147,7 +154,7 @@ impl Node {
     }
 
     fn has_worker(&self) -> bool {
-        self.driver.has_worker.load(std::sync::atomic::Ordering::SeqCst)
+        self.driver.has_worker.load(SeqCst)
     }
 
     /// Returns once the blob is on this node's disk, however long that takes.

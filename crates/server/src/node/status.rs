@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
@@ -206,12 +206,11 @@ impl Node {
         )
     }
 
-    /// A retired round has no secret by design.
+    /// A retired round has no secret by design, and one that waits for this operator's approval has lost nothing.
     fn lost_secret(&self) -> bool {
-        self.server().is_some()
-            && !self.has_worker()
-            && !self.is_finished()
-            && !self.folder.is_retired()
+        let is_needed = self.server().is_some() && !self.is_finished() && !self.has_worker();
+        let is_lost = || self.is_secret_damaged.load(SeqCst) || !self.folder.has_secret();
+        is_needed && is_lost() && !self.folder.is_retired()
     }
 
     fn lost_blobs(&self, health: &Health) -> Option<LostBlobs> {
