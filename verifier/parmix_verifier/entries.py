@@ -17,7 +17,7 @@ def is_submission(entry):
 
 
 def is_change(entry):
-    return entry[:1] == b"\x03"
+    return entry[:1] in (b"\x03", b"\x05")
 
 
 def submission_length(manifest, p=None):
@@ -72,30 +72,37 @@ class Change(NamedTuple):
     key: bytes | None
     pseudonym: bytes | None = None
     earlier: int = 0
+    to: int | None = None  # the slot that a move adds
+    request: bytes | None = None  # only a register's change has one
 
 
 def read_change(manifest, entry):
     """Decodes an authentic change."""
     reader = Reader(entry)
-    require(reader.u8() == 3, "it is not a change")
+    require(is_change(entry), "it is not a change")
+    is_stamped = reader.u8() == 5
+    request = reader.take(4 + 16)[4:] if is_stamped else None  # a round ignores the stage
     member, issuer, version = reader.u32(), reader.u8(), reader.u8()
-    action = reader.choice(["issue", "revoke", "mark without a stub", "mark", "add"])
-    key = reader.take(32) if action in ("issue", "add") else None
-    pseudonym, earlier = (reader.take(16), reader.u32()) if action == "add" else (None, 0)
-    if key is not None:
-        needs_pseudonym = manifest.version >= 4 and version == 0 and member >= manifest.members
-        require((action == "add") == needs_pseudonym, "additions from version 4 on have a pseudonym, and nothing else")
-        action = "issue"
+    action = reader.choice(["issue", "revoke", "mark without a stub", "mark", "add", "move"])
+    key = reader.take(32) if action in ("issue", "add", "move") else None
+    pseudonym, earlier = (reader.take(16), reader.u32()) if action in ("add", "move") else (None, 0)
+    to = reader.u32() if action == "move" else None
     if action == "mark":
         reader.take(24 + 4)  # the desk and the stub, which are not checked
-    if action.startswith("mark"):
-        require((action == "mark") == (manifest.version >= 4), "this version of the protocol has no such mark")
     signature = reader.take(64)
     reader.finish()
+    if manifest.version >= 4:
+        is_addition = version == 0 and member >= manifest.members
+        known = ["add" if is_addition else "issue", "revoke", "move"] if is_stamped else ["mark"]
+    else:
+        known = [] if is_stamped else ["issue", "revoke", "mark without a stub"]
+    require(action in known, "this version of the protocol has no such change")
+    require(to is None or to >= manifest.members, "it moves a member to a slot of the roll")
     require(issuer < len(manifest.issuers), f"there is no issuer {issuer}")
-    message = tagged("parmix v3 change", manifest.round + entry[1:-64])
+    tag, scope = ("parmix v4 change", manifest.line) if is_stamped else ("parmix v3 change", manifest.round)
+    message = tagged(tag, scope + entry[1:-64])
     require(signatures.is_valid(manifest.issuers[issuer], message, signature), "the issuer's signature is false")
-    return Change(member, issuer, version, action, key, pseudonym, earlier)
+    return Change(member, issuer, version, "issue" if action == "add" else action, key, pseudonym, earlier, to, request)
 
 
 def receipted(manifest, receipt):

@@ -173,6 +173,7 @@ class Manifest:
     def __init__(self, data):
         m = _parse_manifest(data)
         self.version, self.round = m["version"], tagged("parmix v3 manifest", data)
+        self.line = bytes.fromhex(m.get("line", m.get("register", self.round.hex())))  # what changes name
         self.servers, self.tolerate = len(m["servers"]), m["tolerate"]
         self.members, self.roll = m["members"], bytes.fromhex(m["roll"])
         issuing, times = m["issuing"], m["times"]

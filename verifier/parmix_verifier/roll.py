@@ -17,6 +17,7 @@ class Roll:
         require(digest(data) == manifest.roll, "it is not the roll that the manifest names")
         self.issued = defaultdict(list)  # the keys of versions 1, 2, …
         self.named = defaultdict(list)  # the slots that each issuer's pseudonym has had
+        self.requests: set[tuple[int, bytes]] = set()  # each with its issuer
         self.revoked, self.on_paper = set(), set()  # halves, and slots
         self.reissues, self.marks = [0 for _ in self.issuers], [0 for _ in self.issuers]
         self.revocations = [0 for _ in self.issuers]
@@ -51,10 +52,21 @@ class Roll:
         require(member not in self.on_paper, f"member {member} votes on paper")
 
     def apply(self, change):
-        member, issuer, version, action, key, pseudonym, earlier = change
+        if change.request is not None:
+            require((change.issuer, change.request) not in self.requests, "another change has its request")
+            self.requests.add((change.issuer, change.request))
+        if change.action == "move":
+            self._apply(change._replace(action="revoke", pseudonym=None))
+            self._apply(change._replace(action="issue", member=change.to, version=0))
+        else:
+            self._apply(change)
+
+    def _apply(self, change):
+        member, issuer, version, action, key, pseudonym, earlier, _, request = change
+        outlasts_mark = request is not None and action == "issue" and pseudonym is None
         require(self._is_slot(member), f"there is no slot {member}")
         require(action == "issue" or self.is_possible(member, version), "it names a version that is not possible")
-        require(member not in self.on_paper, f"member {member} votes on paper")
+        require(outlasts_mark or member not in self.on_paper, f"member {member} votes on paper")
         require(version == self.version(member, issuer), "it does not name the version that the half has")
         require((member, issuer) not in self.revoked, "the half is revoked")
         if pseudonym is not None:
@@ -67,6 +79,7 @@ class Roll:
             self._mark(member, issuer)
 
     def _name(self, member: int, issuer: int, pseudonym: bytes, earlier: int) -> None:
+        require(not any((member, other) in self.revoked for other in self.issuers), "a half of the slot is revoked")
         slots = self.named[issuer, pseudonym]
         require(earlier == len(slots), "it miscounts the earlier additions with its pseudonym")
         require(not slots or (slots[-1], issuer) in self.revoked, "a half that is not revoked has its pseudonym")

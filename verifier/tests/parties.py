@@ -91,7 +91,10 @@ class Parties:
             is_addition = version == 0 and member >= self.manifest.members
             action = b"\x04" + MEMBER_KEY + u32(member) * 4 + u32(0) if is_addition else b"\x00" + MEMBER_KEY
         body = u32(member) + bytes([issuer, version]) + action
-        return b"\x03" + body + sign(ISSUER_SEEDS[issuer], tagged("parmix v3 change", self.round + body))[1]
+        if action[:1] in (b"\x02", b"\x03"):
+            return b"\x03" + body + sign(ISSUER_SEEDS[issuer], tagged("parmix v3 change", self.round + body))[1]
+        body = u32(0) + digest(body)[:16] + body
+        return b"\x05" + body + sign(ISSUER_SEEDS[issuer], tagged("parmix v4 change", self.manifest.line + body))[1]
 
     def revocation(self, member, version, issuer=0):
         return self.change(member, version, issuer, b"\x01")

@@ -6,6 +6,7 @@
 
 pub mod bundle;
 pub mod register;
+pub mod roll;
 pub mod shortage;
 pub mod traffic;
 

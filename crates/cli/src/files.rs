@@ -7,13 +7,18 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use parmix_protocol::Round;
+use parmix_protocol::{
+    Round,
+    register::{Register, Series},
+};
 use parmix_server::durable::{remove_durably, write_durably, write_secret};
 use parmix_store::{Alarm, DiskRoll};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 pub const MANIFEST: &str = "manifest.json";
+pub const REGISTER: &str = "register.json";
+pub const SERIES: &str = "series.json";
 /// The folder to which `parmix finish` fetches the record.
 pub const RECORD: &str = "record";
 /// Votes that were counted on paper or in a meeting, if there are any.
@@ -59,6 +64,21 @@ pub fn own_round() -> Result<Round> {
         "there is no {MANIFEST} here; go to the round's folder, or run `parmix propose` first"
     );
     read_round(path)
+}
+
+/// The register of the current folder's round or series.
+pub fn own_register() -> Result<Register> {
+    let path = Path::new(REGISTER);
+    ensure!(
+        exists(path)?,
+        "there is no {REGISTER} here; go to the round's folder, or run `parmix propose` first"
+    );
+    Register::parse(&read(path)?).with_context(|| format!("cannot use {REGISTER}"))
+}
+
+/// The series that was proposed from the current folder.
+pub fn own_series() -> Result<Series> {
+    Series::parse(&read(Path::new(SERIES))?).with_context(|| format!("cannot use {SERIES}"))
 }
 
 /// Keeps a second command from changing the current folder, until the result is dropped.

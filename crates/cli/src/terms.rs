@@ -22,7 +22,11 @@ pub struct Terms {
 
 impl Terms {
     pub fn of(manifest: &Manifest) -> Self {
-        if !manifest.form.has_questions() {
+        Self::new(manifest.form.has_questions())
+    }
+
+    pub fn new(has_questions: bool) -> Self {
+        if !has_questions {
             Self {
                 ballot: "message",
                 cast: "sent",

@@ -1,7 +1,7 @@
 //! How an issuer makes millions of credentials from one seed, and changes some of them later.
 
 use parmix_crypto::{Digest, MemberId, RoundId, sign::SigningKey};
-use parmix_protocol::{Action, Change, IssuerId, SignedChange, Stamp, Stub};
+use parmix_protocol::{Action, Change, IssuerId, Pseudonym, SignedChange, Stamp, Stub};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
@@ -37,6 +37,11 @@ impl Issuer {
         Self { seed: Zeroizing::new(*seed), id }
     }
 
+    /// Its position among the issuers.
+    pub fn id(&self) -> IssuerId {
+        self.id
+    }
+
     /// The key that signs its changes. The manifest lists its public half.
     pub fn key(&self) -> SigningKey {
         let seed = Digest::tagged("parmix v3 issuer key", &[self.seed.as_slice()]).0;
@@ -59,57 +64,66 @@ impl Issuer {
         self.derive(round, member, 0, &[])
     }
 
-    /// A new credential for a half that is at `version`, and the change that makes it valid.
-    ///
-    /// The same arguments give the same bytes, so let `salt` be random. In version 3 this also added late members.
+    /// A new credential for a half that is at `version`, and the change that makes it valid. `line` is what the
+    /// register's codes name. The same request gives the same credential, at any stage.
     pub fn issue(
         &self,
-        round: RoundId,
+        line: RoundId,
+        stamp: Stamp,
         member: MemberId,
         version: u8,
-        salt: &[u8],
     ) -> (Credential, SignedChange) {
-        let credential = self.derive(round, member, version.saturating_add(1), salt);
+        let credential = self.derive(line, member, version.saturating_add(1), &stamp.request);
         let action = Action::Issue(credential.signing_key().public());
-        (credential, self.sign(round, member, version, action))
+        (credential, self.sign(line, Some(stamp), member, version, action))
     }
 
-    /// A late slot's first credential, and the change that adds the `person`, after so many `earlier` additions of theirs.
-    ///
-    /// The same arguments give the same bytes, and two people who are offered one slot never get the same secret.
-    /// The board sees only a hash of `person` under the seed, by which it refuses them a second slot.
+    /// A late slot's first credential, and the change that gives it to a person, after so many earlier additions with
+    /// their pseudonym. If they are `leaving` a half at some version, it is a move.
     pub fn add(
         &self,
-        round: RoundId,
-        member: MemberId,
-        person: &[u8],
-        earlier: u32,
+        line: RoundId,
+        stamp: Stamp,
+        to: MemberId,
+        (pseudonym, earlier): (Pseudonym, u32),
+        leaving: Option<(MemberId, u8)>,
     ) -> (Credential, SignedChange) {
-        let salt = [&round.0.0[..], person].concat();
-        let credential = self.derive(round, member, 1, &salt);
-        let hash = Digest::tagged("parmix v4 pseudonym", &[self.seed.as_slice(), &salt]).0;
-        let pseudonym = *hash.first_chunk().expect("a pseudonym is shorter than a digest");
-        let action = Action::Add { key: credential.signing_key().public(), pseudonym, earlier };
-        (credential, self.sign(round, member, 0, action))
+        let credential = self.derive(line, to, 1, &stamp.request);
+        let key = credential.signing_key().public();
+        let (member, version, action) = match leaving {
+            Some((from, version)) => (from, version, Action::Move { key, pseudonym, earlier, to }),
+            None => (to, 0, Action::Add { key, pseudonym, earlier }),
+        };
+        (credential, self.sign(line, Some(stamp), member, version, action))
     }
 
     /// The change that revokes a half that is at `version`.
-    pub fn revoke(&self, round: RoundId, member: MemberId, version: u8) -> SignedChange {
-        self.sign(round, member, version, Action::Revoke)
+    pub fn revoke(
+        &self,
+        line: RoundId,
+        stamp: Stamp,
+        member: MemberId,
+        version: u8,
+    ) -> SignedChange {
+        self.sign(line, Some(stamp), member, version, Action::Revoke)
     }
 
     /// The change that marks a member as voting on paper, if this issuer's half is at `version`.
     ///
     /// The same arguments give the same bytes, and so the same receipt. A mark with any other `stub` is then refused.
     pub fn mark(&self, round: RoundId, member: MemberId, version: u8, stub: Stub) -> SignedChange {
-        self.sign(round, member, version, Action::Mark(stub))
+        self.sign(round, None, member, version, Action::Mark(stub))
     }
 
-    fn sign(&self, round: RoundId, member: MemberId, version: u8, action: Action) -> SignedChange {
-        let digest = Digest::of(&borsh::to_vec(&(member, version, action)).unwrap_or_default()).0;
-        let request = digest.first_chunk().copied().filter(|_| !action.is_mark());
-        let stamp = request.map(|request| Stamp { stage: 0, request });
-        Change { stamp, member, issuer: self.id, version, action }.sign(round, &self.key())
+    fn sign(
+        &self,
+        scope: RoundId,
+        stamp: Option<Stamp>,
+        member: MemberId,
+        version: u8,
+        action: Action,
+    ) -> SignedChange {
+        Change { stamp, member, issuer: self.id, version, action }.sign(scope, &self.key())
     }
 
     fn derive(&self, round: RoundId, member: MemberId, version: u8, salt: &[u8]) -> Credential {

@@ -20,7 +20,7 @@ use crate::{
     opening::receipt_in, receipt_limit::ReceiptLimit,
 };
 
-const MAX_STATUS_BYTES: usize = 16 << 20;
+pub(crate) const MAX_STATUS_BYTES: usize = 16 << 20;
 /// A node holds a request for the next opening for 20 s.
 const HELD_FOR: Duration = Duration::from_secs(30);
 

@@ -1,23 +1,30 @@
 //! An issuer's requests: what has become of a member's slot, and changing it.
 //!
-//! Both go to every server at once. They are few, and an issuer should not wait for a server that is down.
+//! All go to every server at once. They are few, and an issuer should not wait for a server that is down.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Options;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use parmix_api::{HalfState, NoBallot, Voting};
-use parmix_crypto::{MemberId, ServerId};
-use parmix_protocol::{Forged, chain::Committee};
-use parmix_protocol::{Reason, Receipt, Refusal, Signed, SignedChange};
+use parmix_api::{
+    HalfState, NoBallot, Voting,
+    register::RegisterStatus,
+    roll::{Agreement, CHANGES_PER_PAGE, Findings, Inquiry},
+};
+use parmix_crypto::{Digest, MemberId, ServerId};
+use parmix_protocol::{
+    Forged, Reason, Receipt, Refusal, Signed, SignedChange, chain::Committee, register::Standing,
+};
 use reqwest::StatusCode;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    Client, Error, Failures, NodeError, Outcome,
-    http::{Answer, Endpoint},
+    Client, Error, Failures, NodeError, Options, Outcome, RegisterClient,
+    http::{Answer, Endpoint, SMALL},
+    register::MAX_STATUS_BYTES,
 };
+
+const AGREED: &str = "an answer that enough servers agree on";
 
 /// What the board says of a member's slot.
 #[derive(Clone, Debug)]
@@ -36,17 +43,6 @@ pub enum Slot {
 impl Client {
     /// Asks whether a member has voted, and if not, which credential would count.
     pub async fn look_up(&self, member: MemberId) -> Result<Slot, Error> {
-        self.look_up_where(member, |_, _| true).await
-    }
-
-    /// As [`Self::look_up`], and asks a server again for as long as its answer is not `is_current`.
-    ///
-    /// A receipt comes from the first server to see its block final. T+1 others may still agree on what was before.
-    pub async fn look_up_where(
-        &self,
-        member: MemberId,
-        is_current: impl Fn(Voting, &[HalfState]) -> bool,
-    ) -> Result<Slot, Error> {
         let (round, path) = (self.round(), format!("/v1/members/{member}"));
         let mut said = BTreeMap::new();
         let judge = |server, answer: Answer| {
@@ -58,10 +54,6 @@ impl Client {
             }
             let NoBallot { voting, halves, .. } =
                 serde_json::from_slice(&answer.body).map_err(NodeError::lie)?;
-            if !is_current(voting, &halves) {
-                let message = "it does not show a change that was confirmed".to_owned();
-                return Err(NodeError::Declined { status: answer.status.as_u16(), message });
-            }
             let word = (voting, halves.clone());
             said.insert(server, word.clone());
             if said.values().filter(|&it| *it == word).count() < round.threshold() {
@@ -71,11 +63,11 @@ impl Client {
         };
         let found =
             ask_servers(self.servers(), &self.0.options, |server| server.ask(&path), judge).await;
-        found.map_err(|failures| failures.of("an answer that enough servers agree on"))
+        found.map_err(|failures| failures.of(AGREED))
     }
 
-    /// Sends a change until it has a receipt, T+1 servers refuse it alike, or
-    /// [`Options::patience`](crate::Options::patience) runs out.
+    /// Sends a round's own change, which is a mark, until it has a receipt, T+1 servers refuse it alike, or
+    /// [`Options::patience`] runs out.
     pub async fn change(&self, change: &SignedChange) -> Outcome {
         let round = self.round();
         let check = |refusal: &Signed<Refusal>| refusal.check(round);
@@ -83,6 +75,81 @@ impl Client {
         ask_servers(self.servers(), &self.0.options, |server| post_change(server, change), judge)
             .await
             .unwrap_or_else(Outcome::Unknown)
+    }
+}
+
+impl RegisterClient {
+    /// Sends a change to the register until it has a receipt, T+1 servers refuse it alike, or [`Options::patience`]
+    /// runs out.
+    pub async fn change(&self, change: &SignedChange) -> Outcome {
+        let register = self.register();
+        let check = |refusal: &Signed<Refusal>| refusal.check_in(register);
+        let judge =
+            judge_entry(change.to_entry(), register.chain_committee(), register.threshold(), check);
+        ask_servers(self.servers(), &self.options, |server| post_change(server, change), judge)
+            .await
+            .unwrap_or_else(Outcome::Unknown)
+    }
+
+    /// Asks about one person until the servers are in [`Agreement`].
+    pub async fn inquire(&self, inquiry: &Inquiry, least_height: u64) -> Result<Findings, Error> {
+        let (servers, tolerate) = (self.register.server_count(), self.register.file().tolerate);
+        let mut agreement = Agreement::new(servers, tolerate.into(), least_height);
+        let judge = |server, answer: Answer| {
+            let findings = serde_json::from_slice(&answer.accepted()?).map_err(NodeError::lie)?;
+            agreement.hear(server, findings).ok_or_else(unconfirmed)
+        };
+        let body = Bytes::from(serde_json::to_vec(inquiry).expect("an inquiry has no map"));
+        let ask = |server| Endpoint::post(server, "/v1/look-up", "application/json", body.clone());
+        ask_servers(self.servers(), &self.options, ask, judge)
+            .await
+            .map_err(|failures| failures.of(AGREED))
+    }
+
+    /// Every change to the register, in board order, as T+1 servers list them.
+    pub async fn changes(&self) -> Result<Vec<SignedChange>, Error> {
+        let mut changes = Vec::new();
+        loop {
+            let path = format!("/v1/changes?from={}", changes.len());
+            let read = |bytes: &[u8]| borsh::from_slice(bytes).map_err(NodeError::lie);
+            let page: Vec<SignedChange> = self.agreed(&path, SMALL, read).await?;
+            let is_last = page.len() < CHANGES_PER_PAGE;
+            changes.extend(page);
+            if is_last {
+                return Ok(changes);
+            }
+        }
+    }
+
+    /// Whether any round or series may yet take ballots, as T+1 servers say.
+    pub async fn has_votes_to_come(&self) -> Result<bool, Error> {
+        let read = |bytes: &[u8]| {
+            let status: RegisterStatus = serde_json::from_slice(bytes).map_err(NodeError::lie)?;
+            let mut standings =
+                status.rounds.iter().chain(&status.series).map(|item| item.standing);
+            let is_any_left = standings.any(|it| it == Standing::Proposed || it.is_pending());
+            status.caught_up.then_some(is_any_left).ok_or_else(unconfirmed)
+        };
+        self.agreed("/v1/status", MAX_STATUS_BYTES, read).await
+    }
+
+    /// Gets `path` from every server, until T+1 answers `read` alike.
+    async fn agreed<T: Clone + PartialEq>(
+        &self,
+        path: &str,
+        limit: usize,
+        read: impl Fn(&[u8]) -> Result<T, NodeError>,
+    ) -> Result<T, Error> {
+        let mut said = BTreeMap::new();
+        let judge = |server, bytes: Bytes| {
+            let word = read(&bytes)?;
+            said.insert(server, word.clone());
+            let alike = said.values().filter(|&other| *other == word).count();
+            (alike >= self.register.threshold()).then_some(word).ok_or_else(unconfirmed)
+        };
+        let found =
+            ask_servers(self.servers(), &self.options, |server| server.get(path, limit), judge);
+        found.await.map_err(|failures| failures.of(AGREED))
     }
 }
 
@@ -109,7 +176,7 @@ pub(crate) fn judge_entry(
             serde_json::from_slice(&answer.body).map_err(NodeError::lie)?;
         check(&refusal).map_err(NodeError::lie)?;
         let Refusal { submission, reason } = refusal.body;
-        if submission != parmix_crypto::Digest::of(&entry) {
+        if submission != Digest::of(&entry) {
             return Err(other_entry());
         }
         let agreed = refusers.entry(reason).or_default();

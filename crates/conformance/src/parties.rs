@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parmix_crypto::{Digest, MemberId, RoundSecret, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Action, Change, Consent, Extension, IssuerId, Loss, Remix, RemixConsent, Roll, Round,
-    ServerSignature, Signed, Stamp, Statement, Stub,
+    ServerSignature, Signed, SignedChange, Stamp, Statement, Stub,
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::{self, Block, Certificate, Finality, Header, NodeId},
     constituency::Constituency,
@@ -414,7 +414,22 @@ impl Parties {
             is_stamped.then_some(Stamp { stage: 0, request: *request.first_chunk().unwrap() });
         let change =
             Change { stamp, member: MemberId(member), issuer: IssuerId(issuer), version, action };
-        let line = self.round.line().filter(|_| is_stamped);
+        self.sign_change(change, signer)
+    }
+
+    /// The same change, valid or not, signed again for this `request`.
+    pub fn stamped(&self, entry: &[u8], request: u8) -> Bytes {
+        self.restamped(entry, Some(Stamp { stage: 0, request: [request; 16] }))
+    }
+
+    /// The same with any stamp, or none.
+    pub fn restamped(&self, entry: &[u8], stamp: Option<Stamp>) -> Bytes {
+        let change = Change { stamp, ..SignedChange::parse(entry).unwrap().body };
+        self.sign_change(change, change.issuer.0)
+    }
+
+    fn sign_change(&self, change: Change, signer: u8) -> Bytes {
+        let line = self.round.line().filter(|_| change.stamp.is_some());
         change
             .sign(line.map_or(self.round.id(), |line| line.as_round()), &Self::issuer_key(signer))
             .to_entry()

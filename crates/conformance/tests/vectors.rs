@@ -324,7 +324,7 @@ fn changes() {
             "manifest": String::from_utf8(p.round.manifest().to_bytes()).unwrap(), "round": p.round.id(),
             "roll": hex(p.roll.to_bytes().unwrap()), "key": hex(play.key().to_bytes()),
             "reissue": hex(reissue), "revocation": hex(revocation), "mark": hex(p.mark(13, 0, 0)),
-            "addition": hex(p.add(14, 0, 7, 0)),
+            "addition": hex(p.add(14, 0, 7, 0)), "move": hex(p.move_to((14, 1), 15, 0, 7, 1)),
             "member": 11, "versions": [0, 1], "signing_seeds": seeds, "submission": hex(submission),
         }),
     );

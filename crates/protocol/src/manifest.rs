@@ -367,7 +367,7 @@ impl Manifest {
     }
 
     /// The constituencies that it lists, or else the one that holds everybody. It must have passed its check.
-    pub(crate) fn constituencies(&self) -> Constituencies {
+    pub fn constituencies(&self) -> Constituencies {
         if !self.form.constituencies.is_empty() {
             return Constituencies::new(self.form.constituencies.clone());
         }

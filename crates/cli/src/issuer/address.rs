@@ -1,8 +1,8 @@
 //! The columns of a list that make up the address on a printed letter.
 
 use anyhow::Result;
+use parmix_desk::ids::is_destroyed;
 
-use super::ids::is_destroyed;
 use crate::{
     names::{same, skeleton},
     plan::Plan,

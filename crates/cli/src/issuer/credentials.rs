@@ -1,91 +1,104 @@
-//! Every member's first credential. The manifest names the roll, and a credential names the manifest, so these
+//! Every member's first credential. The register names the roll, and a credential names the register, so these
 //! come a step after the roll.
 
-use std::{collections::HashSet, path::Path};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
-use parmix_client::{Issuer, printable};
-use parmix_crypto::MemberId;
+use parmix_client::{Issuer, Options, RegisterClient, printable};
+use parmix_crypto::{Digest, MemberId};
 use parmix_pages::Hosts;
-use parmix_protocol::{Action, Roll, Round};
+use parmix_protocol::{Action, register::Register};
 use rayon::prelude::*;
 
 use super::{
-    letters,
+    letters::{self, Occasion},
     list::{List, Member},
     map::Map,
     roll::{self, ROLL_FILE},
 };
-use crate::{files, plan::Plan};
+use crate::{files, plan::Plan, source::block_on};
+
+/// Letters can be written again while the nodes are out of reach, so they are not waited for long.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A list that holds the roll's members, and a secret that gives the roll's keys.
 pub struct Credentials {
+    register: Arc<Register>,
     list: List,
     slots: Vec<MemberId>,
     issuer: Issuer,
 }
 
 impl Credentials {
-    pub fn checked(plan: &Plan, round: &Round, map: &Map) -> Result<Self> {
-        let list = List::of_issuer(plan, map.id)?;
-        let slots = slots(map, &list, plan, round)?;
-        Ok(Self { list, slots, issuer: checked_issuer(round, map)? })
+    pub fn checked(plan: &Plan, register: &Arc<Register>, map: &Map) -> Result<Self> {
+        let list = List::of_issuer(plan, map.id())?;
+        let slots = slots(map, &list, plan)?;
+        Ok(Self { register: register.clone(), list, slots, issuer: checked_issuer(register, map)? })
     }
 
     /// Writes the folder of letters, in place of any earlier one. Returns the ids that get none, since the code is void.
     pub fn write_letters(
         &self,
         plan: &Plan,
-        round: &Round,
-        map: &mut Map,
-        cutoff_ms: u64,
+        occasion: &Occasion,
         hosts: &Hosts,
     ) -> Result<Vec<String>> {
         letters::check_addresses(plan, &self.list)?;
-        roll::note_letters_for(round.id())?;
-        map.note_letters()?;
-        let (mut void_rows, mut void_ids) = (HashSet::new(), Vec::new());
-        for (row, (member, &slot)) in self.list.members().iter().zip(&self.slots).enumerate() {
-            if is_void(round, map, member, slot) {
-                void_rows.insert(row);
-                void_ids.push(printable(self.list.given_id(row)));
-            }
-        }
+        let void = if roll::has_given_letters()? { self.void_slots()? } else { HashSet::new() };
+        let line = self.register.line().as_round();
+        roll::note_letters_for(line)?;
         let credential = |row: usize| {
-            let slot = *self.slots.get(row).filter(|_| !void_rows.contains(&row))?;
-            Some(self.issuer.credential(round.id(), slot))
+            let slot = *self.slots.get(row).filter(|slot| !void.contains(slot))?;
+            Some(self.issuer.credential(line, slot))
         };
-        let dir = Path::new(letters::FOLDER);
-        letters::write(dir, plan, round, cutoff_ms, hosts, &self.list, credential)?;
-        Ok(void_ids)
+        letters::write(Path::new(letters::FOLDER), plan, occasion, hosts, &self.list, credential)?;
+        let left_out = self.slots.iter().enumerate().filter(|(_, slot)| void.contains(slot));
+        Ok(left_out.map(|(row, _)| printable(self.list.given_id(row))).collect())
     }
-}
 
-/// Whether this issuer's confirmed changes have ended a member's first code.
-fn is_void(round: &Round, map: &Map, member: &Member, slot: MemberId) -> bool {
-    map.confirmed_in(slot).iter().any(|change| match change.body.action {
-        Action::Issue(_) | Action::Add { .. } | Action::MarkWithoutStub | Action::Mark(_) => true,
-        // The other issuer may not agree. It has if the member could be added again.
-        Action::Revoke | Action::Move { .. } => {
-            round.issuer_count() == 1 || !map.late(&map.order.pseudonym(&member.id)).is_empty()
+    /// The slots in which this issuer has replaced the first code, or which every issuer has revoked.
+    fn void_slots(&self) -> Result<HashSet<MemberId>> {
+        let options = Options { patience: PATIENCE, ..Options::default() };
+        let fetch = async {
+            Ok(RegisterClient::new(self.register.clone(), vec![], options)?.changes().await)
+        };
+        let changes = block_on(fetch)?.unwrap_or_else(|_| {
+            eprintln!("Warning: the servers did not answer, so these letters include any that you have reissued or revoked.");
+            Vec::new()
+        });
+        let (mut void, mut revocations) = (HashSet::new(), HashMap::<MemberId, usize>::new());
+        for part in changes.iter().flat_map(|change| change.body.parts()) {
+            let is_void = if part.action == Action::Revoke {
+                let count = revocations.entry(part.member).or_default();
+                *count += 1;
+                *count == self.register.file().issuing.issuers.len()
+            } else {
+                part.issuer == self.issuer.id()
+            };
+            void.extend(is_void.then_some(part.member));
         }
-    })
+        Ok(void)
+    }
 }
 
 /// Makes this issuer's part of the roll again, and compares every key. That catches letters from the wrong
 /// secret, and another issuer who has put keys of its own in this one's place.
-fn checked_issuer(round: &Round, map: &Map) -> Result<Issuer> {
-    let whole = bytes::Bytes::from(files::read(Path::new(ROLL_FILE))?);
-    Roll::new(round, whole.clone()).with_context(|| {
-        format!(
-            "the round was proposed with another roll than {ROLL_FILE}. If that is the newest, someone has \
-             changed your keys: send no letters, and tell the bodies"
-        )
-    })?;
-    let issuer = roll::letters_issuer(map.id, map.people.digest()?)?;
-    let own_part = issuer.roll(round.manifest().members);
+fn checked_issuer(register: &Register, map: &Map) -> Result<Issuer> {
+    let whole = files::read(Path::new(ROLL_FILE))?;
     ensure!(
-        whole.chunks(own_part.len().max(1)).nth(map.id.index()).unwrap_or_default() == own_part,
+        Digest::of(&whole) == register.file().roll,
+        "the round was proposed with another roll than {ROLL_FILE}. If that is the newest, someone has changed your \
+         keys: send no letters, and tell the bodies"
+    );
+    let issuer = roll::letters_issuer(map.id(), map.0.people().digest())?;
+    let own_part = issuer.roll(register.file().members);
+    ensure!(
+        whole.chunks(own_part.len().max(1)).nth(map.id().index()).unwrap_or_default() == own_part,
         "your part of this round's roll was not made from this folder's list and secrets. Unless the list has \
          changed since, someone has changed your keys: send no letters, and tell the bodies"
     );
@@ -93,20 +106,19 @@ fn checked_issuer(round: &Round, map: &Map) -> Result<Issuer> {
 }
 
 /// Each row's slot. The list must hold exactly the roll's members.
-fn slots(map: &Map, list: &List, plan: &Plan, round: &Round) -> Result<Vec<MemberId>> {
-    let members = round.manifest().members;
+fn slots(map: &Map, list: &List, plan: &Plan) -> Result<Vec<MemberId>> {
+    let (people, key) = (map.0.people(), map.0.key());
+    let members = people.count();
     let mut homes = vec![None; list.members().len()];
     for (name, rows) in list.by_constituency(plan.constituency_column.as_deref())? {
-        let id = map.people.constituency(&name);
+        let id = map.constituency(&name);
         for row in rows {
             if let Some(home) = homes.get_mut(row) {
                 *home = id;
             }
         }
     }
-    let find = |(member, home): (&Member, Option<_>)| {
-        map.people.slot_in(round, home?, &map.order.pseudonym(&member.id))
-    };
+    let find = |(member, home): (&Member, Option<_>)| people.slot_in(key, home?, &member.id);
     let found: Vec<_> = list.members().par_iter().zip(homes).map(find).collect();
     let place = if plan.constituency_column.is_some() { " in this constituency" } else { "" };
     let strangers = found.iter().enumerate().filter(|(_, slot)| slot.is_none());

@@ -1,40 +1,38 @@
 //! `parmix forget`: destroys the secrets that are no longer needed.
 //!
-//! Whoever has the letters can vote, so they go as soon as they are sent. The map goes after the round: the
-//! record is public for ever and shows which slots were used, so the map would show for ever who abstained.
+//! Whoever has the letters can vote, so they go as soon as they are sent. The key for pseudonyms goes after the
+//! register's last vote: a record is public for ever and shows which slots were used, so the key would show for ever who
+//! abstained. The codes outlast it, but no desk does.
 
 use std::{
-    fs::{self, File},
+    fs,
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parmix_api::Voting;
-use parmix_client::{Client, Options, Slot};
+use parmix_client::{Client, Options, RegisterClient, Slot};
 use parmix_crypto::MemberId;
-use parmix_protocol::{
-    Round,
-    result::{Outcome, RoundResult},
-};
+use parmix_protocol::{Round, result::RoundResult};
 use parmix_server::unix_ms;
 use serde_json::json;
 
 use super::{
+    desk::is_of_version_3,
     letters, map,
     roll::{self, HANDOVER_FILE, LETTERS_SECRET},
 };
 use crate::{
     exit::Exit,
     files,
-    output::{Output, confirm},
+    output::{Output, confirm, utc},
 };
 
 const PATIENCE: Duration = Duration::from_secs(10);
-const BEFORE_A_RERUN: &str = "WARNING: if this round was aborted and the vote will be held again, answer no for now, \
-    and first run `parmix issuer export`. Only issuer.secret can tell who was revoked, moved or added.\n";
+const LETTERS_QUESTION: &str = "The letters cannot be made again. Have they all been sent?";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,7 +41,7 @@ pub struct Args {
     // Leaves a thief nothing to find. Off, since no letter can be replaced afterwards. Use it once
     // the round is over and the nodes can no longer say so. There is no gain to measure. See
     // journal/five-commands.md.
-    /// Destroy everything, though the round may still be open. No lost letter can be replaced afterwards
+    /// Destroy everything, though a round may still be open. No lost letter can be replaced afterwards
     #[arg(long)]
     everything: bool,
     #[command(flatten)]
@@ -52,8 +50,8 @@ pub struct Args {
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let _lock = files::lock_folder()?;
-    let _no_changes = lock_map()?;
-    let is_over = args.everything || is_over(files::own_round()?).await?;
+    let _no_new_letters = letters::lock()?;
+    let mut is_over = args.everything || are_all_votes_over().await?;
     ensure!(
         is_over || roll::has_given_letters()?,
         "there are no letters to forget yet; run `parmix invite` first"
@@ -64,42 +62,94 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     }
     paths.extend([LETTERS_SECRET, HANDOVER_FILE].map(PathBuf::from));
     paths.extend(letters_and_drafts()?);
-    if is_over {
-        paths.push(map::FILE.into());
-    }
     // A file that cannot be looked at stays on the list, and destroying it gives the error.
-    paths.retain(|path| path.try_exists().unwrap_or(true));
+    let is_there = |path: &PathBuf| path.try_exists().unwrap_or(true);
+    paths.retain(is_there);
+    // The key goes first, since the rest leads to nobody without it.
+    let desk = [map::KEY_FILE, map::PEOPLE_FILE, map::FILE].map(PathBuf::from);
+    let desk = Vec::from_iter(desk.into_iter().filter(is_there));
 
-    let names = Vec::from_iter(paths.iter().map(|path| path.display().to_string())).join(", ");
+    if is_over && !desk.is_empty() {
+        let all = [&paths[..], &desk].concat();
+        is_over = agrees(&all, &last_question())?;
+        if is_over {
+            paths = all;
+        } else if paths.is_empty() || !agrees(&paths, LETTERS_QUESTION)? {
+            return Ok(declined());
+        }
+    } else if !paths.is_empty() && !agrees(&paths, LETTERS_QUESTION)? {
+        return Ok(declined());
+    }
+    for path in &paths {
+        destroy(path)?;
+    }
+
     let mut words = "There is nothing left to destroy for now.".to_owned();
     if !paths.is_empty() {
-        let question = if is_over {
-            "Nobody can be looked up afterwards, not even to vote in a meeting. Is the vote over, and are all disputes settled?"
-        } else {
-            "The letters cannot be made again. Have they all been sent?"
-        };
-        // An aborted round is over too, but its vote may not be.
-        let is_map_wanted = paths.contains(&map::FILE.into()) && !has_counts();
-        let warning = if is_map_wanted { BEFORE_A_RERUN } else { "" };
-        if !confirm(&format!("This destroys {names}.\n{warning}{question}"))? {
-            eprintln!("\nNothing was destroyed.");
-            return Ok(Exit::Unavailable.into());
-        }
-        for path in &paths {
-            destroy(path)?;
-        }
         words = format!(
-            "Overwrote and removed {names}.\nDestroy their backups too, and have the printer destroy its copies."
+            "Overwrote and removed {}.\nDestroy their backups too, and have the printer destroy its copies.",
+            names(&paths)
         );
     }
     if !is_over {
         words += &format!(
-            "\nKeep {}, which replaces lost letters and looks members up.\n\
-             Next: after the cutoff, `parmix finish`, and later `parmix forget` again.",
-            map::FILE
+            "\nKeep {}, {} and {}, which replace lost letters and look members up.\n\
+             Next: after the cutoff, `parmix finish`, and after the last vote on these codes, `parmix forget` again.",
+            map::FILE,
+            map::KEY_FILE,
+            map::PEOPLE_FILE
         );
     }
     args.output.done(json!({"destroyed": paths}), words)
+}
+
+fn last_question() -> String {
+    let mut question =
+        "Nobody can be looked up afterwards, not even to vote in a meeting.\n".to_owned();
+    let ends_ms = files::own_register().map_or(0, |register| register.file().ends_ms);
+    if unix_ms() < ends_ms {
+        question += &format!(
+            "WARNING: the codes serve further votes until {}, and an aborted vote can be held again with them. For any \
+             of those, answer no: nobody could be added or revoked, or be given a new code or a paper ballot.\n",
+            utc(ends_ms)
+        );
+    }
+    question + "Is the last vote over, and are all disputes settled?"
+}
+
+fn agrees(paths: &[PathBuf], question: &str) -> Result<bool> {
+    confirm(&format!("This destroys {}.\n{question}", names(paths)))
+}
+
+fn names(paths: &[PathBuf]) -> String {
+    Vec::from_iter(paths.iter().map(|path| path.display().to_string())).join(", ")
+}
+
+fn declined() -> ExitCode {
+    eprintln!("\nNothing was destroyed.");
+    Exit::Unavailable.into()
+}
+
+/// Whether this folder's round is over, and its register has no other round or series that needs a help desk.
+async fn are_all_votes_over() -> Result<bool> {
+    let has_round = files::exists(Path::new(files::MANIFEST))?;
+    if has_round && !is_over(files::own_round()?).await? {
+        return Ok(false);
+    }
+    if is_of_version_3()? {
+        return Ok(true);
+    }
+    let register = Arc::new(files::own_register()?);
+    if unix_ms() >= register.file().ends_ms {
+        return Ok(true);
+    }
+    let client = RegisterClient::new(
+        register,
+        vec![],
+        Options { patience: PATIENCE, ..Options::default() },
+    )?;
+    // After a single vote the nodes may be gone. Only they can say that a series has ended.
+    Ok(client.has_votes_to_come().await.map_or(has_round, |has_votes| !has_votes))
 }
 
 async fn is_over(round: Round) -> Result<bool> {
@@ -111,7 +161,7 @@ async fn is_over(round: Round) -> Result<bool> {
         return Ok(true);
     }
     // The nodes may be gone by now.
-    if verified_outcome(&round).is_some() {
+    if has_result(&round) {
         return Ok(true);
     }
     let options = Options { patience: PATIENCE, ..Options::default() };
@@ -120,26 +170,10 @@ async fn is_over(round: Round) -> Result<bool> {
     Ok(matches!(found, Ok(Slot::Unused { voting: Voting::Closed, .. })))
 }
 
-/// How the round ended, if `finish` has written that here. It does so only from a verified record.
-fn verified_outcome(round: &Round) -> Option<Outcome> {
-    let result = fs::read(Path::new(files::RESULT).join("result.json")).ok()?;
-    let result: RoundResult = serde_json::from_slice(&result).ok()?;
-    (result.round == round.id()).then_some(result.outcome)
-}
-
-/// Whether this folder shows that its round was counted, and so not aborted.
-fn has_counts() -> bool {
-    let outcome = files::own_round().ok().and_then(|round| verified_outcome(&round));
-    matches!(outcome, Some(Outcome::Published { .. }))
-}
-
-/// Waits for any `parmix issuer` command, which may be writing letters or noting a change.
-fn lock_map() -> Result<Option<File>> {
-    if !files::exists(Path::new(map::FILE))? {
-        return Ok(None);
-    }
-    let file = File::open(map::FILE).and_then(|file| file.lock().map(|()| Some(file)));
-    file.with_context(|| format!("cannot read {}", map::FILE))
+/// Whether `finish` has written here how the round ended. It does so only from a verified record.
+fn has_result(round: &Round) -> bool {
+    let result = fs::read(Path::new(files::RESULT).join("result.json")).unwrap_or_default();
+    serde_json::from_slice(&result).is_ok_and(|result: RoundResult| result.round == round.id())
 }
 
 /// The folders from `parmix invite` and from `parmix issuer` with `--out`, and any secret that was never finished.

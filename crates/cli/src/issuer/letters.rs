@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, DirBuilder},
+    fs::{self, DirBuilder, File},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
@@ -14,19 +14,19 @@ use jiff::{Timestamp, tz::TimeZone};
 use minijinja::{Environment, UndefinedBehavior, Value, context};
 use parmix_client::{Credential, printable};
 use parmix_pages::Hosts;
-use parmix_protocol::Round;
+use parmix_protocol::{Round, constituency::Constituencies, manifest::Manifest, register::Series};
 use parmix_server::durable::{UNFINISHED, move_durably};
 use rayon::prelude::*;
 
 use super::{
     address::{self, Address},
     list::{ADDED_COLUMNS, List},
-    merge,
+    map, merge,
 };
 use crate::{files, names, output::some_of, plan::Plan, table::is_blank};
 
 pub const FOLDER: &str = "letters";
-/// Where the letters of `parmix issuer` are written, until they are whole. Only the holder of the map's lock may use it.
+/// Where the letters of `parmix issuer` are written, until they are whole. Only the holder of [`lock`] may use it.
 pub const DRAFT: &str = ".unfinished-letters";
 pub const MERGE_FILE: &str = "credentials.csv";
 /// The round's own template, if it has one. `parmix new` writes [`TEMPLATE`] there.
@@ -41,13 +41,49 @@ const MINUTE_MS: u64 = 60_000;
 /// The white border that a scanner needs, in modules.
 const QUIET_ZONE: usize = 4;
 
-/// Writes the letters of the rows for which `credential` gives one, in place of any that `dir` holds. `cutoff_ms` is
-/// the cutoff in force, which may be later than the manifest's.
+/// What a letter invites its member to.
+pub struct Occasion {
+    pub manifest: Manifest,
+    is_of_messages: bool,
+    /// The cutoff in force, which may be later than the manifest's. Without it the letter gives no dates.
+    pub cutoff_ms: Option<u64>,
+}
+
+impl Occasion {
+    pub fn of_round(round: &Round, cutoff_ms: impl Into<Option<u64>>) -> Self {
+        let manifest = round.manifest().clone();
+        Self {
+            is_of_messages: !manifest.form.has_questions(),
+            manifest,
+            cutoff_ms: cutoff_ms.into(),
+        }
+    }
+
+    pub fn of_series(series: &Series) -> Self {
+        Self { manifest: series.file().template.clone(), is_of_messages: false, cutoff_ms: None }
+    }
+}
+
+/// Waits until no other command of `parmix issuer` is writing letters in this folder, and keeps the next one waiting.
+pub fn lock() -> Result<Option<File>> {
+    if !files::exists(Path::new(map::FILE))? {
+        return Ok(None);
+    }
+    let file = File::open(map::FILE).and_then(|file| {
+        // The other command may be waiting for a person, who must know that it holds this one up.
+        if matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock)) {
+            eprintln!("Waiting for another parmix command, which is using {}.", map::FILE);
+        }
+        file.lock().map(|()| Some(file))
+    });
+    file.with_context(|| format!("cannot read {}", map::FILE))
+}
+
+/// Writes the letters of the rows for which `credential` gives one, in place of any that `dir` holds.
 pub fn write(
     dir: &Path,
     plan: &Plan,
-    round: &Round,
-    cutoff_ms: u64,
+    occasion: &Occasion,
     hosts: &Hosts,
     list: &List,
     credential: impl Fn(usize) -> Option<Credential> + Sync,
@@ -59,8 +95,8 @@ pub fn write(
     if plan.printed_letters {
         let printer = Printer {
             layout: Layout::new(plan, list)?,
-            round,
-            cutoff_ms,
+            occasion,
+            constituencies: occasion.manifest.constituencies(),
             zone: plan.zone(),
             hosts,
         };
@@ -222,8 +258,8 @@ impl<'a> Layout<'a> {
 
 struct Printer<'a> {
     layout: Layout<'a>,
-    round: &'a Round,
-    cutoff_ms: u64,
+    occasion: &'a Occasion,
+    constituencies: Constituencies,
     zone: TimeZone,
     hosts: &'a Hosts,
 }
@@ -231,33 +267,45 @@ struct Printer<'a> {
 impl Printer<'_> {
     /// One file, with the letters of the members at these positions.
     fn render(&self, members: impl Iterator<Item = (usize, Credential)>) -> Result<String> {
-        let manifest = self.round.manifest();
+        let manifest = &self.occasion.manifest;
         let letters: Vec<_> =
             members.map(|(at, credential)| self.letter(at, &credential)).collect::<Result<_>>()?;
-        let latest_ms = manifest.times.cutoff_ms + manifest.times.auto_extend_ms;
         let values = context! {
             letters,
             title => &*manifest.title,
             help => manifest.help.as_deref(),
-            messages => !manifest.form.has_questions(),
-            round => self.round.id().to_string(),
-            opens => self.time(manifest.times.open_ms)?,
-            due => Some(manifest.times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
-            closes => self.close()?,
-            latest => Some(latest_ms).filter(|&ms| ms > self.cutoff_ms).map(|ms| self.time(ms)).transpose()?,
+            messages => self.occasion.is_of_messages,
+            round => manifest.line.or(manifest.register).map(|line| line.to_string()),
+            ..self.dates()?
         };
         let html = self.layout.templates.get_template(TEMPLATE_FILE)?.render(values);
         html.context("letter.html cannot be filled in; is a column missing?")
     }
 
+    fn dates(&self) -> Result<Value> {
+        let Some(cutoff_ms) = self.occasion.cutoff_ms else {
+            return Ok(
+                context! { opens => "the opening of each round", closes => "its close", due => (), latest => () },
+            );
+        };
+        let times = &self.occasion.manifest.times;
+        let latest_ms = times.cutoff_ms + times.auto_extend_ms;
+        Ok(context! {
+            opens => self.time(times.open_ms)?,
+            due => Some(times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
+            closes => self.close(cutoff_ms)?,
+            latest => Some(latest_ms).filter(|&ms| ms > cutoff_ms).map(|ms| self.time(ms)).transpose()?,
+        })
+    }
+
     /// The close. If the organiser chose the cutoff and not the close, the letter keeps the hour that was chosen.
-    fn close(&self) -> Result<String> {
-        let period_ms = self.round.manifest().times.closing_ms();
-        if self.cutoff_ms.is_multiple_of(MINUTE_MS) && !period_ms.is_multiple_of(MINUTE_MS) {
+    fn close(&self, cutoff_ms: u64) -> Result<String> {
+        let period_ms = self.occasion.manifest.times.closing_ms();
+        if cutoff_ms.is_multiple_of(MINUTE_MS) && !period_ms.is_multiple_of(MINUTE_MS) {
             let seconds = period_ms.div_ceil(1000);
-            return Ok(format!("{seconds} seconds before {}", self.time(self.cutoff_ms)?));
+            return Ok(format!("{seconds} seconds before {}", self.time(cutoff_ms)?));
         }
-        self.time(self.cutoff_ms.saturating_sub(period_ms))
+        self.time(cutoff_ms.saturating_sub(period_ms))
     }
 
     /// A time, rounded down to the minute.
@@ -276,14 +324,14 @@ impl Printer<'_> {
         let merged = merge::cells(credential, self.hosts);
         let [link, ..] = &merged;
 
-        let issuers = self.round.manifest().issuing.issuers.iter().enumerate();
+        let issuers = self.occasion.manifest.issuing.issuers.iter().enumerate();
         let (own, other): (Vec<_>, Vec<_>) =
             issuers.partition(|&(at, _)| at == credential.issuer().index());
         let [own, other] =
             [own, other].map(|it| Value::from(it.first().map(|(_, it)| it.name.as_str())));
-        let is_late = credential.member().0 >= self.round.manifest().members;
-        let home = self.round.constituencies().of(credential.member());
-        let home = home.and_then(|id| self.round.manifest().form.constituencies.get(id.index()));
+        let is_late = credential.member().0 >= self.occasion.manifest.members;
+        let home = self.constituencies.of(credential.member());
+        let home = home.and_then(|id| self.occasion.manifest.form.constituencies.get(id.index()));
         let added = [
             ("member_id", list.given_id(at).into()),
             ("address", address.lines(row).into()),

@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use parmix_desk::ids;
 use parmix_protocol::IssuerId;
 use rayon::prelude::*;
 
-use super::{ids, strays::Pattern};
+use super::strays::Pattern;
 use crate::{
     files,
     names::{self, normalised},

@@ -1,57 +1,59 @@
 //! `parmix issuer look-up`.
 
-use std::process::ExitCode;
+use std::{iter::repeat, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish};
-use parmix_api::Voting;
-use parmix_client::Slot;
-use serde_json::json;
+use parmix_client::Client;
+use parmix_desk::{Ask, Done, InRound, Refusal, Turnout};
 
 use super::{
-    desk::{self, Desk, Found, each},
-    report::{add_stub, show},
-    setback::{Setback, stub_in_words},
+    desk::{self, Counter, Setback, each, in_round, is_of_version_3},
+    old_secret::OldMap,
+    report::Reporter,
 };
-use crate::terms::Terms;
+use crate::{files, plan::Plan, terms::Terms};
 
 pub async fn run(args: &desk::Args) -> Result<ExitCode> {
-    let mut desk = Desk::open(args)?;
-    // A long list must not keep the help desk's changes waiting.
-    desk.map.unlock();
-    let Terms { vote, voted, .. } = desk.terms();
+    if is_of_version_3()? {
+        return in_version_3(args).await;
+    }
+    let counter = Counter::open(args)?;
+    let requests = counter.requests("", repeat(Ask::LookUp { in_round: counter.round.is_some() }));
     // A whole roll takes most of an hour.
-    let bar = ProgressBar::new(desk.people().len() as u64).with_finish(ProgressFinish::AndClear);
-    let reports = each(desk.people(), async |who| {
+    let bar = ProgressBar::new(requests.len() as u64).with_finish(ProgressFinish::AndClear);
+    let outcomes = each(requests, async |request| {
         bar.inc(1);
-        let Found { slot, unfinished, .. } = desk.find(&who).await?;
-        let unfinished = unfinished.map(|slot| Setback::Unfinished(desk.place(slot)));
-        let (slot, found) = unfinished.map_or(slot.ok_or(Setback::Stranger), Err)?;
-        let is_void = match &found {
-            Slot::Unused { halves, .. } => desk.is_void(slot, desk.own(halves)).await?,
-            Slot::Used(_) => false,
-        };
-        let stub = match &found {
-            Slot::Unused { halves, .. } => halves.iter().find_map(|half| half.stub),
-            Slot::Used(_) => None,
-        };
-        let (state, words) = match found {
-            Slot::Used(_) => ("voted", format!("has {voted}")),
-            Slot::Unused { halves, .. } if halves.iter().any(|it| it.paper) => {
-                let against = stub.map(|stub| format!(", against {}", stub_in_words(stub)));
-                ("on-paper", format!("is marked as voting on paper{}", against.unwrap_or_default()))
-            }
-            Slot::Unused { halves, .. } if is_void || halves.iter().all(|it| it.revoked) => {
-                ("revoked", "is revoked".to_owned())
-            }
-            Slot::Unused { voting: Voting::Closed, .. } => ("not-voted", format!("did not {vote}")),
-            Slot::Unused { .. } => ("not-voted", format!("has not {voted}")),
-        };
-        let mut json = json!({"state": state, "voter_number": slot});
-        stub.into_iter().for_each(|stub| add_stub(&mut json, stub));
-        Ok((json, format!("{words} ({})", desk.place(slot))))
+        counter.carry_out(request).await
     });
-    let reports = reports.await;
+    let outcomes = outcomes.await;
     drop(bar);
-    show(&desk, args.output, reports)
+    Reporter::of(&counter).show(args.output, outcomes)
+}
+
+/// That version's board has no pseudonyms, so its notes say which slot is a member's.
+async fn in_version_3(args: &desk::Args) -> Result<ExitCode> {
+    let (list, round) = (args.list(&Plan::read()?)?, Arc::new(files::own_round()?));
+    let (old, terms) = (OldMap::open(&round)?, Terms::of(round.manifest()));
+    let client = Client::new(round, vec![], args.options())?;
+    let outcomes = each(list.members(), async |member| {
+        let slot = old.slots(&member.id).pop().ok_or(Setback::Refused(Refusal::Stranger))?;
+        let found =
+            client.look_up(slot).await.map_err(|error| Setback::Unknown(format!(" ({error})")))?;
+        let turnout = match in_round(found) {
+            InRound::Used => Turnout::Voted,
+            InRound::Unused { halves, .. } if halves.iter().any(|half| half.paper) => {
+                Turnout::OnPaper(None)
+            }
+            InRound::Unused { halves, .. } if halves.iter().all(|half| half.revoked) => {
+                Turnout::Revoked
+            }
+            InRound::Unused { is_closed: true, .. } => Turnout::Abstained,
+            InRound::Unused { .. } => Turnout::NotYet,
+        };
+        Ok(Done::Found { slot, turnout })
+    });
+    let outcomes = outcomes.await;
+    Reporter { desk: &old.map.0, list: &list, terms, round: None, news: "", hosts: None }
+        .show(args.output, outcomes)
 }

@@ -1,73 +1,207 @@
 //! What an issuer's command says of each member: what was done, or why it was not.
 
-use std::{fs::File, io, os::fd::AsFd, process::ExitCode};
+use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parmix_client::printable;
-use parmix_protocol::Stub;
-use serde_json::{Value, json};
+use parmix_crypto::{MemberId, RoundId};
+use parmix_desk::{Desk, Done, Refusal, Turnout};
+use parmix_pages::Hosts;
+use parmix_protocol::{Reason, Stub};
+use serde_json::{Map, Value, json};
 
-use super::{desk::Desk, setback::Setback};
-use crate::{exit::Exit, output::Output};
+use super::{
+    desk::{Counter, Setback, place},
+    list::List,
+    merge,
+};
+use crate::{exit::Exit, output::Output, terms::Terms};
 
-pub const NOT_NOTED: &str = "the lines above are true, but could not be noted as done";
-
-/// What became of one member, for a script and for a person.
-pub type Report = Result<(Value, String), Setback>;
-
-pub fn add_stub(json: &mut Value, stub: Stub) {
-    if let Some(fields) = json.as_object_mut() {
-        fields.extend([
-            ("desk".into(), json!(stub.desk_name())),
-            ("stub".into(), json!(stub.number)),
-        ]);
-    }
+/// Turns a command's outcomes into lines, for a person or a script.
+pub struct Reporter<'a> {
+    pub desk: &'a Desk,
+    pub list: &'a List,
+    pub terms: Terms,
+    pub round: Option<RoundId>,
+    /// What a new code means.
+    pub news: &'a str,
+    /// Codes are shown only with this.
+    pub hosts: Option<&'a Hosts>,
 }
 
-/// Shows the reports, and only then saves the notes that call the command's work done.
-pub fn conclude(desk: &mut Desk, output: Output, reports: Vec<Report>) -> Result<ExitCode> {
-    let exit = show(desk, output, reports)?;
-    // If the output goes to a file, that holds the only copy of the new codes.
-    let shown = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    if shown.metadata()?.is_file() {
-        shown.sync_all().context("cannot write the output; run this again")?;
-    }
-    desk.save().context(NOT_NOTED)?;
-    Ok(exit)
-}
+type Fields = Map<String, Value>;
 
-pub fn show(desk: &Desk, output: Output, reports: Vec<Report>) -> Result<ExitCode> {
-    let mut exit = None;
-    for (row, report) in reports.into_iter().enumerate() {
-        let id = printable(desk.list.given_id(row));
-        let (mut json, words) = report.unwrap_or_else(|setback| {
-            let why = setback.in_words(desk.terms());
-            let (state, verdict, code) = match setback {
-                Setback::DoneBefore(slot) => {
-                    return (json!({"state": "issued-before", "voter_number": slot}), why);
+impl<'a> Reporter<'a> {
+    pub fn of(counter: &'a Counter) -> Self {
+        let round = counter.round.as_ref().map(|client| client.round().id());
+        Self {
+            desk: counter.desk(),
+            list: &counter.list,
+            terms: counter.terms(),
+            round,
+            news: "",
+            hosts: None,
+        }
+    }
+
+    pub fn show(&self, output: Output, outcomes: Vec<Result<Done, Setback>>) -> Result<ExitCode> {
+        let mut exit = None;
+        for (row, outcome) in outcomes.into_iter().enumerate() {
+            let (id, mut fields) = (printable(self.list.given_id(row)), Fields::new());
+            let (state, words) = match outcome {
+                Ok(done) => self.done(done, &mut fields),
+                Err(setback) => {
+                    let is_certain = matches!(setback, Setback::Refused(_));
+                    exit = Some(if is_certain {
+                        exit.unwrap_or(Exit::Wrong)
+                    } else {
+                        Exit::Unavailable
+                    });
+                    let (state, verdict, why) = self.setback(setback, &mut fields);
+                    fields.insert("why".into(), json!(why));
+                    (state, format!("{verdict}: {why}"))
                 }
-                Setback::AddedBefore(slot) => {
-                    return (json!({"state": "added-before", "voter_number": slot}), why);
-                }
-                Setback::MadeEarlier(slot, _) => {
-                    return (json!({"state": "made-earlier", "voter_number": slot}), why);
-                }
-                Setback::Unknown(_) | Setback::Unfinished(_) => {
-                    ("unknown", "is UNCERTAIN", Exit::Unavailable)
-                }
-                Setback::Early => ("unknown", "is NOT added yet", Exit::Unavailable),
-                Setback::Unwritten => ("unwritten", "has NO letter yet", Exit::Unavailable),
-                _ => ("refused", "FAILED", exit.unwrap_or(Exit::Wrong)),
             };
-            exit = Some(code);
-            let mut json = json!({"state": state, "why": why});
-            if let Setback::OnPaper(Some(stub)) = setback {
-                add_stub(&mut json, stub);
-            }
-            (json, format!("{verdict}: {why}"))
-        });
-        json.as_object_mut().map(|fields| fields.insert("id".into(), json!(id)));
-        output.print(json, format!("{id} {words}"))?;
+            fields.extend([("state".into(), json!(state)), ("id".into(), json!(id))]);
+            output.print(Value::Object(fields), format!("{id} {words}"))?;
+        }
+        Ok(exit.map_or(ExitCode::SUCCESS, ExitCode::from))
     }
-    Ok(exit.map_or(ExitCode::SUCCESS, ExitCode::from))
+
+    fn done(&self, done: Done, fields: &mut Fields) -> (&'static str, String) {
+        let slot = match done {
+            Done::Code { ref credential, .. } => credential.member(),
+            Done::Revoked { slot, .. } | Done::HandOut { slot, .. } | Done::Found { slot, .. } => {
+                slot
+            }
+        };
+        fields.insert("voter_number".into(), json!(slot));
+        match done {
+            Done::Code { credential, is_repeat } => {
+                let mut words = format!("{} ({})", self.news, self.place(slot));
+                if is_repeat {
+                    words += ". This was done BEFORE, and the code is THE SAME. If someone else may have seen it, \
+                              run `parmix issuer reissue` with --request and a new name";
+                    fields.insert("left_over".into(), json!(true));
+                }
+                if let Some(hosts) = self.hosts {
+                    let [link, code, ..] = merge::cells(&credential, hosts);
+                    words += &format!("\n  Link  {}\n  Code  {}", *link, *code);
+                    fields.extend([("link".into(), json!(*link)), ("code".into(), json!(*code))]);
+                }
+                ("issued", words)
+            }
+            Done::Revoked { can_still_vote: false, .. } => ("revoked", "is revoked".into()),
+            Done::Revoked { .. } => {
+                let vote = self.terms.vote;
+                (
+                    "half-revoked",
+                    format!(
+                        "is revoked by you, and can {vote} until the other issuer does the same"
+                    ),
+                )
+            }
+            Done::HandOut { stub, .. } => {
+                let round = self.round.map(|id| id.to_string()).unwrap_or_default();
+                let words = format!(
+                    "is marked, and the code is void for this round. HAND OUT one paper ballot against {}, unless that \
+                     stub is signed off for this member already. Write \"Round {round:.12}\" on the ballot, and no number",
+                    named(stub, fields)
+                );
+                fields.insert("round".into(), json!(round));
+                ("hand-out", words)
+            }
+            Done::Found { turnout, .. } => {
+                let (state, words) = self.turnout(turnout, fields);
+                (state, format!("{words} ({})", self.place(slot)))
+            }
+        }
+    }
+
+    fn turnout(&self, turnout: Turnout, fields: &mut Fields) -> (&'static str, String) {
+        let Terms { vote, voted, .. } = self.terms;
+        match turnout {
+            Turnout::Voted => ("voted", format!("has {voted}")),
+            Turnout::OnPaper(stub) => {
+                let against = stub.map(|stub| format!(", against {}", named(stub, fields)));
+                ("on-paper", format!("is marked as voting on paper{}", against.unwrap_or_default()))
+            }
+            Turnout::NotYet => ("not-voted", format!("has not {voted}")),
+            Turnout::Abstained => ("not-voted", format!("did not {vote}")),
+            Turnout::Entitled => {
+                ("on-roll", "is on the roll; to look in a round, name it with --manifest".into())
+            }
+            Turnout::HalfAdded => {
+                ("not-voted", format!("cannot {vote} until the second issuer adds them"))
+            }
+            Turnout::Revoked => ("revoked", "is revoked".into()),
+        }
+    }
+
+    fn setback(
+        &self,
+        setback: Setback,
+        fields: &mut Fields,
+    ) -> (&'static str, &'static str, String) {
+        match setback {
+            Setback::Refused(refusal) => ("refused", "FAILED", self.refusal(refusal, fields)),
+            Setback::Unknown(failures) => {
+                let why = "the servers gave no certain answer, and a change may yet be made; run this again";
+                ("unknown", "is UNCERTAIN", format!("{why}{failures}"))
+            }
+            Setback::Unwritten => {
+                let why = "the new code is in no letter, and any old one is void; run this again";
+                ("unwritten", "has NO letter yet", why.into())
+            }
+        }
+    }
+
+    fn refusal(&self, refusal: Refusal, fields: &mut Fields) -> String {
+        let Terms { ballot, cast, number, .. } = self.terms;
+        match refusal {
+            Refusal::Stranger => "there is no such member; check the id, or use `parmix issuer add`".into(),
+            Refusal::OtherSpelling(other) => format!(
+                "there is a member {}, who may be the same person, and must not get two votes. If so, use that id. \
+                 Only if they are two people, add this one with --other-person",
+                printable(&String::from_utf8_lossy(&other))
+            ),
+            Refusal::HasSlot(slot) => format!(
+                "this member is on the roll already, as {}; use `parmix issuer reissue` for a new code, or `parmix \
+                 issuer move` for another constituency",
+                self.place(slot)
+            ),
+            Refusal::Revoked => "this credential has been revoked; `parmix issuer add` gives the member a new one".into(),
+            Refusal::Voted => format!(
+                "a {ballot} was {cast} with this member's credential, so it cannot be changed while that round is open"
+            ),
+            Refusal::OnPaper(Some(stub)) => format!(
+                "this member is marked as voting on paper already. Their paper goes with {}, and only that desk may \
+                 hand it out. If it has not, it can ask again, naming both with --desk and --stub",
+                named(stub, fields)
+            ),
+            Refusal::OnPaper(None) => {
+                "this member is marked as voting on paper, and can be neither revoked nor moved until that round closes".into()
+            }
+            Refusal::Superseded => {
+                "this was done before, and a later change has undone it. To do it again, add --request and a new name".into()
+            }
+            Refusal::Full => "there is no place left for a late member here".into(),
+            Refusal::AwaitsOtherIssuer => format!(
+                "the first issuer must add or move this member, and then the second must do the same, with the same \
+                 constituency and {number}"
+            ),
+            Refusal::Board(Reason::Closed) => "the round has closed, or the register's term has ended".into(),
+            Refusal::Board(reason) => reason.to_string(),
+        }
+    }
+
+    fn place(&self, slot: MemberId) -> String {
+        place(self.desk, self.terms, slot)
+    }
+}
+
+/// "stub 17 of the desk hall", which also goes into the fields.
+fn named(stub: Stub, fields: &mut Fields) -> String {
+    fields.extend([("desk".into(), json!(stub.desk_name())), ("stub".into(), json!(stub.number))]);
+    format!("stub {} of the desk {}", stub.number, printable(&stub.desk_name()))
 }

@@ -3,7 +3,8 @@
 //! Each would get a code, and count towards every share of the roll. A member who is taken for one is refused with
 //! the way out, and never dropped. Looks are only a guess, so a `member_count` that agrees with the list overrules them.
 
-use super::ids;
+use parmix_desk::ids;
+
 use crate::{
     names::normalised,
     table::{Row, Table},

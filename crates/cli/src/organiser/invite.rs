@@ -20,7 +20,7 @@ use crate::{
     exit::Exit,
     files,
     issuer::{credentials::Credentials, letters, map::Map, roll},
-    output::{Output, confirm, count, some_of, utc},
+    output::{Output, count, some_of, utc},
     plan::{self, Plan},
     source::block_on,
     terms::Terms,
@@ -50,18 +50,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let _lock = files::lock_folder()?;
     let round = Arc::new(files::own_round()?);
     let has_given_letters = roll::has_given_letters()?;
-    let (mut map, hosts) = (Map::open(&round)?, plan.hosts(round.manifest())?);
-    let is_organiser = map.id == IssuerId(0);
+    let register = Arc::new(files::own_register()?);
+    let (map, hosts) = (Map::open(&register)?, plan.hosts(round.manifest())?);
+    let is_organiser = map.id() == IssuerId(0);
     let is_first_time = is_organiser && !has_given_letters;
-    // Only one round of a vote ever gets letters, so no member can vote in two.
-    let is_given_up =
-        map.is_replaced() || roll::summary().is_ok_and(|it| it.replaces == Some(round.id()));
-    ensure!(
-        has_given_letters || !is_given_up,
-        "the issuers have begun a correction of round {:.12}, so it gets no letters. The first finishes that with \
-         `parmix propose`, and gives the second the new manifest.json",
-        round.id()
-    );
     if is_first_time {
         Office::open(&plan.federation)?.refuse_if_replaced(round.id())?;
         ensure!(
@@ -69,26 +61,6 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             "{} or the members have changed since you proposed the round; run `parmix propose`",
             plan::FILE
         );
-        if roll::replaces_in_handover() == Some(round.id())
-            && !confirm(
-                "You have begun a correction. If the second issuer has made its roll, this round gets no second \
-                 letters.\nHas it refused the correction, or never had it?",
-            )?
-        {
-            eprintln!("\nNothing was written. Finish the correction with `parmix propose`.");
-            return Ok(Exit::Unavailable.into());
-        }
-    }
-
-    if !map.has_letters() && roll::letters_are_forgotten()? {
-        // The map may be a backup from before the letters. The federation's folder knows of the organiser's.
-        ensure!(
-            is_organiser && Office::open(&plan.federation)?.proposed(round.id())?.has_letters,
-            "this folder has noted no letters for this round, and their secret is gone. If issuer.secret is from a \
-             backup, they may be sound: check whether they were made with this manifest.json. If they were for \
-             another round, they do not work; begin again in a new folder"
-        );
-        map.note_letters()?;
     }
 
     // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.
@@ -135,11 +107,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     } else if is_closed {
         words += "The round has closed, so no letters were written.\nNext: `parmix finish`.";
     } else {
-        let credentials = Credentials::checked(&plan, &round, &map)?;
+        let credentials = Credentials::checked(&plan, &register, &map)?;
         if is_first_time {
             Office::open(&plan.federation)?.note_letters(round.id())?;
         }
-        let left_out = credentials.write_letters(&plan, &round, &mut map, cutoff_ms, &hosts)?;
+        let left_out = credentials.write_letters(
+            &plan,
+            &letters::Occasion::of_round(&round, cutoff_ms),
+            &hosts,
+        )?;
         words += &about_letters(&plan, &round, is_organiser, &left_out);
     }
     output.done(json!({"round": round.id(), "pages": listing}), words)
@@ -199,7 +175,7 @@ fn about_letters(plan: &Plan, round: &Round, is_organiser: bool, left_out: &[Str
     }
     if !left_out.is_empty() {
         words += &format!(
-            "These get no letter, since you have revoked, moved, reissued or marked them: {}. Send a member who was \
+            "These get no letter, since you have revoked, moved or reissued them: {}. Send a member who was \
              moved or reissued the code that `parmix issuer` gave.\n",
             some_of(left_out)
         );

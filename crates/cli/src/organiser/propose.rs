@@ -30,8 +30,7 @@ use crate::{
     issuer::{
         letters,
         list::List,
-        map,
-        roll::{self, HANDOVER_FILE, ROLL_FILE, Replaced, SUMMARY_FILE},
+        roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
     },
     output::{Output, confirm, count, node_name, node_names, utc},
     plan::{self, Ingredients, Plan},
@@ -67,7 +66,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }
     let list = (!letters_are_made).then(|| List::of_issuer(&plan, IssuerId(0))).transpose()?;
     if let (Some(list), None) = (&list, &plan.second_issuer) {
-        roll::make_as_first(&plan, list, Replaced::new())?;
+        roll::make_as_first(&plan, list)?;
     }
 
     let round = match earlier {
@@ -106,14 +105,6 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             let replaces = to_replace(&office, earlier.as_ref().map(Round::id), replaces)?;
             if let Some(old) = replaces {
                 office.refuse_to_correct_letters(old)?;
-            }
-            if earlier.is_some() {
-                ensure!(
-                    !map::has_confirmed_a_change()?,
-                    "parmix 0.3.0 has changed the roll from this folder, and a correction would undo that. Go on with \
-                     that version. Or have the bodies abort the round, put those changes in the list, and begin a new \
-                     vote with `parmix new FOLDER`"
-                );
             }
             // This folder and the federation's may both be from before the letters.
             if let Some(round) = earlier {
@@ -157,9 +148,7 @@ fn refuse_unless_replaced(office: &Office, own: RoundId, old: RoundId) -> Result
 
 /// Whether a round without letters has neither a correction, nor other members on its list by now.
 fn is_in_force(plan: &Plan, office: &Office, round: RoundId) -> Result<bool> {
-    Ok(office.latest_of(round)? == round
-        && roll::summary()?.replaces != Some(round)
-        && !roll::list_has_changed(plan)?)
+    Ok(office.latest_of(round)? == round && !roll::list_has_changed(plan)?)
 }
 
 /// The round that a new proposal replaces: the last correction of this folder's `own`, or else of the one `named`.
@@ -176,8 +165,7 @@ fn to_replace(
     {
         refuse_unless_replaced(office, own, old)?;
     }
-    // With two issuers it takes two runs to propose, and the option is easily left off the second.
-    let old = own.or(named).or_else(roll::replaces_in_handover);
+    let old = own.or(named);
     old.map(|old| office.latest_of(old)).transpose()
 }
 
@@ -192,12 +180,11 @@ fn make_roll_with_second(
     replaces: Option<RoundId>,
     output: Output,
 ) -> Result<Option<ExitCode>> {
-    let (mut replaced, mut old_second) = (Replaced::new(), None);
+    let mut old_second = None;
     if let Some(old) = replaces {
-        replaced = [vec![old], office.replaced_by(old)?].concat();
         old_second = office.proposed(old)?.second_issuer.map(|key| (old, key));
     }
-    if plan.second_issuer.is_some() && !roll::make_as_first(plan, list, replaced)? {
+    if plan.second_issuer.is_some() && !roll::make_as_first(plan, list)? {
         let words = format!(
             "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
              Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",

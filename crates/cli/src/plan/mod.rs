@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_crypto::{Digest, RoundId};
+use parmix_crypto::Digest;
 use parmix_pages::Hosts;
 use parmix_protocol::{
     ballot::{Comments, Form},
@@ -142,15 +142,11 @@ pub enum Members {
 
 /// `roll.json`: what a manifest needs to know about `roll.bin`. It is public.
 #[derive(PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct RollSummary {
     pub issuers: Vec<IssuerInfo>,
     pub parts: Vec<Part>,
     /// A digest of who is on the roll. Only an issuer can compute it.
     pub people: Digest,
-    /// With two issuers: the round that the second has given up, for a correction with this roll.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub replaces: Option<RoundId>,
 }
 
 /// A constituency's stretch of the roll. A roll without constituencies is one part, with an empty name.

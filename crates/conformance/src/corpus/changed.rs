@@ -48,7 +48,23 @@ pub(super) fn honest() -> Vec<Case> {
     ]);
     moved.changes =
         Some(Changes { reissued: vec![0, 0], added: 1, revoked: 0, inputs: 0, on_paper: 0 });
+
+    // A member of the roll moves twice, and votes from the last slot.
+    let mut twice = Play::new(Plan::SMALL);
+    let p = twice.parties.clone();
+    twice.open().post([p.move_to((11, 0), 14, 0, 7, 0), p.move_to((14, 1), 15, 0, 7, 1)]);
+    twice.submit(&[twice.submission_at(15, 0, &[1])]);
+    twice.changes =
+        Some(Changes { reissued: vec![0], added: 2, revoked: 2, inputs: 1, on_paper: 0 });
+
+    let mut marked = Play::new(Plan::PAPER);
+    let p = marked.parties.clone();
+    marked.open().post([p.mark(11, 0, 0), p.issue(11, 0, 0)]);
+    marked.changes =
+        Some(Changes { reissued: vec![1, 0], added: 0, revoked: 0, inputs: 0, on_paper: 1 });
     vec![
+        Case::valid("moved-twice", twice.finish().files()),
+        Case::valid("reissue-after-a-mark", marked.finish().files()),
         Case::valid("added-again-after-a-revocation", moved.finish().files()),
         Case::valid("two-issuers", Play::new(Plan::TWO_ISSUERS).finish().files()),
         Case::valid("changes-by-one-issuer", one.finish().files()),
@@ -89,6 +105,7 @@ fn one_issuer() -> Vec<Case> {
         p.revoke(14, 0, 1),
     ];
     let (added, key) = (p.add(14, 0, 7, 0), Parties::half_key(MemberId(14), 0, 1).public());
+    let moved = p.move_to((11, 0), 14, 0, 7, 0);
     let stale = [added.clone(), p.revoke(14, 0, 1), p.add(15, 0, 7, 0)];
     vec![
         case("added-twice", "already added", &[added.clone(), p.add(15, 0, 7, 0)]),
@@ -108,7 +125,24 @@ fn one_issuer() -> Vec<Case> {
         case("late-member-never-added", "not have yet", &[ballot(14, 1)]),
         case("reissue-after-the-ballot", "already submitted", &[ballot(11, 0), reissue.clone()]),
         case("revocation-after-the-ballot", "already submitted", &[ballot(11, 0), revoke.clone()]),
-        case("change-replayed", "replaced", &[reissue.clone(), reissue.clone()]),
+        case("change-replayed", "this request", &[reissue.clone(), reissue.clone()]),
+        case(
+            "change-replayed-for-another-request",
+            "replaced",
+            &[reissue.clone(), p.stamped(&reissue, 1)],
+        ),
+        case(
+            "request-used-twice",
+            "this request",
+            &[p.stamped(&reissue, 1), p.stamped(&p.issue(12, 0, 0), 1)],
+        ),
+        case("reissue-without-a-stamp", "refused", &[p.restamped(&reissue, None)]),
+        case("revocation-without-a-stamp", "refused", &[p.restamped(&revoke, None)]),
+        case("ballot-from-before-a-move", "revoked", &[moved.clone(), ballot(11, 0)]),
+        case("move-after-the-ballot", "already submitted", &[ballot(11, 0), moved.clone()]),
+        case("move-to-a-taken-slot", "replaced", &[p.add(14, 0, 8, 0), moved.clone()]),
+        case("move-to-the-roll", "refused", &[p.move_to((11, 0), 12, 0, 7, 0)]),
+        case("move-beside-a-live-slot", "not have yet", &[moved, p.move_to((12, 0), 15, 0, 7, 1)]),
         case("change-skips-a-version", "not have yet", &[p.issue(11, 0, 1)]),
         case("revocation-of-an-old-version", "replaced", &[reissue.clone(), revoke.clone()]),
         case("reissue-after-a-revocation", "revoked", &[revoke, reissue.clone()]),
@@ -147,6 +181,11 @@ fn two_issuers() -> Vec<Case> {
             "added-without-a-second-key",
             "no such member",
             &[p.issue(14, 0, 0), ballot(14, [1, 0])],
+        ),
+        case(
+            "addition-that-the-other-issuer-took-back",
+            "revoked",
+            &[p.issue(14, 0, 0), p.revoke(14, 0, 1), p.issue(14, 1, 0)],
         ),
         case("revoked-by-both-issuers", "revoked", &both),
     ]

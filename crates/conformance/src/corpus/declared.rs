@@ -126,11 +126,23 @@ fn paper() -> Vec<Case> {
     let mark = without.parties.mark(11, 0, 0);
     let mut old = Play::new(Plan { version: 3, ..Plan::PAPER });
     let new_mark = old.parties.mark(11, 0, 0);
+    let (old_mark, old_reissue) =
+        (old.parties.change(11, 1, 0, Action::MarkWithoutStub, 1), old.parties.issue(11, 0, 0));
+    let old_stamped = old.parties.stamped(&old_reissue, 1);
+    let in_version_3 = with_block(old.open());
     vec![
-        with_block(old.open())("mark-with-a-stub-in-version-3", "refused", &[new_mark]),
+        in_version_3("mark-with-a-stub-in-version-3", "refused", &[new_mark]),
         case("ballot-after-a-mark", "on paper", &marked(ballot.clone())),
         case("mark-after-the-ballot", "already submitted", &[ballot, p.mark(11, 1, 0)]),
-        case("reissue-after-the-other-issuers-mark", "on paper", &marked(p.issue(11, 0, 0))),
+        in_version_3("reissue-after-a-mark-in-version-3", "on paper", &[old_mark, old_reissue]),
+        in_version_3("stamped-change-in-version-3", "refused", &[old_stamped]),
+        case(
+            "ballot-with-a-code-reissued-after-a-mark",
+            "on paper",
+            &[p.mark(11, 1, 0), p.issue(11, 0, 0), play.submission_at(11, 0, &[1, 0])],
+        ),
+        case("move-after-a-mark", "on paper", &marked(p.move_to((11, 0), 14, 0, 7, 0))),
+        case("mark-with-a-stamp", "refused", &[p.stamped(&p.mark(11, 0, 0), 1)]),
         case("revocation-after-a-mark", "on paper", &marked(p.revoke(11, 1, 0))),
         case("marked-by-both-issuers", "on paper", &marked(p.mark(11, 0, 0))),
         case("mark-of-a-revoked-half", "revoked", &[p.revoke(11, 0, 0), p.mark(11, 0, 0)]),

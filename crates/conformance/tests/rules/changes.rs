@@ -31,6 +31,8 @@ fn a_refusal_stays_true_in_whatever_order_ballots_and_changes_come() {
             p.issue(member, a % 2, b),
             p.issue(member, b % 2, a),
             p.revoke(member, a % 2, b),
+            p.move_to((member, b), 15, a % 2, member, (member == 14).into()),
+            p.stamped(&p.issue(member, a % 2, b), b % 2),
         ]);
     }
     let entries = Vec::from_iter(
@@ -92,7 +94,7 @@ fn each_issuer_may_revoke_as_many_as_it_may_reissue_and_no_more() {
     play.open().post((0..3).map(|version| p.issue(11, 0, version)));
     play.post((0..3).map(|member| p.revoke(member, 0, 0)));
     assert_eq!(play.judge(p.revoke(3, 0, 0)), Err(Reason::TooManyRevocations.into()));
-    assert_eq!(play.judge(p.revoke(2, 0, 0)), Err(Reason::Revoked.into()));
+    assert_eq!(play.judge(p.stamped(&p.revoke(2, 0, 0), 1)), Err(Reason::Revoked.into()));
     for entry in [p.revoke(3, 1, 0), p.issue(14, 0, 0)] {
         assert_eq!(play.judge(entry), Ok(()));
     }

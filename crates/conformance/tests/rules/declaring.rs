@@ -51,14 +51,17 @@ fn an_embargo_ends_after_the_cutoff_and_within_ninety_days() {
 }
 
 #[test]
-fn either_issuers_mark_voids_a_code_and_ends_all_changes() {
+fn either_issuers_mark_voids_every_code_of_its_slot_and_leaves_only_reissues() {
     for issuer in 0..2 {
         let mut play = Play::new(Plan::PAPER);
         let p = play.parties.clone();
         play.open().post([p.mark(11, issuer, 0)]);
-        let changes =
-            (0..2).flat_map(|by| [p.issue(11, by, 0), p.revoke(11, by, 0), p.mark(11, by, 0)]);
-        for entry in changes.chain([play.submission(11, 0)]) {
+        assert_eq!(play.judge(play.submission(11, 0)), Err(Reason::OnPaper.into()));
+        play.post([p.issue(11, 0, 0), p.issue(11, 1, 0)]);
+        let changes = (0..2).flat_map(|by| {
+            [p.move_to((11, 1), 14, by, 7, 0), p.revoke(11, by, 1), p.mark(11, by, 1)]
+        });
+        for entry in changes.chain([play.submission_at(11, 0, &[1, 1])]) {
             assert_eq!(play.judge(entry), Err(Reason::OnPaper.into()));
         }
         let changes = progress(&play).credentials().changes().unwrap();

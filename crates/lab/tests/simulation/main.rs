@@ -12,6 +12,7 @@
 mod cases;
 mod model;
 mod random;
+mod register;
 mod scenario;
 mod twins;
 mod watch;

@@ -113,6 +113,12 @@ impl Half<'_> {
         if let Action::Mark(stub) = self.mark?.change.action { Some(stub) } else { None }
     }
 
+    /// The request by which its issuer added it, if it is a late slot's.
+    pub fn added_by(self) -> Option<RequestId> {
+        let first = self.changes.first()?.change;
+        first.stamp.filter(|_| matches!(first.action, Action::Add { .. })).map(|it| it.request)
+    }
+
     /// The key of a version above 0, if the half has reached it. That of version 0 is on the roll.
     pub(crate) fn key(self, version: u8) -> Option<VerifyingKey> {
         self.changes.get(usize::from(version).checked_sub(1)?)?.change.action.key()

@@ -94,6 +94,8 @@ pub(super) fn routes() -> OpenApiRouter<Arc<RegisterApi>> {
         .routes(routes!(opening::opening))
         .routes(routes!(file))
         .routes(routes!(act))
+        .routes(routes!(changes::register_change, changes::register_changes))
+        .routes(routes!(changes::look_up))
 }
 
 impl RegisterApi {

@@ -1,0 +1,161 @@
+//! From a request and the register's facts to a change, or to the answer.
+//!
+//! The facts held at some time, and may be stale. That is safe, since a change names the stage, the version and the
+//! count of additions that it relies on, and the board refuses it once any of them has moved.
+
+use parmix_api::{
+    HalfState,
+    roll::{CarriedOut, Facts, Hex16, Inquiry, SlotState, Vacancy},
+};
+use parmix_crypto::MemberId;
+use parmix_protocol::{IssuerId, SignedChange, Stamp};
+
+use crate::{Ask, Desk, Done, Placing, Refusal, Request, pseudonyms::Person};
+
+/// What the register's facts call for.
+pub(crate) enum Plan {
+    Send(SignedChange),
+    /// Ask the round about the person's slots, of which the latest is last.
+    AskRound(Vec<SlotState>),
+    Done(Done),
+}
+
+impl Desk {
+    /// What the servers must say before a request can go on.
+    pub fn inquiry(&self, request: &Request) -> Inquiry {
+        let id = self.request_id(request);
+        let late = match request.ask {
+            Ask::Add(placing) | Ask::Move(placing) if self.is_first() => {
+                self.late.get(placing.home.index())
+            }
+            _ => None,
+        };
+        // Each request starts somewhere else, so that desks seldom want one slot.
+        let vacancy = late.and_then(|late| {
+            let offset = u128::from_le_bytes(id).checked_rem(late.len() as u128)? as u32;
+            Some(Vacancy { start: late.start, from: late.start + offset, end: late.end })
+        });
+        Inquiry {
+            issuer: self.issuer.id().0,
+            request: Hex16(id),
+            on_roll: self.people.slot(&self.key, &request.id),
+            pseudonyms: self.pseudonyms(&request.id).map(Hex16),
+            vacancy,
+        }
+    }
+
+    /// Whether carrying out a request would now take a change.
+    pub fn needs_change(&self, request: &Request, facts: &Facts) -> bool {
+        matches!(self.plan(request, facts), Ok(Plan::Send(_)))
+    }
+
+    pub(crate) fn plan(&self, request: &Request, facts: &Facts) -> Result<Plan, Refusal> {
+        let person = self.person(&request.id, facts);
+        if person.slots().next().is_none() {
+            match (request.ask, &person.namesake) {
+                (Ask::Add(Placing { other_person: true, .. }), _) | (Ask::Add(_), None) => {}
+                (_, Some(other)) => return Err(Refusal::OtherSpelling(other.clone())),
+                (_, None) => return Err(Refusal::Stranger),
+            }
+        }
+        let stamp = Stamp { stage: facts.stage, request: self.request_id(request) };
+        let held = self.held(&person);
+        let change = match (request.ask, facts.done) {
+            (Ask::LookUp { .. } | Ask::Paper { .. }, _) => {
+                return Ok(Plan::AskRound(person.slots().cloned().collect()));
+            }
+            (Ask::Revoke, _) if held.is_err() => return self.revoked(&person).map(Plan::Done),
+            (Ask::Revoke, Some(_)) => return Err(Refusal::Superseded),
+            (_, Some(done)) => return self.code(&person, done, stamp).map(Plan::Done),
+            (Ask::Revoke, None) => {
+                let (slot, version) = held?;
+                self.issuer.revoke(self.line, stamp, slot, version)
+            }
+            (Ask::Reissue, None) => {
+                let (slot, version) = held?;
+                self.issuer.issue(self.line, stamp, slot, version).1
+            }
+            (Ask::Add(placing), None) => match held {
+                Ok((slot, _)) => return Err(Refusal::HasSlot(slot)),
+                Err(_) => self.place(&person, None, placing, facts, stamp)?,
+            },
+            (Ask::Move(placing), None) => match held? {
+                (slot, _) if self.constituency_of(slot) == Some(placing.home) => {
+                    return Err(Refusal::HasSlot(slot));
+                }
+                leaving => self.place(&person, Some(leaving), placing, facts, stamp)?,
+            },
+        };
+        Ok(Plan::Send(change))
+    }
+
+    /// The one slot in which this issuer's half is a person's, and that half's version.
+    fn held(&self, person: &Person<'_>) -> Result<(MemberId, u8), Refusal> {
+        let slot = person.slots().rfind(|slot| self.has_key(slot, self.own(&slot.halves)));
+        let slot = slot.ok_or(Refusal::Stranger)?;
+        let own = self.own(&slot.halves);
+        if own.revoked { Err(Refusal::Revoked) } else { Ok((slot.member, own.version)) }
+    }
+
+    /// The code that a request has issued, unless a later change has voided it.
+    fn code(&self, person: &Person<'_>, done: CarriedOut, stamp: Stamp) -> Result<Done, Refusal> {
+        let (credential, _) = self.issuer.issue(self.line, stamp, done.member, done.version);
+        if self.held(person) == Ok((credential.member(), credential.version())) {
+            Ok(Done::Code { credential, is_repeat: true })
+        } else {
+            Err(Refusal::Superseded)
+        }
+    }
+
+    fn revoked(&self, person: &Person<'_>) -> Result<Done, Refusal> {
+        let live = person.slots().find(|slot| self.has_vote(slot));
+        let slot = live.or(person.slots().next_back()).ok_or(Refusal::Stranger)?.member;
+        Ok(Done::Revoked { slot, can_still_vote: live.is_some() })
+    }
+
+    fn place(
+        &self,
+        person: &Person<'_>,
+        leaving: Option<(MemberId, u8)>,
+        placing: Placing,
+        facts: &Facts,
+        stamp: Stamp,
+    ) -> Result<SignedChange, Refusal> {
+        let slot = if self.is_first() {
+            facts.free.ok_or(Refusal::Full)?
+        } else {
+            // The second issuer fills only the slot that the first has given this very person.
+            let is_offered = |slot: &&SlotState| {
+                self.own(&slot.halves).version == 0
+                    && !slot.halves.iter().any(|half| half.revoked)
+                    && self.constituency_of(slot.member) == Some(placing.home)
+                    && placing.number.is_none_or(|number| number == slot.member)
+            };
+            person.late.last().filter(is_offered).ok_or(Refusal::AwaitsOtherIssuer)?.member
+        };
+        let earlier = person.late.iter().filter(|slot| self.own(&slot.halves).version > 0).count();
+        Ok(self.issuer.add(self.line, stamp, slot, (person.pseudonym, earlier as u32), leaving).1)
+    }
+
+    fn is_first(&self) -> bool {
+        self.issuer.id() == IssuerId(0)
+    }
+
+    pub(crate) fn own(&self, halves: &[HalfState]) -> HalfState {
+        halves.get(self.issuer.id().index()).copied().unwrap_or_default()
+    }
+
+    fn has_key(&self, slot: &SlotState, half: HalfState) -> bool {
+        slot.member.0 < self.people.count() || half.version > 0
+    }
+
+    /// Whether every issuer has given a slot a key.
+    pub(crate) fn is_filled(&self, slot: &SlotState) -> bool {
+        slot.halves.iter().all(|&half| self.has_key(slot, half))
+    }
+
+    /// At most one of a person's slots has, since each issuer revokes its half of one before it fills the next.
+    pub(crate) fn has_vote(&self, slot: &SlotState) -> bool {
+        self.is_filled(slot) && !slot.halves.iter().all(|half| half.revoked)
+    }
+}
