@@ -140,3 +140,17 @@ fn one_round_takes_ballots_at_a_time() {
     assert!(net.now_ms >= early.manifest().times.cutoff_ms);
     assert_eq!(net.state().opening(), Some((3, late.id())));
 }
+
+#[test]
+fn the_organiser_can_withdraw_a_round_until_it_opens() {
+    let mut net = Net::new(FOUR);
+    let (waiting, open) = (net.approved("Waiting", 60_000, None), net.approved("Open", 0, None));
+    net.await_standing(&open, Standing::Open);
+    let register = net.register.id();
+    let withdraw = |round: &Round| {
+        Act::Withdraw { id: round.id().0 }.sign(register, &Parties::organiser_key())
+    };
+    assert_eq!(net.admit(&withdraw(&open)), refused(Reason::Settled));
+    net.post(&withdraw(&waiting));
+    assert_eq!(net.standing(&waiting), Standing::Withdrawn);
+}

@@ -51,7 +51,7 @@ pub enum Act {
     Text { id: Digest, part: u16, bytes: Vec<u8> },
     /// A server approves a proposal.
     Approve { id: Digest, server: ServerId },
-    /// The organiser takes back a proposal that is not approved.
+    /// The organiser takes back a proposal, or a round of theirs that has not opened.
     Withdraw { id: Digest },
     /// A server replaces its box keys for rounds that a chair will call. `calls` counts the register's calls so far, so
     /// that a list cannot bring back a key that a call has just taken. `serial` counts that server's earlier lists.

@@ -1,6 +1,6 @@
 //! `register.json` (spec 5.1).
 
-use std::{collections::BTreeSet, fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, iter, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::{BoxKey, Digest, RoundId, ServerId, sign::VerifyingKey};
@@ -324,14 +324,20 @@ impl Register {
     /// Checks that a manifest names this register, and repeats all that is the register's to decide.
     pub fn fits(&self, manifest: &Manifest) -> Result<(), RegisterError> {
         let file = &self.file;
-        let box_keys = Vec::from_iter(manifest.servers.iter().map(|server| server.box_key));
+        let box_keys =
+            manifest.servers.iter().map(|server| server.box_key).chain(iter::repeat(None));
+        let servers = file
+            .servers
+            .iter()
+            .zip(box_keys)
+            .map(|(node, key)| in_round(node, manifest.nonce, key));
         let seats = (manifest.form.constituencies.iter())
             .map(|part| Seats { members: part.members, late_members: part.late_members });
         let checks = [
             ("register", manifest.register == Some(self.id) && manifest.version == file.version),
             ("line", manifest.line == file.previous.map(|previous| previous.first)),
             ("tolerance of dishonest servers", manifest.tolerate == file.tolerate),
-            ("servers", manifest.servers == self.servers_for(manifest.nonce, &box_keys)),
+            ("servers", manifest.servers == Vec::from_iter(servers)),
             ("witnesses", manifest.witnesses == self.witnesses_for(manifest.nonce)),
             ("roll", (manifest.members, manifest.roll) == (file.members, file.roll)),
             ("issuers", Issuing { paper: 0, ..manifest.issuing.clone() } == file.issuing),

@@ -135,7 +135,10 @@ impl RegisterState {
     }
 
     pub(super) fn withdraw(&mut self, id: Digest) -> Result<(), Invalid> {
+        let is_organisers =
+            self.round(RoundId(id)).is_some_and(|round| round.manifest().series.is_none());
         match self.standing(id).ok_or(Invalid::OutOfTurn)? {
+            Standing::Approved if is_organisers => self.set_standing(id, Standing::Withdrawn),
             Standing::Proposed => self.set_standing(id, Standing::Withdrawn),
             Standing::Withdrawn => return Err(Reason::AlreadyDone.into()),
             _ => return Err(Reason::Settled.into()),
