@@ -104,7 +104,7 @@ def figures(workload: Path, out: Path, surge_s: float) -> list[Any]:
         *(summary["inputs"], summary["requests"]["left_out"], round(to_cutoff_s - closing_s(out), 3)),
         *from_close,
         *(None if seconds is None else seconds - to_cutoff_s for seconds in from_close),
-        # No build mixes before the cutoff yet. One that does must report that as `early_cpu_s`.
+        # Release 0.3.0 mixes nothing before the cutoff.
         summary["server_cpu_s"] + summary.get("early_cpu_s", 0),
         *(summary["window_cpu_s"], summary["auditor_cpu_s"], (summary["receipt_ms"] or {}).get("p99")),
         *(last_receipt_p99_ms(out, close_ms - 1000 * surge_s, close_ms), summary["peak_rss_mib"]),

@@ -9,6 +9,8 @@ use crate::summary::{Costs, NodeCosts, OwnAccount, mib, rounded};
 pub struct UsageTotal {
     earlier_runs: Usage,
     this_run: Usage,
+    /// Whether early batches were being mixed at the last reading.
+    pub is_mixing_early: bool,
 }
 
 impl UsageTotal {
@@ -39,7 +41,7 @@ pub struct Readings(pub [Vec<Usage>; 4]);
 impl Readings {
     /// What was used in between. The first `servers` nodes are servers, and `statuses` are the
     /// last that each gave.
-    pub fn costs(&self, servers: usize, statuses: &[Option<Status>]) -> Costs {
+    pub fn costs(&self, servers: usize, statuses: &[Option<Status>], early_cpu_s: f64) -> Costs {
         let [open, cutoff, result, end] = &self.0;
         let nodes: Vec<_> = (open.iter().zip(cutoff).zip(result).zip(end).zip(statuses))
             .map(|((((open, cutoff), result), end), status)| NodeCosts {
@@ -57,6 +59,7 @@ impl Readings {
         Costs {
             server_cpu_s: sum(|node| node.cpu_s),
             window_cpu_s: sum(|node| node.window_cpu_s),
+            early_cpu_s: rounded(early_cpu_s),
             after_result_cpu_s: sum(|node| node.after_result_cpu_s),
             peak_rss_mib: most(|node| node.peak_rss_mib),
             received_mib: most(|node| node.received_mib),

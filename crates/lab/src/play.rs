@@ -210,7 +210,7 @@ impl Rehearsal {
                 sealed: view.sealed,
                 answers_served: view.answers_served,
                 unfinished,
-                costs: readings.costs(self.round.server_count(), &view.statuses),
+                costs: readings.costs(self.round.server_count(), &view.statuses, view.early_cpu_s),
                 faults: Vec::new(),
                 waited_for: view.waited_for.clone(),
                 statuses: view.statuses.clone(),

@@ -97,6 +97,9 @@ pub struct Costs {
     pub server_cpu_s: f64,
     /// All nodes, open to cutoff.
     pub window_cpu_s: f64,
+    /// The part of that in which early batches were being mixed.
+    #[serde(default)]
+    pub early_cpu_s: f64,
     /// All nodes, from the result until the rehearsal was done with them.
     pub after_result_cpu_s: f64,
     /// The largest server.

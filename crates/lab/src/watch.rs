@@ -23,6 +23,8 @@ pub struct View {
     /// When each of those was asked for.
     asked: Vec<Option<Instant>>,
     totals: Vec<UsageTotal>,
+    /// All nodes' CPU while early batches were being mixed before the seal. Intake during that time is in it too.
+    pub early_cpu_s: f64,
     /// When an honest node first said that the inputs were sealed.
     pub sealed: Option<Instant>,
     /// With comments apart, when an honest node first served the tally of the answers.
@@ -109,7 +111,14 @@ async fn ask(client: &Client, node: NodeId, honest: bool, view: &watch::Sender<V
     let ending = outcome.map(|outcome| Ending { outcome, at: Instant::now(), node });
     view.send_modify(|view| {
         view.ending = view.ending.or(ending);
-        view.totals.get_mut(node.index()).into_iter().for_each(|meter| meter.note(status.usage));
+        if let Some(meter) = view.totals.get_mut(node.index()) {
+            let before_s = meter.total().cpu_s;
+            meter.note(status.usage);
+            let was_mixing = std::mem::replace(&mut meter.is_mixing_early, mixes_early(&status));
+            if (was_mixing || meter.is_mixing_early) && status.stage < Stage::Sealed {
+                view.early_cpu_s += meter.total().cpu_s - before_s;
+            }
+        }
         if let Some(latest) = view.statuses.get_mut(node.index()).filter(|_| honest) {
             view.sealed = view.sealed.or((status.stage >= Stage::Sealed).then(Instant::now));
             let said = status.waiting.as_ref().map(|waiting| waiting.message.clone());
@@ -119,6 +128,11 @@ async fn ask(client: &Client, node: NodeId, honest: bool, view: &watch::Sender<V
             view.asked.get_mut(node.index()).into_iter().for_each(|at| *at = Some(asked));
         }
     });
+}
+
+fn mixes_early(status: &Status) -> bool {
+    let mut steps = status.batches.iter().flat_map(|batch| &batch.steps);
+    status.stage < Stage::Sealed && steps.any(|step| step.due)
 }
 
 impl View {
