@@ -1,6 +1,6 @@
 # Parallel mixing, or a cascade
 
-2027-01-04. In force.
+2027-01-04. In force, but for its last paragraph: see [one-phase-for-one-batch](one-phase-for-one-batch.md).
 
 The project rests on the claim that nine batches in parallel beat one batch passed from server to server. They do, by 2.4
 times, and the cascade is the cheaper of the two.

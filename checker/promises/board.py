@@ -24,7 +24,7 @@ Remix = namedtuple("Remix", "position consents")
 Receipt = namedtuple("Receipt", "digest header finality")
 
 HEADER = struct.Struct("<QQ32sQI32s")
-DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX, ARCHIVED = range(12)
+DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX, ARCHIVED, EARLY_COIN = range(13)
 CHANGE = 3
 
 
@@ -181,7 +181,7 @@ class Record:
         self.keys = [VerifyKey(bytes.fromhex(node["key"])) for node in nodes]
         self.headers, self.inputs, self.offers, self.coin_times = [], [], [], []
         self.deals, self.announcements, self.confirmations, self.extensions = [], [], [], []
-        self.archived = []
+        self.archived, self.early_coin_times = [], []
         # Offers that their author signed and another server posted; and submissions and changes, in the board's order.
         self.exposures, self.members_entries, self.remixes = [], [], []
         self._offers, self._accepted, self._position = {}, set(), 0
@@ -284,6 +284,8 @@ class Record:
             self.remixes.append(Remix(self._position, consents))
         elif tag == COIN:
             self.coin_times.append(time_ms)
+        elif tag == EARLY_COIN:
+            self.early_coin_times.append(time_ms)
         elif tag == OFFER:
             task, blobs, encoded = reader.offer()
             digest = tagged("offer", encoded).hex()

@@ -73,7 +73,7 @@ def each_batch_passes_distinct_servers_in_each_phase(run):
     for line in run.shuffles:
         if line["accepted"]:
             authors[line["batch"], line["step"] // (run.tolerate + 1)].append(line["server"])
-    whole = {(b, phase) for track in published_tracks(run) for b in track.sizes for phase in (0, 1)}
+    whole = {passage for track in published_tracks(run) for passage in track.phases}
     for batch, phase in sorted(whole | authors.keys()):
         servers = authors[batch, phase]
         if len(set(servers)) != len(servers) or ((batch, phase) in whole and len(servers) != run.tolerate + 1):
@@ -86,7 +86,11 @@ def nothing_is_opened_early(run):
         return
     if any(time < run.record.cutoff_ms for time in run.record.coin_times):
         yield "a coin share is on the board before the seal"
-    if run.has_too_few and (offers(run) or run.record.coin_times or run.published):
+    early_seal_ms = run.record.manifest["times"].get("early_seal_ms", inf)
+    if any(not early_seal_ms <= time < run.record.cutoff_ms for time in run.record.early_coin_times):
+        yield "a share of the early coin is on the board before the early seal, or after the real one"
+    late_offers = [offer for offer in offers(run) if not early_seal_ms <= offer.time_ms < run.record.cutoff_ms]
+    if run.has_too_few and (late_offers or run.record.coin_times or run.published):
         yield "too few inputs were mixed"
     # Otherwise a majority could see one constituency's result, and then abort the round.
     mixed = mixed_at(run)

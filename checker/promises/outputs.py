@@ -122,20 +122,26 @@ def each_accepted_tally_counts_its_batch(run):
 def batches_are_even_and_hold_no_dummies(run):
     for track in published_tracks(run):
         entered, left = track.entered(run).values(), (line["batch"] for line in track.lines(run))
-        for name, batches in (("inputs", entered), ("outputs", left)):
-            if Counter(batches) != Counter(track.sizes):
-                yield f"the {name} of {track} are not in the batches {track.sizes}"
+        for name, batches, sizes in (("inputs", entered, track.first_sizes), ("outputs", left, track.sizes)):
+            if Counter(batches) != Counter(sizes):
+                yield f"the {name} of {track} are not in the batches {sizes}"
 
 
 @check("6")
 def arrival_does_not_decide_the_batch(run):
     for track in published_tracks(run):
-        batches = list(track.entered(run).values())
-        together = sum(first == second for first, second in zip(batches, batches[1:]))
-        expected = sum(size * (size - 1) for size in track.sizes.values()) / track.inputs
-        # Eight standard deviations or more, so that chance never fails a run.
-        if abs(together - expected) > 8 * sqrt(expected) + 8:
-            yield f"{together} neighbours on the board share a batch, where chance gives {expected:.0f}"
+        entered = list(track.entered(run).values())
+        sides = [(entered, track.first_sizes)]
+        if track.first_sizes != track.sizes:
+            # It may matter on which side of the early seal an input came, and nothing else may.
+            early = sum(one.time_ms < run.record.manifest["times"]["early_seal_ms"] for one in run.record.inputs)
+            sides = [(side, Counter(side)) for side in (entered[:early], entered[early:]) if side]
+        for batches, sizes in sides:
+            together = sum(first == second for first, second in zip(batches, batches[1:]))
+            expected = sum(size * (size - 1) for size in sizes.values()) / len(batches)
+            # Eight standard deviations or more, so that chance never fails a run.
+            if abs(together - expected) > 8 * sqrt(expected) + 8:
+                yield f"{together} neighbours on the board share a batch, where chance gives {expected:.0f}"
 
 
 def differences(found, wanted, where, at_most=False):
@@ -157,7 +163,7 @@ def track_of_the_known(run):
 def unknown_flows(run, track):
     """U[i][j] of docs/spec.md, 4.2, for the workload's known inputs."""
     sizes, batch_of = track.sizes, track.entered(run)
-    sources = (batch for batch, size in sizes.items() for _ in range(size))
+    sources = (batch for batch, size in track.first_sizes.items() for _ in range(size))
     flows = Counter((source, min(sizes) + row % len(sizes)) for row, source in enumerate(sources))
     came_out_in = {line.get("comment"): line["batch"] for line in track.lines(run)}
     for digest, request in run.ballots.items():

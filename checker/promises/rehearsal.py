@@ -78,7 +78,6 @@ class Rehearsal:
 
         self.tolerate = self.round["tolerate"]
         self.has_browsers = self.round.get("clients") == "browsers"
-        self.steps = 2 * (self.tolerate + 1)
         self.nodes = self.round["servers"] + witnesses_of(self.round)
         # The manifest's close and cutoff, and the cutoff at the seal. Like all times here, they count from the opening.
         _, self.window_ms, self.first_cutoff_ms = moments_of(self.round).values()

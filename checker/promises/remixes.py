@@ -69,7 +69,7 @@ def a_remix_uses_no_slot_again(run):
         yield "a remix names a batch that is not of a latest attempt"
     for attempt in replaced(run):
         for offer in offers(run):
-            if offer.task.batch in attempt.sizes and offer.position > attempt.replaced_by.position:
+            if offer.task.batch in attempt.batches and offer.position > attempt.replaced_by.position:
                 yield f"server {offer.author} worked on batch {offer.task.batch} after it was replaced"
 
 

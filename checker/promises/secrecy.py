@@ -75,11 +75,19 @@ def beyond_chance(found, expected):
 
 @check("6")
 def an_inputs_batch_in_one_track_says_nothing_of_that_in_another(run):
-    tracks = [(track, track.entered(run)) for track in published_tracks(run) if len(track.sizes) > 1]
+    tracks = [(track, track.entered(run)) for track in published_tracks(run) if len(track.first_sizes) > 1]
     for (one, ones), (other, others) in combinations(tracks, 2):
-        both, apart = ones.keys() & others.keys(), min(other.sizes) - min(one.sizes)
-        alike = sum(ones[digest] is not None and others[digest] == ones[digest] + apart for digest in both)
-        if beyond_chance(alike, len(both) / max(len(one.sizes), len(other.sizes))):
+        both, twin = ones.keys() & others.keys(), dict(zip(one.first_sizes, other.first_sizes))
+        alike = sum(ones[digest] in twin and others[digest] == twin[ones[digest]] for digest in both)
+        expected = len(both) / max(len(one.first_sizes), len(other.first_sizes))
+        if one.first_sizes != one.sizes or other.first_sizes != other.sizes:
+            # A late input is in a late batch of both tracks, and that is all that they may have in common.
+            seal_ms = run.record.manifest["times"]["early_seal_ms"]
+            late, expected = {entry.digest for entry in run.record.inputs if entry.time_ms >= seal_ms}, 0
+            for side in filter(None, (both - late, both & late)):
+                theirs = Counter(others[digest] for digest in side)
+                expected += sum(theirs[twin.get(ones[digest])] for digest in side) / len(side)
+        if beyond_chance(alike, expected):
             yield f"{alike} of {len(both)} inputs entered {one} and {other} in the same batch"
 
 

@@ -72,8 +72,8 @@ def holds_an_attempt_at_each_track(run, blobs):
     """Whether these are all the shuffles and outputs of one published attempt at each track."""
     shuffles, outputs, whole = run.record.accepted("shuffle"), run.record.accepted("output"), set()
     for attempt in attempts(run):
-        own = [offer for offer in shuffles + outputs if offer.task.batch in attempt.sizes]
-        is_published = len(own) == (run.steps + 1) * len(attempt.sizes)
+        own = [offer for offer in shuffles + outputs if offer.task.batch in attempt.batches]
+        is_published = len(own) == (run.tolerate + 1) * len(attempt.phases) + len(attempt.sizes)
         if is_published and all(blob in blobs for offer in own for blob in offer.blobs):
             whole.add(attempt.key)
     return whole == {attempt.key for attempt in attempts(run)}

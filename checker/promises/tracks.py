@@ -1,8 +1,11 @@
 """The tracks that the manifest and the seal call for (docs/spec.md, 3.4 and 3.8), and the attempts at them."""
 
 from collections import defaultdict
+from itertools import count
 from math import inf, isqrt
 from typing import NamedTuple
+
+from .early import early_work, even, inputs_and_known, wanted
 
 COMMON = ("ballots", "answers")
 
@@ -16,8 +19,10 @@ class Track(NamedTuple):
     settings: dict
     # How many of its inputs an attacker is assumed to know.
     known: int
-    # The size of each of its batches, by the batch's number.
+    # The size of each batch that is decrypted, by the batch's number.
     sizes: dict
+    # The same for the batches of phase one. They are others only if early work was kept.
+    first_sizes: dict
     # The position of the remix that began it, and the remix that replaced it, if any did.
     since: int = 0
     replaced_by: object = None
@@ -32,6 +37,15 @@ class Track(NamedTuple):
     @property
     def inputs(self):
         return sum(self.sizes.values())
+
+    @property
+    def phases(self):
+        """Each batch with each phase that it goes through."""
+        return [(batch, 0) for batch in self.first_sizes] + [(batch, 1) for batch in self.sizes if len(self.sizes) > 1]
+
+    @property
+    def batches(self):
+        return self.first_sizes.keys() | self.sizes.keys()
 
     def is_latest_at(self, position):
         return self.since <= position < (self.replaced_by.position if self.replaced_by else inf)
@@ -95,17 +109,24 @@ def columns(record):
 
 
 def first_attempts(record):
-    manifest, census, first = record.manifest, record.census, 0
+    manifest, census, early = record.manifest, record.census, early_work(record)
     everybody = sum(one.inputs for one in census.all)
-    for name, group, settings in [] if census.has_too_few else columns(record):
-        inputs, known = sum(one.inputs for one in group), sum(min(one.assumed_known, one.inputs) for one in group)
-        if len(group) == len(census.all):
-            known = max(known, manifest["assumed_known"])
-        share = -(-manifest["batches"] * inputs // everybody)
-        batches = max(1, min(share, isqrt(max(0, inputs - known) // manifest["min_cell"])))
-        sizes = {first + batch: inputs // batches + (batch < inputs % batches) for batch in range(batches)}
-        yield Track(name, tuple(one.number for one in group), settings, known, sizes)
-        first += batches
+    planned = [] if census.has_too_few else list(columns(record))
+    whole = ("comments",) if manifest["form"].get("by_constituency") else (*COMMON, "comments")
+    split, numbers = {name: {} for name, *_ in planned if name in whole}, count()
+    for sizes in early.early_sizes, early.late_sizes:
+        for first_sizes in split.values():
+            first_sizes.update({next(numbers): size for size in sizes})
+    for name, group, settings in planned:
+        inputs, known = inputs_and_known(manifest, census, group)
+        most = wanted(manifest, inputs, -(-manifest["batches"] * inputs // everybody))
+        batches = max(1, min(most, isqrt(max(0, inputs - known) // manifest["min_cell"])))
+        if inputs <= manifest.get("one_batch_rows", 0):
+            batches = 1
+        is_split = name in split and early.late_sizes
+        sizes = {next(numbers): size for size in even(inputs, early.batches if is_split else batches)}
+        first_sizes = split[name] if is_split else sizes
+        yield Track(name, tuple(one.number for one in group), settings, known, sizes, first_sizes)
 
 
 def attempts(run):
@@ -114,10 +135,10 @@ def attempts(run):
     stride = sum(len(attempt.sizes) for attempt in firsts)
     for attempt in firsts:
         for remix in run.record.remixes:
-            if remix.consents[0].batch in attempt.sizes:
+            if remix.consents[0].batch in attempt.batches:
                 found.append(attempt._replace(replaced_by=remix))
                 sizes = {batch + stride: size for batch, size in attempt.sizes.items()}
-                attempt = attempt._replace(sizes=sizes, since=remix.position)
+                attempt = attempt._replace(sizes=sizes, first_sizes=sizes, since=remix.position)
         found.append(attempt)
     return found
 
@@ -139,13 +160,14 @@ def groups(run):
 
 def finishes(run, group, kind):
     """The positions at which every shuffle, or every output, of all the group's latest attempts had been accepted."""
-    accepted, each = defaultdict(list), 2 * (run.record.manifest["tolerate"] + 1) if kind == "shuffle" else 1
+    accepted, each = defaultdict(list), run.record.manifest["tolerate"] + 1
     for offer in run.record.accepted(kind):
         accepted[offer.task.batch].append(offer.accepted_at)
     done = []
     for attempt in group:
-        own = [position for batch in attempt.sizes for position in accepted[batch]]
-        done.append((attempt, max(own) if len(own) == each * len(attempt.sizes) else inf))
+        own = [position for batch in attempt.batches for position in accepted[batch]]
+        needed = each * len(attempt.phases) if kind == "shuffle" else len(attempt.sizes)
+        done.append((attempt, max(own) if len(own) == needed else inf))
     ends = sorted({position for _, position in done} - {inf})
     return [end for end in ends if all(at <= end for attempt, at in done if attempt.is_latest_at(end))]
 

@@ -205,6 +205,7 @@ _STATEMENTS = [
     ("Expose", [Reader.u16, _offer, _signature, _offer, _signature]),
     ("Remix", [_remix_consents]),
     ("Archived", [Reader.u64]),
+    ("EarlyCoin", [Reader.bytes]),
 ]
 
 

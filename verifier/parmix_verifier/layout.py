@@ -2,6 +2,7 @@
 
 from array import array
 from math import isqrt
+from typing import Any
 
 from .hashing import Stream, tagged
 
@@ -16,6 +17,11 @@ def permutation(seed, n):
         j = x % (i + 1)
         a[i], a[j] = a[j], a[i]
     return a
+
+
+def want(manifest: Any, rows: int, unit: int) -> int:
+    multiple: int = -(-rows // (unit * manifest.batch_rows)) if manifest.batch_rows else 1
+    return min(512, unit * max(1, multiple))
 
 
 class Layout:

@@ -116,6 +116,7 @@ def _shape(languages):
         },
         "times": {
             **dict.fromkeys(["deal_by_ms", "open_ms"], u64),
+            "early_seal_ms": _optional_unless_empty(u64),
             "close_ms": _optional_unless_empty(u64),
             **dict.fromkeys(["cutoff_ms", "tolerance_ms", "latest_cutoff_ms"], u64),
             **dict.fromkeys(["auto_extend_ms", "reveal_ms"], _Optional(u64)),
@@ -123,6 +124,7 @@ def _shape(languages):
         "assumed_known": u32,
         "min_inputs": u32,
         "batches": u16,
+        **dict.fromkeys(["batch_rows", "one_batch_rows"], _optional_unless_empty(u32)),
         "min_cell": u32,
         "strict_secrecy": lambda value: type(value) is bool,
     }
@@ -182,6 +184,8 @@ class Manifest:
         self.latest_cutoff, self.reveal = times["latest_cutoff_ms"], times.get("reveal_ms")
         self.assumed_known, self.min_inputs = m["assumed_known"], m["min_inputs"]
         self.batches, self.min_cell, self.strict_secrecy = m["batches"], m["min_cell"], m["strict_secrecy"]
+        self.batch_rows, self.one_batch_rows = m.get("batch_rows", 0), m.get("one_batch_rows", 0)
+        self.early_seal = times.get("early_seal_ms")
         keys = [bytes.fromhex(node["key"]) for node in m["servers"] + m["witnesses"]]
         box_keys = [bytes.fromhex(node["box_key"]) for node in m["servers"]]
         self.issuers = [bytes.fromhex(issuer["key"]) for issuer in issuing["issuers"]]
@@ -201,8 +205,11 @@ class Manifest:
         require(in_order, "its deadlines are out of order")
         if self.version == 3:
             require("close_ms" not in times, "version 3 has no `close_ms`")
+            require(not self.batch_rows and not self.one_batch_rows, "version 3 has no limits on a batch's rows")
         else:
             require("close_ms" in times and self.open <= times["close_ms"] < self.cutoff, "its close is out of order")
+        if self.early_seal is not None:
+            require(self.open < self.early_seal < times.get("close_ms", 0), "its early seal is out of order")
         require(times["tolerance_ms"] <= 60_000, "its tolerance is above a minute")
         longest = min(3_600_000, self.latest_cutoff - self.cutoff)
         if "auto_extend_ms" in times:

@@ -26,12 +26,20 @@ class Standing:
 class Mix:
     """`earlier` are the attempts at this track that came before. `blamed` is the whole round's."""
 
-    def __init__(self, manifest, track, first_batch, keys, coin, blamed, earlier=()):
+    def __init__(self, manifest, track, first_batch, keys, coin, blamed, earlier=(), split=None):
         self.manifest, self.tolerate, self.last_step = manifest, manifest.tolerate, 2 * manifest.tolerate + 1
         self.track, self.keys, self.layout, self.coin = track, keys.of_columns(track.columns), track.layout, coin
         self.blamed, self.earlier, self.attempt = blamed, earlier, len(earlier)
         self.tag, self.batches = track.tag(self.attempt), range(first_batch, first_batch + track.layout.batches)
-        self.offers, self.accepted, self.is_released = {}, {}, False
+        self.offers, self.accepted, self.is_released, self.split = {}, {}, False, split
+        if manifest.version >= 4 and len(self.batches) == 1:
+            self.last_step = self.tolerate
+        if split and not split.late:
+            self.batches = range(0)
+        self.first_phase = list(split.sizes if split else self.batches)
+        # The steps of each batch, by its number, in ascending order.
+        self.steps = dict.fromkeys(self.first_phase, range(self.tolerate + 1))
+        self.steps |= dict.fromkeys(self.batches, range(self.tolerate + 1 if split else 0, self.last_step + 1))
 
     def _blame(self, server, lie, task, **details):
         self.blamed.setdefault(server, {"lie": lie, "task": task.as_json(), **details})
@@ -54,7 +62,8 @@ class Mix:
 
     def input_blobs(self, task):
         """The blobs that a task's input consists of. Refuses a task that has no input yet."""
-        require(task.kind != "shuffle" or task.step <= self.last_step, f"there is no step {task.step}")
+        exists = task.step in self.steps[task.batch] if task.kind == "shuffle" else task.batch in self.batches
+        require(exists, f"there is no {task}")
         step = task.step if task.kind == "shuffle" else self.last_step + 1
 
         def output_before(batch):
@@ -63,11 +72,12 @@ class Mix:
             return standing.offer.blobs[:-1]
 
         if step == self.tolerate + 1:
-            return [output_before(batch)[self.batches.index(task.batch)] for batch in self.batches]
+            return [output_before(batch)[self.batches.index(task.batch)] for batch in self.first_phase]
         return output_before(task.batch) if step > 0 else []
 
     def _check_names_its_input(self, offer):
-        name = tagged("parmix v3 input", self.coin + b"".join(blob.digest for blob in self.input_blobs(offer.task)))
+        coin = self.split.coin if self.split and offer.task.batch in self.split.early else self.coin
+        name = tagged("parmix v3 input", coin + b"".join(blob.digest for blob in self.input_blobs(offer.task)))
         require(offer.input_name == name, "the offer does not give the name of its task's input")
 
     def _earlier_authors(self, task):
@@ -76,14 +86,16 @@ class Mix:
 
     def _blob_lengths(self, task):
         """For each blob, the lengths that it may have."""
-        i = self.batches.index(task.batch)
-        w, n = self.keys.width, self.layout.size(i)
+        w, i = self.keys.width, task.batch - self.batches.start
+        n = self.layout.size(i) if task.batch in self.batches else self.split.sizes[task.batch]
         if task.kind == "output":
             return [range(33 * w * n + 1), range(tally_limit(self.track.form, n) + 1)]
         if task.kind == "share":
             return [{32 * w * n + 96 * w}]
         parts = [n]
-        if task.step == self.tolerate:
+        if task.step == self.tolerate and self.split:
+            parts = self.split.parts(task.batch)
+        elif task.step == self.tolerate:
             parts = [self.layout.dealt(i, j) for j in range(self.layout.batches)]
         return [{32 * (w + 1) * rows} for rows in parts] + [{shuffle.proof_length(w, n)}]
 
@@ -151,13 +163,12 @@ class Mix:
 
     def shuffles(self):
         """The accepted shuffles of a complete attempt, by batch and then by step."""
-        steps = range(self.last_step + 1)
-        return [self.accepted[Task("shuffle", batch, step)] for batch in self.batches for step in steps]
+        return [self.accepted[Task("shuffle", batch, step)] for batch, steps in self.steps.items() for step in steps]
 
     def accused(self, blamed):
         """The recorded offers that are not accepted (4.1), by author."""
         for server, evidence in sorted(blamed.items()):
-            if evidence["lie"] == "accused" and evidence["task"]["batch"] in self.batches:
+            if evidence["lie"] == "accused" and evidence["task"]["batch"] in self.steps:
                 yield self.offers[Task(**evidence["task"]), server]
 
     def lost_task(self, batch, blob):

@@ -16,7 +16,8 @@ class Offers:
         self.assigned = {}
         for mix in mixes:
             numbers = state.inputs.numbers_in(mix.track.constituencies)
-            for batch, rows in zip(mix.batches, mix.layout.assignment(mix.coin, mix.tag), strict=True):
+            assignment = (mix.split or mix.layout).assignment(mix.coin, mix.tag)
+            for batch, rows in zip(mix.first_phase, assignment, strict=True):
                 self.assigned[batch] = array("L", (numbers[row] for row in rows))
 
     def _joined(self, blobs):
@@ -35,7 +36,7 @@ class Offers:
 
     def check_right(self, standing):
         offer, task = standing.offer, standing.offer.task
-        mix = next(mix for mix in self.mixes if task.batch in mix.batches)
+        mix = next(mix for mix in self.mixes if task.batch in mix.steps)
         before = self._input(mix, task)
         if task.kind == "shuffle":
             after, proof = self._joined(offer.blobs[:-1]), self.folder.blob(offer.blobs[-1])

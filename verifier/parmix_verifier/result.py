@@ -79,9 +79,10 @@ def _published(state, mixes, counts):
 
 def _report(mix, counts):
     released = [earlier.tag for earlier in mix.earlier if earlier.is_released]
+    splits = {attempt.tag: attempt.split for attempt in (*mix.earlier, mix)}
     return {
         "tally": tally(mix.track.form, counts),
-        "anonymity": anonymity(mix.layout, mix.coin, mix.tag, mix.batches.start, released),
+        "anonymity": anonymity(mix.layout, mix.coin, mix.tag, mix.batches.start, released, splits),
     }
 
 

@@ -1,17 +1,18 @@
-"""The state machine (3.9, 3.17, 3.18). The rules for offers are in `mix.py`, and those for slots in `roll.py`."""
+"""The state machine (3.9, 3.17 to 3.19). The rules for offers are in `mix.py`, and those for slots in `roll.py`."""
 
 from array import array
 from collections import defaultdict
 from heapq import merge
 from typing import NamedTuple
 
-from . import keygen
+from . import early, keygen
 from .encoding import u16, u32, u64
 from .entries import check_signed, member_of, randomness_of, submission_length, versions_of
 from .errors import Refused, require
 from .hashing import tagged
+from .layout import Layout
 from .mix import Mix
-from .tracks import Turnout, tracks_of
+from .tracks import Track, Turnout, inputs_and_known, tracks_of
 
 FULL_PART = 250_000
 CONSENTS_WITHIN_MS = 300_000
@@ -59,6 +60,8 @@ class State:
         self.inputs, self.members, self.randomness = Inputs(log.data, submission_length(manifest, log.p)), set(), set()
         self.turnout, self.inputs_with_new_keys = Turnout(manifest.constituencies), 0
         self.seal, self.tracks, self.coin_shares = None, None, {}
+        self.early_seal, self.early_plan, self.early_shares = None, None, {}
+        self.early_mixes, self.late_batches = [], None
         self.mixes, self.remixes = [], []  # `mixes` has the latest attempt at each track, once there is a coin
         self.confirmed, self.mixed, self.answered = defaultdict(set), False, False
         self.blamed, self.requests = {}, {}
@@ -73,7 +76,25 @@ class State:
         self._advance()
         if self.cutoff <= self.time and self.seal is None:
             self.seal, self.tracks = header.parent, tracks_of(self.manifest, self.turnout)
+            if self.early_mixes and self.tracks:
+                self.late_batches = early.late_batches(self.manifest, self.early_plan, *self._inputs_and_known())
+            if self.late_batches:
+                kinds = [mix.track.kind for mix in self.early_mixes]
+                self.tracks = tracks_of(self.manifest, self.turnout, dict.fromkeys(kinds, self.early_plan.batches))
+        is_due = self.manifest.early_seal is not None and self.manifest.early_seal <= self.time
+        if is_due and self.early_seal is None and self.seal is None:
+            self.early_seal = tagged("parmix v4 early seal", header.parent)
+            if self._early_columns():
+                self.early_plan = early.plan_of(self.manifest, *self._inputs_and_known())
         self._release()
+
+    def _inputs_and_known(self):
+        return inputs_and_known(self.manifest, self.turnout, range(len(self.manifest.constituencies)))
+
+    def _early_columns(self):
+        form = self.manifest.form
+        common = [] if self.manifest.constituencies.are_counted_apart else [form.common]
+        return common + ([form.comments] if form.comments else [])
 
     def _advance(self):
         m = self.manifest
@@ -118,6 +139,7 @@ class State:
             "Deal": self._deal,
             "Key": self._key,
             "Coin": self._coin,
+            "EarlyCoin": self._early_coin,
             "Offer": lambda s, offer: self.mix_of(offer.task).offer(s, offer),
             "Vouch": lambda s, task, *rest: self.mix_of(task).vouch(s, task, *rest),
             "Accuse": lambda s, task, *rest: self.mix_of(task).accuse(s, task, *rest),
@@ -135,9 +157,10 @@ class State:
         self._look_for_an_ending()
 
     def mix_of(self, task):
-        require(self.mixes, "there is no coin")
-        for mix in self.mixes:
-            if task.batch in mix.batches:
+        mixes = self.mixes or (self.early_mixes if self.seal is None or self.late_batches else [])
+        require(mixes, "there is no coin")
+        for mix in mixes:
+            if task.batch in mix.steps:
                 return mix
         raise Refused(f"batch {task.batch} is not one of a latest attempt")
 
@@ -171,7 +194,34 @@ class State:
         self.coin_shares[s] = keygen.coin_share(self.keys, self.seal, s, share)
         if len(self.coin_shares) == m.tolerate + 1:
             coin = keygen.coin(self.keys, self.seal, self.coin_shares)
-            self.mixes = [Mix(m, track, track.first_batch, self.keys, coin, self.blamed) for track in self.tracks]
+            self.mixes = [self._first_attempt(track, coin) for track in self.tracks]
+
+    def _first_attempt(self, track, coin):
+        early_end, late = sum(len(mix.first_phase) for mix in self.early_mixes), self.late_batches or 0
+        first_batch = early_end + late * len(self.early_mixes) + track.first_batch
+        for i, begun in enumerate(self.early_mixes if late else []):
+            if begun.track.kind == track.kind:
+                numbers = range(early_end + i * late, early_end + (i + 1) * late)
+                split = early.Split(self.early_plan, begun.coin, begun.split.early, numbers, track.layout.inputs)
+                mix = Mix(self.manifest, track, first_batch, self.keys, coin, self.blamed, split=split)
+                mix.offers, mix.accepted = begun.offers, begun.accepted
+                return mix
+        return Mix(self.manifest, track, first_batch, self.keys, coin, self.blamed)
+
+    def _early_coin(self, s, share):
+        m, plan = self.manifest, self.early_plan
+        require(plan is not None, "there is no early seal with enough inputs")
+        require(self.seal is None, "the round is sealed")
+        require(not self.early_mixes, "the early coin is known already")
+        require(s not in self.early_shares, "the server has given its share already")
+        self.early_shares[s] = keygen.coin_share(self.keys, self.early_seal, s, share)
+        if len(self.early_shares) <= m.tolerate:
+            return
+        coin, every = keygen.coin(self.keys, self.early_seal, self.early_shares), list(range(len(m.constituencies)))
+        for i, columns in enumerate(self._early_columns()):
+            split = early.Split(plan, coin, range(i * plan.early_batches, (i + 1) * plan.early_batches))
+            track = Track(columns, every, Layout(plan.inputs, 0, 1, plan.batches), 0)
+            self.early_mixes.append(Mix(m, track, 0, self.keys, coin, self.blamed, split=split))
 
     def _abort(self, s, reason):
         require(len(reason.encode()) <= 500, "the reason is longer than 500 bytes")
@@ -240,6 +290,7 @@ class State:
             consent.check(m)
         require(max(times) - min(times) <= CONSENTS_WITHIN_MS, "its consents are too far apart in time")
         loss = consents[0]
+        require(self.mixes, "there is no coin")
         old = self.mix_of(loss)
         task = old.lost_task(loss.batch, loss.blob)
         first_batch = old.batches.start + sum(track.layout.batches for track in self.tracks)

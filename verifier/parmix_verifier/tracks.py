@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from .ballots import KINDS, Columns
 from .encoding import u16, u32
-from .layout import Layout
+from .layout import Layout, want
 
 
 class Turnout:
@@ -60,8 +60,8 @@ def pool_of(turnout):
     return None if lacks_crowd() else sorted(pool)
 
 
-def tracks_of(manifest, turnout):
-    """The tracks in order, or None if there are too few inputs."""
+def tracks_of(manifest, turnout, fixed_batches=()):
+    """The tracks in order, or None if there are too few inputs. An early seal has fixed the batches of some kinds."""
     pool, form, every = pool_of(turnout), manifest.form, list(range(len(manifest.constituencies)))
     if pool is None or sum(turnout.counts) < manifest.min_inputs:
         return None
@@ -76,14 +76,22 @@ def tracks_of(manifest, turnout):
     tracks, first_batch = [], 0
     for columns, constituencies in planned:
         tracks.append(Track(columns, constituencies, _layout(manifest, turnout, constituencies), first_batch))
+        if columns.kind in fixed_batches:
+            tracks[-1].layout.batches = fixed_batches[columns.kind]
         first_batch += tracks[-1].layout.batches
     return tracks
 
 
-def _layout(manifest, turnout, constituencies):
+def inputs_and_known(manifest, turnout, constituencies):
     inputs = sum(turnout.inputs[c] for c in constituencies)
     known = sum(min(manifest.constituencies[c].assumed_known, turnout.inputs[c]) for c in constituencies)
     if len(constituencies) == len(manifest.constituencies):
         known = max(known, manifest.assumed_known)
+    return inputs, known
+
+
+def _layout(manifest, turnout, constituencies):
+    inputs, known = inputs_and_known(manifest, turnout, constituencies)
     share_of_batches = -(-manifest.batches * inputs // sum(turnout.inputs))
-    return Layout(inputs, known, manifest.min_cell, share_of_batches)
+    most = 1 if inputs <= manifest.one_batch_rows else want(manifest, inputs, share_of_batches)
+    return Layout(inputs, known, manifest.min_cell, most)

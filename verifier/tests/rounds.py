@@ -74,7 +74,7 @@ class Mixed:
         assigned, own = self.layout.assignment(whole.coin, tag), whole.inputs_of(track)
         self.rows = [b"".join(ciphertext_of(own[n], track.columns) for n in batch) for batch in assigned]
         self.shuffles, self.entries, inputs = [], [], [[] for _ in assigned]
-        for step in range(4):
+        for step in range(2 if len(assigned) == 1 and whole.parties.manifest.version >= 4 else 4):
             inputs = self._shuffle(step, inputs)
 
     def _parts(self, batch):

@@ -3,8 +3,9 @@
 import unittest
 from functools import cache
 from itertools import combinations
+from types import SimpleNamespace
 
-from parmix_verifier import board, decryption, entries, group, keygen, logarithms, result, shuffle, signatures
+from parmix_verifier import board, early, decryption, entries, group, keygen, logarithms, result, shuffle, signatures
 from parmix_verifier.anonymity import anonymity
 from parmix_verifier.ballots import RoundForm
 from parmix_verifier.deal import REPETITIONS, Setup
@@ -317,6 +318,21 @@ class Vectors(unittest.TestCase):
             assigned = layout.assignment(x(v["coin"]), bytes(7))
             self.assertEqual([list(rows[:5]) for rows in assigned], v["first_assigned"])
             result.check_agrees(v["anonymity"], anonymity(layout, x(v["coin"]), bytes(7), 0))
+
+    def test_early(self):
+        for v in vectors("early"):
+            manifest = SimpleNamespace(**v, members=v["slots"], late_members=0, one_batch_rows=0)
+            plan = early.plan_of(manifest, v["early_inputs"], v["assumed_known"])
+            self.assertEqual(plan and vars(plan), v["plan"])
+            late = plan and early.late_batches(manifest, plan, v["inputs"], v["assumed_known"])
+            self.assertEqual(late, v["late_batches"])
+            if w := v["layout"]:
+                count, tag, coin = plan.early_batches, bytes(7), x(w["coin"])
+                split = early.Split(plan, x(w["early_coin"]), range(count), range(count, count + late), v["inputs"])
+                self.assertEqual(list(map(split.parts, split.sizes)), w["dealt"])
+                self.assertEqual([rows[:3] for rows in split.assignment(coin, tag)], w["first_assigned"])
+                layout = Layout(v["inputs"], v["assumed_known"], 1, plan.batches)
+                result.check_agrees(w["anonymity"], anonymity(layout, coin, tag, count + late, (), {tag: split}))
 
     def test_short(self):
         for v in vectors("short"):

@@ -324,12 +324,25 @@ pub struct BatchStatus {
     pub track: Track,
     /// Its ciphertexts.
     pub size: usize,
+    /// The step of its first shuffle. After an early seal, a batch that is decrypted begins with phase two.
+    #[serde(default)]
+    pub first_step: u16,
+    /// Whether it is an early or a late batch, which is dealt to others after phase one, and never has an output.
+    #[serde(default)]
+    pub dealt_on: bool,
     /// Each of its shuffles.
     pub steps: Vec<TaskStatus>,
     /// Who has offered a decryption share.
     pub shares: Vec<ServerId>,
     /// Its output.
     pub output: TaskStatus,
+}
+
+impl BatchStatus {
+    /// Its shuffles, and its output if it is to have one.
+    pub fn tasks(&self) -> impl Iterator<Item = &TaskStatus> + Clone {
+        self.steps.iter().chain((!self.dealt_on).then_some(&self.output))
+    }
 }
 
 /// How far one task has come.

@@ -33,7 +33,7 @@ impl Estimate {
     pub fn of(round: &Round, inputs: u32, answers_only: bool) -> Self {
         let (form, count) = (&round.manifest().form, u64::from(inputs));
         // Each row is checked after every shuffle, and once more with its plaintext.
-        let checks = (2 * round.threshold() + 1) as f64;
+        let checks = (Size::phases(round, inputs) * round.threshold() + 1) as f64;
         let (mut cost, mut all_rows, mut widest_rows) = (COST_OF_AN_INPUT, 0, 0);
         for &track in form.tracks() {
             if answers_only && track == Track::Comments {
@@ -46,7 +46,8 @@ impl Estimate {
         }
         let roll = parmix_protocol::Roll::file_len(round);
         let deals = (round.server_count() * keygen::deal_len(round.setup())) as u64;
-        let batch = widest_rows / u64::from(round.manifest().batches.max(1));
+        let manifest = round.manifest();
+        let batch = widest_rows / u64::from(manifest.batches_for(inputs, 0, manifest.batches));
         Self {
             bytes: Size::of(round, inputs, answers_only).record + deals,
             samples: f64::from(inputs) * cost / SAMPLE_POINTS as f64,

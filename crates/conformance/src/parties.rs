@@ -22,6 +22,7 @@ const START_MS: u64 = 1_800_000_000_000;
 pub const TIMES: Times = Times {
     deal_by_ms: START_MS + 10_000,
     open_ms: START_MS + 30_000,
+    early_seal_ms: 0,
     close_ms: START_MS + 80_000,
     cutoff_ms: START_MS + 90_000,
     tolerance_ms: 1000,
@@ -42,7 +43,11 @@ pub struct Plan {
     pub inputs: u32,
     pub issuers: u8,
     pub batches: u16,
+    pub batch_rows: u32,
+    pub one_batch_rows: u32,
     pub min_cell: u32,
+    /// With an early seal, how many of the inputs come before it.
+    pub early_inputs: Option<u32>,
     pub assumed_known: u32,
     pub min_inputs: u32,
     pub strict_secrecy: bool,
@@ -87,7 +92,10 @@ impl Plan {
         inputs: 11,
         issuers: 1,
         batches: 3,
+        batch_rows: 0,
+        one_batch_rows: 0,
         min_cell: 1,
+        early_inputs: None,
         assumed_known: 2,
         min_inputs: 3,
         strict_secrecy: false,
@@ -129,6 +137,28 @@ impl Plan {
 
     /// The same, with comments apart.
     pub const APART: Self = Self { comments: Comments::Apart, ..Self::SMALL };
+
+    /// The time of the early seal, in a round that has one.
+    pub const EARLY_SEAL_MS: u64 = TIMES.close_ms - 20_000;
+
+    /// Four servers, T = 1, and 46 inputs, of which 41 come before an early seal that is kept.
+    ///
+    /// | | early | late | phase two |
+    /// |---|---|---|---|
+    /// | answers | 0, 1 | 4, 5 | 8, 9 |
+    /// | comments | 2, 3 | 6, 7 | 10, 11 |
+    pub const EARLY: Self = Self {
+        servers: 4,
+        tolerate: 1,
+        inputs: 46,
+        early_inputs: Some(41),
+        batches: 2,
+        comment_bytes: 20,
+        ..Self::APART
+    };
+
+    /// The same with so many late inputs that the early work is dropped. The tracks then have batches 4, 5 and 6, 7.
+    pub const EARLY_DROPPED: Self = Self { inputs: 80, ..Self::EARLY };
 
     /// Three servers, and a ballot so wide that a deal takes two entries.
     pub const WIDE: Self = Self { servers: 3, tolerate: 1, comment_bytes: 1000, ..Self::SMALL };
@@ -283,6 +313,7 @@ impl Parties {
             },
             times: Times {
                 close_ms: if plan.version == 3 { 0 } else { TIMES.close_ms },
+                early_seal_ms: plan.early_inputs.map_or(0, |_| Plan::EARLY_SEAL_MS),
                 auto_extend_ms: plan.auto_extend_ms,
                 reveal_ms: plan.reveal_ms,
                 ..TIMES
@@ -290,6 +321,8 @@ impl Parties {
             assumed_known: plan.assumed_known,
             min_inputs: plan.min_inputs,
             batches: plan.batches,
+            batch_rows: plan.batch_rows,
+            one_batch_rows: plan.one_batch_rows,
             min_cell: plan.min_cell,
             strict_secrecy: plan.strict_secrecy,
         };

@@ -9,12 +9,13 @@ use std::{env, fs, path::Path};
 
 use hex::encode as hex;
 use parmix_conformance::{Parties, Plan, Play};
-use parmix_crypto::{Digest, MemberId, ServerId};
+use parmix_crypto::{BatchId, Digest, MemberId, ServerId};
 use parmix_protocol::{
-    Entry, GiveUp, Reason, Refusal, Round, Signed, Statement, anonymity,
+    Entry, GiveUp, Reason, Refusal, Round, Signed, Statement, Track, anonymity,
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::NodeId,
     constituency::{Constituency, ConstituencyId, Turnout},
+    early::EarlyPlan,
     layout::Layout,
     manifest::Manifest,
     partition::{self, TrackPlan},
@@ -140,6 +141,43 @@ fn batches() {
         })
     });
     pin("batches.json", json!(rounds));
+}
+
+#[test]
+fn early_seals() {
+    let (early_coin, coin) = (Digest([4; 32]), Digest([5; 32]));
+    // The slots, `min_cell`, `batch_rows`, `assumed_known`, and the inputs at each seal.
+    let settings = [
+        (100, 1, 0, 2, 20, 46),
+        (100, 1, 0, 2, 60, 70),
+        (200, 1, 0, 2, 60, 130),
+        (900, 2, 120, 300, 500, 640),
+        (2_424_000, 100, 134_667, 400_000, 2_263_200, 2_400_000),
+        (2_424_000, 100, 134_667, 400_000, 1_000_000, 2_400_000),
+        (52_000_000, 100, 385_186, 0, 11_000_000, 12_000_000),
+    ];
+    let cases = settings.map(|(slots, min_cell, batch_rows, assumed_known, early_inputs, inputs)| {
+        let (base, batches) = (Parties::new(Plan::SMALL).round.manifest().clone(), if slots < 1000 { 3 } else { 9 });
+        let manifest = Manifest { members: slots - 2, batches, min_cell, batch_rows, ..base };
+        let plan = EarlyPlan::new(&manifest, early_inputs, assumed_known);
+        let late = plan.and_then(|plan| plan.late_batches(&manifest, inputs, assumed_known));
+        let layout = plan.zip(late).filter(|_| slots < 1000).map(|(plan, late)| {
+            let late = u32::from(plan.early_batches)..u32::from(plan.early_batches + late);
+            let early = Layout::early(Track::Ballots, plan, early_coin, BatchId(0));
+            let layout = early.with_late(inputs, late.clone()).of(Track::Ballots, ConstituencyId(0), BatchId(late.end));
+            json!({
+                "early_coin": early_coin, "coin": coin,
+                "dealt": Vec::from_iter(layout.first_phase().map(|from| Vec::from_iter(layout.parts(from)))),
+                "first_assigned": Vec::from_iter(layout.assign(&coin).iter().map(|rows| &rows[..3])),
+                "anonymity": anonymity::report(layout, &[], &coin, assumed_known),
+            })
+        });
+        json!({
+            "slots": slots, "batches": batches, "batch_rows": batch_rows, "min_cell": min_cell, "assumed_known": assumed_known,
+            "early_inputs": early_inputs, "inputs": inputs, "plan": plan, "late_batches": late, "layout": layout,
+        })
+    });
+    pin("early.json", json!(cases));
 }
 
 /// The settings of one constituency, and its inputs: `assumed_known`, `min_inputs`, inputs, late inputs.
@@ -365,6 +403,7 @@ fn a_round() {
         ("Accuse that share", share.accusation()),
         ("Abort", Statement::Abort("Été".into())),
         ("Archived", Statement::Archived { end_height: 258 }),
+        ("EarlyCoin", Statement::EarlyCoin(play.early_coin_share(4))),
     ]
     .map(|(name, statement)| json!({"name": name, "server": 4, "entry": hex(play.says(4, statement))}));
 

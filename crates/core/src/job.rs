@@ -22,6 +22,8 @@ pub enum Job {
     AnnounceKey,
     /// Give a share of the coin.
     Coin,
+    /// Give a share of the early coin.
+    EarlyCoin,
     /// Ask to abort, because the seal holds fewer inputs than the manifest's `min_inputs`.
     Abort,
     /// Make a shuffle's output, without its proof, and keep it in memory. If the input is one offer of the step

@@ -74,7 +74,11 @@ impl Events {
                 self.cues.give(Moment::Offer(step.0), author.index(), now);
             }
             Happened::Stage { stage: Stage::Decrypting } => {
-                self.cues.give(Moment::Decrypt, node, now)
+                self.cues.give(Moment::Decrypt, node, now);
+                // A lone batch has no phase two, and a fault that waits for that must still strike.
+                for step in 0..parmix_protocol::manifest::MAX_NODES as u16 {
+                    self.cues.give(Moment::Step(step), node, now);
+                }
             }
             Happened::Stage { stage: Stage::AnswersPublished } => {
                 self.cues.give(Moment::Comments, node, now)

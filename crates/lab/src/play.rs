@@ -378,8 +378,7 @@ fn resolve(url: &str) -> Result<SocketAddr> {
 }
 
 fn show(status: &Status, bar: &ProgressBar) {
-    let tasks =
-        || status.batches.iter().flat_map(|batch| batch.steps.iter().chain([&batch.output]));
+    let tasks = || status.batches.iter().flat_map(|batch| batch.tasks());
     bar.set_length(tasks().count().max(1) as u64);
     bar.set_position(tasks().filter(|task| task.accepted.is_some()).count() as u64);
     bar.set_message(

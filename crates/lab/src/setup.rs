@@ -260,7 +260,12 @@ impl<'a> Organiser<'a> {
         let keys = RoundKeys { salt: Digest(self.seed.derive("salt", 0)), of_nodes };
         let (servers, witnesses) = keys.nodes(federation);
         let (mut form, members) = (form(settings), (self.roll.len() / 32) as u32);
-        let batches = manifest::default_batches(&form, settings.members, settings.servers);
+        let early_seal_ms = match settings.early_seal_s {
+            None => manifest::default_early_seal_ms(&form, members, times),
+            Some(0.0) => 0,
+            Some(lead_s) => times.close_ms - (lead_s * 1000.0).round() as u64,
+        };
+        let unless_named = |rows| if settings.batches.is_some() { 0 } else { rows };
         // The last constituency has whoever the workload leaves over, and the guests.
         if let Some((last, others)) = form.constituencies.split_last_mut() {
             last.members = members - others.iter().map(|it| it.members).sum::<u32>();
@@ -275,6 +280,12 @@ impl<'a> Organiser<'a> {
             tolerate: settings.tolerate,
             servers,
             witnesses,
+            batch_rows: unless_named(manifest::default_batch_rows(
+                &form,
+                members,
+                settings.servers,
+            )),
+            one_batch_rows: unless_named(manifest::default_one_batch_rows(&form)),
             form,
             members,
             roll: Digest::of(&self.roll),
@@ -282,10 +293,10 @@ impl<'a> Organiser<'a> {
                 reissues: self.reissues,
                 ..Issuing::fixed(self.seed.issuer().key().public())
             },
-            times,
+            times: Times { early_seal_ms, ..times },
             assumed_known: settings.assumed_known,
             min_inputs: settings.min_inputs,
-            batches: settings.batches.unwrap_or(batches),
+            batches: settings.batches.unwrap_or(settings.servers),
             // A workload that names its batches gets them, however small they are.
             min_cell: if settings.batches.is_some() { 1 } else { manifest::DEFAULT_MIN_CELL },
             strict_secrecy: settings.strict_secrecy,
@@ -331,6 +342,7 @@ pub fn times(settings: &workload::Round, keys_by_ms: u64, open_ms: u64) -> Times
     Times {
         deal_by_ms: keys_by_ms,
         open_ms,
+        early_seal_ms: 0,
         close_ms: open_ms + settings.window_ms(),
         cutoff_ms,
         tolerance_ms: manifest::DEFAULT_TOLERANCE_MS,

@@ -76,6 +76,8 @@ pub enum Statement {
         /// The record's last block.
         end_height: u64,
     },
+    /// Its share of the coin on the [early seal](crate::early).
+    EarlyCoin(Vec<u8>),
 }
 
 impl Statement {

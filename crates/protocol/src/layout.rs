@@ -7,12 +7,15 @@
 //! A layout is that of one attempt at one track. Tracks number their batches one after the other, and each
 //! further attempt takes the same place in a further run of numbers. So a batch's number also names its track
 //! and its attempt, whatever the order of the remixes.
+//!
+//! After an [early seal](crate::early), phase one has batches of its own: the early ones and then the late ones. Their
+//! numbers come before all others. So every batch has one size, and goes through one phase or both.
 
 use std::ops::Range;
 
 use parmix_crypto::{BatchId, Digest, permutation};
 
-use crate::{Track, constituency::ConstituencyId};
+use crate::{Track, constituency::ConstituencyId, early::EarlyPlan};
 
 /// The sizes of one track's batches, and of the parts that they exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +27,47 @@ pub struct Layout {
     constituency: ConstituencyId,
     attempt: u32,
     first: BatchId,
+    /// Whether a lone batch goes through phase two as well, as it did in version 3.
+    repeats_lone_batch: bool,
+    split: Option<Split>,
+}
+
+/// The batches of phase one after an early seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Split {
+    early_coin: Digest,
+    /// The inputs at the early seal.
+    sealed: u32,
+    early: Run,
+    /// Empty until the real seal.
+    late: Run,
+}
+
+/// Batches with consecutive numbers, which share some rows evenly.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Run {
+    first: u32,
+    batches: u16,
+    /// The number of its first row, among those of its phase.
+    first_row: u32,
+    rows: u32,
+}
+
+impl Run {
+    fn numbers(self) -> Range<u32> {
+        self.first..self.first + u32::from(self.batches)
+    }
+
+    fn position(self, batch: BatchId) -> Option<usize> {
+        self.numbers().contains(&batch.0).then(|| (batch.0 - self.first) as usize)
+    }
+
+    fn rows(self, batch: BatchId) -> Option<Range<usize>> {
+        let (position, batches) = (self.position(batch)?, usize::from(self.batches));
+        let (least, longer) = (self.rows as usize / batches, self.rows as usize % batches);
+        let start = |at: usize| self.first_row as usize + at * least + at.min(longer);
+        Some(start(position)..start(position + 1))
+    }
 }
 
 impl Layout {
@@ -43,6 +87,65 @@ impl Layout {
             constituency: ConstituencyId(0),
             attempt: 0,
             first: BatchId(0),
+            repeats_lone_batch: false,
+            split: None,
+        }
+    }
+
+    /// The same in a round of this protocol version.
+    #[must_use]
+    pub fn in_version(self, version: u32) -> Self {
+        Self { repeats_lone_batch: version == 3, ..self }
+    }
+
+    /// The early batches of a track of everybody's inputs. It has no others until the real seal.
+    pub fn early(track: Track, plan: EarlyPlan, early_coin: Digest, first: BatchId) -> Self {
+        let early = Run {
+            first: first.0,
+            batches: plan.early_batches,
+            first_row: 0,
+            rows: plan.early_rows(),
+        };
+        let split = Some(Split { early_coin, sealed: plan.inputs, early, late: Run::default() });
+        Self { track, first, split, ..Self::new(plan.inputs, plan.batches) }
+    }
+
+    /// An early layout once the real seal has fixed its `inputs` and its `late` batches. [`Self::of`] numbers phase two.
+    #[must_use]
+    pub fn with_late(self, inputs: u32, late: Range<u32>) -> Self {
+        let split = self.split.map(|split| {
+            let (first_row, batches) = (split.early.rows, late.len() as u16);
+            Split {
+                late: Run { first: late.start, batches, first_row, rows: inputs - first_row },
+                ..split
+            }
+        });
+        Self { inputs, split, ..self }
+    }
+
+    /// Whether it has only its early batches so far.
+    pub fn is_early(self) -> bool {
+        self.split.is_some_and(|split| split.late.batches == 0)
+    }
+
+    /// The batches that the early coin filled, if any.
+    pub fn early_batches(self) -> impl ExactSizeIterator<Item = BatchId> {
+        self.split.map_or(0..0, |split| split.early.numbers()).map(BatchId)
+    }
+
+    /// The coin that names the inputs of `batch`, in a round with this `coin`.
+    pub fn coin_of(self, batch: BatchId, coin: Digest) -> Digest {
+        let early = self.split.filter(|split| split.early.position(batch).is_some());
+        early.map_or(coin, |split| split.early_coin)
+    }
+
+    /// The steps that `batch` goes through, where a phase has `phase_steps`.
+    pub fn steps(self, batch: BatchId, phase_steps: u16) -> Range<u16> {
+        match (self.split, self.is_decrypted(batch)) {
+            (Some(_), true) => phase_steps..2 * phase_steps,
+            // With nothing to distribute, one honest shuffle hides everybody.
+            (None, _) if self.batches > 1 || self.repeats_lone_batch => 0..2 * phase_steps,
+            _ => 0..phase_steps,
         }
     }
 
@@ -53,10 +156,15 @@ impl Layout {
     }
 
     /// The layout of a remix, in a round whose tracks have `all_batches` together. The numbers last for
-    /// years of one remix after another.
+    /// years of one remix after another. It keeps no early work.
     pub fn next_attempt(self, all_batches: u32) -> Option<Self> {
         self.numbers().end.checked_add(all_batches)?;
-        Some(Self { attempt: self.attempt + 1, first: BatchId(self.first.0 + all_batches), ..self })
+        Some(Self {
+            attempt: self.attempt + 1,
+            first: BatchId(self.first.0 + all_batches),
+            split: None,
+            ..self
+        })
     }
 
     /// How many remixes of its track came before it.
@@ -64,7 +172,7 @@ impl Layout {
         self.attempt
     }
 
-    /// Its lowest batch number.
+    /// The batch that names it: the first that is decrypted, or until there is one, the first early batch.
     pub fn first_batch(self) -> BatchId {
         self.first
     }
@@ -100,60 +208,111 @@ impl Layout {
         self.inputs
     }
 
-    /// The number of batches.
+    /// The number of batches that are decrypted, or will be.
     pub fn batches(self) -> u16 {
         self.batches
     }
 
-    /// Whether `batch` is one of this track's.
+    /// Whether `batch` is one of this track's, in either phase.
     pub fn contains(self, batch: BatchId) -> bool {
+        self.runs().iter().any(|run| run.position(batch).is_some())
+    }
+
+    /// Whether `batch` is one of those that the inputs are assigned to.
+    pub fn is_assigned(self, batch: BatchId) -> bool {
+        self.contains(batch) && (self.split.is_none() || !self.is_decrypted(batch))
+    }
+
+    /// Whether `batch` is one of those that are decrypted.
+    pub fn is_decrypted(self, batch: BatchId) -> bool {
         self.numbers().contains(&batch.0)
     }
 
-    /// A batch's place among those of its own track.
+    /// A batch's place among those of its phase.
     pub fn position(self, batch: BatchId) -> usize {
-        batch.index().saturating_sub(self.first.index()) % self.count()
+        let [early, late, last] = self.runs();
+        let among_late = late.position(batch).map(|at| at + usize::from(early.batches));
+        last.position(batch).or(early.position(batch)).or(among_late).unwrap_or(0)
     }
 
-    /// Every batch of this track, in order.
+    /// The batches that are decrypted, in order.
     pub fn batch_ids(self) -> impl ExactSizeIterator<Item = BatchId> + Clone {
         self.numbers().map(BatchId)
     }
 
-    /// The number of rows in `batch`, in either phase.
+    /// The batches that the inputs are assigned to, in order.
+    pub fn first_phase(self) -> impl Iterator<Item = BatchId> + Clone {
+        self.all_batches().take(self.first_phase_len())
+    }
+
+    /// How many those are.
+    pub fn first_phase_len(self) -> usize {
+        self.split.map_or(self.batches, |split| split.early.batches + split.late.batches).into()
+    }
+
+    /// Every batch of either phase, in order.
+    pub fn all_batches(self) -> impl Iterator<Item = BatchId> + Clone {
+        self.runs().into_iter().flat_map(Run::numbers).map(BatchId)
+    }
+
+    /// The number of rows in `batch`.
     pub fn size(self, batch: BatchId) -> usize {
         self.rows(batch).len()
     }
 
     /// The number of rows that go from batch `from` of phase one to batch `to` of phase two.
     pub fn dealt(self, from: BatchId, to: BatchId) -> usize {
-        let going_there =
-            |rows: usize| rows.saturating_sub(self.position(to)).div_ceil(self.count());
-        let rows = self.rows(from);
-        going_there(rows.end) - going_there(rows.start)
+        self.dealt_at(self.rows(from), self.position(to))
     }
 
-    /// The inputs of each batch, by its [position](Self::position), as the coin orders them.
+    /// The same for each batch of phase two, which need not have its number yet.
+    pub fn parts(self, from: BatchId) -> impl Iterator<Item = usize> {
+        let rows = self.rows(from);
+        (0..self.batches.into()).map(move |position| self.dealt_at(rows.clone(), position))
+    }
+
+    /// The inputs of each batch of phase one, by its [position](Self::position), as the coins order them.
     /// The track's own inputs are numbered from 0, in board order.
     pub fn assign(self, coin: &Digest) -> Vec<Vec<u32>> {
         let seed = Digest::tagged("parmix v3 assignment", &[&coin.0, &self.tag()]);
-        let mut order = permutation::from_seed(&seed, self.inputs as usize).into_iter();
-        self.batch_ids().map(|batch| order.by_ref().take(self.size(batch)).collect()).collect()
+        let mut order = self.order(&seed).into_iter();
+        self.first_phase().map(|batch| order.by_ref().take(self.size(batch)).collect()).collect()
+    }
+
+    /// The input in each row of phase one.
+    fn order(self, seed: &Digest) -> Vec<u32> {
+        let Some(Split { early_coin, sealed, early, late }) = self.split else {
+            return permutation::from_seed(seed, self.inputs as usize);
+        };
+        let early_seed =
+            Digest::tagged("parmix v4 early assignment", &[&early_coin.0, &self.tag()]);
+        let mut order = permutation::from_seed(&early_seed, sealed as usize);
+        let mut waiting = order.split_off(early.rows as usize);
+        waiting.extend(sealed..self.inputs);
+        let late_order = permutation::from_seed(seed, late.rows as usize);
+        order.extend(late_order.iter().filter_map(|&at| waiting.get(at as usize)));
+        order
+    }
+
+    fn dealt_at(self, rows: Range<usize>, position: usize) -> usize {
+        let going_there = |rows: usize| rows.saturating_sub(position).div_ceil(self.batches.into());
+        going_there(rows.end) - going_there(rows.start)
+    }
+
+    /// The early batches, the late ones, and those that are decrypted.
+    fn runs(self) -> [Run; 3] {
+        let (early, late) = self.split.map(|split| (split.early, split.late)).unwrap_or_default();
+        let batches = if self.is_early() { 0 } else { self.batches };
+        [early, late, Run { first: self.first.0, batches, first_row: 0, rows: self.inputs }]
     }
 
     fn numbers(self) -> Range<u32> {
-        self.first.0..self.first.0 + u32::from(self.batches)
-    }
-
-    fn count(self) -> usize {
-        self.batches.into()
+        let [.., decrypted] = self.runs();
+        decrypted.numbers()
     }
 
     fn rows(self, batch: BatchId) -> Range<usize> {
-        let inputs = self.inputs as usize;
-        let (least, longer) = (inputs / self.count(), inputs % self.count());
-        let start = |batch: usize| (batch * least + batch.min(longer)).min(inputs);
-        start(self.position(batch))..start(self.position(batch) + 1)
+        self.runs().iter().find_map(|run| run.rows(batch)).unwrap_or_default()
     }
 }
 

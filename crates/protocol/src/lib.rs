@@ -18,6 +18,7 @@
 pub mod anonymity;
 pub mod ballot;
 pub mod chain;
+pub mod early;
 pub mod federation;
 pub mod layout;
 pub mod manifest;

@@ -9,6 +9,7 @@ use crate::{
     ballot::Form,
     chain::overlap_for,
     constituency::{Constituencies, Constituency, MAX_CONSTITUENCIES},
+    layout::Layout,
     text::{Lines, Text, TextError, check_languages},
 };
 
@@ -30,6 +31,11 @@ pub const MAX_BATCHES: u16 = 512;
 pub const DEFAULT_MIN_CELL: u32 = 100;
 /// By default, [`batch_bytes`] is at most this. A server's two jobs on such batches fit in 1 GiB, with all else.
 pub const DEFAULT_BATCH_BYTES: u64 = 48 << 20;
+/// By default, a track whose [`batch_bytes`] are at most this is one batch. Its T + 1 steps then take less time than twice
+/// as many steps of smaller batches.
+const ONE_BATCH_BYTES: u64 = 2 << 20;
+/// With the default `min_cell`, a smaller round cannot fill an early batch and its cover.
+const LEAST_SLOTS_FOR_EARLY_SEAL: u32 = 70_000;
 /// The default for [`Times::tolerance_ms`].
 pub const DEFAULT_TOLERANCE_MS: u64 = 1000;
 
@@ -45,13 +51,31 @@ pub fn batch_bytes(form: &Form, rows: u64) -> u64 {
     rows * parmix_crypto::ciphertext_len(widest.unwrap_or(0) + 2) as u64
 }
 
-/// The default for [`Manifest::batches`]: the fewest that keep a batch within [`DEFAULT_BATCH_BYTES`] if all `slots`
-/// vote. It is a multiple of the servers, so that they have equal work.
-pub fn default_batches(form: &Form, slots: u32, servers: u16) -> u16 {
-    let servers = servers.clamp(1, MAX_BATCHES);
-    let each =
-        batch_bytes(form, u64::from(slots).div_ceil(servers.into())).div_ceil(DEFAULT_BATCH_BYTES);
-    servers * each.clamp(1, (MAX_BATCHES / servers).into()) as u16
+/// The default for [`Manifest::batch_rows`]. No turnout then gives phase two larger batches than a full one.
+pub fn default_batch_rows(form: &Form, slots: u32, servers: u16) -> u32 {
+    let most = (DEFAULT_BATCH_BYTES / batch_bytes(form, 1)) as u32;
+    let per_server = slots.div_ceil(servers.max(1).into()).max(most);
+    per_server.div_ceil(per_server.div_ceil(most))
+}
+
+/// The default for [`Manifest::one_batch_rows`].
+pub fn default_one_batch_rows(form: &Form) -> u32 {
+    (ONE_BATCH_BYTES / batch_bytes(form, 1)) as u32
+}
+
+/// The default for [`Times::early_seal_ms`]. It leaves nine servers of two cores the time for phase one of all `slots`.
+pub fn default_early_seal_ms(form: &Form, slots: u32, times: Times) -> u64 {
+    const POINTS_PER_MS: u64 = 64;
+    if slots < LEAST_SLOTS_FOR_EARLY_SEAL {
+        return 0;
+    }
+    let points = u64::from(slots) * (form.width() + form.tracks().len()) as u64;
+    // The early work is dropped if many more than a third of the inputs come after it.
+    let longest_ms = times.close_ms.saturating_sub(times.open_ms) / 3;
+    match (points / POINTS_PER_MS).clamp(60_000, 3_600_000).min(longest_ms) {
+        0 => 0,
+        lead_ms => times.close_ms - lead_ms,
+    }
 }
 
 /// A manifest as written, not yet checked. [`Round`](crate::Round) is the checked form.
@@ -93,8 +117,14 @@ pub struct Manifest {
     pub assumed_known: u32,
     /// With fewer inputs from the roll than this, the round aborts undecrypted.
     pub min_inputs: u32,
-    /// The most batches to use.
+    /// The batches that give every server work. A round has more only if `batch_rows` asks for them.
     pub batches: u16,
+    /// The most rows wanted in a batch; or 0, for any number.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub batch_rows: u32,
+    /// A track with at most so many inputs is one batch.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub one_batch_rows: u32,
     /// Fewer batches are used until each sends about this many unknown inputs to each other.
     pub min_cell: u32,
     // Off unless the organiser asks, since three servers can then withhold the result. It is for
@@ -165,6 +195,9 @@ pub struct Times {
     pub deal_by_ms: u64,
     /// Intake opens.
     pub open_ms: u64,
+    /// The inputs so far go through phase one from then on; or 0, for no [early seal](crate::early).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub early_seal_ms: u64,
     /// The end of the vote, as members are told it. A ballot that is cast by then is counted. Version 3 has none: 0.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub close_ms: u64,
@@ -261,6 +294,8 @@ pub enum ManifestError {
     Constituencies,
     #[error("batches must be from 1 to {MAX_BATCHES}, and min_cell at least 1")]
     Batches,
+    #[error("the early seal must come after the opening and before the close")]
+    EarlySeal,
 }
 
 /// All that can be said of a manifest of another protocol version.
@@ -322,6 +357,19 @@ impl Manifest {
     /// How many halves each issuer may revoke. A round that allows few reissues may still need to revoke.
     pub fn most_revocations(&self) -> u32 {
         self.issuing.reissues.max(self.members.div_ceil(10).min(1000))
+    }
+
+    /// The least multiple of `unit` batches that keeps `rows` within `batch_rows` each, up to [`MAX_BATCHES`].
+    pub fn batches_wanted(&self, rows: u32, unit: u16) -> u16 {
+        let needed = if self.batch_rows == 0 { 1 } else { rows.div_ceil(self.batch_rows).max(1) };
+        u64::from(needed).next_multiple_of(unit.max(1).into()).min(MAX_BATCHES.into()) as u16
+    }
+
+    /// The batches of a track with no early work, whose `share` of `batches` is given.
+    pub fn batches_for(&self, inputs: u32, assumed_known: u32, share: u16) -> u16 {
+        let wanted =
+            if inputs <= self.one_batch_rows { 1 } else { self.batches_wanted(inputs, share) };
+        Layout::batches_for(inputs, assumed_known, wanted, self.min_cell)
     }
 
     /// The size of the board.
@@ -406,6 +454,13 @@ impl Manifest {
         }
         if !(1..=MAX_BATCHES).contains(&self.batches) || self.min_cell == 0 {
             return Err(ManifestError::Batches);
+        }
+        if self.version == 3 && (self.batch_rows, self.one_batch_rows) != (0, 0) {
+            return Err(ManifestError::Syntax("version 3 has no limits on a batch's rows".into()));
+        }
+        let early_seals = times.open_ms + 1..times.close_ms;
+        if times.early_seal_ms != 0 && !early_seals.contains(&times.early_seal_ms) {
+            return Err(ManifestError::EarlySeal);
         }
         self.check_constituencies()
     }

@@ -6,11 +6,12 @@
 
 use std::cmp::Reverse;
 
-use parmix_crypto::BatchId;
+use parmix_crypto::{BatchId, Digest};
 
 use crate::{
     Round, Track,
     constituency::{Constituencies, Constituency, ConstituencyId, Turnout},
+    early::EarlyPlan,
     layout::Layout,
 };
 
@@ -38,7 +39,7 @@ pub fn tracks(round: &Round, turnout: &[Turnout]) -> Option<Vec<TrackPlan>> {
         return None;
     }
     let pool = pool(constituencies, turnout)?;
-    let everybody = Vec::from_iter(constituencies.iter().map(|(id, _)| id));
+    let everybody = everybody(round);
 
     let mut tracks = Vec::new();
     for &kind in manifest.form.tracks() {
@@ -55,6 +56,62 @@ pub fn tracks(round: &Round, turnout: &[Turnout]) -> Option<Vec<TrackPlan>> {
         }
     }
     Some(tracks)
+}
+
+/// What an early seal at this `turnout` fixes, unless there is nothing to mix early.
+pub fn early_plan(round: &Round, turnout: &[Turnout]) -> Option<EarlyPlan> {
+    early_kinds(round).next()?;
+    let (inputs, assumed_known) = inputs_and_known(round, turnout, &everybody(round));
+    EarlyPlan::new(round.manifest(), inputs, assumed_known)
+}
+
+/// The tracks that are mixed from the early coin on. They have only their early batches.
+pub fn early_tracks(round: &Round, plan: EarlyPlan, early_coin: Digest) -> Vec<TrackPlan> {
+    let mut tracks = Vec::new();
+    for (position, kind) in (0..).zip(early_kinds(round)) {
+        let first = BatchId(position * u32::from(plan.early_batches));
+        let layout = Layout::early(kind, plan, early_coin, first);
+        tracks.push(TrackPlan { layout, constituencies: everybody(round), assumed_known: 0 });
+    }
+    tracks
+}
+
+/// The late batches of each early track, if a real seal at this `turnout` keeps the early work.
+pub fn late_batches(round: &Round, turnout: &[Turnout], plan: EarlyPlan) -> Option<u16> {
+    let (inputs, assumed_known) = inputs_and_known(round, turnout, &everybody(round));
+    plan.late_batches(round.manifest(), inputs, assumed_known)
+}
+
+/// Gives `tracks` the `early` work and its [`late_batches`], if it is kept. Either way no number of an early batch is
+/// used again, since a server shuffles only once for each.
+pub fn follow_early_work(tracks: &mut [TrackPlan], early: &[Layout], late_batches: Option<u16>) {
+    let mut next = early.iter().map(|layout| layout.early_batches().len() as u32).sum::<u32>();
+    for track in tracks.iter_mut() {
+        let begun = early.iter().find(|begun| begun.track() == track.layout.track());
+        if let Some((begun, late_batches)) = begun.zip(late_batches) {
+            let late = next..next + u32::from(late_batches);
+            next = late.end;
+            track.layout = begun.with_late(track.layout.inputs(), late);
+        }
+    }
+    for TrackPlan { layout, .. } in tracks {
+        *layout = layout.of(layout.track(), layout.constituency(), BatchId(next));
+        next = layout.end().0;
+    }
+}
+
+/// The kinds whose one track has everybody's inputs, whatever the real seal brings.
+fn early_kinds(round: &Round) -> impl Iterator<Item = Track> {
+    let form = &round.manifest().form;
+    form.tracks().iter().copied().filter(|kind| match kind {
+        Track::Ballots | Track::Answers => !form.by_constituency,
+        Track::Local => false,
+        Track::Comments => true,
+    })
+}
+
+fn everybody(round: &Round) -> Vec<ConstituencyId> {
+    round.constituencies().iter().map(|(id, _)| id).collect()
 }
 
 /// The short constituencies, and as many of the largest others as it takes to hide them, in ascending order. It is
@@ -143,22 +200,33 @@ fn plan(
     first_batch: BatchId,
 ) -> TrackPlan {
     let manifest = round.manifest();
-    let (mut inputs, mut assumed_known, mut all_inputs) = (0, 0, 0);
+    let (inputs, assumed_known) = inputs_and_known(round, turnout, &constituencies);
+    let all_inputs: u32 = turnout.iter().map(|it| it.inputs).sum();
+    // A track gets its share of the round's batches. Its batches are then no larger than those of an undivided
+    // round, and many small tracks do not make many times as much work for the board.
+    let share = (u64::from(manifest.batches) * u64::from(inputs)).div_ceil(all_inputs.into());
+    let batches = manifest.batches_for(inputs, assumed_known, share as u16);
+    let first = constituencies.first().copied().unwrap_or_default();
+    let layout =
+        Layout::new(inputs, batches).in_version(manifest.version).of(kind, first, first_batch);
+    TrackPlan { layout, constituencies, assumed_known }
+}
+
+/// The inputs of these constituencies, and how many of them an attacker is assumed to know.
+fn inputs_and_known(
+    round: &Round,
+    turnout: &[Turnout],
+    constituencies: &[ConstituencyId],
+) -> (u32, u32) {
+    let (mut inputs, mut assumed_known) = (0, 0);
     for ((id, constituency), turnout) in round.constituencies().iter().zip(turnout) {
-        all_inputs += turnout.inputs;
         if constituencies.binary_search(&id).is_ok() {
             inputs += turnout.inputs;
             assumed_known += constituency.assumed_known.min(turnout.inputs);
         }
     }
     if constituencies.len() == round.constituencies().count() {
-        assumed_known = assumed_known.max(manifest.assumed_known);
+        assumed_known = assumed_known.max(round.manifest().assumed_known);
     }
-    // A track gets its share of the round's batches. Its batches are then no larger than those of an undivided
-    // round, and many small tracks do not make many times as much work for the board.
-    let share = (u64::from(manifest.batches) * u64::from(inputs)).div_ceil(all_inputs.into());
-    let batches = Layout::batches_for(inputs, assumed_known, share as u16, manifest.min_cell);
-    let first = constituencies.first().copied().unwrap_or_default();
-    let layout = Layout::new(inputs, batches).of(kind, first, first_batch);
-    TrackPlan { layout, constituencies, assumed_known }
+    (inputs, assumed_known)
 }

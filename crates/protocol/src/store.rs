@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use parmix_crypto::{Digest, MemberId};
+use parmix_crypto::{BatchId, Digest, MemberId};
 
 use crate::{Place, Round, Submission, Track, ballot::Form};
 
@@ -43,6 +43,18 @@ pub trait InputStore: Send + Sync {
 
     /// The [rows](Submission::push_row) that these inputs have in a track, in the order given.
     fn rows(&self, track: Track, numbers: &[u32]) -> Result<Vec<u8>, StoreError>;
+
+    /// The rows of the batch at `position` among all the `batches` that one coin has filled, of which the `first` has this
+    /// number. A store may then read its inputs once for them all.
+    fn batch(
+        &self,
+        track: Track,
+        _first: BatchId,
+        batches: &[Vec<u32>],
+        position: usize,
+    ) -> Result<Vec<u8>, StoreError> {
+        self.rows(track, batches.get(position).map_or(&[], Vec::as_slice))
+    }
 }
 
 /// The bytes of a `roll.bin`.

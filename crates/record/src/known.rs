@@ -90,7 +90,7 @@ impl Record {
         let (mut paths, mut seen) = (Vec::new(), HashSet::new());
         for (&Known { submission, .. }, batch) in known.iter().zip(self.output_batches(known)?) {
             let input = inputs.get(&submission).ok_or(KnownError::NotAnInput(submission))?;
-            let layout = mix.tracks().map(|track| track.layout()).find(|it| it.contains(batch));
+            let layout = mix.tracks().map(|track| track.layout()).find(|it| it.is_decrypted(batch));
             let from =
                 layout.and_then(|it| input.batch_in(it.track()).filter(|&from| it.contains(from)));
             let from = from.ok_or(KnownError::OtherTrack { submission, batch })?;

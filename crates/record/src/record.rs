@@ -70,9 +70,9 @@ impl Input {
             let submission = state.inputs().digest(number)?;
             inputs.push(Input { submission, batch: None, local_batch: None, comment_batch: None });
         }
-        let Some(mix) = state.progress().mix() else { return Ok(inputs) };
+        let Some(mix) = state.progress().sealed_mix() else { return Ok(inputs) };
         for track in mix.tracks() {
-            for batch in track.layout().batch_ids() {
+            for batch in track.layout().first_phase() {
                 for &number in state.inputs().assigned(track, batch)? {
                     let Some(input) = inputs.get_mut(number as usize) else { continue };
                     match track.name() {

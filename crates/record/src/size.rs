@@ -15,10 +15,15 @@ pub struct Size {
 }
 
 impl Size {
+    /// The most phases that a track of a round with so many inputs can have.
+    pub fn phases(round: &Round, inputs: u32) -> usize {
+        if inputs <= round.manifest().one_batch_rows { 1 } else { 2 }
+    }
+
     /// For a round with so many inputs, or for the record of its answers alone.
     pub fn of(round: &Round, inputs: u32, answers_only: bool) -> Self {
+        let steps = (Self::phases(round, inputs) * round.threshold()) as u64;
         let (form, inputs) = (&round.manifest().form, u64::from(inputs));
-        let steps = 2 * round.threshold() as u64;
         let (roll, index) = (Roll::file_len(round), parmix_store::DiskInputs::disk_bytes(round));
         let extent = if answers_only { round.answers_extent() } else { Extent::Whole };
         let mut size = Self {

@@ -8,7 +8,6 @@ use std::{fs, path::Path};
 
 use parmix_protocol::{
     Credentials, Round,
-    layout::Layout,
     manifest::{Manifest, batch_bytes},
     tally::Tally,
 };
@@ -57,13 +56,14 @@ impl Budget {
     }
 
     /// The most that a server with this budget is expected to hold in a round, at any turnout. Members' connections
-    /// come on top of it during intake, when no job runs.
+    /// come on top of it during intake.
     pub fn expected_peak(self, round: &Round) -> u64 {
         let manifest = round.manifest();
         let batch = batch_bytes(&manifest.form, largest_batch(manifest).into());
         // Blobs that are being stored take as much again as those that are arriving.
         let caches = (self.roots() + self.blobs() + 2 * self.downloads() + self.receipts()) as u64;
-        let all_batches = batch * u64::from(manifest.batches);
+        let all_batches =
+            batch * u64::from(manifest.batches_wanted(slots(manifest), manifest.batches));
         let indexes = DiskInputs::index_bytes(round).min(self.indexes() as u64);
         let assignment = 4 * u64::from(slots(manifest)) * manifest.form.tracks().len() as u64;
         let changes = Credentials::most_bytes_per_issuer(manifest) * round.issuer_count() as u64;
@@ -129,14 +129,21 @@ fn largest_batch(manifest: &Manifest) -> u32 {
     // No track has more known inputs than one of all constituencies.
     let in_each = manifest.form.constituencies.iter().map(|it| it.assumed_known.min(it.members));
     let assumed_known = assumed_known.max(in_each.sum());
-    let mut largest = 0;
-    for count in 1..=u32::from(batches) {
+    // Batches follow the turnout, so at some turnout they are as large as they may be.
+    let (most_rows, all) = (manifest.batch_rows, slots(manifest));
+    let mut largest =
+        manifest.one_batch_rows.min(all).max(most_rows.min(all.div_ceil(batches.into())));
+    if manifest.times.early_seal_ms != 0 {
+        // Phase one may then have few batches.
+        largest = largest.max(if most_rows == 0 { all } else { most_rows.min(all) });
+    }
+    for count in 1..=u32::from(manifest.batches_wanted(all, batches)) {
         // One more input than this would allow one more batch.
         let unknown = min_cell.saturating_mul((count + 1).pow(2)) - 1;
         for inputs in [assumed_known.saturating_add(unknown).min(slots(manifest)), slots(manifest)]
         {
             if inputs >= min_inputs {
-                let used = Layout::batches_for(inputs, assumed_known, batches, min_cell);
+                let used = manifest.batches_for(inputs, assumed_known, batches);
                 largest = largest.max(inputs.div_ceil(used.into()));
             }
         }
@@ -189,14 +196,14 @@ fn available(root: &Path) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use parmix_conformance::{Parties, Plan};
-    use parmix_protocol::manifest::default_batches;
+    use parmix_protocol::manifest::default_batch_rows;
 
     use super::*;
 
     fn federation(members: u32, comment_bytes: u16, min_inputs: u32) -> Round {
         let plan = Plan { comment_bytes, ..Plan::nine(1) };
         let mut manifest = Parties::new(plan).round.manifest().clone();
-        manifest.batches = default_batches(&manifest.form, members, 9);
+        manifest.batch_rows = default_batch_rows(&manifest.form, members, 9);
         let assumed_known = members / 4;
         Round::new(Manifest { members, min_inputs, assumed_known, min_cell: 100, ..manifest })
             .unwrap()
@@ -205,7 +212,8 @@ mod tests {
     #[test]
     fn the_default_batches_fit_a_small_server_unless_the_turnout_may_leave_too_few_of_them() {
         let fits = |round| Budget::new(Some(1024)).expected_peak(&round) <= 1024 * MIB;
-        let batches = |members| federation(members, 140, members).manifest().batches;
+        let batches =
+            |members| federation(members, 140, members).manifest().batches_wanted(members, 9);
         assert_eq!([1000, 1_000_000, 2_400_000].map(batches), [9, 9, 18]);
         assert!(fits(federation(2_400_000, 140, 1_000_000)));
         assert!(fits(federation(10_000_000, 0, 4_000_000)));
@@ -250,7 +258,7 @@ mod tests {
             let candidates = (0..15).map(|number| format!("Candidate {number}"));
             let ranked = Question::new("Council", candidates, Kind::Ranked { max: 15 });
             manifest.form.questions = vec![ranked; questions];
-            manifest.batches = default_batches(&manifest.form, manifest.members, 9);
+            manifest.batch_rows = default_batch_rows(&manifest.form, manifest.members, 9);
             Budget::new(Some(1024)).expected_peak(&Round::new(manifest).unwrap()) <= 1024 * MIB
         };
         assert_eq!([1, 10].map(fits), [true, false]);

@@ -26,7 +26,8 @@ pub(crate) struct Threads {
     pub(crate) checking: ThreadPool,
     /// For the node's own verification of the record, which nobody waits for.
     pub(crate) verifying: ThreadPool,
-    /// For what only the public waits for, such as a search of the comments. It gets what the mix leaves.
+    /// For what only the public waits for, such as a search of the comments, and for mixing before the seal. It gets
+    /// what intake and the mix leave.
     pub(crate) spare: ThreadPool,
 }
 

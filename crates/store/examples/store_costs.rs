@@ -11,7 +11,7 @@ use std::{
 };
 
 use parmix_conformance::{Parties, Plan};
-use parmix_crypto::{Digest, permutation};
+use parmix_crypto::{BatchId, Digest, permutation};
 use parmix_protocol::{
     Place, Round, Submission, Track,
     store::{InputStore, MemoryInputs},
@@ -67,6 +67,14 @@ fn main() {
         input(&round, members[batch[0] as usize]).0.push_row(&columns, &mut first);
         assert!(rows.starts_with(&first));
     }
+    let batches = Vec::from_iter(members.chunks(190_000).map(<[u32]>::to_vec));
+    let start = Instant::now();
+    batches.iter().for_each(|batch| drop(store.rows(Track::Comments, batch).unwrap()));
+    print!(", {} batches of comments one by one {:.1?}", batches.len(), start.elapsed());
+    let start = Instant::now();
+    (0..batches.len())
+        .for_each(|at| drop(store.batch(Track::Comments, BatchId(0), &batches, at).unwrap()));
+    print!(" and together {:.1?}", start.elapsed());
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     println!(", peak {}", peak.trim());

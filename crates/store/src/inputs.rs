@@ -15,11 +15,15 @@ use std::{
     hash::{BuildHasher, RandomState},
     io,
     ops::Range,
-    path::Path,
-    sync::atomic::{AtomicU32, Ordering},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
 };
 
-use parmix_crypto::{Digest, MemberId, ciphertext_len};
+use parking_lot::Mutex;
+use parmix_crypto::{BatchId, Digest, MemberId, ciphertext_len};
 use parmix_protocol::{
     Place, Round, Submission, Track,
     store::{InputStore, StoreError},
@@ -28,6 +32,7 @@ use parmix_protocol::{
 use crate::{
     Alarm,
     pages::{NamedFile, Pages, Shape, io_error},
+    sorted::{self, Sorted},
 };
 
 const MEMBER_LEN: usize = 4;
@@ -50,12 +55,15 @@ pub struct DiskInputs {
     places: Pages,
     tracks: Vec<TrackRows>,
     alarm: Alarm,
+    dir: PathBuf,
 }
 
 struct TrackRows {
     track: Track,
     columns: Range<usize>,
     rows: Pages,
+    /// The latest copies, newest first, each under its first batch. Those for the early and the late batches may both be in use.
+    sorted: Mutex<Vec<(BatchId, Arc<Sorted>)>>,
 }
 
 /// What a search of the table of randomness ends at.
@@ -89,7 +97,10 @@ impl DiskInputs {
     pub fn disk_bytes(round: &Round) -> u64 {
         let form = &round.manifest().form;
         let rows = form.tracks().iter().map(|&track| ciphertext_len(form.columns(track).len()));
-        let each = PLACE_LEN + rows.sum::<usize>();
+        let batches = round.manifest().batches_wanted(slots(round), round.manifest().batches);
+        // There is a sorted copy for the early batches, and a whole one more if those are dropped.
+        let copies = if usize::from(batches) < sorted::LEAST_BATCHES { 1 } else { 3 };
+        let each = PLACE_LEN + copies * rows.sum::<usize>();
         u64::from(slots(round)) * each as u64 + Self::index_bytes(round)
     }
 
@@ -103,7 +114,7 @@ impl DiskInputs {
         round: &Round,
         cache_bytes: usize,
         alarm: Alarm,
-        create: impl Fn(std::path::PathBuf) -> io::Result<File>,
+        create: impl Fn(PathBuf) -> io::Result<File>,
     ) -> Result<Self, StoreError> {
         let pages = |name: &str, record_len, page_bytes, cache_bytes| {
             let path = dir.join(name);
@@ -116,7 +127,7 @@ impl DiskInputs {
             let columns = form.columns(track);
             let rows =
                 pages(&track.to_string(), ciphertext_len(columns.len()), ROWS_PAGE_BYTES, 0)?;
-            tracks.push(TrackRows { track, columns, rows });
+            tracks.push(TrackRows { track, columns, rows, sorted: Mutex::default() });
         }
         let for_places = MOST_PLACES_CACHE.min(cache_bytes / 16);
         let third = (cache_bytes - for_places) / 3;
@@ -129,6 +140,7 @@ impl DiskInputs {
             places: pages("places", PLACE_LEN, INDEX_PAGE_BYTES, for_places)?,
             tracks,
             alarm,
+            dir: dir.to_owned(),
         })
     }
 
@@ -159,6 +171,30 @@ impl DiskInputs {
                 None => slot %= len,
             }
         }
+    }
+
+    fn sorted(
+        &self,
+        track: &TrackRows,
+        first: BatchId,
+        batches: &[Vec<u32>],
+    ) -> Result<Arc<Sorted>, StoreError> {
+        let mut copies = track.sorted.lock();
+        if let Some((_, copy)) = copies.iter().find(|(of, _)| *of == first) {
+            return Ok(copy.clone());
+        }
+        batches.iter().flatten().max().map_or(Ok(()), |&last| self.require(last))?;
+        copies.truncate(1);
+        let file = tempfile::tempfile_in(&self.dir).map_err(io_error(&self.dir));
+        let file = file.map_err(|error| self.alarm.raise(error))?;
+        let name = format!("the sorted {} in {}", track.track, self.dir.display());
+        let copy = Arc::new(Sorted::new(
+            NamedFile { file, name, alarm: self.alarm.clone() },
+            &track.rows,
+            batches,
+        )?);
+        copies.insert(0, (first, copy.clone()));
+        Ok(copy)
     }
 
     fn randomness_of(&self, number: u32) -> Result<[u8; 32], StoreError> {
@@ -232,6 +268,21 @@ impl InputStore for DiskInputs {
         self.require(last)?;
         let file = self.tracks.iter().find(|file| file.track == track);
         file.ok_or(StoreError::NoSuchInput(last))?.rows.gather(numbers)
+    }
+
+    fn batch(
+        &self,
+        track: Track,
+        first: BatchId,
+        batches: &[Vec<u32>],
+        position: usize,
+    ) -> Result<Vec<u8>, StoreError> {
+        let file = self.tracks.iter().find(|file| file.track == track);
+        let Some(file) = file.filter(|_| batches.len() >= sorted::LEAST_BATCHES) else {
+            return self.rows(track, batches.get(position).map_or(&[], Vec::as_slice));
+        };
+        self.alarm.check()?;
+        self.sorted(file, first, batches)?.rows(batches, position)
     }
 }
 

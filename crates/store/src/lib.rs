@@ -11,6 +11,7 @@ mod alarm;
 mod inputs;
 mod pages;
 mod roll;
+mod sorted;
 
 pub use alarm::Alarm;
 pub use inputs::DiskInputs;

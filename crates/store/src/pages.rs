@@ -155,20 +155,48 @@ impl Pages {
         wanted: &mut [(u64, &mut [u8])],
     ) -> Result<(), StoreError> {
         let Some(&(first, _)) = wanted.first() else { return Ok(()) };
-        let (number, _) = self.locate(first);
-        let memory = self.memory.lock();
-        if let Some(cached) = memory.cached.get(&number) {
-            page.copy_from_slice(&cached.bytes);
-            drop(memory);
-        } else {
-            let sum = memory.checksum(number);
-            // Other threads need not wait for the disk. A page with a later write would have been cached.
-            drop(memory);
-            self.read_page(number, page, sum)?;
-        }
+        self.copy_page(self.locate(first).0, page)?;
         for (record, place) in wanted {
             let (_, start) = self.locate(*record);
             place.copy_from_slice(page.split_at(start).1.split_at(self.record_len).0);
+        }
+        Ok(())
+    }
+
+    /// Gives `visit` each of the first `count` records with its number, on this thread, and leaves the cache as it is.
+    pub fn visit(
+        &self,
+        count: usize,
+        mut visit: impl FnMut(usize, &[u8]) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let mut page = vec![0; self.page_len()];
+        for (number, first) in (0..count).step_by(self.records_per_page).enumerate() {
+            self.copy_page(number, &mut page)?;
+            for (record, bytes) in (first..count).zip(page.chunks(self.record_len)) {
+                visit(record, bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn copy_page(&self, number: usize, page: &mut [u8]) -> Result<(), StoreError> {
+        let memory = self.memory.lock();
+        if let Some(cached) = memory.cached.get(&number) {
+            page.copy_from_slice(&cached.bytes);
+            return Ok(());
+        }
+        let sum = memory.checksum(number);
+        // Other threads need not wait for the disk, but they may then write this very page.
+        drop(memory);
+        if self.file.file.read_exact_at(page, self.offset(number)).is_ok() && checksum(page) == sum
+        {
+            return Ok(());
+        }
+        // Only a read under the lock can tell damage from such a write.
+        let memory = self.memory.lock();
+        match memory.cached.get(&number) {
+            Some(cached) => page.copy_from_slice(&cached.bytes),
+            None => self.read_page(number, page, memory.checksum(number))?,
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 use std::{fs, path::Path};
 
 use parmix_conformance::{Parties, Plan};
-use parmix_crypto::{Digest, MemberId};
+use parmix_crypto::{BatchId, Digest, MemberId};
 use parmix_protocol::{
     IssuerId, Place, Roll, Round, Submission, Track,
     store::{InputStore, MemoryInputs, StoreError},
@@ -52,6 +52,12 @@ fn compare(
     numbers.sort_by_key(|number| number % 13);
     for track in [Track::Answers, Track::Comments] {
         assert_eq!(disk.rows(track, &numbers)?, memory.rows(track, &numbers).unwrap());
+        // So many batches are read from a sorted copy. The first inputs are in none, as if they were held back.
+        let batches = Vec::from_iter(numbers.chunks(29).skip(1).map(<[u32]>::to_vec));
+        for (position, batch) in batches.iter().enumerate() {
+            let rows = disk.batch(track, BatchId(numbers.len() as u32), &batches, position)?;
+            assert_eq!(rows, memory.rows(track, batch).unwrap());
+        }
     }
     Ok(())
 }

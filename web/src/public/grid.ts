@@ -40,7 +40,11 @@ export function grid(manifest: Manifest, mix: Mix): Child {
 
 function table(manifest: Manifest, { batches, blamed }: Mix, track: Track): HTMLElement {
   const perPhase = manifest.tolerate + 1;
-  const row = ({ batch, steps, output }: BatchStatus) => {
+  // A lone batch has one phase. After an early seal, each phase has batches of its own.
+  const isLone = (it: BatchStatus) => !it.dealt_on && !it.first_step && it.steps.length <= perPhase;
+  const phases = batches.every((it) => it.track !== track || isLone(it)) ? 1 : 2;
+  const gap = (colspan: number) => colspan > 0 && h("td", { class: "starts", colspan });
+  const row = ({ batch, first_step: first = 0, dealt_on, steps, output }: BatchStatus) => {
     const liars = (step?: number) =>
       blamed
         .filter(({ evidence }) => "task" in evidence && isOf(evidence.task, batch, step))
@@ -49,8 +53,10 @@ function table(manifest: Manifest, { batches, blamed }: Mix, track: Track): HTML
       "tr",
       {},
       h("th", { scope: "row" }, number(batch)),
-      steps.map((task, step) => cell(manifest, task, liars(step), step % perPhase === 0)),
-      cell(manifest, output, liars(), true),
+      gap(first),
+      steps.map((task, at) => cell(manifest, task, liars(first + at), at % perPhase === 0)),
+      gap(phases * perPhase - first - steps.length),
+      dealt_on ? gap(1) : cell(manifest, output, liars(), true),
     );
   };
   const heading = (text: string, colspan: number) => h("th", { scope: "col", colspan }, text);
@@ -66,7 +72,7 @@ function table(manifest: Manifest, { batches, blamed }: Mix, track: Track): HTML
         {},
         heading(t("batch"), 1),
         heading(t("grid.first"), perPhase),
-        heading(t("grid.second"), perPhase),
+        phases === 2 && heading(t("grid.second"), perPhase),
         heading(t("grid.open"), 1),
       ),
     ),

@@ -292,7 +292,12 @@ impl fmt::Display for Words<'_> {
         for batch in &status.batches {
             let number = batch.batch.0;
             let steps: String = batch.steps.iter().map(cell).collect();
-            writeln!(f, "  batch {number:>3} {steps} output {}", cell(&batch.output).trim_end())?;
+            let end = if batch.dealt_on {
+                "dealt on".to_owned()
+            } else {
+                format!("output {}", cell(&batch.output))
+            };
+            writeln!(f, "  batch {number:>3} {steps} {}", end.trim_end())?;
         }
         if let Some(stalled) = &status.stalled {
             writeln!(f, "  NO PROGRESS, says {speaker}: {}", excerpt(&stalled.message))?;

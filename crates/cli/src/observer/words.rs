@@ -272,7 +272,7 @@ fn write_anonymity(f: &mut fmt::Formatter<'_>, report: &[Scenario]) -> fmt::Resu
         "{:>10}  {:>12}  {:>10}  in each output batch",
         "known", "worst sender", "at best"
     )?;
-    for Scenario { known_percent, figures } in report {
+    for Scenario { known_percent, figures, .. } in report {
         let known = match known_percent {
             Some(percent) => format!("{percent}%"),
             None if figures.known_inputs > 0 => figures.known_inputs.to_string(),

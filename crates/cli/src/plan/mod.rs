@@ -18,7 +18,10 @@ use parmix_pages::Hosts;
 use parmix_protocol::{
     ballot::{Comments, Form},
     federation::{Federation, RoundKeys},
-    manifest::{DEFAULT_MIN_CELL, IssuerInfo, Issuing, Manifest, VERSION, default_batches},
+    manifest::{
+        DEFAULT_MIN_CELL, IssuerInfo, Issuing, Manifest, VERSION, default_batch_rows,
+        default_one_batch_rows,
+    },
     text::Text,
 };
 use serde::{Deserialize, Serialize};
@@ -103,6 +106,8 @@ pub struct Plan {
 
     lowest_turnout: Option<Turnout>,
     fewest_ballots: Option<u32>,
+    /// How long before the close the inputs so far begin to be mixed, or "off".
+    early_seal: Option<String>,
     batches: Option<u16>,
     min_cell: Option<u32>,
     // Keeps ballots secret even if three servers and both witnesses fork the board. Off, since the
@@ -226,7 +231,10 @@ impl Plan {
             self.comments.unwrap_or(if has_both { Comments::Apart } else { Comments::Together });
         let (servers, witnesses) = keys.nodes(federation);
         let slots = members.saturating_add(issuing.late_members);
-        let batches = default_batches(&form, slots, servers.len().try_into()?);
+        let mut times = self.times(now_ms)?;
+        times.early_seal_ms = self.early_seal_ms(&form, slots, times)?;
+        // An organiser who names the batches gets so many, whatever their size.
+        let unless_named = |rows| if self.batches.is_some() { 0 } else { rows };
         Ok(Manifest {
             version: VERSION,
             title: self.text(&self.title),
@@ -235,14 +243,16 @@ impl Plan {
             languages: self.languages.clone(),
             nonce: keys.nonce(federation),
             tolerate: federation.tolerate,
-            batches: self.batches.unwrap_or(batches),
+            batches: self.batches.unwrap_or(servers.len().try_into()?),
+            batch_rows: unless_named(default_batch_rows(&form, slots, servers.len().try_into()?)),
+            one_batch_rows: unless_named(default_one_batch_rows(&form)),
             servers,
             witnesses,
             form,
             members,
             roll: roll_digest,
             issuing,
-            times: self.times(now_ms)?,
+            times,
             assumed_known,
             min_inputs,
             min_cell: self.min_cell.unwrap_or(DEFAULT_MIN_CELL),

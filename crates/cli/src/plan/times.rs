@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use jiff::{Span, SpanRelativeTo, tz::TimeZone};
 use parmix_protocol::manifest::{DEFAULT_CLOSING_MS, DEFAULT_TOLERANCE_MS, Times};
+use parmix_protocol::{ballot::Form, manifest::default_early_seal_ms};
 
 use super::Plan;
 use crate::time::{absolute, duration, zoned};
@@ -46,6 +47,7 @@ impl Plan {
         Ok(Times {
             deal_by_ms,
             open_ms,
+            early_seal_ms: 0,
             close_ms,
             cutoff_ms,
             tolerance_ms,
@@ -53,6 +55,20 @@ impl Plan {
             auto_extend_ms,
             reveal_ms,
         })
+    }
+
+    /// The early seal of a round with these `times` and `slots`.
+    pub(super) fn early_seal_ms(&self, form: &Form, slots: u32, times: Times) -> Result<u64> {
+        let lead_ms = match self.early_seal.as_deref() {
+            None => return Ok(default_early_seal_ms(form, slots, times)),
+            Some("off") => return Ok(0),
+            Some(text) => duration(text).context("early_seal is a length of time, or \"off\"")?,
+        };
+        ensure!(
+            (1..times.close_ms - times.open_ms).contains(&lead_ms),
+            "early_seal says how long before the close mixing begins, so it must be shorter than the vote"
+        );
+        Ok(times.close_ms - lead_ms)
     }
 
     /// Whichever of the two the plan gives stays as written, and the other is a closing period away.

@@ -74,7 +74,7 @@ pub(super) fn forged() -> Vec<Case> {
             for position in 0..4 {
                 p.work_on_nth(position).mix();
             }
-            p.work_on_nth(4).mix_until(3);
+            p.work_on_nth(4).mix_until(1);
             p.offer(&p.share(0, 2, true), 0)
         })
         .by(2),

@@ -4,6 +4,7 @@ mod archived;
 mod changed;
 mod declared;
 mod divided;
+mod early;
 mod forged;
 mod honest;
 mod remixed;

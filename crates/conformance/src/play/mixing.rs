@@ -14,6 +14,7 @@ use parmix_protocol::{
     Blob, Evidence, Loss, MixTrack, Offer, OfferId, Remix, Signed, Statement, Submission, Task,
     TaskInput, Track, TwoOffers,
     layout::Layout,
+    partition::{self, TrackPlan},
     plaintexts::{pack, unpack},
     result::RemixReport,
 };
@@ -49,6 +50,10 @@ pub(super) struct Run {
 }
 
 impl Mixing {
+    pub fn is_early(&self) -> bool {
+        self.layout().is_early()
+    }
+
     fn run(&self) -> &Run {
         &self.tracks[&self.current]
     }
@@ -156,8 +161,43 @@ impl Attempt {
 impl Play {
     /// Assigns the inputs to batches as the coin says, whether or not it is on the board.
     pub fn assign(&mut self) -> &mut Self {
-        let coin = self.coin();
-        let planned = MixTrack::all(self.round(), self.keys(), coin, &self.track_plans());
+        let (mut plans, early) = (self.track_plans(), self.mixing.take().filter(Mixing::is_early));
+        let Some(mut early) = early else { return self.plan_mixing(self.coin(), &plans) };
+        let by_rule =
+            partition::late_batches(self.round(), &self.turnout(), self.early_plan().unwrap());
+        let layouts = Vec::from_iter(early.planned.iter().map(|track| track.layout()));
+        partition::follow_early_work(&mut plans, &layouts, self.decides.unwrap_or(by_rule));
+        self.plan_mixing(self.coin(), &plans);
+        for (position, plan) in plans.iter().enumerate() {
+            for batch in plan.layout.early_batches() {
+                let begun =
+                    early.tracks.values().find(|run| run.track.layout().contains(batch)).unwrap();
+                let run = self.work_on_nth(position).run_mut(batch);
+                *run = Run { track: run.track.clone(), ..begun.clone() };
+                *self.batch_mut(batch) = early.batches.remove(&batch).unwrap();
+            }
+        }
+        self.work_on_nth(0).drop_unrecorded_blobs()
+    }
+
+    /// Fills the early batches as the early coin says, whether or not it is on the board.
+    pub fn assign_early(&mut self) -> &mut Self {
+        let coin = self.coin_on(&self.early_root());
+        let plans = partition::early_tracks(self.round(), self.early_plan().unwrap(), coin);
+        self.plan_mixing(coin, &plans).work_on_nth(plans.len() - 1).work_on_nth(0)
+    }
+
+    /// Plays every early batch honestly through phase one.
+    pub fn mix_early(&mut self) -> &mut Self {
+        for position in (0..self.mixing().planned.len()).rev() {
+            let steps = self.parties.plan.tolerate + 1;
+            self.work_on_nth(position).shuffle_until(steps);
+        }
+        self
+    }
+
+    fn plan_mixing(&mut self, coin: Digest, plans: &[TrackPlan]) -> &mut Self {
+        let planned = MixTrack::all(self.round(), self.keys(), coin, plans);
         let (planned, (tracks, batches)) =
             (planned.into_iter().map(Arc::new).collect(), Default::default());
         self.mixing = Some(Mixing { coin, planned, tracks, current: 0, batches });
@@ -191,7 +231,12 @@ impl Play {
         };
         let inputs = Vec::from_iter(self.inputs.iter().filter(is_in_track));
         let mixing = self.mixing.as_mut().unwrap();
-        for (id, numbers) in layout.batch_ids().zip(layout.assign(&mixing.coin)) {
+        for id in layout.batch_ids() {
+            mixing
+                .batches
+                .insert(id, Batch { next_step: track.steps(id).start, ..Batch::default() });
+        }
+        for (id, numbers) in layout.first_phase().zip(layout.assign(&mixing.coin)) {
             let mut batch = Batch::default();
             for number in numbers {
                 inputs[number as usize].push_row(track.columns(), &mut batch.rows);
@@ -234,7 +279,8 @@ impl Play {
             servers: remix.0.iter().map(|consent| consent.server).collect(),
             decrypted,
         });
-        let all_batches = self.mixing().planned.last().unwrap().layout().end().0;
+        let all_batches =
+            self.mixing().planned.iter().map(|it| u32::from(it.layout().batches())).sum();
         let earlier = old.decrypted_before.iter().copied().chain(decrypted.then_some(layout));
         self.begin(old.track.next_attempt(all_batches).unwrap().into(), earlier.collect());
         self.drop_unrecorded_blobs().say(1, Statement::Remix(remix))
@@ -242,11 +288,11 @@ impl Play {
 
     /// Notes whether the current group was released, before a remix makes its confirmations void.
     fn settle_group(&mut self) -> &mut Self {
-        let (steps, needed) = (2 * self.round().threshold(), self.round().confirmations_needed());
+        let needed = self.round().confirmations_needed();
         let mixing = self.mixing.as_mut().unwrap();
         let is_ready = |run: &Run| {
-            run.shuffles.len() == steps * usize::from(run.track.layout().batches())
-                && run.confirmed.len() >= needed
+            let steps = run.track.layout().all_batches().flat_map(|batch| run.track.steps(batch));
+            run.shuffles.len() == steps.count() && run.confirmed.len() >= needed
         };
         let group = mixing.group();
         let is_released = group.iter().all(|it| mixing.tracks.get(it).is_some_and(is_ready));
@@ -422,9 +468,14 @@ impl Play {
 
     /// Plays honestly until every batch is ready for step `end`.
     pub fn mix_until(&mut self, end: u16) -> &mut Self {
-        let layout = self.start_mixing().mixing().layout();
+        self.start_mixing().shuffle_until(end)
+    }
+
+    fn shuffle_until(&mut self, end: u16) -> &mut Self {
+        let track = self.mixing().run().track.clone();
         for step in 0..end {
-            for batch in layout.batch_ids() {
+            for batch in track.layout().all_batches().filter(|&it| track.steps(it).contains(&step))
+            {
                 let Batch { next_step, shuffled_in_phase, .. } = self.batch(batch);
                 if *next_step == step {
                     let author = self
@@ -433,7 +484,8 @@ impl Play {
                     self.accept(&self.shuffle(batch.0, step, author.unwrap()));
                 }
             }
-            if step == self.parties.plan.tolerate && !self.mixing().run().distributed {
+            let is_to_deal = !self.mixing().run().distributed && !track.layout().is_early();
+            if step == self.parties.plan.tolerate && is_to_deal {
                 self.distribute();
             }
         }
@@ -477,7 +529,12 @@ impl Play {
 
     /// Plays honestly to the end.
     pub fn finish(&mut self) -> &mut Self {
-        if self.finish_track().mixing().tracks.len() < self.mixing().planned.len() {
+        let mixing = self.finish_track().mixing();
+        // Early work has begun the comments already.
+        let is_begun_early =
+            |run: &Run| run.track.layout().early_batches().len() > 0 && !run.distributed;
+        if mixing.tracks.len() < mixing.planned.len() || mixing.tracks.values().any(is_begun_early)
+        {
             self.begin_comments().finish_track();
         }
         self
@@ -504,7 +561,7 @@ impl Play {
     pub fn distribute(&mut self) -> &mut Self {
         let layout = self.mixing().layout();
         let parts: Vec<_> =
-            layout.batch_ids().map(|b| self.parts(b, &self.batch(b).rows)).collect();
+            layout.first_phase().map(|b| self.parts(b, &self.batch(b).rows)).collect();
         for to in layout.batch_ids() {
             let batch = self.batch_mut(to);
             batch.rows =
@@ -531,7 +588,8 @@ impl Play {
     }
 
     fn attempt(&self, task: Task, author: u16, blobs: Vec<Vec<u8>>) -> Attempt {
-        let input = TaskInput::name(&self.mixing().coin, self.batch(task.batch()).source.clone());
+        let coin = self.track_of(task.batch()).layout().coin_of(task.batch(), self.mixing().coin);
+        let input = TaskInput::name(&coin, self.batch(task.batch()).source.clone());
         let id = OfferId { task, author: ServerId(author) };
         Attempt { id, input, blobs, claim: Vec::new(), endorsements: Vec::new() }
     }
@@ -539,8 +597,8 @@ impl Play {
     fn parts(&self, from: BatchId, mut rows: &[u8]) -> Vec<Vec<u8>> {
         let (layout, row_len) =
             (self.track_of(from).layout(), self.track_of(from).ciphertext_len());
-        let part = |to| rows.split_off(..layout.dealt(from, to) * row_len).unwrap().to_vec();
-        layout.batch_ids().map(part).collect()
+        let part = |dealt| rows.split_off(..dealt * row_len).unwrap().to_vec();
+        layout.parts(from).map(part).collect()
     }
 
     pub(crate) fn keep(&mut self, attempt: &Attempt) -> &mut Self {

@@ -17,6 +17,7 @@ use parmix_protocol::{
     Blamed, Changes, Extension, Round, Statement, Submission, Track,
     chain::Block,
     constituency::Turnout,
+    early::EarlyPlan,
     manifest::Manifest,
     partition::{self, TrackPlan},
     result::RemixReport,
@@ -52,9 +53,14 @@ pub struct Play {
     pub divided_as: Option<Plan>,
     /// For a forgery: whether late slots count towards `min_inputs`.
     pub counts_late_slots: bool,
+    /// For a forgery: the late batches that the real seal gives, or `Some(None)` if it drops the early work.
+    pub decides: Option<Option<u16>>,
+    /// For a forgery: what is changed in the plan of the early seal.
+    pub replans: fn(&mut EarlyPlan),
     keys: Option<Arc<RoundKeys>>,
     key_shares: BTreeMap<ServerId, KeyShare>,
     extensions: Vec<Extension>,
+    early_seal: Option<(Digest, Option<EarlyPlan>)>,
     seal: Option<Digest>,
     mixing: Option<Mixing>,
     abort_requests: BTreeMap<ServerId, String>,
@@ -79,6 +85,9 @@ impl Play {
             keys: None,
             key_shares: BTreeMap::new(),
             extensions: Vec::new(),
+            decides: None,
+            replans: |_| (),
+            early_seal: None,
             seal: None,
             mixing: None,
             abort_requests: BTreeMap::new(),
@@ -227,12 +236,58 @@ impl Play {
 
     /// Posts the planned submissions, the last member's first, with an idle block among them.
     pub fn intake(&mut self) -> &mut Self {
-        let members = (0..self.parties.plan.inputs).into_par_iter().rev();
+        let Plan { inputs, early_inputs, .. } = self.parties.plan;
+        if early_inputs.is_some()
+            && self.early_seal.is_none()
+            && self.seal_early().early_plan().is_some()
+        {
+            self.open_early_coin().mix_early();
+        }
+        self.submit_all(0..inputs - early_inputs.unwrap_or(0));
+        self.at(self.cutoff_ms() - 1).post([])
+    }
+
+    fn submit_all(&mut self, members: std::ops::Range<u32>) -> &mut Self {
+        let members = members.into_par_iter().rev();
         let submissions: Vec<_> = members.map(|member| self.submission(member, 0)).collect();
         for block in submissions.chunks((submissions.len() / 100).clamp(5, 200)) {
             self.submit(block);
         }
-        self.at(self.cutoff_ms() - 1).post([])
+        self
+    }
+
+    /// Posts the submissions that come before the early seal, and the first block at its time.
+    pub fn seal_early(&mut self) -> &mut Self {
+        let Plan { inputs, early_inputs, .. } = self.parties.plan;
+        self.submit_all(inputs - early_inputs.unwrap()..inputs);
+        self.early_seal =
+            Some((self.early_root(), partition::early_plan(self.round(), &self.turnout())));
+        self.at(Plan::EARLY_SEAL_MS).post([])
+    }
+
+    fn early_plan(&self) -> Option<EarlyPlan> {
+        let mut plan = self.early_seal?.1?;
+        (self.replans)(&mut plan);
+        Some(plan)
+    }
+
+    fn early_root(&self) -> Digest {
+        let so_far = Digest::tagged("parmix v4 early seal", &[&self.tip().0]);
+        self.early_seal.map_or(so_far, |(root, _)| root)
+    }
+
+    /// A server's share of the early coin, on the early seal or else on the board so far.
+    pub fn early_coin_share(&self, server: u16) -> Vec<u8> {
+        coin::share(self.keys(), self.key_share(server), &self.early_root())
+    }
+
+    /// Posts T+1 shares of the early coin, and fills the early batches.
+    pub fn open_early_coin(&mut self) -> &mut Self {
+        let servers = self.able_from(1).take(self.round().threshold());
+        let shares = Vec::from_iter(
+            servers.map(|s| self.says(s, Statement::EarlyCoin(self.early_coin_share(s)))),
+        );
+        self.post(shares).assign_early()
     }
 
     /// Posts an extension of the cutoff, and counts on it.
@@ -258,13 +313,13 @@ impl Play {
 
     /// The coin that T+1 shares would open.
     pub fn coin(&self) -> Digest {
+        self.coin_on(&self.seal.unwrap())
+    }
+
+    fn coin_on(&self, root: &Digest) -> Digest {
         let check = |server| {
-            coin::check(
-                self.keys(),
-                ServerId(server),
-                &self.seal.unwrap(),
-                &self.coin_share(server),
-            )
+            let share = coin::share(self.keys(), self.key_share(server), root);
+            coin::check(self.keys(), ServerId(server), root, &share)
         };
         let shares = self.able_from(0).take(self.round().threshold()).map(|s| check(s).unwrap());
         coin::open(self.keys(), &Vec::from_iter(shares)).unwrap()
@@ -312,7 +367,7 @@ impl Play {
         if self.seal.is_none() {
             self.intake().seal();
         }
-        if self.mixing.is_none() {
+        if self.mixing.as_ref().is_none_or(Mixing::is_early) {
             self.open_coin();
         }
         self

@@ -5,6 +5,7 @@
 mod changes;
 mod constituencies;
 mod declaring;
+mod early;
 mod ending;
 mod intake;
 mod keygen;

@@ -52,7 +52,7 @@ impl Mixer {
     /// A batch of the second phase has a part from every batch of the first. Its committee fetches each
     /// part once that is offered, while the slowest batches are still being shuffled.
     fn for_second_phase(&self, progress: &Progress, mix: &Mix, layout: Layout) -> Vec<Want> {
-        let (step, batches) = (Step(mix.phase_steps()), layout.batch_ids());
+        let (step, batches) = (Step(mix.phase_steps()), layout.first_phase());
         let last = |batch| Task::Shuffle { batch, step: Step(step.0 - 1) };
         if batches.clone().all(|batch| mix.accepted_offer(last(batch)).is_some()) {
             return Vec::new();
@@ -79,7 +79,8 @@ impl Mixer {
                     .collect(),
             ))
         };
-        batches.filter_map(want).collect()
+        let has_phase_two = |&batch: &_| mix.steps_of(batch).contains(&step.0);
+        layout.batch_ids().filter(has_phase_two).filter_map(want).collect()
     }
 
     /// Whoever will combine a batch's shares fetches each as it is offered.

@@ -202,6 +202,8 @@ fn attempt_of(loss: Loss, progress: &Progress) -> Option<BatchId> {
 
 /// The remix that this server's consent makes with the others', if they are enough.
 fn gather(own: &Signed<RemixConsent>, progress: &Progress, contact: &Contact) -> Option<Remix> {
+    // Lost early work is replaced only once the real coin is open.
+    progress.sealed_mix()?;
     let round = progress.round();
     let mut consents = BTreeMap::from([(own.server, own.clone())]);
     for (&server, appeal) in &contact.appeals {

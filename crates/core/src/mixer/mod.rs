@@ -273,8 +273,11 @@ impl Mixer {
         if keygen.keys().is_some() && progress.key().is_none() {
             jobs.push(Job::AnnounceKey);
         }
-        if to_mix && progress.mix().is_none() && !progress.has_coin_share(*me) {
+        if to_mix && progress.sealed_mix().is_none() && !progress.has_coin_share(*me) {
             jobs.push(Job::Coin);
+        }
+        if progress.early_coin_due(*me).is_some() {
+            jobs.push(Job::EarlyCoin);
         }
         if progress.too_few_inputs() {
             jobs.push(Job::Abort);

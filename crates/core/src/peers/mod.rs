@@ -207,7 +207,7 @@ impl Peers {
 
     /// Takes a peer's word of an early output, and returns whether an honest node could have sent it.
     pub fn hear_early_output(&mut self, from: NodeId, early: EarlyOutput) -> bool {
-        let fits = early.blobs.len() <= self.round.manifest().batches.into();
+        let fits = early.blobs.len() <= parmix_protocol::manifest::MAX_BATCHES.into();
         let Some(server) = self.round.as_server(from).filter(|_| fits) else { return false };
         let latest = self.early_outputs.entry(server).or_default();
         latest.truncate(EARLY_OUTPUTS_KEPT - 1);

@@ -165,7 +165,11 @@ fn stray_shares(mix: &Mix) -> impl Iterator<Item = &Offered> {
 /// The servers that have shuffled a task's batch in the task's phase, and how many are still to come after
 /// the task.
 pub(super) fn committee(mix: &Mix, task: Task) -> (Vec<ServerId>, usize) {
-    let step = if let Task::Shuffle { step, .. } = task { step.0 } else { mix.steps() - 1 };
+    let step = if let Task::Shuffle { step, .. } = task {
+        step.0
+    } else {
+        mix.steps_of(task.batch()).end - 1
+    };
     let first = step - step % mix.phase_steps();
     let shuffles = (first..=step).map(|k| Task::Shuffle { batch: task.batch(), step: Step(k) });
     let authors = shuffles.filter_map(|task| Some(mix.accepted_offer(task)?.id().author));

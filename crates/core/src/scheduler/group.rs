@@ -4,7 +4,7 @@
 //! constituencies takes no more steps than one with none. The comments are the other group, and come second.
 
 use parmix_crypto::BatchId;
-use parmix_protocol::{Attempt, Mix, MixTrack};
+use parmix_protocol::{Attempt, Mix};
 
 /// The questions' tracks, or the comments'.
 #[derive(Clone, Copy)]
@@ -17,6 +17,9 @@ pub struct Group<'a> {
 /// questions back after their last shuffle, they go on to the comments.
 pub fn current(mix: &Mix) -> Group<'_> {
     let has_work = |attempt: &&Attempt| {
+        if mix.is_early() {
+            return !attempt.has_passed_phase_one();
+        }
         if mix.is_embargoed() { !attempt.is_shuffled() } else { !attempt.is_published() }
     };
     let first = mix.attempts().find(has_work).or(mix.attempts().last());
@@ -47,7 +50,7 @@ impl<'a> Group<'a> {
 
     /// Every batch of those.
     pub fn batch_ids(self) -> impl Iterator<Item = BatchId> {
-        self.attempts().flat_map(|attempt| attempt.track().layout().batch_ids())
+        self.attempts().flat_map(|attempt| attempt.track().layout().all_batches())
     }
 
     /// Whether `batch` is one of those.
@@ -58,8 +61,8 @@ impl<'a> Group<'a> {
     }
 }
 
-/// A measure of the work on one batch of `track`: the points in its largest.
-pub(super) fn weight(track: &MixTrack) -> u64 {
-    let layout = track.layout();
-    (layout.size(layout.first_batch()) * (track.width() + 1)) as u64
+/// A measure of the work on a batch: its points.
+pub(super) fn weight(mix: &Mix, batch: BatchId) -> u64 {
+    let track = mix.track_of(batch);
+    (track.layout().size(batch) * (track.width() + 1)) as u64
 }

@@ -54,9 +54,9 @@ pub struct Scheduler {
     spot_checks: Vec<OfferId>,
     timeouts: Timeouts,
     demotions: Demotions,
-    /// Whether the group that servers work on is the questions', and the number of remixes. All that is learned is
+    /// Whether the group that servers work on is the questions', whether the mix is early, and the number of remixes. All that is learned is
     /// about these.
-    work: Option<(bool, usize)>,
+    work: Option<(bool, bool, usize)>,
     /// How many batches of that group have an output on offer.
     outputs_on_offer: usize,
     /// For each author and step, which of its offers out of turn is checked. It holds for one update.
@@ -81,7 +81,7 @@ impl Scheduler {
             return self.duties.clear();
         };
         // Each group has batches of its own sizes, and a remix brings new ones.
-        let work = (current(mix).has_questions(), mix.remixes().len());
+        let work = (current(mix).has_questions(), mix.is_early(), mix.remixes().len());
         if self.work.replace(work) != Some(work) {
             (self.order, self.timeouts) = (Order::new(progress, mix), Timeouts::new(mix));
             self.demotions.forget_usual_times();

@@ -32,12 +32,12 @@ impl Ring {
         for group in Group::both(mix) {
             let mut batches = Vec::from_iter(group.batch_ids());
             let first = batches.first().map_or(0, |batch| batch.index());
-            batches.sort_by_key(|&batch| Reverse(weight(mix.track_of(batch))));
+            batches.sort_by_key(|&batch| Reverse(weight(mix, batch)));
             // Each server's work so far, and how far round the ring from the first it is.
             let mut loads = BTreeSet::from_iter((0..servers).map(|place| (0, place)));
             for batch in batches {
                 let Some((load, place)) = loads.pop_first() else { break };
-                loads.insert((load + weight(mix.track_of(batch)), place));
+                loads.insert((load + weight(mix, batch), place));
                 starts.insert(batch, (first + place) % servers);
             }
         }
@@ -52,7 +52,7 @@ impl Ring {
             }
             Task::Shuffle { step, .. } => author_before(mix, task, step)?.index() + 1,
             Task::Share { .. } | Task::Output { .. } => {
-                author_before(mix, task, Step(mix.steps()))?.index()
+                author_before(mix, task, Step(mix.steps_of(task.batch()).end))?.index()
             }
         };
         Some(ServerId(turn.checked_rem(self.servers)? as u16))
@@ -180,7 +180,7 @@ impl Order {
         layout: Layout,
     ) -> Option<BTreeSet<ServerId>> {
         let (mut skipped, mut active) = (BTreeSet::new(), BTreeSet::new());
-        for batch in layout.batch_ids() {
+        for batch in layout.first_phase() {
             let task = Task::Shuffle { batch, step: Step(mix.phase_steps() - 1) };
             let accepted = mix.accepted_offer(task)?;
             let ring = ring_from(progress, self.ring.first_choice(mix, task)?);

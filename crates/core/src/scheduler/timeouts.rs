@@ -32,7 +32,7 @@ impl Timeouts {
         for attempt in current(mix).attempts().filter(|attempt| !attempt.is_published()) {
             let layout = attempt.track().layout();
             timeouts.max_rows = timeouts.max_rows.max(layout.size(layout.first_batch()) as u64);
-            timeouts.max_weight = timeouts.max_weight.max(weight(attempt.track()));
+            timeouts.max_weight = timeouts.max_weight.max(weight(mix, layout.first_batch()));
         }
         timeouts
     }
@@ -40,7 +40,7 @@ impl Timeouts {
     /// Whether the time that `duty` took says how long any may take. One timeout serves for every batch, so it must
     /// be learned from the large ones: many small ones would make it too short for those.
     pub(super) fn learns_from(&self, mix: &Mix, duty: Duty) -> bool {
-        2 * weight(mix.track_of(duty.task().batch())) >= self.max_weight
+        2 * weight(mix, duty.task().batch()) >= self.max_weight
     }
 
     /// Notes that `server` has delivered what it was called for at `called_ms`.
@@ -75,7 +75,7 @@ impl Timeouts {
         if self.learns_from(mix, duty) {
             return u64::MAX;
         }
-        let weight = weight(mix.track_of(duty.task().batch()));
+        let weight = weight(mix, duty.task().batch());
         LEAST_EXCUSED_MS + self.limit_ms(duty.queue()).saturating_mul(weight) / self.max_weight
     }
 

@@ -53,6 +53,10 @@ impl Worker for Honest {
                 let seal = progress.seal().ok_or(JobError::NotDue)?;
                 Statement::Coin(coin::share(keys(progress)?, self.key_share(progress)?, &seal.root))
             }
+            Job::EarlyCoin => {
+                let root = progress.early_coin_due(self.me).ok_or(JobError::NotDue)?;
+                Statement::EarlyCoin(coin::share(keys(progress)?, self.key_share(progress)?, &root))
+            }
             Job::Abort => Statement::Abort("too few inputs".to_owned()),
             Job::Permute { batch, step, after } => {
                 return self.permute(mix?, (batch, step), after).map(|()| Outcome::default());

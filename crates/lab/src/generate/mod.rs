@@ -62,6 +62,9 @@ pub struct Shape {
     /// Batches [default: the system chooses]
     #[arg(long)]
     pub batches: Option<u16>,
+    /// How long before the close the early seal comes; 0 for none. By default the system chooses.
+    #[arg(long)]
+    pub early_seal_s: Option<f64>,
     /// The longest comment
     #[arg(long, default_value_t = 140, default_value_if("meeting", "true", "0"))]
     pub comment_bytes: u16,
@@ -211,6 +214,7 @@ impl Shape {
             questions,
             witnesses: self.witnesses,
             batches: self.batches,
+            early_seal_s: self.early_seal_s,
             assumed_known: 0,
             min_inputs: 1,
             strict_secrecy: self.strict_secrecy,

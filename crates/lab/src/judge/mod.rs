@@ -79,6 +79,9 @@ pub struct Judge {
     abort_requests: BTreeSet<ServerId>,
     /// The servers that have said that they hold the record, since the last remix.
     archived_by: BTreeSet<ServerId>,
+    /// Once the time of an early seal has passed: what it fixes, unless it had too few inputs.
+    early_seal: Option<Option<tracks::Early>>,
+    early_coin_shares: BTreeSet<ServerId>,
     /// Servers that signed two shuffles for one slot.
     equivocators: BTreeSet<ServerId>,
     found: Findings,
@@ -99,6 +102,8 @@ impl Judge {
             moved_ms: Vec::new(),
             abort_requests: BTreeSet::new(),
             archived_by: BTreeSet::new(),
+            early_seal: None,
+            early_coin_shares: BTreeSet::new(),
             equivocators: BTreeSet::new(),
             found: Findings::default(),
         }
@@ -154,6 +159,11 @@ impl Judge {
         &self.moved_ms
     }
 
+    /// Whether the board has had an early seal with enough inputs to mix.
+    pub fn has_early_seal(&self) -> bool {
+        matches!(self.early_seal, Some(Some(_)))
+    }
+
     /// A client has a receipt for those bytes.
     pub fn receipt(&mut self, digest: Digest) {
         self.ballots.receipt(digest, self.has_board, &self.terms, &mut self.found);
@@ -172,6 +182,12 @@ impl Judge {
         self.has_board = true;
         if block.header().time_ms >= round.manifest().times.cutoff_ms + self.extended_by_ms {
             self.seal();
+        }
+        let manifest = round.manifest();
+        if (1..=block.header().time_ms).contains(&manifest.times.early_seal_ms) && !self.is_sealed {
+            let slots = manifest.members + manifest.issuing.late_members;
+            self.early_seal
+                .get_or_insert_with(|| tracks::Early::of(&self.terms, &self.ballots.voters, slots));
         }
         let mut changes = Vec::new();
         let case = format_args!("block {}", block.header().height);
@@ -197,7 +213,8 @@ impl Judge {
             self.is_sealed = true;
             self.ballots.check_owed(&mut self.found);
             let tracks;
-            (tracks, self.has_too_few) = tracks::expected(&self.terms, &self.ballots.voters);
+            (tracks, self.has_too_few) =
+                tracks::expected(&self.terms, &self.ballots.voters, self.shuffles.early.as_ref());
             self.shuffles.begin(tracks);
         }
     }
@@ -258,6 +275,15 @@ impl Judge {
             Statement::Coin(_) => {
                 let what = "the coin was opened before the seal";
                 return self.found.note_if(!self.is_sealed, 6, what, case);
+            }
+            Statement::EarlyCoin(_) => {
+                let is_due = self.has_early_seal() && !self.is_sealed;
+                self.found.note_if(!is_due, 6, "the early coin was opened out of turn", case);
+                self.early_coin_shares.insert(server);
+                if is_due && self.early_coin_shares.len() > self.terms.tolerate.into() {
+                    self.shuffles.early = self.early_seal.clone().flatten();
+                }
+                return;
             }
             Statement::Abort(_) => {
                 let what = "a request to abort came after the last shuffle";

@@ -9,7 +9,11 @@ use std::{
 use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{OfferId, Task, Track};
 
-use super::{findings::Findings, terms::Terms, tracks::Expected};
+use super::{
+    findings::Findings,
+    terms::Terms,
+    tracks::{Early, Expected},
+};
 
 /// A batch and a step.
 pub type Slot = (u32, u16);
@@ -26,6 +30,8 @@ struct SeenOffer {
 pub struct Shuffles {
     /// T+1.
     phase_len: u16,
+    /// The early seal, once the coin on it is open.
+    pub(super) early: Option<Early>,
     /// The round's tracks; none before the seal.
     tracks: Vec<Expected>,
     /// The number of each one's latest attempt.
@@ -66,12 +72,51 @@ impl Shuffles {
 
     /// The batches of all tracks together, in one attempt.
     fn all_batches(&self) -> u32 {
-        self.tracks.last().map_or(0, |track| track.batches.end)
+        self.tracks.last().map_or(0, |track| track.batches.end - self.first_number())
+    }
+
+    /// The numbers below this are those of early and late batches.
+    fn first_number(&self) -> u32 {
+        self.tracks.first().map_or(0, |track| track.batches.start)
+    }
+
+    fn attempt_of(&self, batch: u32) -> u32 {
+        batch.saturating_sub(self.first_number()) / self.all_batches().max(1)
+    }
+
+    /// Whether `batch` is one of those that the early coin filled.
+    pub fn is_early(&self, batch: u32) -> bool {
+        self.early.as_ref().is_some_and(|early| batch < early.all_batches())
+    }
+
+    /// How many parts `batch` is dealt into.
+    pub fn parts(&self, batch: u32) -> usize {
+        let early = self.early.as_ref().filter(|_| self.is_early(batch));
+        early.map_or(self.batches_beside(batch).len(), |early| early.parts as usize)
+    }
+
+    /// The step after which the attempt of `batch` is decrypted.
+    pub fn last_step(&self, batch: u32) -> u16 {
+        let phases = if self.batches_beside(batch).len() == 1 { 1 } else { 2 };
+        phases * self.phase_len - 1
+    }
+
+    /// The batches that the attempt of `batch` begins with.
+    fn first_phase(&self, batch: u32) -> Vec<u32> {
+        match self.track_of(batch) {
+            Some(track) if self.attempt_of(batch) == 0 && !track.first_phase.is_empty() => {
+                track.first_phase.clone()
+            }
+            _ => self.batches_beside(batch).collect(),
+        }
     }
 
     /// Which of the tracks `batch` is of, in any attempt.
     pub fn position_of(&self, batch: u32) -> Option<usize> {
-        let first_attempts = batch.checked_rem(self.all_batches())?;
+        let Some(number) = batch.checked_sub(self.first_number()) else {
+            return self.tracks.iter().position(|track| track.first_phase.contains(&batch));
+        };
+        let first_attempts = self.first_number() + number.checked_rem(self.all_batches())?;
         Some(self.tracks.partition_point(|track| track.batches.end <= first_attempts))
     }
 
@@ -80,10 +125,10 @@ impl Shuffles {
         self.tracks.get(self.position_of(batch)?)
     }
 
-    /// All batches of the attempt that `batch` is of.
+    /// The batches that are decrypted in the attempt that `batch` is of.
     pub fn batches_beside(&self, batch: u32) -> Range<u32> {
         let Some(track) = self.track_of(batch) else { return 0..0 };
-        let earlier = batch - batch % self.all_batches();
+        let earlier = self.attempt_of(batch) * self.all_batches();
         earlier + track.batches.start..earlier + track.batches.end
     }
 
@@ -127,6 +172,7 @@ impl Shuffles {
     /// round can still be aborted, or a track of questions still be stopped.
     pub fn may_decrypt(&self, batch: u32) -> bool {
         match self.track_of(batch).map(|track| track.kind) {
+            _ if batch < self.first_number() => false,
             Some(Track::Comments) => self.is_shuffled(batch) && self.questions_were_mixed,
             _ => self.released.contains(&self.batches_beside(batch).start),
         }
@@ -134,18 +180,18 @@ impl Shuffles {
 
     /// Whether every batch in the track of `batch` has had its last shuffle.
     fn is_shuffled(&self, batch: u32) -> bool {
-        self.all_passed(batch, 2 * self.phase_len - 1)
+        self.all_passed(batch, self.last_step(batch))
     }
 
     /// How the attempt of `batch` compares with the latest at its track.
     fn age(&self, batch: u32) -> Option<Ordering> {
         let latest = self.attempts.get(self.position_of(batch)?)?;
-        Some((batch / self.all_batches()).cmp(latest))
+        Some(self.attempt_of(batch).cmp(latest))
     }
 
     /// Whether `batch` is of its track's latest attempt.
     pub fn is_current(&self, batch: u32) -> bool {
-        self.age(batch) == Some(Ordering::Equal)
+        self.age(batch) == Some(Ordering::Equal) || (self.tracks.is_empty() && self.is_early(batch))
     }
 
     /// Whether `batch` is of an attempt that the board has not begun.
@@ -164,8 +210,13 @@ impl Shuffles {
 
     /// Whether every batch in the track of `batch` has passed `step`.
     fn all_passed(&self, batch: u32, step: u16) -> bool {
-        let mut batches = self.batches_beside(batch);
-        !batches.is_empty() && batches.all(|batch| self.accepted.contains_key(&(batch, step)))
+        let batches = if step < self.phase_len {
+            self.first_phase(batch)
+        } else {
+            self.batches_beside(batch).collect()
+        };
+        !batches.is_empty()
+            && batches.into_iter().all(|batch| self.accepted.contains_key(&(batch, step)))
     }
 
     /// Notes that a server signed a shuffle. Returns whether it had signed another for that slot.
@@ -209,13 +260,23 @@ impl Shuffles {
         open.map(|slot| self.accept(slot, id, found)).is_some()
     }
 
-    fn accept(&mut self, (batch, step): Slot, id: OfferId, found: &mut Findings) {
-        let is_in_order = match step {
-            0 => self.is_current(batch),
-            _ if step == self.phase_len => self.all_passed(batch, step - 1),
+    /// Whether the round has this slot, and all that goes into it is accepted.
+    pub fn has_input(&self, (batch, step): Slot) -> bool {
+        match step {
+            0 => {
+                self.is_current(batch)
+                    && (self.is_early(batch) || self.first_phase(batch).contains(&batch))
+            }
+            _ if step > self.last_step(batch) => false,
+            _ if step == self.phase_len => {
+                batch >= self.first_number() && self.all_passed(batch, step - 1)
+            }
             _ => self.accepted.contains_key(&(batch, step - 1)),
-        };
-        found.note_if(!is_in_order, 6, "a shuffle skipped a step", id);
+        }
+    }
+
+    fn accept(&mut self, (batch, step): Slot, id: OfferId, found: &mut Findings) {
+        found.note_if(!self.has_input((batch, step)), 6, "a shuffle skipped a step", id);
         let first_step = step - step % self.phase_len;
         let mut earlier = self.accepted.range((batch, first_step)..(batch, step));
         let repeats = earlier.any(|(_, earlier)| earlier.author == id.author);
@@ -254,14 +315,46 @@ mod tests {
     /// Gives the last shuffle to one track after another, and says after each whether the second may be decrypted.
     fn may_decrypt_the_second(kind: Track) -> [bool; 2] {
         let mut shuffles = Shuffles::new(0);
-        let track = |kind, batch| Expected { kind, regions: [0].into(), batches: batch..batch + 1 };
+        let track = |kind, batch| Expected {
+            kind,
+            regions: [0].into(),
+            batches: batch..batch + 1,
+            first_phase: Vec::new(),
+        };
         shuffles.begin(vec![track(Track::Answers, 0), track(kind, 1)]);
         [1, 0].map(|batch| {
-            let task = Task::Shuffle { batch: BatchId(batch), step: Step(1) };
+            let task = Task::Shuffle { batch: BatchId(batch), step: Step(0) };
             let id = OfferId { task, author: ServerId(0) };
-            shuffles.accept((batch, 1), id, &mut Findings::default());
+            shuffles.accept((batch, 0), id, &mut Findings::default());
             shuffles.may_decrypt(1)
         })
+    }
+
+    /// What is found when these batches, steps and authors are accepted, with early batch 0 and late batch 1.
+    fn found_after_an_early_seal(accepted: &[&[(u32, u16, u16)]]) -> (usize, [bool; 2]) {
+        let (mut shuffles, mut found) = (Shuffles::new(1), Findings::default());
+        let (kind, regions) = (Track::Ballots, [0].into());
+        shuffles.begin(vec![Expected { kind, regions, batches: 2..4, first_phase: vec![0, 1] }]);
+        for (batch, step, author) in accepted.concat() {
+            let task = Task::Shuffle { batch: BatchId(batch), step: Step(step) };
+            shuffles.accept((batch, step), OfferId { task, author: ServerId(author) }, &mut found);
+        }
+        (found.0.len(), [0, 2].map(|batch| shuffles.may_decrypt(batch)))
+    }
+
+    #[test]
+    fn phase_two_waits_for_the_late_batches_and_needs_distinct_servers_of_its_own() {
+        let (early, late) = (&[(0, 0, 0), (0, 1, 1)], &[(1, 0, 0), (1, 1, 1)]);
+        let second = &[(2, 2, 0), (2, 3, 1), (3, 2, 0)];
+        assert_eq!(found_after_an_early_seal(&[early, late, second]), (0, [false, false]));
+        assert_eq!(
+            found_after_an_early_seal(&[early, late, second, &[(3, 3, 1)]]),
+            (0, [false, true])
+        );
+        assert_eq!(found_after_an_early_seal(&[early, late, second, &[(3, 3, 0)]]).0, 1);
+        assert_eq!(found_after_an_early_seal(&[early, &[(2, 2, 0)]]).0, 1);
+        assert_eq!(found_after_an_early_seal(&[early, late, &[(0, 2, 0)]]).0, 1);
+        assert_eq!(found_after_an_early_seal(&[&[(2, 0, 0)]]).0, 1);
     }
 
     #[test]

@@ -41,8 +41,12 @@ pub struct Terms {
     pub by_constituency: bool,
     /// With fewer inputs the round must abort.
     pub min_inputs: u32,
-    /// The manifest's `batches`: the most that there may be.
+    /// The manifest's `batches`.
     pub most_batches: u16,
+    /// The manifest's `batch_rows`.
+    pub batch_rows: u32,
+    /// The manifest's `one_batch_rows`.
+    pub one_batch_rows: u32,
     /// The manifest's `min_cell`.
     pub min_cell: u32,
     /// The manifest's `assumed_known`.
@@ -73,6 +77,8 @@ impl Terms {
             by_constituency: manifest.form.by_constituency,
             min_inputs: manifest.min_inputs,
             most_batches: manifest.batches,
+            batch_rows: manifest.batch_rows,
+            one_batch_rows: manifest.one_batch_rows,
             min_cell: manifest.min_cell,
             assumed_known: manifest.assumed_known,
             cutoff_ms: manifest.times.cutoff_ms as f64 - epoch_ms as f64,

@@ -62,7 +62,7 @@ impl History {
                 (1, Some(1), 20_000.0, Receipt),
             ],
             inputs: vec![1, 2, 6],
-            board: (0..4).flat_map(|step| accepted(step % 2, step)).collect(),
+            board: (0..2).flat_map(|step| accepted(step % 2, step)).collect(),
             outputs: vec![6, 1, 2],
             outcome: RoundOutcome::Published,
             min_inputs: 1,
@@ -88,6 +88,8 @@ impl History {
             by_constituency: false,
             min_inputs: self.min_inputs,
             most_batches: 1,
+            batch_rows: 0,
+            one_batch_rows: 0,
             min_cell: 1,
             assumed_known: 0,
             cutoff_ms: 10_000.0,
@@ -250,7 +252,7 @@ fn wrong_shuffles_are_caught() {
         });
     }
     assert_breaks("a batch did not pass T+1 distinct servers", |h| {
-        h.board.splice(6.., accepted(0, 3)).count()
+        h.board.splice(2.., accepted(0, 1)).count()
     });
     assert_breaks("a shuffle skipped a step", |h| h.board.rotate_right(2));
     assert_breaks("a vouch for another offer is on the board", |h| {
@@ -258,6 +260,6 @@ fn wrong_shuffles_are_caught() {
     });
     assert_breaks("a batch was decrypted before the last shuffle", |h| {
         let share = OfferId { task: Task::Share { batch: BatchId(0) }, author: ServerId(0) };
-        h.board.insert(7, (0, share, 0));
+        h.board.insert(3, (0, share, 0));
     });
 }

@@ -15,6 +15,78 @@ pub struct Expected {
     pub regions: BTreeSet<usize>,
     /// The numbers of its batches in its first attempt.
     pub batches: Range<u32>,
+    /// Its early and late batches, if it keeps early work. Its `batches` then have only phase two.
+    pub first_phase: Vec<u32>,
+}
+
+/// What an early seal fixes.
+#[derive(Clone, Debug)]
+pub(super) struct Early {
+    kinds: Vec<Track>,
+    inputs: u64,
+    held_back: u64,
+    batches: u32,
+    /// The batches of phase two.
+    pub parts: u32,
+}
+
+impl Early {
+    /// The early seal of a round of `slots` in which these members have inputs, unless those are too few.
+    pub fn of(terms: &Terms, voters: &BTreeSet<u32>, slots: u32) -> Option<Self> {
+        let common =
+            if terms.comments == Comments::Apart { Track::Answers } else { Track::Ballots };
+        let mut kinds = Vec::from_iter((!terms.by_constituency).then_some(common));
+        kinds.extend((terms.comments == Comments::Apart).then_some(Track::Comments));
+        let (inputs, assumed) = whole(terms, voters);
+        let roomy = wanted(terms, (3 * inputs / 2).min(slots.into()), terms.most_batches.into());
+        let parts = roomy.min((inputs.saturating_sub(assumed) / u64::from(terms.min_cell)).isqrt());
+        if parts < 2 || inputs <= u64::from(terms.one_batch_rows) || kinds.is_empty() {
+            return None;
+        }
+        let (hidden, crowd) = (inputs - assumed.max(2 * inputs / 5), crowd(terms, parts));
+        let held_back = (4 * crowd * inputs).div_ceil(hidden).max(inputs.div_ceil(16));
+        let rows = inputs.checked_sub(held_back)?;
+        let batches = fitting(terms, rows, rows * hidden / inputs / (2 * crowd))?;
+        Some(Self { kinds, inputs, held_back, batches, parts: parts as u32 })
+    }
+
+    /// The early batches of all tracks together.
+    pub fn all_batches(&self) -> u32 {
+        self.batches * self.kinds.len() as u32
+    }
+
+    /// The late batches of each track, if the work is kept when these members have inputs.
+    fn late_batches(&self, terms: &Terms, voters: &BTreeSet<u32>) -> Option<u32> {
+        let ((all, assumed), early) = (whole(terms, voters), self.inputs);
+        let (known, crowd) = (assumed.max(2 * all / 5), crowd(terms, self.parts.into()));
+        let in_early = (early - self.held_back) * early.saturating_sub(known) / early;
+        let known_late = known.min(all - early);
+        let in_cover = self.held_back * early.saturating_sub(known - known_late) / early;
+        let in_late = in_cover + all - early - known_late;
+        let late = fitting(terms, all - early + self.held_back, in_late / crowd);
+        late.filter(|_| in_early >= crowd * u64::from(self.batches))
+    }
+}
+
+fn crowd(terms: &Terms, parts: u64) -> u64 {
+    u64::from(terms.min_cell) * (parts + u64::from(terms.min_cell.min(60)))
+}
+
+fn wanted(terms: &Terms, rows: u64, unit: u64) -> u64 {
+    let each = u64::from(terms.batch_rows) * unit;
+    (unit * if each == 0 { 1 } else { rows.div_ceil(each).max(1) }).min(512)
+}
+
+fn fitting(terms: &Terms, rows: u64, most: u64) -> Option<u32> {
+    let batches = most.min(wanted(terms, rows, terms.most_batches.into()));
+    (batches >= wanted(terms, rows, 1)).then_some(batches as u32)
+}
+
+/// The inputs of a track that has everybody's, and how many are assumed known.
+fn whole(terms: &Terms, voters: &BTreeSet<u32>) -> (u64, u64) {
+    let everybody = BTreeSet::from_iter(0..terms.regions.len());
+    let (inputs, known) = inputs_and_known(terms, &sealed(terms, voters), &everybody);
+    (inputs.into(), known.into())
 }
 
 /// A constituency at the seal.
@@ -31,14 +103,24 @@ impl Sealed<'_> {
     }
 }
 
-/// The tracks of a round in which these members have inputs, and whether those are too few, so that it must abort.
-pub(super) fn expected(terms: &Terms, voters: &BTreeSet<u32>) -> (Vec<Expected>, bool) {
+fn sealed<'a>(terms: &'a Terms, voters: &BTreeSet<u32>) -> Vec<Sealed<'a>> {
     let mut sealed = Vec::new();
     for (number, region) in terms.regions.iter().enumerate() {
         let on_roll = voters.range(region.slots.clone()).count() as u32;
         let inputs = on_roll + voters.range(region.late_slots.clone()).count() as u32;
         sealed.push(Sealed { number, region, inputs, on_roll });
     }
+    sealed
+}
+
+/// The tracks of a round in which these members have inputs, and whether those are too few, so that it must abort.
+/// `early` is its early seal, if the coin on that was opened.
+pub(super) fn expected(
+    terms: &Terms,
+    voters: &BTreeSet<u32>,
+    early: Option<&Early>,
+) -> (Vec<Expected>, bool) {
+    let sealed = sealed(terms, voters);
     let (pool, everybody) = (pool(&sealed), BTreeSet::from_iter(0..sealed.len()));
     let too_few =
         pool.is_none() || sealed.iter().map(|it| it.on_roll).sum::<u32>() < terms.min_inputs;
@@ -56,11 +138,21 @@ pub(super) fn expected(terms: &Terms, voters: &BTreeSet<u32>) -> (Vec<Expected>,
     }
     groups.extend((terms.comments == Comments::Apart).then_some((Track::Comments, everybody)));
 
-    let (mut tracks, mut end) = (Vec::new(), 0);
+    let kept = early.and_then(|early| Some((early, early.late_batches(terms, voters)?)));
+    let first_late = early.map_or(0, Early::all_batches);
+    let mut end = first_late + kept.map_or(0, |(early, late)| late * early.kinds.len() as u32);
+    let mut tracks = Vec::new();
     for (kind, regions) in groups {
-        let batches = end..end + batches(terms, &sealed, &regions);
-        end = batches.end;
-        tracks.push(Expected { kind, regions, batches });
+        let (mut count, mut first_phase) = (batches(terms, &sealed, &regions), Vec::new());
+        if let Some((early, late)) = kept
+            && let Some((at, _)) = (0..).zip(&early.kinds).find(|(_, it)| **it == kind)
+        {
+            first_phase.extend(at * early.batches..(at + 1) * early.batches);
+            first_phase.extend(first_late + at * late..first_late + (at + 1) * late);
+            count = early.parts;
+        }
+        tracks.push(Expected { kind, regions, batches: end..end + count, first_phase });
+        end += count;
     }
     (tracks, too_few)
 }
@@ -88,14 +180,23 @@ fn pool(sealed: &[Sealed<'_>]) -> Option<BTreeSet<usize>> {
     Some(pool.iter().map(|it| it.number).collect())
 }
 
-fn batches(terms: &Terms, sealed: &[Sealed<'_>], regions: &BTreeSet<usize>) -> u32 {
+fn inputs_and_known(terms: &Terms, sealed: &[Sealed<'_>], regions: &BTreeSet<usize>) -> (u32, u32) {
     let own = || sealed.iter().filter(|it| regions.contains(&it.number));
     let inputs: u32 = own().map(|it| it.inputs).sum();
     let mut known = own().map(|it| it.inputs.min(it.region.assumed_known)).sum();
     if regions.len() == sealed.len() {
         known = terms.assumed_known.max(known);
     }
+    (inputs, known)
+}
+
+fn batches(terms: &Terms, sealed: &[Sealed<'_>], regions: &BTreeSet<usize>) -> u32 {
+    let (inputs, known) = inputs_and_known(terms, sealed, regions);
+    if inputs <= terms.one_batch_rows {
+        return 1;
+    }
     let all_inputs: u64 = sealed.iter().map(|it| u64::from(it.inputs)).sum();
     let share = (u64::from(terms.most_batches) * u64::from(inputs)).div_ceil(all_inputs.max(1));
+    let share = wanted(terms, inputs.into(), share);
     (inputs.saturating_sub(known) / terms.min_cell.max(1)).isqrt().min(share as u32).max(1)
 }

@@ -19,6 +19,9 @@ pub struct Round {
     /// Seconds from the close to the cutoff.
     #[serde(default = "default_closing_s")]
     pub closing_s: f64,
+    /// How long before the close the early seal comes; 0 for none. By default, what `parmix propose` would choose.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub early_seal_s: Option<f64>,
     /// Mix servers, M.
     pub servers: u16,
     /// Dishonest servers tolerated, T.
@@ -279,6 +282,10 @@ impl Round {
         ensure!(self.servers > 0, "a round needs at least one server");
         ensure!((0.001..YEAR_S).contains(&self.window_s), "window_s must be above 0, under a year");
         ensure!((0.001..=3600.0).contains(&self.closing_s), "closing_s must be above 0, to 3600");
+        ensure!(
+            self.early_seal_s.is_none_or(|lead_s| (0.0..self.window_s).contains(&lead_s)),
+            "early_seal_s must be from 0 to less than window_s"
+        );
         ensure!((0.0..=1.0).contains(&self.shared_share), "shared_share must be from 0 to 1");
         ensure!((0.0..YEAR_S).contains(&self.give_up_s), "give_up_s must be from 0 to a year");
         ensure!(

@@ -46,6 +46,21 @@ fn an_auditor_waits_out_an_embargo_and_then_verifies_the_result() {
 }
 
 #[test]
+fn early_work_survives_a_lost_disk_and_is_kept() {
+    let shape =
+        Shape { servers: 7, tolerate: 2, batches: Some(3), early_seal_s: Some(4.0), ..small() };
+    let shape = Shape { window_s: 9.0, idle_s: Some(6.0), surge_s: 1.0, ..shape };
+    let kill =
+        json!({"after": "offer:1", "server": 1, "do": "kill", "for_ms": 300, "disk": "empty"});
+    let played = rehearse(&shape, [kill]).published();
+    assert!(played.summary.costs.early_cpu_s > 0.0 && played.summary.blamed.is_empty());
+    assert_eq!((batches(&played), played.summary.mirrors_verified), (3, 8));
+    let numbers =
+        |file| BTreeSet::from_iter(played.lines(file).iter().map(|line| line["batch"].as_u64()));
+    assert!(numbers("inputs.jsonl").is_disjoint(&numbers("output.jsonl")));
+}
+
+#[test]
 fn nine_servers_and_two_witnesses_publish_a_record_that_verifies_with_no_node_running() {
     let played = rehearse(&Shape { ranked: true, ..small() }, []).published();
     assert_eq!((batches(&played), played.summary.mirrors_verified), (9, 11));

@@ -188,7 +188,9 @@ impl Watch {
         }
         if self.judge.shuffles().mixed_groups() > mixed {
             let last = cues.iter().rposition(|cue| matches!(cue, Cue::Accepted(_))).unwrap();
-            cues.insert(last + 1, Cue::Decrypt);
+            // A lone batch has no phase two, and a strike that waits for that must still come.
+            let skipped = (self.phase_steps()..2 * self.phase_steps()).map(Cue::Accepted);
+            cues.splice(last + 1..last + 1, skipped.chain([Cue::Decrypt]));
         }
         cues
     }
@@ -216,7 +218,8 @@ impl Watch {
             "node {node} lets out its {task:?} before the last shuffle is accepted"
         );
         if let Some(Task::Share { batch }) = task {
-            let last = self.judge.shuffles().accepted()[&(batch.0, 2 * self.phase_steps() - 1)];
+            let shuffles = self.judge.shuffles();
+            let last = shuffles.accepted()[&(batch.0, shuffles.last_step(batch.0))];
             let (rows, share) = (read(self.offers[&last].blobs[0]), read(blobs[0]).unwrap());
             let (keys, server) =
                 (progress.mix().unwrap().track_of(batch).keys(), ServerId(node as u16));
@@ -236,10 +239,9 @@ impl Watch {
         proof: &[Blob],
     ) {
         let shuffles = self.judge.shuffles();
-        let has_input = step == 0 || shuffles.accepted().contains_key(&(batch, step - 1));
+        let has_input = step == 0 || shuffles.has_input(slot);
         assert!(has_input, "node {node} lets out {slot:?} before its input is accepted");
-        let parts =
-            if step + 1 == self.phase_steps() { shuffles.batches_beside(batch).len() } else { 1 };
+        let parts = if step + 1 == self.phase_steps() { shuffles.parts(batch) } else { 1 };
         let (outputs, proofs) = self.released.entry((node, slot)).or_default();
         outputs.extend(output);
         proofs.extend(proof);
@@ -265,6 +267,12 @@ impl Watch {
                 return assert!(
                     self.judge.is_sealed(),
                     "node {node} opens the coin before the seal"
+                );
+            }
+            Statement::EarlyCoin(_) => {
+                return assert!(
+                    self.judge.has_early_seal(),
+                    "node {node} opens the early coin before its seal"
                 );
             }
             Statement::Offer(offer @ Offer { task: Task::Shuffle { batch, step }, .. }) => {

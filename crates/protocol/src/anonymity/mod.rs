@@ -5,6 +5,9 @@
 //! shuffle a batch and phase it learns nothing more, and a given unknown sender in `i` wrote a given
 //! unknown output in `j` with probability `H[i][j] / (H[i][·] · H[·][j])`.
 //!
+//! After an early seal, an input's batch depends on when it came, and an attacker chooses when its own come. So the
+//! report is then the worst of three: the known inputs drawn by lot, first on the board, and last on it.
+//!
 //! After a remix the attacker may have seen several attempts decrypted. Their assignments are independent, so
 //! to first order their leaks add up. The figures take the largest leak of each earlier attempt off those of
 //! the last.
@@ -21,14 +24,32 @@ use crate::layout::Layout;
 /// The shares of known inputs, in percent, that every report covers.
 pub const STATED_PERCENTS: [u8; 4] = [0, 10, 40, 90];
 
+/// One order is worse than another only by more than this, so that no verifier's rounding decides which is reported.
+const WORSE_BY_BITS: f64 = 1e-6;
+
 /// A round's anonymity under one assumption about what the attacker knows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Scenario {
     /// The share of inputs that is known, or `None` for the manifest's `assumed_known`.
     pub known_percent: Option<u8>,
+    /// After an early seal: where on the board the known inputs do the most harm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_order: Option<KnownOrder>,
     /// What that leaves.
     #[serde(flatten)]
     pub figures: Figures,
+}
+
+/// Which inputs an attacker is taken to know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum KnownOrder {
+    /// Those that a lot gives.
+    Drawn,
+    /// The first on the board.
+    First,
+    /// The last on the board.
+    Last,
 }
 
 /// A round's anonymity for one set of known inputs.
@@ -86,30 +107,101 @@ pub fn report(
 ) -> Vec<Scenario> {
     let inputs = u64::from(layout.inputs());
     let stated = STATED_PERCENTS.map(|percent| (Some(percent), inputs * u64::from(percent) / 100));
+    let (latest, earlier) = (Mixed::new(layout, coin), Mixed::all(earlier, coin));
     stated
         .into_par_iter()
         .chain([(None, inputs.min(assumed_known.into()))])
         .map(|(known_percent, known)| {
-            let figures = drawn(layout, coin, known).less_leaks_of(earlier, coin);
-            Scenario { known_percent, figures }
+            let (known_order, figures) = latest.worst(known);
+            Scenario { known_percent, known_order, figures: figures.less_leaks(&earlier) }
         })
         .collect()
 }
 
-fn drawn(layout: Layout, coin: &Digest, known: u64) -> Figures {
-    let mut unknown = Unknown::everything(layout);
-    unknown.draw_known(coin, known);
-    unknown.figures()
+/// One attempt at a track.
+struct Mixed {
+    layout: Layout,
+    coin: Digest,
+    /// The inputs of each batch of phase one, if those depend on the order of arrival.
+    assignment: Option<Vec<Vec<u32>>>,
+}
+
+impl Mixed {
+    fn new(layout: Layout, coin: &Digest) -> Self {
+        let assignment = layout.early_batches().next().map(|_| layout.assign(coin));
+        Self { layout, coin: *coin, assignment }
+    }
+
+    fn all(layouts: &[Layout], coin: &Digest) -> Vec<Self> {
+        layouts.iter().map(|&layout| Self::new(layout, coin)).collect()
+    }
+
+    /// The figures for so many known inputs, in the order that hides the worst sender least.
+    fn worst(&self, known: u64) -> (Option<KnownOrder>, Figures) {
+        let mut drawn = Unknown::everything(self.layout);
+        drawn.draw_known(&self.coin, known);
+        let Some(assignment) = &self.assignment else { return (None, drawn.figures()) };
+        let (mut order, mut worst) = (KnownOrder::Drawn, drawn.figures());
+        let (inputs, known) = (self.layout.inputs(), known as u32);
+        for (timed, numbers) in
+            [(KnownOrder::First, 0..known), (KnownOrder::Last, inputs - known..inputs)]
+        {
+            let mut unknown = Unknown::everything(self.layout);
+            for ((row, assigned), batch) in
+                unknown.cells.iter_mut().zip(assignment).zip(self.layout.first_phase())
+            {
+                let known = assigned.iter().filter(|number| numbers.contains(number)).count();
+                let seed = [&self.coin.0[..], &self.layout.tag(), &batch.0.to_le_bytes()].concat();
+                take_out(row.iter_mut(), assigned.len() as u64, known as u64, &seed);
+            }
+            let figures = unknown.figures();
+            if figures.worst_sender_entropy_bits < worst.worst_sender_entropy_bits - WORSE_BY_BITS {
+                (order, worst) = (timed, figures);
+            }
+        }
+        (Some(order), worst)
+    }
+}
+
+/// Takes a uniform subset of `known` messages out of `cells`, which hold `left`, by selection sampling: each message in
+/// turn is known with probability (known still to draw) / (messages left).
+fn take_out<'a>(
+    cells: impl Iterator<Item = &'a mut u64>,
+    mut left: u64,
+    mut known: u64,
+    seed: &[u8],
+) {
+    let mut stream =
+        blake3::Hasher::new_derive_key("parmix v3 known inputs").update(seed).finalize_xof();
+    let mut buffer = [[0; 4]; 4096];
+    for cell in cells {
+        let mut undrawn = *cell as usize;
+        while undrawn > 0 && known > 0 {
+            let (words, _) = buffer.split_at_mut(undrawn.min(4096));
+            stream.fill(words.as_flattened_mut());
+            undrawn -= words.len();
+            for word in words {
+                let drawn = u64::from((u64::from(u32::from_le_bytes(*word)) * left) >> 32 < known);
+                *cell -= drawn;
+                known -= drawn;
+                left -= 1;
+            }
+        }
+    }
 }
 
 impl Figures {
     /// What is left when the `earlier` attempts were decrypted too, with as many inputs known.
     #[must_use]
-    pub fn less_leaks_of(mut self, earlier: &[Layout], coin: &Digest) -> Self {
+    pub fn less_leaks_of(self, earlier: &[Layout], coin: &Digest) -> Self {
+        self.less_leaks(&Mixed::all(earlier, coin))
+    }
+
+    fn less_leaks(mut self, earlier: &[Mixed]) -> Self {
         let ideal = self.ideal_entropy_bits;
         let less_leak = |bits: f64, earlier_bits: f64| (bits - (ideal - earlier_bits)).max(0.0);
-        for &layout in earlier {
-            let other = drawn(layout, coin, self.known_inputs);
+        for attempt in earlier {
+            let (_, other) = attempt.worst(self.known_inputs);
             let (mut entropy, mut min_entropy) = (ideal, ideal);
             for batch in other.batches.iter().filter(|batch| batch.unknown_outputs > 0) {
                 entropy = entropy.min(batch.entropy_bits);
@@ -134,7 +226,7 @@ pub fn exact(
 ) -> Result<Figures, TooManyKnown> {
     let mut unknown = Unknown::everything(layout);
     for (from, to) in known {
-        let in_track = layout.contains(from) && layout.contains(to);
+        let in_track = layout.is_assigned(from) && layout.is_decrypted(to);
         let row = unknown.cells.get_mut(layout.position(from)).filter(|_| in_track);
         let cell = row.and_then(|row| row.get_mut(layout.position(to)));
         *cell.filter(|cell| **cell > 0).ok_or(TooManyKnown { from, to })? -= 1;
@@ -150,32 +242,13 @@ struct Unknown {
 
 impl Unknown {
     fn everything(layout: Layout) -> Self {
-        let row = |from| layout.batch_ids().map(|to| layout.dealt(from, to) as u64).collect();
-        Self { layout, cells: layout.batch_ids().map(row).collect() }
+        let row = |from| layout.parts(from).map(|rows| rows as u64).collect();
+        Self { layout, cells: layout.first_phase().map(row).collect() }
     }
 
-    /// Takes out a uniform subset of `known` messages by selection sampling: each message in turn
-    /// is known with probability (known still to draw) / (messages left).
-    fn draw_known(&mut self, coin: &Digest, mut known: u64) {
-        let mut hasher = blake3::Hasher::new_derive_key("parmix v3 known inputs");
-        let mut stream = hasher.update(&coin.0).update(&self.layout.tag()).finalize_xof();
-        let mut buffer = [[0; 4]; 4096];
-        let mut left = u64::from(self.layout.inputs());
-        for cell in self.cells.iter_mut().flatten() {
-            let mut undrawn = *cell as usize;
-            while undrawn > 0 && known > 0 {
-                let (words, _) = buffer.split_at_mut(undrawn.min(4096));
-                stream.fill(words.as_flattened_mut());
-                undrawn -= words.len();
-                for word in words {
-                    let drawn =
-                        u64::from((u64::from(u32::from_le_bytes(*word)) * left) >> 32 < known);
-                    *cell -= drawn;
-                    known -= drawn;
-                    left -= 1;
-                }
-            }
-        }
+    fn draw_known(&mut self, coin: &Digest, known: u64) {
+        let seed = [&coin.0[..], &self.layout.tag()].concat();
+        take_out(self.cells.iter_mut().flatten(), self.layout.inputs().into(), known, &seed);
     }
 
     fn figures(&self) -> Figures {

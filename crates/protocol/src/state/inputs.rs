@@ -44,7 +44,7 @@ impl Inputs {
     /// The ciphertexts of a batch before its first shuffle. It may use the current rayon pool.
     pub fn rows(&self, track: &MixTrack, batch: BatchId) -> Result<Vec<u8>, StoreError> {
         let numbers = self.assigned(track, batch)?;
-        let rows = self.0.rows(track.name(), numbers)?;
+        let rows = track.stored_rows(self.0.as_ref(), batch)?;
         let (stored_len, own_len) = (rows.len() / numbers.len().max(1), track.ciphertext_len());
         if stored_len <= own_len {
             return Ok(rows);

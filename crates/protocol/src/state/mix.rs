@@ -3,6 +3,8 @@
 //!
 //! Tracks are mixed side by side, each at its own pace. `confirming.rs` says when they may be decrypted. Only a
 //! track's latest [`Attempt`] counts: no method here knows the batches of one that a remix has replaced.
+//!
+//! From an [early seal](crate::early) until the real coin, the mix is *early*: it has only early batches, and releases nothing.
 
 mod attempt;
 mod confirming;
@@ -13,6 +15,7 @@ mod track;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -38,7 +41,9 @@ pub struct Mix {
     coin: Digest,
     /// The latest attempt at each track. A copy of the mix shares those that it does not change.
     attempts: Vec<Arc<Attempt>>,
-    /// For each batch number of the first attempts, the position of its track. Later attempts repeat that pattern.
+    /// How many numbers the early and the late batches have taken.
+    first_number: usize,
+    /// For each further batch number of the first attempts, the position of its track. Later attempts repeat that pattern.
     track_of_batch: Arc<[usize]>,
     remixes: Vec<Arc<Remixed>>,
     confirmations: BTreeMap<Digest, BTreeSet<ServerId>>,
@@ -47,6 +52,7 @@ pub struct Mix {
     questions_were_mixed: bool,
     answers_were_published: bool,
     is_embargoed: bool,
+    is_early: bool,
 }
 
 /// Proof that a batch may be decrypted: every batch of its track has had its last shuffle, no embargo
@@ -71,34 +77,41 @@ impl<'a> AcceptedMix<'a> {
 
     /// Its ciphertexts after its last shuffle.
     pub fn source(self) -> Option<TaskInput> {
-        self.mix.input(self.batch, Step(self.mix.steps()))
+        self.mix.input(self.batch, Step(self.mix.steps_of(self.batch).end))
     }
 }
 
 impl Mix {
+    /// The mix of these tracks. It takes over the offers of the `early` mix, if that is kept.
     pub(super) fn new(
         round: Arc<Round>,
         keys: &RoundKeys,
         coin: Digest,
         plans: &[TrackPlan],
+        early: Option<&Self>,
     ) -> Self {
-        let last_step = Step(2 * round.threshold() as u16 - 1);
         let (mut attempts, mut track_of_batch) = (Vec::new(), Vec::new());
         for (position, track) in MixTrack::all(&round, keys, coin, plans).into_iter().enumerate() {
-            track_of_batch.resize(track.layout().end().index(), position);
-            attempts.push(Attempt::begin(track, last_step));
+            track_of_batch.extend(track.layout().batch_ids().map(|_| position));
+            let begun = track.layout().early_batches().find_map(|batch| early?.attempt_of(batch));
+            attempts.push(match begun {
+                Some(begun) => begun.go_on(track),
+                None => Attempt::begin(track),
+            });
         }
         Self {
             round,
             coin,
             attempts,
+            first_number: plans.first().map_or(0, |plan| plan.layout.first_batch().index()),
             track_of_batch: track_of_batch.into(),
             remixes: Vec::new(),
             confirmations: BTreeMap::new(),
-            accusations: 0,
+            accusations: early.map_or(0, |early| early.accusations),
             questions_were_mixed: false,
             answers_were_published: false,
             is_embargoed: true,
+            is_early: plans.iter().any(|plan| plan.layout.is_early()),
         }
     }
 
@@ -127,7 +140,17 @@ impl Mix {
         self.attempt_of(batch).or(self.attempts().next()).expect("a form has a track").track()
     }
 
-    /// Every batch of every track, in order.
+    /// Whether it has only early batches, since the real coin is not open yet.
+    pub fn is_early(&self) -> bool {
+        self.is_early
+    }
+
+    /// Every batch of either phase, track by track.
+    pub fn all_batches(&self) -> impl Iterator<Item = BatchId> {
+        self.tracks().flat_map(|track| track.layout().all_batches())
+    }
+
+    /// Every batch that is decrypted, in order.
     pub fn batch_ids(&self) -> impl Iterator<Item = BatchId> {
         self.tracks().flat_map(|track| track.layout().batch_ids())
     }
@@ -137,12 +160,12 @@ impl Mix {
         self.is_embargoed
     }
 
-    /// How many batches the round's tracks have together.
+    /// How many batches are decrypted.
     pub fn batch_count(&self) -> usize {
         self.track_of_batch.len()
     }
 
-    /// The coin that assigns inputs to batches.
+    /// The coin that assigns inputs to batches. While the mix is early, that is the early coin.
     pub fn coin(&self) -> Digest {
         self.coin
     }
@@ -152,9 +175,9 @@ impl Mix {
         self.round.threshold() as u16
     }
 
-    /// 2(T+1), the shuffles that each batch goes through.
-    pub fn steps(&self) -> u16 {
-        2 * self.phase_steps()
+    /// The steps that `batch` goes through: those of one phase, or of both.
+    pub fn steps_of(&self, batch: BatchId) -> Range<u16> {
+        self.track_of(batch).steps(batch)
     }
 
     /// One offer.
@@ -207,7 +230,9 @@ impl Mix {
 
     /// The token for decrypting `batch`, once that may begin.
     pub fn accepted(&self, batch: BatchId) -> Option<AcceptedMix<'_>> {
-        self.attempt_of(batch)?.may_decrypt.then_some(AcceptedMix { mix: self, batch })
+        // An early or a late batch has been through phase one alone.
+        let attempt = self.attempt_of(batch).filter(|it| it.track.layout().is_decrypted(batch))?;
+        attempt.may_decrypt.then_some(AcceptedMix { mix: self, batch })
     }
 
     /// Whether every output of every track is accepted.
@@ -217,7 +242,7 @@ impl Mix {
 
     /// Whether every output of every track of questions is accepted.
     pub(super) fn answers_are_published(&self) -> bool {
-        self.questions().all(Attempt::is_published)
+        !self.is_early && self.questions().all(Attempt::is_published)
     }
 
     /// The mix as the answers' record has it. The comments are the last track, so the others keep their positions.
@@ -233,7 +258,9 @@ impl Mix {
         let done = |task| attempt.accepted.contains_key(&task);
         match task {
             Task::Shuffle { batch, step } => {
-                step.0 < self.steps() && !done(task) && self.has_input(attempt, batch, step)
+                attempt.track.steps(batch).contains(&step.0)
+                    && !done(task)
+                    && self.has_input(attempt, batch, step)
             }
             Task::Share { batch } | Task::Output { batch } => {
                 !done(Task::Output { batch }) && self.accepted(batch).is_some()
@@ -248,8 +275,11 @@ impl Mix {
 
     /// The tasks of one track that are due.
     pub fn due_in(&self, attempt: &Attempt) -> impl Iterator<Item = Task> + use<'_> {
-        let tasks = attempt.track.layout().batch_ids().flat_map(|batch| {
-            let shuffles = (0..self.steps()).map(move |k| Task::Shuffle { batch, step: Step(k) });
+        let (layout, phase_steps) = (attempt.track.layout(), self.phase_steps());
+        let tasks = layout.all_batches().flat_map(move |batch| {
+            let shuffles = layout
+                .steps(batch, phase_steps)
+                .map(move |k| Task::Shuffle { batch, step: Step(k) });
             shuffles.chain([Task::Share { batch }, Task::Output { batch }])
         });
         tasks.filter(|&task| self.is_due(task))
@@ -258,7 +288,9 @@ impl Mix {
     /// The ciphertexts that a task works on, once they are accepted.
     pub fn source(&self, task: Task) -> Option<TaskInput> {
         match task {
-            Task::Shuffle { batch, step } if step.0 < self.steps() => self.input(batch, step),
+            Task::Shuffle { batch, step } if self.steps_of(batch).contains(&step.0) => {
+                self.input(batch, step)
+            }
             Task::Shuffle { .. } => None,
             Task::Share { batch } | Task::Output { batch } => self.accepted(batch)?.source(),
         }
@@ -266,7 +298,8 @@ impl Mix {
 
     /// The [name](TaskInput::name) of a task's input, once that is accepted.
     pub fn input_name(&self, task: Task) -> Option<Digest> {
-        Some(TaskInput::name(&self.coin, self.source(task)?.blobs().iter().map(|held| held.blob)))
+        let coin = self.track_of(task.batch()).layout().coin_of(task.batch(), self.coin);
+        Some(TaskInput::name(&coin, self.source(task)?.blobs().iter().map(|held| held.blob)))
     }
 
     /// An offer of `blobs` for a task, once its input is accepted. An output still needs its claim.
@@ -293,7 +326,7 @@ impl Mix {
         let rows = layout.size(task.batch());
         match task {
             Task::Shuffle { batch, step } if step.0 + 1 == self.phase_steps() => {
-                let parts = layout.batch_ids().map(|to| layout.dealt(batch, to) * row_len);
+                let parts = layout.parts(batch).map(|rows| rows * row_len);
                 parts.chain([shuffle::proof_len(rows, width)]).collect()
             }
             Task::Shuffle { .. } => vec![rows * row_len, shuffle::proof_len(rows, width)],
@@ -342,8 +375,15 @@ impl Mix {
 
     /// Where in `attempts` the one with `batch` is.
     fn position_of(&self, batch: BatchId) -> Option<usize> {
-        let position =
-            *self.track_of_batch.get(batch.index().checked_rem(self.track_of_batch.len())?)?;
+        let Some(number) = batch.index().checked_sub(self.first_number).filter(|_| !self.is_early)
+        else {
+            // Only the common track and the comments, which come first and last, have early and late batches.
+            let has_it = |&at: &usize| {
+                self.attempts.get(at).is_some_and(|it| it.track.layout().contains(batch))
+            };
+            return [0, self.attempts.len().saturating_sub(1)].into_iter().find(has_it);
+        };
+        let position = *self.track_of_batch.get(number.checked_rem(self.track_of_batch.len())?)?;
         self.attempts.get(position)?.track.layout().contains(batch).then_some(position)
     }
 
@@ -369,7 +409,7 @@ impl Mix {
         };
         let parts = if step.0 == self.phase_steps() {
             layout
-                .batch_ids()
+                .first_phase()
                 .map(|from| part(from, layout.position(batch)))
                 .collect::<Option<_>>()?
         } else {

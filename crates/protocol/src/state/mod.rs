@@ -6,6 +6,7 @@
 
 mod blame;
 mod credentials;
+mod early;
 mod inputs;
 mod keygen;
 mod mix;

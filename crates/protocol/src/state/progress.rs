@@ -12,7 +12,7 @@ use parmix_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Blamed, Credentials, Keygen, Mix, Offered, Place};
+use super::{Blamed, Credentials, Keygen, Mix, Offered, Place, early::EarlySeal};
 use crate::{
     BadExtension, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round, Signed,
     SignedChange, Statement, Submission,
@@ -89,6 +89,7 @@ pub struct Progress {
     credentials: Credentials,
     inputs: u32,
     turnout: Vec<Turnout>,
+    early_seal: Option<EarlySeal>,
     seal: Option<Seal>,
     /// The tracks that follow from the seal, unless it holds too few inputs.
     plans: Option<Arc<[TrackPlan]>>,
@@ -115,6 +116,7 @@ impl Progress {
             key_place: None,
             extensions: Vec::new(),
             inputs: 0,
+            early_seal: None,
             seal: None,
             plans: None,
             coin_shares: BTreeMap::new(),
@@ -135,7 +137,7 @@ impl Progress {
 
     /// The stage that it is at.
     pub fn stage(&self) -> Stage {
-        match (self.ending(), &self.mix) {
+        match (self.ending(), self.sealed_mix()) {
             (Some(Ending::Published), _) => Stage::Published,
             (Some(_), _) => Stage::Aborted,
             _ if self.reopened.is_some() => Stage::Published,
@@ -160,7 +162,10 @@ impl Progress {
         let times = Times { cutoff_ms: self.cutoff_ms(), ..self.round.manifest().times };
         // An extension may have moved the cutoff past the embargo. The seal then ends that too.
         let mut deadlines = times.deadlines().into_iter().chain([times.reveal_ms]);
-        deadlines.find(|&deadline| deadline > self.passed_ms).filter(|_| self.ending.is_none())
+        let next = deadlines.find(|&deadline| deadline > self.passed_ms)?;
+        let is_early_seal =
+            (self.passed_ms + 1..next).contains(&times.early_seal_ms) && self.seal.is_none();
+        self.ending.is_none().then_some(if is_early_seal { times.early_seal_ms } else { next })
     }
 
     /// Whether the round has an embargo, and no block has reached its end.
@@ -228,7 +233,23 @@ impl Progress {
         self.coin_shares.contains_key(&server)
     }
 
-    /// The mix, once the coin is open.
+    /// What `server` is to give its share of the early coin on, while the board wants that share.
+    pub fn early_coin_due(&self, server: ServerId) -> Option<Digest> {
+        let early = self.early_seal.as_ref().filter(|_| !self.closed() && self.mix.is_none())?;
+        (!early.coin_shares.contains_key(&server)).then_some(early.root)
+    }
+
+    /// The mix of all inputs, once the coin on the real seal is open.
+    pub fn sealed_mix(&self) -> Option<&Mix> {
+        self.mix.as_ref().filter(|mix| !mix.is_early())
+    }
+
+    /// The early work, if the real seal has dropped it. Nothing of it is in any record.
+    pub fn dropped_mix(&self) -> Option<&Mix> {
+        self.early_seal.as_ref()?.dropped.as_deref()
+    }
+
+    /// The mix, once a coin is open. It may be [early](Mix::is_early).
     pub fn mix(&self) -> Option<&Mix> {
         self.mix.as_ref()
     }
@@ -335,6 +356,7 @@ impl Progress {
     }
 
     pub(super) fn pass_deadlines(&mut self, time_ms: u64, parent: Digest) {
+        let before_ms = self.passed_ms;
         while let Some(deadline) = self.next_deadline_ms().filter(|&next| next <= time_ms) {
             self.passed_ms = deadline;
         }
@@ -344,9 +366,21 @@ impl Progress {
         self.keygen.advance(&self.round, self.passed_ms);
         if self.passed_ms >= self.cutoff_ms() && self.seal.is_none() {
             self.seal = Some(Seal { root: parent, inputs: self.inputs });
-            self.plans = partition::tracks(&self.round, &self.turnout).map(Arc::from);
+            self.plan_tracks();
+        }
+        let early_seal_ms = self.round.manifest().times.early_seal_ms;
+        if (before_ms + 1..=self.passed_ms).contains(&early_seal_ms) && self.seal.is_none() {
+            self.early_seal = EarlySeal::new(&self.round, &self.turnout, parent);
         }
         self.lift_embargo_if_over();
+    }
+
+    fn plan_tracks(&mut self) {
+        let mut tracks = partition::tracks(&self.round, &self.turnout);
+        if let Some((early, mix)) = self.early_seal.as_mut().zip(self.mix.take()) {
+            self.mix = early.decide(&self.round, &self.turnout, mix, tracks.as_deref_mut());
+        }
+        self.plans = tracks.map(Arc::from);
     }
 
     /// A mix begins under embargo, and only a block's time lifts it. Voters check that time by their own clocks.
@@ -400,6 +434,7 @@ impl Progress {
             }
             Statement::Key(key) => self.announce_key(key, at),
             Statement::Coin(share) => self.add_coin_share(server, share),
+            Statement::EarlyCoin(share) => self.add_early_coin_share(server, share),
             Statement::Offer(offer) => mix?.add_offer(server, offer, blamed),
             Statement::Vouch { id, offer, endorsement } => {
                 mix?.vouch(server, *id, offer, endorsement, blamed)
@@ -491,19 +526,23 @@ impl Progress {
     }
 
     fn add_coin_share(&mut self, server: ServerId, share: &[u8]) -> Result<(), Invalid> {
-        let due = self.seal.zip(self.plans.clone()).filter(|_| self.mix.is_none());
+        let due = self.seal.zip(self.plans.clone()).filter(|_| self.sealed_mix().is_none());
         let ((seal, plans), keys) = (due.ok_or(Invalid::OutOfTurn)?, self.keys()?);
-        if self.has_coin_share(server) {
-            return Err(Invalid::Repeated);
-        }
-        let share =
-            coin::check(&keys, server, &seal.root, share).map_err(|_| Invalid::FalseCoinShare)?;
-        self.coin_shares.insert(server, share);
-        if self.coin_shares.len() == self.round.threshold() {
-            let shares: Vec<_> = self.coin_shares.values().cloned().collect();
-            let coin = coin::open(&keys, &shares).expect("T+1 checked shares of distinct servers");
-            self.mix = Some(Mix::new(self.round.clone(), &keys, coin, &plans));
+        let shares = &mut self.coin_shares;
+        if let Some(coin) = add_share(&self.round, &keys, &seal.root, shares, server, share)? {
+            self.mix = Some(Mix::new(self.round.clone(), &keys, coin, &plans, self.mix.as_ref()));
             self.lift_embargo_if_over();
+        }
+        Ok(())
+    }
+
+    fn add_early_coin_share(&mut self, server: ServerId, share: &[u8]) -> Result<(), Invalid> {
+        let (is_due, keys) = (self.seal.is_none() && self.mix.is_none(), self.keys()?);
+        let early = self.early_seal.as_mut().filter(|_| is_due).ok_or(Invalid::OutOfTurn)?;
+        let shares = &mut early.coin_shares;
+        if let Some(coin) = add_share(&self.round, &keys, &early.root, shares, server, share)? {
+            let plans = partition::early_tracks(&self.round, early.plan, coin);
+            self.mix = Some(Mix::new(self.round.clone(), &keys, coin, &plans, None));
         }
         Ok(())
     }
@@ -546,4 +585,25 @@ impl Progress {
             None
         }
     }
+}
+
+/// Adds a share of the coin on `root`, and returns the coin if that opens it.
+fn add_share(
+    round: &Round,
+    keys: &RoundKeys,
+    root: &Digest,
+    shares: &mut BTreeMap<ServerId, CoinShare>,
+    server: ServerId,
+    share: &[u8],
+) -> Result<Option<Digest>, Invalid> {
+    if shares.contains_key(&server) {
+        return Err(Invalid::Repeated);
+    }
+    shares.insert(
+        server,
+        coin::check(keys, server, root, share).map_err(|_| Invalid::FalseCoinShare)?,
+    );
+    let shares = Vec::from_iter(shares.values().cloned());
+    let open = || coin::open(keys, &shares).expect("T+1 checked shares of distinct servers");
+    Ok((shares.len() == round.threshold()).then(open))
 }

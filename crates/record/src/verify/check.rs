@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parmix_crypto::Digest;
 use parmix_protocol::{Blob, Held, Inputs, Mix, OfferId, Offered, Task, TaskInput, concat};
+use tokio::sync::watch;
 
 use crate::{Error, Flaw, folder::named};
 
@@ -13,6 +14,8 @@ pub struct Check {
     mix: Arc<Mix>,
     inputs: Inputs,
     id: OfferId,
+    /// Whether the real seal has dropped the early work.
+    early_is_dropped: watch::Receiver<bool>,
 }
 
 /// The outcome of a [`Check`], which only running it can make.
@@ -38,8 +41,20 @@ pub struct Job {
 }
 
 impl Check {
-    pub(super) fn new(mix: Arc<Mix>, inputs: Inputs, id: OfferId) -> Self {
-        Self { mix, inputs, id }
+    pub(super) fn new(
+        mix: Arc<Mix>,
+        inputs: Inputs,
+        id: OfferId,
+        early_is_dropped: watch::Receiver<bool>,
+    ) -> Self {
+        Self { mix, inputs, id, early_is_dropped }
+    }
+
+    /// Returns if it is of early work that the real seal drops. Nobody then keeps its blobs, and it runs without them.
+    pub(super) async fn withdrawn(&self) {
+        if !self.mix.is_early() || self.early_is_dropped.clone().wait_for(|&is| is).await.is_err() {
+            std::future::pending().await
+        }
     }
 
     /// The blobs that it reads: those of its input, and then its own.
@@ -74,6 +89,9 @@ impl Check {
 
     /// Runs it on the current rayon pool. What `read` gives is checked against the blob's name.
     pub fn run(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Checked, Error> {
+        if self.mix.is_early() && *self.early_is_dropped.borrow() {
+            return Ok(Checked { refutation: None, ..self.checked(false) });
+        }
         let Job { input, blobs, .. } = self.job(read)?;
         Ok(self.checked(self.mix.check_blobs(self.offered(), &input, &blobs)))
     }

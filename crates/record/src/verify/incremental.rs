@@ -12,6 +12,7 @@ use parmix_protocol::{
     Blob, Entry, Invalid, OfferId, Offered, Progress, Reason, Roll, Round, State, Track,
     chain::Block, result::RoundResult,
 };
+use tokio::sync::watch;
 
 use super::check::{Check, Checked};
 use crate::{
@@ -34,6 +35,7 @@ pub struct Verifier {
     forgery: Option<Flaw>,
     /// Entries that `state` has taken, and that helpers are yet to find authentic.
     with_helpers: Vec<Stretch>,
+    early_is_dropped: watch::Sender<bool>,
 }
 
 impl Verifier {
@@ -45,8 +47,8 @@ impl Verifier {
     /// A verifier on a state that has applied no block.
     pub fn with_state(state: State, roll: Roll) -> Self {
         assert_eq!(state.height(), 0, "blocks that were applied before would go unchecked");
-        let (handed_out, forgery, with_helpers) = Default::default();
-        Self { roll, state, handed_out, forgery, with_helpers }
+        let (handed_out, forgery, with_helpers, early_is_dropped) = Default::default();
+        Self { roll, state, handed_out, forgery, with_helpers, early_is_dropped }
     }
 
     /// After the last block of `folder`, checks that a record ends there, and that the folder holds just that.
@@ -110,12 +112,18 @@ impl Verifier {
     /// The same, but for the comments' offers if only the answers are wanted for now.
     pub fn new_checks_for(&mut self, answers_only: bool) -> Vec<Check> {
         let progress = self.state.progress();
+        self.early_is_dropped.send_replace(progress.dropped_mix().is_some());
         let Some(mix) = progress.mix().cloned().map(Arc::new) else { return Vec::new() };
         let mut checks = Vec::new();
         for id in progress.recorded().into_iter().map(Offered::id) {
             let is_comment = mix.track_of(id.task.batch()).name() == Track::Comments;
             if !(answers_only && is_comment) && self.handed_out.insert(id) {
-                checks.push(Check::new(mix.clone(), self.state.inputs().clone(), id));
+                checks.push(Check::new(
+                    mix.clone(),
+                    self.state.inputs().clone(),
+                    id,
+                    self.early_is_dropped.subscribe(),
+                ));
             }
         }
         checks

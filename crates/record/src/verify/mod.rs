@@ -174,7 +174,7 @@ impl Mixed {
         let has_local = !progress.round().manifest().form.local_questions(constituency).is_empty();
         let local_aborted = has_local && own_tracks().all(|track| track.name() != Track::Local);
         let common = own_tracks().next().ok_or(NotMixed::Dropped)?;
-        for batch in common.layout().batch_ids() {
+        for batch in common.layout().first_phase() {
             let inputs = state.inputs().assigned(common, batch).map_err(Error::from)?;
             if inputs.contains(&input) {
                 let submission = submission.digest();

@@ -83,7 +83,12 @@ where
         }
         tokio::select! {
             Some(check) = checks.recv() => fetching.push(async move {
-                try_join_all(check.needs().into_iter().map(obtain)).await.map(|_| check)
+                tokio::select! {
+                    biased;
+                    () = check.withdrawn() => {}
+                    obtained = try_join_all(check.needs().into_iter().map(obtain)) => drop(obtained?),
+                }
+                Ok(check)
             }),
             Some(check) = fetching.next() => {
                 let check = check?;

@@ -296,7 +296,7 @@ async fn overview(State(api): Shared, reader: Reader) -> Response {
         }
         let tasks = (status.batches.len() > MOST_BATCHES_DRAWN).then(|| {
             let batches = std::mem::take(&mut status.batches);
-            let all = batches.iter().flat_map(|it| it.steps.iter().chain([&it.output]));
+            let all = batches.iter().flat_map(|it| it.tasks());
             let done = all.clone().filter(|task| task.accepted.is_some()).count();
             ("tasks".to_owned(), serde_json::json!({"done": done, "all": all.count()}))
         });

@@ -1,12 +1,14 @@
 //! A node's own copy of the record, and its verdict on it. It runs the verifier that outsiders run.
 
-use std::{io, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, io, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration,
+};
 
 use parking_lot::Mutex;
 use parmix_api::Mirror as Status;
 use parmix_board::Board;
 use parmix_core::{disk::Disk, job::JobError};
-use parmix_protocol::{Held, Progress, State, Track, store::StoreError};
+use parmix_protocol::{Attempt, Held, Offered, Progress, State, store::StoreError};
 use parmix_record::{
     Check, Checked, Error as RecordError, Replay, Size, Verifier, run_as_blobs_arrive,
 };
@@ -29,6 +31,8 @@ use crate::{
 /// Every node mirrors at the same time, and auditors are still downloading. They should get the larger
 /// share of each server's link, since the outside world waits for them.
 const FETCHES_AT_ONCE: usize = 2;
+/// Before the seal, the verifier takes so many blocks between two looks at whether it must stop.
+const EARLY_BLOCKS_AT_ONCE: u64 = 64;
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// The comments count as stalled once nothing is accepted for this long, or for as long as the answers took.
 const LEAST_STALL: Duration = Duration::from_secs(20);
@@ -48,6 +52,16 @@ pub(crate) struct Mirror {
     fetches: Turns,
     status: Mutex<Status>,
     verified_to: watch::Sender<Option<u64>>,
+    /// Locked while it is being made.
+    head_start: tokio::sync::Mutex<Option<Verification>>,
+}
+
+/// A verification under way.
+struct Verification {
+    verifier: Verifier,
+    checked: Vec<Checked>,
+    /// Checks that the verifier has called for, and that have not run.
+    pending: Vec<Check>,
 }
 
 /// Why a verification stopped short.
@@ -87,6 +101,7 @@ impl Mirror {
             fetches,
             status,
             verified_to,
+            head_start: tokio::sync::Mutex::default(),
         }
     }
 
@@ -191,17 +206,83 @@ impl Mirror {
         }
     }
 
-    /// Returns the last block of the record that it has verified.
-    async fn verify(&self) -> Result<Option<u64>, Stop> {
+    /// Verifies the board so far and the early work, from when the servers have finished that until the real seal. The
+    /// rest of the mix then needs the links and the cores.
+    pub async fn verify_early_work(&self) -> Result<(), Error> {
+        let mut head_start = self.head_start.lock().await;
+        let is_mixed = |now: &Progress| {
+            now.mix().is_some_and(|mix| mix.attempts().all(Attempt::has_passed_phase_one))
+        };
+        let _ = self
+            .ledger
+            .subscribe()
+            .wait_for(|now| now.progress.closed() || is_mixed(&now.progress))
+            .await;
+        if self.ledger.snapshot().progress.closed() {
+            return Ok(());
+        }
+        match self.verify_until_closed().await {
+            Ok(begun) => {
+                tracing::info!(shuffles = begun.checked.len(), "early work is checked");
+                *head_start = Some(begun);
+            }
+            // The verification of the whole record meets the same trouble, and gives the verdict.
+            Err(Stop::Record(error)) => tracing::warn!(%error, "cannot verify the early work"),
+            Err(Stop::Node(error)) => return Err(error),
+        }
+        Ok(())
+    }
+
+    async fn verify_until_closed(&self) -> Result<Verification, Stop> {
+        let Verification { mut verifier, mut checked, .. } = self.begin()?;
+        let (mut snapshots, end) = (self.ledger.subscribe(), self.ledger.snapshot().height);
+        while verifier.state().height() < end && !self.ledger.snapshot().progress.closed() {
+            let height = verifier.state().height();
+            verifier =
+                self.extend(verifier, height + 1..=end.min(height + EARLY_BLOCKS_AT_ONCE)).await?;
+        }
+        let mut pending = Vec::new();
+        for check in verifier.new_checks() {
+            let fetch = async {
+                for held in check.needs() {
+                    self.fetcher.fetch(&held).await?;
+                }
+                io::Result::Ok(())
+            };
+            let is_ready = tokio::select! {
+                biased;
+                _ = snapshots.wait_for(|now| now.progress.closed()) => false,
+                fetched = fetch => fetched.is_ok(),
+            };
+            if is_ready {
+                checked.push(self.run_check(check).await?);
+            } else {
+                pending.push(check);
+            }
+        }
+        Ok(Verification { verifier, checked, pending })
+    }
+
+    fn begin(&self) -> Result<Verification, Stop> {
         let roll = Clone::clone(self.ledger.roll().as_ref());
         let round = self.ledger.round();
         let inputs = DiskInputs::scratch(&self.scratch, round, self.budget.indexes())?;
         let state = State::with_store(round.clone(), inputs).record_from(u64::MAX);
-        let (mut verifier, mut checked) = (Verifier::with_state(state, roll), vec![]);
+        Ok(Verification {
+            verifier: Verifier::with_state(state, roll),
+            checked: vec![],
+            pending: vec![],
+        })
+    }
+
+    /// Returns the last block of the record that it has verified.
+    async fn verify(&self) -> Result<Option<u64>, Stop> {
+        let head_start = self.head_start.lock().await.take();
+        let mut so_far = head_start.map_or_else(|| self.begin(), Ok)?;
         if let Some(answers) = self.ledger.snapshot().progress.answers() {
-            (verifier, checked) = self.check(verifier, answers).await?;
-            if let Some(answers) = verifier.answers() {
-                answers.conclude(&checked).map_err(|flaw| Stop::Record(flaw.into()))?;
+            so_far = self.check(so_far, answers).await?;
+            if let Some(answers) = so_far.verifier.answers() {
+                answers.conclude(&so_far.checked).map_err(|flaw| Stop::Record(flaw.into()))?;
                 tracing::info!("the answers verify");
                 self.set_status(Status::AnswersVerified);
             }
@@ -209,36 +290,37 @@ impl Mirror {
         let mut snapshots = self.ledger.subscribe();
         let ended = snapshots.wait_for(|now| now.progress.ending().is_some()).await;
         let ended = ended.map(|now| now.progress.clone()).map_err(|_| Stop::Record(damaged()))?;
-        let (verifier, more) = self.check(verifier, &ended).await?;
-        checked.extend(more);
+        let Verification { verifier, checked, .. } = self.check(so_far, &ended).await?;
         verifier.conclude(&checked).map_err(|flaw| Stop::Record(flaw.into()))?;
         Ok(ended.end_height())
     }
 
     /// Checks the blocks up to the one in which `ended` ends, and then the blobs that they call for.
-    async fn check(
-        &self,
-        verifier: Verifier,
-        ended: &Progress,
-    ) -> Result<(Verifier, Vec<Checked>), Stop> {
+    async fn check(&self, so_far: Verification, ended: &Progress) -> Result<Verification, Stop> {
+        let Verification { verifier, mut checked, mut pending } = so_far;
         let heights = verifier.state().height() + 1..=ended.end_height().unwrap_or(0);
         let mut verifier = self.extend(verifier, heights).await?;
-        let has_comments =
-            ended.mix().is_some_and(|mix| mix.tracks().any(|it| it.name() == Track::Comments));
+        pending.extend(verifier.new_checks());
+        // The others are of the comments, which come later, or of work that was dropped or replaced.
+        let recorded = BTreeSet::from_iter(ended.recorded().into_iter().map(Offered::id));
         let (called_for, checks) = mpsc::unbounded_channel();
-        verifier
-            .new_checks_for(!has_comments)
-            .into_iter()
-            .for_each(move |check| _ = called_for.send(check));
+        let due = pending.extract_if(.., |check| recorded.contains(&check.id()));
+        due.for_each(move |check| _ = called_for.send(check));
         let obtain = |held| async { self.obtain(held).await.map_err(Stop::Node) };
         let memory = Semaphore::new(self.budget.checks());
         let run = async |check: Check| {
             // A check that needs more than there is runs alone.
             let bytes = check.memory_bytes().min(self.budget.checks());
-            let (_reserved, files) = (memory.acquire_many(bytes as u32).await, self.files.clone());
-            self.in_background(move || check.run(|blob| files.read(blob).ok_or_else(damaged))).await
+            let _reserved = memory.acquire_many(bytes as u32).await;
+            self.run_check(check).await
         };
-        Ok((verifier, run_as_blobs_arrive(checks, obtain, run).await?))
+        checked.extend(run_as_blobs_arrive(checks, obtain, run).await?);
+        Ok(Verification { verifier, checked, pending })
+    }
+
+    async fn run_check(&self, check: Check) -> Result<Checked, Stop> {
+        let files = self.files.clone();
+        self.in_background(move || check.run(|blob| files.read(blob).ok_or_else(damaged))).await
     }
 
     async fn extend(

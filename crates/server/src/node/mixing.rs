@@ -46,7 +46,9 @@ impl Mixing {
                 jobs.spawn_blocking(move || (mixing.do_job(&job, queue, &progress), job));
             }
             self.fetcher.want(plan.fetch);
-            let is_mixing = progress.seal().is_some() && progress.ending().is_none();
+            let has_begun = progress.seal().is_some()
+                || progress.mix().is_some_and(|mix| mix.due().next().is_some());
+            let is_mixing = has_begun && progress.ending().is_none();
             tokio::select! {
                 Some(finished) = jobs.join_next() => {
                     let (outcome, job) = finished?;
@@ -90,6 +92,8 @@ impl Mixing {
         }
         let outcome = match queue {
             None => run(),
+            // Early work gets only the time that intake leaves.
+            Some(_) if !progress.closed() => self.threads.spare.install(run),
             Some(Queue::Making) => self.threads.bulk.install(run),
             Some(Queue::Checking) => self.threads.checking.install(run),
         };
@@ -105,7 +109,8 @@ impl Mixing {
             if progress.stage() > Stage::Intake {
                 return Ok(());
             }
-            let rows = progress.inputs().div_ceil(manifest.batches.into()) as usize;
+            let batches = manifest.batches_for(progress.inputs(), 0, manifest.batches);
+            let rows = progress.inputs().div_ceil(batches.into()) as usize;
             let threads = self.threads.clone();
             let prepare = move || {
                 progress.key().inspect(|key| shuffle::prepare(key, rows));

@@ -76,9 +76,16 @@ pub(crate) struct Results {
 impl Results {
     /// Runs for as long as the round does.
     pub(crate) async fn run(self: Arc<Self>, mirror: bool, verify: bool) -> Result<(), Error> {
+        let early =
+            async { if mirror && verify { self.mirror.verify_early_work().await } else { Ok(()) } };
+        tokio::try_join!(biased; early, self.run_from_the_seal(mirror, verify)).map(drop)
+    }
+
+    async fn run_from_the_seal(&self, mirror: bool, verify: bool) -> Result<(), Error> {
         let mut blocks = self.ledger.subscribe();
         let _ = blocks.wait_for(|now| now.progress.closed()).await;
         let at_seal = self.meters.usage();
+        self.discard_dropped().await?;
         // What this node is after changes with each remix, and with each result that follows one.
         let remixed = |progress: &Progress| Some(Records::of(progress)).filter(|it| it.remixes > 0);
         loop {
@@ -142,6 +149,18 @@ impl Results {
         Ok(Some(ended))
     }
 
+    /// Makes room for the mix that replaces dropped early work. Offers that were not accepted wait for the round's end,
+    /// since a liar's can name any blob.
+    async fn discard_dropped(&self) -> Result<(), Error> {
+        let progress = self.ledger.snapshot().progress;
+        let Some(dropped) = progress.dropped_mix() else { return Ok(()) };
+        tracing::info!("the early work is dropped, since it would hide too few");
+        let blobs = dropped.accepted_offers().flat_map(|offered| &offered.offer().blobs);
+        let (files, unwanted) =
+            (self.files.clone(), HashSet::from_iter(blobs.map(|blob| blob.digest)));
+        Ok(spawn_blocking(move || files.discard(&unwanted)).await?)
+    }
+
     /// Deletes shares, and offers that were not accepted: the disk may be nearly full. What a replaced attempt
     /// had in its record stays, since an earlier result may rest on it, and so does what may yet be evidence.
     async fn discard_unrecorded(&self) -> Result<(), Error> {
@@ -151,7 +170,9 @@ impl Results {
         if progress.ending().is_none() {
             return Ok(());
         }
-        for offered in progress.mix().into_iter().flat_map(Mix::offers) {
+        for offered in
+            progress.mix().into_iter().chain(progress.dropped_mix()).flat_map(Mix::offers)
+        {
             unwanted.extend(offered.offer().blobs.iter().map(|blob| blob.digest));
         }
         for held in progress.lasting_blobs() {

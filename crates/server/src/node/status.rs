@@ -256,7 +256,7 @@ impl Node {
 
 fn batch_statuses(progress: &Progress, mix: &Mix) -> Vec<BatchStatus> {
     let ring = Ring::new(progress, mix);
-    mix.batch_ids().map(|batch| batch_status(&ring, mix, batch)).collect()
+    mix.all_batches().map(|batch| batch_status(&ring, mix, batch)).collect()
 }
 
 fn batch_status(ring: &Ring, mix: &Mix, batch: BatchId) -> BatchStatus {
@@ -271,7 +271,12 @@ fn batch_status(ring: &Ring, mix: &Mix, batch: BatchId) -> BatchStatus {
         batch,
         track: mix.track_of(batch).name(),
         size: mix.track_of(batch).layout().size(batch),
-        steps: (0..mix.steps()).map(|k| status(Task::Shuffle { batch, step: Step(k) })).collect(),
+        first_step: mix.steps_of(batch).start,
+        dealt_on: !mix.track_of(batch).layout().is_decrypted(batch),
+        steps: mix
+            .steps_of(batch)
+            .map(|k| status(Task::Shuffle { batch, step: Step(k) }))
+            .collect(),
         shares: offers(Task::Share { batch }),
         output: status(Task::Output { batch }),
     }

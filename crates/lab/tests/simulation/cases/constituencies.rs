@@ -46,7 +46,7 @@ fn every_promise_holds_in_each_constituency_under_random_faults_and_lies() {
 fn a_short_constituency_is_pooled_and_without_a_pool_the_round_aborts() {
     let reports = play_all(&[divided(&[(2, 3), (3, 1)]), divided(&[(2, 50), (3, 1)])]);
     // The pool and the last constituency, and the local questions of the two that are not short.
-    assert_eq!(reports[0].authors.len(), 4 * 8);
+    assert_eq!(reports[0].authors.len(), 4 * 4);
     assert_eq!((&reports[1].ending, reports[1].offered), (&Some(Ending::TooFewInputs), 0));
 }
 
@@ -67,8 +67,8 @@ fn tracks_go_side_by_side_and_the_servers_share_their_batches_evenly() {
     }
     let reports = publish_all(&[one, many]);
     assert!(reports[1].took_ms < 2 * reports[0].took_ms, "{} ms", reports[1].took_ms);
-    assert_eq!(reports[1].offered, 36 * 8);
-    for step in 0..8 {
+    assert_eq!(reports[1].offered, 36 * 4);
+    for step in 0..4 {
         let at_step = reports[1].authors.iter().filter(|((_, at), _)| *at == step);
         assert_eq!(BTreeSet::from_iter(at_step.map(|(_, author)| author)).len(), 9);
     }
@@ -80,7 +80,7 @@ fn many_small_batches_do_not_make_a_large_one_look_late() {
     for machine in &mut round.machines {
         machine.shuffle_ms = 2400;
     }
-    assert_eq!(publish_all(&[round])[0].offered, 20 * 8);
+    assert_eq!(publish_all(&[round])[0].offered, 20 * 4);
 }
 
 #[test]
@@ -102,9 +102,9 @@ fn a_hundred_tracks_are_published_though_a_server_loses_its_disk() {
     for machine in &mut round.machines {
         machine.shuffle_ms = 20;
     }
-    let crash = Strike::for_good(2, Cue::Accepted(2), 0, Harm::Kill(Restart::with(Disk::Empty)));
+    let crash = Strike::for_good(2, Cue::Accepted(0), 0, Harm::Kill(Restart::with(Disk::Empty)));
     let report = publish_all(&[round.with_strikes([crash.lasting(500)])]).remove(0);
-    assert!(report.authors.len() >= 102 * 4 && report.blamed.is_empty());
+    assert!(report.authors.len() >= 102 * 2 && report.blamed.is_empty());
 }
 
 #[test]

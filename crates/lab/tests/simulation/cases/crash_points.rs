@@ -7,7 +7,7 @@ use parmix_lab::workload::Disk;
 use super::publish_all;
 use crate::scenario::{CUTOFF_MS, Cue, Harm, Leaves, Mishap, Point, Restart, Scenario, Strike};
 
-const DISKS: [Disk; 4] = [Disk::Kept, Disk::Old, Disk::Empty, Disk::Restored];
+pub(super) const DISKS: [Disk; 4] = [Disk::Kept, Disk::Old, Disk::Empty, Disk::Restored];
 /// Batch 0's shuffle at this step falls to the server of the same number. It ends the first phase, so
 /// its writes are the journal and a part for each of two batches, and then the journal and the proof.
 const STEP: u16 = 2;
@@ -15,7 +15,7 @@ const SERVER: usize = STEP as usize;
 const WRITES: [(Point, usize); 2] = [(Point::Permuted, 3), (Point::Computed, 2)];
 
 /// Every way to die, and whether a digest of the shuffle is in the journal by then.
-fn deaths(restart: Restart) -> Vec<(Point, Harm, bool)> {
+pub(super) fn deaths(restart: Restart) -> Vec<(Point, Harm, bool)> {
     use Point::*;
     let early = [Started, Permuted, OutputStored, OutputAnnounced];
     let points = early.into_iter().chain([Computed, Stored, Posted, OnBoard, Vouched]);

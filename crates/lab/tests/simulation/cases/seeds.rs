@@ -17,7 +17,7 @@ const SEEDS_A_CORE: u64 = 20;
 /// Enough for every fault, lie and ending to come up.
 const FEWEST_SEEDS: u64 = 200;
 
-fn number(variable: &str) -> Option<u64> {
+pub(super) fn number(variable: &str) -> Option<u64> {
     std::env::var(variable).ok().map(|text| text.parse().expect("not a number"))
 }
 

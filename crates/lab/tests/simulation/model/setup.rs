@@ -76,6 +76,7 @@ impl Setup {
             times: Times {
                 deal_by_ms: EPOCH_MS + OPEN_MS / 3,
                 open_ms: EPOCH_MS + OPEN_MS,
+                early_seal_ms: scenario.early_seal_ms.map_or(0, |ms| EPOCH_MS + ms),
                 close_ms: EPOCH_MS + CLOSE_MS,
                 cutoff_ms: EPOCH_MS + CUTOFF_MS,
                 tolerance_ms: TOLERANCE_MS,
@@ -86,6 +87,8 @@ impl Setup {
             assumed_known: 0,
             min_inputs: scenario.min_inputs,
             batches: scenario.batches,
+            batch_rows: 0,
+            one_batch_rows: 0,
             min_cell: 1,
             strict_secrecy: scenario.strict_secrecy,
         };

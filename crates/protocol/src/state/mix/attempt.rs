@@ -14,23 +14,26 @@ pub struct Attempt {
     pub(super) offers: BTreeMap<OfferId, Arc<Offered>>,
     pub(super) accepted: BTreeMap<Task, Arc<Offered>>,
     pub(super) may_decrypt: bool,
-    last_step: Step,
     /// How many batches have passed each step.
     passed: BTreeMap<Step, u16>,
     outputs: u16,
 }
 
 impl Attempt {
-    pub(super) fn begin(track: MixTrack, last_step: Step) -> Arc<Self> {
+    pub(super) fn begin(track: MixTrack) -> Arc<Self> {
         Arc::new(Self {
             track: Arc::new(track),
             offers: BTreeMap::new(),
             accepted: BTreeMap::new(),
             may_decrypt: false,
-            last_step,
             passed: BTreeMap::new(),
             outputs: 0,
         })
+    }
+
+    /// Early work, with the late batches and the phase two that the real seal has given it.
+    pub(super) fn go_on(&self, track: MixTrack) -> Arc<Self> {
+        Arc::new(Self { track: Arc::new(track), ..self.clone() })
     }
 
     /// What it mixes.
@@ -55,7 +58,12 @@ impl Attempt {
 
     /// Whether every shuffle is accepted.
     pub fn is_shuffled(&self) -> bool {
-        self.all_passed(self.last_step)
+        self.all_passed(Step(self.track.steps(self.track.layout().first_batch()).end - 1))
+    }
+
+    /// Whether every batch of phase one that it has so far has been through that phase.
+    pub fn has_passed_phase_one(&self) -> bool {
+        self.passed(Step(self.track.phase_steps() - 1)) == self.track.layout().first_phase_len()
     }
 
     /// Whether its decryption has been allowed. From then on an attacker may know its outputs, even if none
@@ -75,7 +83,15 @@ impl Attempt {
     }
 
     pub(super) fn all_passed(&self, step: Step) -> bool {
-        self.passed.get(&step) == Some(&self.track.layout().batches())
+        let layout = self.track.layout();
+        let is_first_phase = step.0 < self.track.phase_steps();
+        let batches =
+            if is_first_phase { layout.first_phase_len() } else { layout.batches().into() };
+        !layout.is_early() && self.passed(step) == batches
+    }
+
+    fn passed(&self, step: Step) -> usize {
+        self.passed.get(&step).map_or(0, |&batches| batches.into())
     }
 
     /// Accepts one of its offers. Nobody can judge that any more, so it never changes again.

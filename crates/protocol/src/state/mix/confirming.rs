@@ -34,7 +34,7 @@ impl Mix {
         let mut waiting = Vec::new();
         // Only a waiting group is ever released. So under an embargo no share or output is due, and nothing
         // can be endorsed.
-        if self.is_embargoed {
+        if self.is_embargoed || self.is_early {
             return waiting;
         }
         for has_questions in [true, false] {
@@ -84,7 +84,7 @@ impl Mix {
 
     /// Draws the consequences of an accepted offer or a confirmation. A remix takes none of them back.
     pub(super) fn release_for_decryption(&mut self) {
-        let questions_are_mixed = self.questions().all(Attempt::is_shuffled);
+        let questions_are_mixed = !self.is_early && self.questions().all(Attempt::is_shuffled);
         self.questions_were_mixed |= questions_are_mixed;
         self.answers_were_published |= self.answers_are_published();
         for group in self.to_confirm() {

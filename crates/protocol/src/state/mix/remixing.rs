@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use parmix_crypto::{ServerId, Step};
+use parmix_crypto::ServerId;
 
 use super::{Attempt, Mix, MixTrack};
 use crate::{Blamed, Evidence, Held, Invalid, Loss, OfferId, Offered, Remix, Task, layout::Layout};
@@ -70,11 +70,14 @@ impl Mix {
         let loss = remix.check(&self.round)?;
         // A replaced attempt has no recorded blobs, so one set of consents serves only once.
         let lost = self.find_recorded(loss, blamed).ok_or(Invalid::NotRecorded)?;
-        let all_batches = self.batch_count() as u32;
-        let last_step = Step(self.steps() - 1);
+        // The next attempt is of all inputs, so it must wait for the real seal and its coin.
+        if self.is_early {
+            return Err(Invalid::OutOfTurn);
+        }
+        let all_batches = self.track_of_batch.len() as u32;
         let attempt = self.attempt_mut(loss.batch).ok_or(Invalid::NotRecorded)?;
         let track = attempt.track.next_attempt(all_batches).ok_or(Invalid::OutOfTurn)?;
-        let replaced = std::mem::replace(attempt, Attempt::begin(track, last_step));
+        let replaced = std::mem::replace(attempt, Attempt::begin(track));
         let servers = remix.0.iter().map(|consent| consent.server).collect();
         self.remixes.push(Arc::new(Remixed { height, lost, servers, replaced }));
         Ok(())

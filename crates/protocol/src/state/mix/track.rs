@@ -79,15 +79,36 @@ impl MixTrack {
         batch: BatchId,
     ) -> Result<&[u32], StoreError> {
         let layout = self.layout();
-        let assignment = match self.assignment.get() {
+        let inputs = self.assignment(store)?.get(layout.position(batch));
+        Ok(inputs.filter(|_| layout.is_assigned(batch)).map_or(&[], Vec::as_slice))
+    }
+
+    /// The rows of those inputs, as the store has them.
+    pub(crate) fn stored_rows(
+        &self,
+        store: &dyn InputStore,
+        batch: BatchId,
+    ) -> Result<Vec<u8>, StoreError> {
+        let layout = self.layout();
+        if !layout.is_assigned(batch) {
+            return Ok(Vec::new());
+        }
+        let (early, others) = self.assignment(store)?.split_at(layout.early_batches().len());
+        let (batches, position) = match layout.position(batch).checked_sub(early.len()) {
+            Some(position) => (others, position),
+            None => (early, layout.position(batch)),
+        };
+        store.batch(self.name(), BatchId(batch.0 - position as u32), batches, position)
+    }
+
+    fn assignment(&self, store: &dyn InputStore) -> Result<&[Vec<u32>], StoreError> {
+        Ok(match self.assignment.get() {
             Some(assignment) => assignment,
             None => {
                 let own_inputs = self.own_inputs(store)?;
                 self.assignment.get_or_init(|| self.assign(own_inputs))
             }
-        };
-        let inputs = assignment.get(layout.position(batch)).filter(|_| layout.contains(batch));
-        Ok(inputs.map_or(&[], Vec::as_slice))
+        })
     }
 
     /// The board's numbers for its inputs, in order. A track of everybody's inputs needs no such list.
@@ -149,6 +170,15 @@ impl MixTrack {
     /// The numbers and sizes of its batches.
     pub fn layout(&self) -> Layout {
         self.plan.layout
+    }
+
+    /// The steps that one of its batches goes through.
+    pub fn steps(&self, batch: BatchId) -> Range<u16> {
+        self.layout().steps(batch, self.phase_steps())
+    }
+
+    pub(super) fn phase_steps(&self) -> u16 {
+        self.round.threshold() as u16
     }
 
     /// The form of its outputs.
