@@ -213,7 +213,7 @@ impl Rehearsal {
                 sealed: view.sealed,
                 answers_served: view.answers_served,
                 unfinished,
-                costs: readings.costs(self.round.server_count(), &view.statuses),
+                costs: readings.costs(self.round.server_count(), &view.statuses, view.early_cpu_s),
                 faults: Vec::new(),
                 waited_for: view.waited_for.clone(),
                 statuses: view.statuses.clone(),
@@ -397,8 +397,7 @@ fn resolve(url: &str) -> Result<SocketAddr> {
 }
 
 fn show(status: &Status, bar: &ProgressBar) {
-    let tasks =
-        || status.batches.iter().flat_map(|batch| batch.steps.iter().chain([&batch.output]));
+    let tasks = || status.batches.iter().flat_map(|batch| batch.tasks());
     bar.set_length(tasks().count().max(1) as u64);
     bar.set_position(tasks().filter(|task| task.accepted.is_some()).count() as u64);
     bar.set_message(

@@ -35,6 +35,7 @@ pub fn cases() -> Vec<Case> {
         .chain(super::archived::forged())
         .chain(super::registered::forged())
         .chain(super::divided::forged())
+        .chain(super::early::forged())
         .collect()
 }
 

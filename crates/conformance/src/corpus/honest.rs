@@ -84,6 +84,7 @@ pub fn cases() -> Vec<Case> {
     cases.extend(super::archived::honest());
     cases.extend(super::registered::honest());
     cases.extend(super::divided::honest());
+    cases.extend(super::early::honest());
     cases
 }
 

@@ -147,6 +147,7 @@ impl SeriesFile {
             ),
             ("it must allow a round", self.most_rounds > 0),
             ("it can have no embargo", times.reveal_ms == 0),
+            ("it can have no early seal", times.early_seal_ms == 0),
             ("it can have no questions of its own", !form.has_questions()),
             ("it can follow no round or series", series.is_none() && follows.is_none()),
             ("it can have no box keys", self.template.nodes().all(|node| node.box_key.is_none())),
