@@ -17,7 +17,6 @@ class Roll:
         require(digest(data) == manifest.roll, "it is not the roll that the manifest names")
         self.issued = defaultdict(list)  # the keys of versions 1, 2, …
         self.named = defaultdict(list)  # the slots that each issuer's pseudonym has had
-        self.requests: set[tuple[int, bytes]] = set()  # each with its issuer
         self.revoked, self.on_paper = set(), set()  # halves, and slots
         self.reissues, self.marks = [0 for _ in self.issuers], [0 for _ in self.issuers]
         self.revocations = [0 for _ in self.issuers]
@@ -52,9 +51,6 @@ class Roll:
         require(member not in self.on_paper, f"member {member} votes on paper")
 
     def apply(self, change):
-        if change.request is not None:
-            require((change.issuer, change.request) not in self.requests, "another change has its request")
-            self.requests.add((change.issuer, change.request))
         if change.action == "move":
             self._apply(change._replace(action="revoke", pseudonym=None))
             self._apply(change._replace(action="issue", member=change.to, version=0))

@@ -91,13 +91,14 @@ impl Inquiry {
     /// An honest server's answer, from one state of the register.
     pub fn answer(&self, roll: &Credentials, stage: u32, height: u64) -> Findings {
         let issuer = IssuerId(self.issuer);
-        let slot = |member| SlotState {
+        let slot = |member, added_by| SlotState {
             member,
-            added_by: roll.halves(member).next().and_then(|half| half.added_by()).map(Hex16),
+            added_by,
             halves: roll.halves(member).map(HalfState::from).collect(),
         };
         let late = self.pseudonyms.map(|pseudonym| {
-            let mut slots = Vec::from_iter(roll.slots_of(IssuerId(0), pseudonym.0).map(slot));
+            let added = roll.slots_of(IssuerId(0), pseudonym.0);
+            let mut slots = Vec::from_iter(added.map(|(member, by)| slot(member, Some(Hex16(by)))));
             slots.reverse();
             slots
         });
@@ -106,7 +107,13 @@ impl Inquiry {
         });
         let done = roll.done_for(issuer, self.request.0);
         let done = done.map(|(member, version)| CarriedOut { member, version });
-        let facts = Facts { stage, done, on_roll: self.on_roll.map(slot), late, free };
+        let facts = Facts {
+            stage,
+            done,
+            on_roll: self.on_roll.map(|member| slot(member, None)),
+            late,
+            free,
+        };
         Findings { height, revocations_left: roll.revocations_left(issuer), facts }
     }
 }

@@ -68,7 +68,9 @@ impl Budget {
         let assignment = 4 * u64::from(slots(manifest)) * manifest.form.tracks().len() as u64;
         let changes = Credentials::most_bytes_per_issuer(manifest) * round.issuer_count() as u64;
         // The node's own verifier has indexes, an assignment and the changes too.
-        let growing = 2 * (indexes + assignment + changes);
+        let in_register = Credentials::most_bytes_per_issuer_in_register(manifest);
+        let growing =
+            2 * (indexes + assignment + changes) + in_register * round.issuer_count() as u64;
         // The answers are added up while the comments are mixed, and the sum is held beside its parts. The last result
         // is added up beside the first, but no job runs then.
         let rankings = Tally::most_ranking_bytes(manifest);

@@ -125,17 +125,7 @@ fn one_issuer() -> Vec<Case> {
         case("late-member-never-added", "not have yet", &[ballot(14, 1)]),
         case("reissue-after-the-ballot", "already submitted", &[ballot(11, 0), reissue.clone()]),
         case("revocation-after-the-ballot", "already submitted", &[ballot(11, 0), revoke.clone()]),
-        case("change-replayed", "this request", &[reissue.clone(), reissue.clone()]),
-        case(
-            "change-replayed-for-another-request",
-            "replaced",
-            &[reissue.clone(), p.stamped(&reissue, 1)],
-        ),
-        case(
-            "request-used-twice",
-            "this request",
-            &[p.stamped(&reissue, 1), p.stamped(&p.issue(12, 0, 0), 1)],
-        ),
+        case("change-replayed", "replaced", &[reissue.clone(), reissue.clone()]),
         case("reissue-without-a-stamp", "refused", &[p.restamped(&reissue, None)]),
         case("revocation-without-a-stamp", "refused", &[p.restamped(&revoke, None)]),
         case("ballot-from-before-a-move", "revoked", &[moved.clone(), ballot(11, 0)]),

@@ -1,7 +1,9 @@
 //! Changes to the roll. The corpus has a forged record for each rule; these pin what a node may promise.
 
 use parmix_conformance::{Plan, Play};
-use parmix_protocol::{Entry, Invalid, Reason, SignedChange, State, Submission};
+use parmix_protocol::{
+    Credentials, Entry, Invalid, Place, Reason, SignedChange, Stamp, State, Submission,
+};
 use proptest::{collection::vec, prelude::*};
 
 use crate::small;
@@ -32,7 +34,6 @@ fn a_refusal_stays_true_in_whatever_order_ballots_and_changes_come() {
             p.issue(member, b % 2, a),
             p.revoke(member, a % 2, b),
             p.move_to((member, b), 15, a % 2, member, (member == 14).into()),
-            p.stamped(&p.issue(member, a % 2, b), b % 2),
         ]);
     }
     let entries = Vec::from_iter(
@@ -94,7 +95,7 @@ fn each_issuer_may_revoke_as_many_as_it_may_reissue_and_no_more() {
     play.open().post((0..3).map(|version| p.issue(11, 0, version)));
     play.post((0..3).map(|member| p.revoke(member, 0, 0)));
     assert_eq!(play.judge(p.revoke(3, 0, 0)), Err(Reason::TooManyRevocations.into()));
-    assert_eq!(play.judge(p.stamped(&p.revoke(2, 0, 0), 1)), Err(Reason::Revoked.into()));
+    assert_eq!(play.judge(p.revoke(2, 0, 0)), Err(Reason::Revoked.into()));
     for entry in [p.revoke(3, 1, 0), p.issue(14, 0, 0)] {
         assert_eq!(play.judge(entry), Ok(()));
     }
@@ -118,4 +119,50 @@ fn one_issuer_cannot_use_up_the_reissues_of_the_other() {
     for entry in [p.issue(11, 1, 0), p.issue(14, 0, 0), p.revoke(11, 0, 3)] {
         assert_eq!(play.judge(entry), Ok(()));
     }
+}
+
+#[test]
+fn a_register_takes_one_change_for_a_request_and_only_in_its_stage() {
+    let p = Play::new(Plan::TWO_ISSUERS).parties;
+    let mut roll =
+        Credentials::of_register(p.round.manifest().members, &p.round.manifest().issuing);
+    let reissue = |member, issuer, stage| {
+        let stamp = Some(Stamp { stage, request: [1; 16] });
+        SignedChange::parse(&p.restamped(&p.issue(member, issuer, 0), stamp)).unwrap()
+    };
+    let verdicts = [1, 2, 3].map(|stage| roll.allows_at(2, &reissue(11, 0, stage).body));
+    assert_eq!(verdicts, [Err(Reason::OtherStage.into()), Ok(()), Err(Invalid::Early)]);
+    roll.apply(&reissue(11, 0, 2), Place { height: 1, index: 0 });
+    for stage in [2, 4] {
+        assert_eq!(
+            roll.allows_at(stage, &reissue(12, 0, stage).body),
+            Err(Reason::RequestUsed.into())
+        );
+    }
+    assert_eq!(
+        roll.allows_at(2, &reissue(12, 1, 2).body),
+        Ok(()),
+        "each issuer has its own requests"
+    );
+}
+
+#[test]
+fn the_first_free_late_slot_is_found_in_whatever_order_slots_are_taken() {
+    let p = Play::new(Plan::TWO_ISSUERS).parties;
+    let mut issuing = p.round.manifest().issuing.clone();
+    issuing.late_members = 12;
+    proptest!(ProptestConfig::with_cases(40), |(order in vec((14..26u32, 0..2u8), 0..30))| {
+        let (mut roll, mut taken) = (Credentials::of_register(14, &issuing), Vec::new());
+        for (slot, issuer) in order {
+            let change = SignedChange::parse(&p.issue(slot, issuer, 0)).unwrap();
+            if roll.allows(&change.body).is_ok() {
+                roll.apply(&change, Place { height: 1, index: 0 });
+                taken.push(slot);
+            }
+            for from in 12..28 {
+                let wanted = (from.max(14)..26).find(|slot| !taken.contains(slot));
+                prop_assert_eq!(roll.first_free(from..30).map(|slot| slot.0), wanted);
+            }
+        }
+    });
 }

@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use parmix_crypto::{Digest, MemberId, sign::VerifyingKey};
+use parmix_crypto::{MemberId, sign::VerifyingKey};
 use rpds::{HashTrieMapSync, ListSync, RedBlackTreeMapSync};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ use crate::{
 /// So many neighbouring slots share an entry of the map. An entry for each would take five times the memory.
 const SLOTS_PER_GROUP: u32 = 64;
 
+type Requests = RedBlackTreeMapSync<(IssuerId, RequestId), (MemberId, u8)>;
+
 /// The changes on the board. The map is persistent, so that a draft or a snapshot copies only the groups that it alters.
 #[derive(Clone)]
 pub struct Credentials {
@@ -34,13 +36,15 @@ pub struct Credentials {
     most_marks: u32,
     /// In version 3 no change has a stamp, a pseudonym or a stub.
     is_version_3: bool,
-    /// The late slots that each issuer has given each pseudonym, the latest first.
-    pseudonyms: HashTrieMapSync<(IssuerId, Pseudonym), ListSync<MemberId>>,
-    /// The slot and the version that each request's change names. For a move, those of its addition.
-    requests: RedBlackTreeMapSync<(IssuerId, RequestId), (MemberId, u8)>,
+    /// The late slots that each issuer has given each pseudonym, the latest first, each with its request.
+    pseudonyms: HashTrieMapSync<(IssuerId, Pseudonym), ListSync<(MemberId, RequestId)>>,
+    /// The slot and the version that each request's change names. For a move, those of its addition. Only a
+    /// register keeps this, since no result depends on it.
+    requests: Option<Requests>,
+    register_changes: usize,
     /// The late slots to which some issuer has given a key, as runs: the end of each by its start.
     taken: RedBlackTreeMapSync<u32, u32>,
-    marks: HashTrieMapSync<MemberId, Applied>,
+    marks: HashTrieMapSync<MemberId, (Applied, Option<Stub>)>,
     /// Each group is sorted by slot and issuer, and then in the board's order.
     groups: HashTrieMapSync<u32, Vec<Applied>>,
     reissued: [u32; MAX_ISSUERS],
@@ -55,16 +59,24 @@ pub struct Credentials {
 /// A change that is on the board, or one [part](Change::parts) of a move.
 #[derive(Clone)]
 struct Applied {
-    change: Change,
-    digest: Digest,
+    member: MemberId,
+    issuer: IssuerId,
+    /// A revocation or a mark has none.
+    key: Option<VerifyingKey>,
+    fingerprint: [u8; 16],
     at: Place,
+}
+
+/// Tells a change from others of its half. A collision would only get its own issuer a receipt that does not fit.
+fn fingerprint(change: &SignedChange) -> [u8; 16] {
+    change.digest().0.first_chunk().copied().unwrap_or_default()
 }
 
 /// One issuer's part of a slot, as its changes have left it. Only the last of them can revoke.
 #[derive(Clone, Copy)]
 pub struct Half<'a> {
     changes: &'a [Applied],
-    mark: Option<&'a Applied>,
+    mark: Option<&'a (Applied, Option<Stub>)>,
 }
 
 /// How much the issuers changed the roll.
@@ -100,7 +112,7 @@ impl Half<'_> {
 
     /// Whether its issuer has revoked it.
     pub fn is_revoked(self) -> bool {
-        self.changes.last().is_some_and(|last| last.change.action == Action::Revoke)
+        self.changes.last().is_some_and(|last| last.key.is_none())
     }
 
     /// Whether its issuer has marked the slot as voting on paper.
@@ -110,24 +122,18 @@ impl Half<'_> {
 
     /// The stub that its mark names.
     pub fn stub(self) -> Option<Stub> {
-        if let Action::Mark(stub) = self.mark?.change.action { Some(stub) } else { None }
-    }
-
-    /// The request by which its issuer added it, if it is a late slot's.
-    pub fn added_by(self) -> Option<RequestId> {
-        let first = self.changes.first()?.change;
-        first.stamp.filter(|_| matches!(first.action, Action::Add { .. })).map(|it| it.request)
+        self.mark?.1
     }
 
     /// The key of a version above 0, if the half has reached it. That of version 0 is on the roll.
     pub(crate) fn key(self, version: u8) -> Option<VerifyingKey> {
-        self.changes.get(usize::from(version).checked_sub(1)?)?.change.action.key()
+        self.changes.get(usize::from(version).checked_sub(1)?)?.key
     }
 }
 
 /// Where the changes of one half are in its group.
 fn positions(group: &[Applied], member: MemberId, issuer: IssuerId) -> Range<usize> {
-    let half_of = |applied: &Applied| (applied.change.member.0, applied.change.issuer.0);
+    let half_of = |applied: &Applied| (applied.member.0, applied.issuer.0);
     let half = (member.0, issuer.0);
     group.partition_point(|it| half_of(it) < half)..group.partition_point(|it| half_of(it) <= half)
 }
@@ -136,7 +142,7 @@ impl Credentials {
     pub(super) fn new(round: &Round) -> Self {
         let Manifest { version, members, issuing, .. } = round.manifest();
         let roll = Self::of_register(*members, issuing);
-        Self { is_version_3: *version < 4, most_marks: issuing.paper, ..roll }
+        Self { is_version_3: *version < 4, most_marks: issuing.paper, requests: None, ..roll }
     }
 
     /// A register's roll of so many `members`, before any change.
@@ -150,7 +156,8 @@ impl Credentials {
             most_marks: 0,
             is_version_3: false,
             pseudonyms: HashTrieMapSync::new_sync(),
-            requests: RedBlackTreeMapSync::new_sync(),
+            requests: Some(Requests::new_sync()),
+            register_changes: 0,
             taken: RedBlackTreeMapSync::new_sync(),
             marks: HashTrieMapSync::new_sync(),
             groups: HashTrieMapSync::new_sync(),
@@ -164,19 +171,30 @@ impl Credentials {
         }
     }
 
-    /// The most memory that one issuer's changes can take.
+    /// The most memory that one issuer's changes can take in a round.
     pub fn most_bytes_per_issuer(manifest: &Manifest) -> u64 {
+        Self::most_bytes(manifest, 0)
+    }
+
+    /// The same in that round's register.
+    pub fn most_bytes_per_issuer_in_register(manifest: &Manifest) -> u64 {
+        const REQUEST_BYTES: u64 = 96;
+        Self::most_bytes(manifest, REQUEST_BYTES)
+    }
+
+    fn most_bytes(manifest: &Manifest, index_bytes: u64) -> u64 {
         // What the map and the allocator add, with some slack.
         const GROUP_BYTES: u64 = 192;
-        const ADDITION_BYTES: u64 = 384;
-        const INDEX_BYTES: u64 = 112;
+        const ADDITION_BYTES: u64 = 288;
+        const MARK_BYTES: u64 = 128;
         let issuing = &manifest.issuing;
         let slots = u64::from(manifest.members) + u64::from(issuing.late_members);
         let reissues = u64::from(issuing.reissues).min(slots * u64::from(MAX_VERSION));
         let voided = (u64::from(manifest.most_revocations()) + u64::from(issuing.paper)).min(slots);
         let changes = reissues + voided + u64::from(issuing.late_members);
         let groups = slots.div_ceil(SLOTS_PER_GROUP.into()).min(changes);
-        changes * (size_of::<Applied>() as u64 + INDEX_BYTES)
+        changes * (size_of::<Applied>() as u64 + index_bytes)
+            + u64::from(issuing.paper).min(slots) * MARK_BYTES
             + groups * GROUP_BYTES
             + u64::from(issuing.late_members) * ADDITION_BYTES
     }
@@ -187,7 +205,7 @@ impl Credentials {
         let mark = self.marks.get(&member);
         (0..self.issuers as u8).map(IssuerId).map(move |issuer| Half {
             changes: group.get(positions(group, member, issuer)).unwrap_or_default(),
-            mark: mark.filter(|mark| mark.change.issuer == issuer),
+            mark: mark.filter(|(mark, _)| mark.issuer == issuer),
         })
     }
 
@@ -196,22 +214,25 @@ impl Credentials {
         let Change { member, issuer, version, action, .. } = change.body;
         let half = self.halves(member).nth(issuer.index())?;
         // Each change names the version that those before it have made.
-        let applied =
-            if action.is_mark() { half.mark } else { half.changes.get(usize::from(version)) }?;
-        (applied.digest == change.digest()).then_some(applied.at)
+        let applied = if action.is_mark() {
+            half.mark.map(|(mark, _)| mark)
+        } else {
+            half.changes.get(usize::from(version))
+        }?;
+        (applied.fingerprint == fingerprint(change)).then_some(applied.at)
     }
 
     /// If a change has carried out this request: the slot that it changed last, and the version that it found there.
     pub fn done_for(&self, issuer: IssuerId, request: RequestId) -> Option<(MemberId, u8)> {
-        self.requests.get(&(issuer, request)).copied()
+        self.requests.as_ref()?.get(&(issuer, request)).copied()
     }
 
-    /// The late slots that an issuer has given one person, the latest first.
+    /// The late slots that an issuer has given one person, the latest first, each with its request.
     pub fn slots_of(
         &self,
         issuer: IssuerId,
         pseudonym: Pseudonym,
-    ) -> impl Iterator<Item = MemberId> {
+    ) -> impl Iterator<Item = (MemberId, RequestId)> {
         self.pseudonyms.get(&(issuer, pseudonym)).into_iter().flatten().copied()
     }
 
@@ -230,7 +251,7 @@ impl Credentials {
 
     /// How many of the register's changes this holds.
     pub fn register_changes(&self) -> usize {
-        self.requests.size()
+        self.register_changes
     }
 
     /// The counts for the result, if there has been a change.
@@ -254,11 +275,9 @@ impl Credentials {
         for range in ranges {
             electorate.entitled += range.end.min(self.members).saturating_sub(range.start);
         }
-        let slots = self
-            .groups
-            .values()
-            .flat_map(|group| group.chunk_by(|a, b| a.change.member == b.change.member));
-        for member in slots.filter_map(|changes| Some(changes.first()?.change.member)) {
+        let slots =
+            self.groups.values().flat_map(|group| group.chunk_by(|a, b| a.member == b.member));
+        for member in slots.filter_map(|changes| Some(changes.first()?.member)) {
             if !is_in(member) {
                 continue;
             }
@@ -307,19 +326,21 @@ impl Credentials {
     /// Succeeds if a register at `stage` can take a change. Each of its pending rounds must allow the change too.
     pub fn allows_at(&self, stage: u32, change: &Change) -> Result<(), Invalid> {
         let stamp = change.stamp.ok_or(Reason::Malformed)?;
-        self.is_new(change)?;
+        if self.done_for(change.issuer, stamp.request).is_some() {
+            return Err(Reason::RequestUsed.into());
+        }
         stamp.fits(stage)?;
         self.allows(change)
     }
 
-    /// Succeeds if a change fits its slots, and its issuer's allowance. A round ignores the stage.
+    /// Succeeds if a change fits its slots, and its issuer's allowance. A round ignores the stamp.
     pub fn allows(&self, change: &Change) -> Result<(), Invalid> {
-        self.is_new(change)?;
+        self.check_form(change)?;
         change.parts().try_for_each(|part| self.allows_part(&part, change.member))
     }
 
-    /// Succeeds if a change has a form that this version knows, and its request is unused.
-    fn is_new(&self, change: &Change) -> Result<(), Reason> {
+    /// Succeeds if a change has a form that this version knows.
+    fn check_form(&self, change: &Change) -> Result<(), Reason> {
         let has_stamp = change.stamp.is_some();
         let is_for_register = has_stamp && !self.is_version_3;
         let is_of_version_3 = !has_stamp && self.is_version_3;
@@ -333,14 +354,7 @@ impl Credentials {
             Action::Add { .. } => is_for_register && change.is_addition(self.members),
             Action::Move { to, .. } => is_for_register && to.0 >= self.members,
         };
-        if !is_well_formed {
-            Err(Reason::Malformed)
-        } else if change.stamp.is_some_and(|it| self.done_for(change.issuer, it.request).is_some())
-        {
-            Err(Reason::RequestUsed)
-        } else {
-            Ok(())
-        }
+        if is_well_formed { Ok(()) } else { Err(Reason::Malformed) }
     }
 
     /// The table of spec 3.15, for one part of a change to the slot `first`.
@@ -396,7 +410,7 @@ impl Credentials {
     ) -> Result<(), Invalid> {
         let slots = self.pseudonyms.get(&(issuer, pseudonym));
         let count = slots.map_or(0, |slots| slots.len() as u32);
-        let last = slots.and_then(|slots| slots.first().copied()).filter(|&slot| slot != leaving);
+        let last = slots.and_then(|slots| Some(slots.first()?.0)).filter(|&slot| slot != leaving);
         let is_revoked = |slot| self.halves(slot).nth(issuer.index()).is_some_and(Half::is_revoked);
         if earlier < count {
             Err(Reason::PseudonymUsed.into())
@@ -410,17 +424,20 @@ impl Credentials {
 
     /// Applies a change that [`Credentials::allows`].
     pub fn apply(&mut self, change: &SignedChange, at: Place) {
-        let digest = change.digest();
+        let fingerprint = fingerprint(change);
+        self.register_changes += usize::from(change.body.stamp.is_some());
         for part in change.body.parts() {
-            self.store(Applied { change: part, digest, at });
+            self.store(&part, fingerprint, at);
             self.count(&part);
         }
     }
 
-    fn store(&mut self, applied: Applied) {
-        let Change { stamp, member, issuer, version, action } = applied.change;
+    fn store(&mut self, part: &Change, fingerprint: [u8; 16], at: Place) {
+        let &Change { stamp, member, issuer, version, action } = part;
+        let applied = Applied { member, issuer, key: action.key(), fingerprint, at };
         if action.is_mark() {
-            return self.marks.insert_mut(member, applied);
+            let stub = if let Action::Mark(stub) = action { Some(stub) } else { None };
+            return self.marks.insert_mut(member, (applied, stub));
         }
         let number = member.0 / SLOTS_PER_GROUP;
         if !self.groups.contains_key(&number) {
@@ -431,12 +448,14 @@ impl Credentials {
             group.reserve_exact(1);
             group.insert(positions(group, member, issuer).end, applied);
         }
-        if let Some(stamp) = stamp {
-            self.requests.insert_mut((issuer, stamp.request), (member, version));
+        let Some(stamp) = stamp else { return };
+        if let Some(requests) = &mut self.requests {
+            requests.insert_mut((issuer, stamp.request), (member, version));
         }
         if let Action::Add { pseudonym, .. } = action {
             let slots = self.pseudonyms.get(&(issuer, pseudonym)).cloned().unwrap_or_default();
-            self.pseudonyms.insert_mut((issuer, pseudonym), slots.push_front(member));
+            self.pseudonyms
+                .insert_mut((issuer, pseudonym), slots.push_front((member, stamp.request)));
             self.take(member.0);
         }
     }

@@ -399,12 +399,25 @@ impl Model {
     pub fn check_turnout(&self, round: RoundId) {
         for person in self.people.values() {
             let seats = person.history.last().unwrap();
-            assert_eq!(
-                person.votes.contains_key(&round),
-                voting(seats).is_some(),
-                "the last vote of {seats:?}"
-            );
+            let seat = seats.iter().position(|seat| Some(seat.slot) == voting(seats));
+            // An issuer that has revoked its half owes no code, and its last one may never have been handed over.
+            let can_vote = seat.is_some_and(|at| {
+                let mut grants = seats[at].grants.iter().enumerate();
+                grants.all(|(issuer, grant)| {
+                    *grant != Grant::Revoked || person.has_last_code(at, issuer)
+                })
+            });
+            assert_eq!(person.votes.contains_key(&round), can_vote, "the last vote of {seats:?}");
         }
+    }
+}
+
+impl Person {
+    fn has_last_code(&self, seat: usize, issuer: usize) -> bool {
+        let mut grants =
+            self.history.iter().filter_map(|seats| seats.get(seat)?.grants.get(issuer));
+        let last = grants.rfind(|grant| matches!(grant, Grant::Given(_)));
+        self.codes.iter().any(|(request, _)| last == Some(&Grant::Given(request.clone())))
     }
 }
 
