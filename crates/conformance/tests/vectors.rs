@@ -440,3 +440,71 @@ fn a_round() {
         }),
     );
 }
+
+#[test]
+fn vectors_of_registers() {
+    use parmix_conformance::{Home, TIMES, WINDOW_MS};
+    use parmix_protocol::{
+        SignedChange,
+        chain::{self, Block},
+        register::{Act, Call, Fact, RegisterState, Wording, propose_series},
+    };
+
+    let mut play = Play::new(Plan { home: Home::Series, servers: 4, tolerate: 1, ..Plan::SMALL });
+    let (parties, round) = (play.open().parties.clone(), play.round().id());
+    let (register, series) = (parties.register.clone().unwrap(), parties.series.clone().unwrap());
+    let (id, server, manifest) = (series.id(), ServerId(1), parties.round.manifest());
+
+    let (change, mut state) = (parties.issue(3, 0, 0), RegisterState::new(register.clone()));
+    let section = Block::new(1, state.tip(), TIMES.open_ms, vec![change.clone()]);
+    state.apply(&section).unwrap();
+    assert_eq!(state.handover().changes, [SignedChange::parse(&change).unwrap()]);
+    let entries = chain::join([(register.id().0, &section)]);
+    let block = Block::new(1, register.committee().genesis(), TIMES.open_ms, entries);
+
+    let wording = Wording {
+        title: manifest.title.clone(),
+        description: None,
+        questions: manifest.form.questions.clone(),
+    };
+    let (digest, nonce) = (state.handover_digest(), register.file().successor_nonce());
+    let (organiser, chair, node) =
+        (Parties::organiser_key(), Parties::chair_key(), Parties::node_key(server.into()));
+    let mut acts = propose_series(&series, &organiser);
+    acts.extend(
+        [
+            (Act::Approve { id, server }, &node),
+            (Act::Withdraw { id }, &organiser),
+            (
+                Act::Prekeys {
+                    server,
+                    calls: 2,
+                    serial: 3,
+                    keys: vec![Parties::secret(server).box_key()],
+                },
+                &node,
+            ),
+            (Act::Call(Call::new(id, 1, TIMES.open_ms, TIMES.close_ms, &wording)), &chair),
+            (Act::EndSeries { id, server }, &node),
+            (Act::Handover { server, digest, nonce }, &node),
+            (Act::Close { round, close_ms: TIMES.open_ms + WINDOW_MS }, &chair),
+        ]
+        .map(|(act, key)| act.sign(register.id(), key)),
+    );
+    acts.push(Fact::Sealed.about(round));
+
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    pin(
+        "registers.json",
+        json!({
+            "register_file": text(register.file().to_bytes()), "register": register.id(),
+            "series_file": text(series.file().to_bytes()), "series": id,
+            "manifest": text(manifest.to_bytes()), "round": round,
+            "acts": Vec::from_iter(acts.iter().map(|act| hex(act.to_entry()))),
+            "opening_receipt": hex(play.receipt(&Entry::opening(1)).to_bytes()),
+            "block": hex(borsh::to_vec(&block).unwrap()),
+            "handover": hex(borsh::to_vec(&state.handover()).unwrap()),
+            "handover_digest": digest, "successor_nonce": nonce,
+        }),
+    );
+}

@@ -76,9 +76,11 @@ impl RegisterCore {
     fn draft_sections(&self, mut tip: Tip, clock_ms: u64) -> Option<Vec<(Digest, Block)>> {
         let parent = tip.state.tip();
         let mut own = self.draft_own(&mut tip, clock_ms);
-        let (rounds, mut sections) = (live_rounds(&tip.state), Vec::new());
+        let (mut rounds, mut sections) = (live_rounds(&tip.state), Vec::new());
         let mut busy = rounds.clone();
         busy.retain(|&id| tip.work_of(id, clock_ms).is_waiting());
+        // Sealed rounds may linger in any number, and an idle one must take no room.
+        rounds.retain(|&id| busy.contains(&id) || is_pending(&tip.state, id));
         let mut copies = tip.copies(&own, clock_ms);
         let taken = MARKER_BYTES + room_for(&own.entries) + room_for(copies.values().flatten());
         let mut room = MAX_BLOCK_BYTES.saturating_sub(taken + rounds.len() * SECTION_BYTES);
