@@ -5,6 +5,7 @@
 mod following;
 mod nodes;
 mod opening;
+mod registers;
 mod remixes;
 mod status;
 
