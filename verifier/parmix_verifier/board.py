@@ -9,6 +9,7 @@ from .errors import Refused, require
 from .hashing import chain, chain_to_link, tagged
 
 WHOLE_MAGIC, SHORT_MAGIC = b"parmix v3 board\n", b"parmix v3 short\n"
+ANCHORED = 2**64 - 1
 MAX_ENTRIES, MAX_ENTRY_BYTES, MAX_BODY_BYTES = 16_384, 262_144, 1_048_576
 
 
@@ -16,6 +17,7 @@ MAX_ENTRIES, MAX_ENTRY_BYTES, MAX_BODY_BYTES = 16_384, 262_144, 1_048_576
 class Committee:
     round: bytes
     keys: list
+    register: bytes | None = None  # on whose board the round is a chain of sections (5.2)
 
     @property
     def quorum(self):
@@ -23,10 +25,11 @@ class Committee:
 
     @property
     def genesis(self):
-        return tagged("parmix v3 genesis", self.round)
+        return tagged("parmix v4 chain" if self.register else "parmix v3 genesis", self.round)
 
     def message(self, view, parent_view, name):
-        return b"\x38parmix v3 board" + self.round + b"_FINALIZE\x00" + _varint(view) + _varint(parent_view) + name
+        board = self.register or self.round
+        return b"\x38parmix v3 board" + board + b"_FINALIZE\x00" + _varint(view) + _varint(parent_view) + name
 
 
 def _varint(x):
@@ -86,10 +89,10 @@ def _root_by_path(entry, index, count, path):
 
 class Header:
     def __init__(self, reader):
-        data = reader.take(92)
+        data = self.data = reader.take(92)
         self.name = tagged("parmix v3 header", data)
         fields = Reader(data)
-        self.height, _view, self.parent = fields.u64(), fields.u64(), fields.digest()
+        self.height, self.view, self.parent = fields.u64(), fields.u64(), fields.digest()
         self.time_ms, self.count, self.root = fields.u64(), fields.u32(), fields.digest()
 
     def follows(self, height, name):
@@ -118,12 +121,31 @@ class Block:
         reader.finish()
 
 
-def check_finality(committee, header, reader):
-    """Reads a finality, which must prove `header`."""
+def _last_descendant(header: Header, reader: Reader) -> Header:
     for descendant in reader.list(lambda: Header(reader)):
         require(descendant.follows(header.height, header.name), "the headers of the finality proof are not a chain")
         header = descendant
-    message = committee.message(reader.u64(), reader.u64(), header.name)
+    return header
+
+
+def _holder_of(entry: bytes, reader: Reader) -> Header:
+    """Reads a header, and a path from `entry` to its root."""
+    header, index, path = Header(reader), reader.u32(), reader.list(reader.digest)
+    require(_root_by_path(entry, index, header.count, path) == header.root, "the path does not lead to the root")
+    return header
+
+
+def check_finality(committee, header, reader):
+    """Reads a finality, which must prove `header`."""
+    header = _last_descendant(header, reader)
+    if committee.register:
+        require(reader.u64() == ANCHORED, "the finality of a section has no anchor")
+        block = _holder_of(b"\x09" + committee.round + header.data, reader)
+        require(header.view == block.height, "the section names another block")
+        header = _last_descendant(block, reader)
+    view = reader.u64()
+    require(committee.register or view != ANCHORED, "the finality of a block has an anchor")
+    message = committee.message(view, reader.u64(), header.name)
     votes = reader.list(lambda: (reader.u16(), reader.take(64)))
     nodes = [node for node, _ in votes]
     require(nodes == sorted(set(nodes)), "the certificate's nodes are not strictly ascending")
@@ -136,9 +158,7 @@ def check_finality(committee, header, reader):
 
 def check_inclusion(committee, entry, inclusion):
     reader = Reader(inclusion)
-    header, index, path = Header(reader), reader.u32(), reader.list(reader.digest)
-    require(_root_by_path(entry, index, header.count, path) == header.root, "the path does not lead to the root")
-    check_finality(committee, header, reader)
+    check_finality(committee, _holder_of(entry, reader), reader)
     reader.finish()
 
 

@@ -10,6 +10,8 @@ from .entries import (
     is_submission,
     member_of,
     read_change,
+    read_close,
+    read_opening,
     read_statement,
     receipted,
     submission_failure,
@@ -19,6 +21,7 @@ from .folder import Folder
 from .hashing import tagged
 from .manifest import Manifest, other_version, parse_json
 from .offers import Offers
+from .register import check_register, check_series
 from .result import check_agrees, result_of
 from .roll import Roll
 from .state import State
@@ -43,6 +46,12 @@ def verify(path, round_id, progress):
             raise OtherVersion(version)
         manifest = Manifest(data)
         require(round_id in (None, manifest.round), f"it is of another round, {manifest.round.hex()}")
+    papers = set()
+    for field, check in ("register", check_register), ("series", check_series):
+        if field in manifest.fields:
+            papers.add(name := f"{field}.json")
+            with checking("manifest", name):
+                check(manifest, folder.read(name))
     with checking("roll", "roll.bin"):
         roll = Roll(manifest, folder.read("roll.bin"))
     with checking("board", "board.log"):
@@ -58,7 +67,7 @@ def verify(path, round_id, progress):
     accused = [standing for mix in recorded for standing in mix.accused(outcome.blamed)]
     accused.sort(key=lambda standing: standing.author)
     blobs = [blob for standing in accepted + accused for blob in standing.offer.blobs]
-    folder.check_holds_exactly(blobs)
+    folder.check_holds_exactly(blobs, papers)
     progress("Hashing blobs")
     for blob in blobs:
         folder.blob(blob)
@@ -115,6 +124,12 @@ def _replay(state):
             elif is_change(entry):
                 with checking("entry", f"{place}, a change"):
                     state.change(read_change(state.manifest, entry))
+            elif entry[:1] == b"\x0b":
+                with checking("entry", f"{place}, an opening"):
+                    state.open(read_opening(entry))
+            elif entry[:1] == b"\x07":
+                with checking("entry", f"{place}, a close"):
+                    state.bring_forward(read_close(state.manifest, entry))
             else:
                 _replay_statement(state, entry, place)
     outcome, subject = (state.answers, "the answers' record") if state.log.p else (state.ending, "the round")

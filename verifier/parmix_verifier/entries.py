@@ -9,6 +9,7 @@ from .encoding import Reader, integer, pieces, u16, u32, u64
 from .errors import require
 from .hashing import chain, chain_to_link, tagged
 from .logarithms import encryption_failure
+from .manifest import Manifest
 from .roll import LAST_VERSION
 
 
@@ -103,6 +104,23 @@ def read_change(manifest, entry):
     message = tagged(tag, scope + entry[1:-64])
     require(signatures.is_valid(manifest.issuers[issuer], message, signature), "the issuer's signature is false")
     return Change(member, issuer, version, "issue" if action == "add" else action, key, pseudonym, earlier, to, request)
+
+
+def read_opening(entry: bytes) -> int:
+    """The stage that an opening begins (5.4)."""
+    require(len(entry) == 5, "it is malformed")
+    return int.from_bytes(entry[1:], "little")
+
+
+def read_close(manifest: Manifest, entry: bytes) -> int:
+    """The time of an authentic `Close` (5.5), which is the only act in a round's chain."""
+    require(len(entry) == 106 and entry[1] == 8, "it is malformed")
+    require(manifest.register is not None and manifest.series, "the round has no chair")
+    message = tagged("parmix v4 act", bytes.fromhex(manifest.fields["register"]) + entry[:-64])
+    chair = bytes.fromhex(manifest.series["chair"])
+    require(signatures.is_valid(chair, message, entry[-64:]), "the chair's signature is false")
+    require(entry[2:34] == manifest.round, "it is of another round")
+    return int.from_bytes(entry[34:42], "little")
 
 
 def receipted(manifest, receipt):

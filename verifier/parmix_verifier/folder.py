@@ -39,8 +39,8 @@ class Folder:
             raise Flaw("files", f"{name} does not have the digest that is its name")
         return data
 
-    def check_holds_exactly(self, blobs):
-        found, wanted = set(self.names), FILES | {f"blobs/{blob.digest.hex()}" for blob in blobs}
+    def check_holds_exactly(self, blobs, papers):
+        found, wanted = set(self.names), FILES | papers | {f"blobs/{blob.digest.hex()}" for blob in blobs}
         if (self.path / "blobs").is_dir():
             found = found - {"blobs"} | {f"blobs/{name}" for name in os.listdir(self.path / "blobs")}
         if extra := found - wanted:

@@ -3,7 +3,7 @@
 import json
 import re
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from .ballots import RoundForm
 from .board import Committee
@@ -96,6 +96,9 @@ def _shape(languages):
         "description": _Optional(prose),
         "help": _Optional(prose),
         "nonce": _hex,
+        **dict.fromkeys(["register", "line"], _Optional(_hex)),
+        "series": _Optional({"id": _hex, "number": u32, "chair": _hex, "least_window_ms": u64, "notice_ms": u64}),
+        "follows": _Optional(_hex),
         "tolerate": u16,
         "servers": [_node(_hex)],
         "witnesses": [_node(_among(None))],
@@ -161,19 +164,63 @@ def _parse_manifest(data):
     m = parse_json(data)
     require(type(m) is dict, "it is not an object")
     require(m.get("version") in VERSIONS, "its version is neither 3 nor 4")
-    shape = _shape(m.get("languages"))
-    require(_has_fields(m, shape), "it does not have the fields of a manifest, in order")
+    _check_file("a manifest", m, _shape(m.get("languages")), data)
+    return m
+
+
+def parse_register(data: bytes) -> dict[str, Any]:
+    like, u32, u64 = _shape(None), _unsigned(32), _unsigned(64)
+    shape = {
+        "version": u32,
+        "name": is_text,
+        **{field: like[field] for field in ("nonce", "tolerate")},
+        **dict.fromkeys(["servers", "witnesses"], like["witnesses"]),
+        **{field: like[field] for field in ("members", "roll", "issuing")},
+        "constituencies": _optional_unless_empty([{"members": u32, "late_members": u32}]),
+        "organiser": _hex,
+        **dict.fromkeys(["begin_by_ms", "ends_ms"], u64),
+        "previous": _Optional(dict.fromkeys(["register", "first", "handover"], _hex)),
+    }
+    register: dict[str, Any] = parse_json(data)
+    _check_file("a register", register, shape, data)
+    return register
+
+
+def parse_series(data: bytes) -> dict[str, Any]:
+    def is_template(value: Any) -> bool:
+        like = _shape(value.get("languages") if type(value) is dict else None)
+        return bool(_fits(value, {**like, "servers": like["witnesses"]}))
+
+    shape = {
+        "version": _unsigned(32),
+        "chair": _hex,
+        "hours": [[_unsigned(64)]],
+        **dict.fromkeys(["least_window_ms", "notice_ms", "announce_ms"], _unsigned(64)),
+        "width": _unsigned(16),
+        "most_rounds": _unsigned(32),
+        "template": is_template,
+    }
+    series: dict[str, Any] = parse_json(data)
+    _check_file("a series", series, shape, data)
+    return series
+
+
+def one_form(value: object) -> bytes:
+    return (json.dumps(value, indent=2, ensure_ascii=False) + "\n").encode()
+
+
+def _check_file(kind: str, m: Any, shape: dict[str, Any], data: bytes) -> None:
+    require(_has_fields(m, shape), f"it does not have the fields of {kind}, in order")
     for field, value in m.items():
         require(_fits(value, shape[field]), f"`{field}` does not have its type")
-    require((json.dumps(m, indent=2, ensure_ascii=False) + "\n").encode() == data, "it is not in its one form")
-    return m
+    require(one_form(m) == data, "it is not in its one form")
 
 
 class Manifest:
     """A valid manifest."""
 
-    def __init__(self, data):
-        m = _parse_manifest(data)
+    def __init__(self, data: bytes) -> None:
+        m = self.fields = _parse_manifest(data)
         self.version, self.round = m["version"], tagged("parmix v3 manifest", data)
         self.line = bytes.fromhex(m.get("line", m.get("register", self.round.hex())))  # what changes name
         self.servers, self.tolerate = len(m["servers"]), m["tolerate"]
@@ -190,8 +237,14 @@ class Manifest:
         keys = [bytes.fromhex(node["key"]) for node in m["servers"] + m["witnesses"]]
         box_keys = [bytes.fromhex(node["box_key"]) for node in m["servers"]]
         self.issuers = [bytes.fromhex(issuer["key"]) for issuer in issuing["issuers"]]
-        self.committee = Committee(self.round, keys)
+        self.register, self.series = bytes.fromhex(m["register"]) if "register" in m else None, m.get("series")
+        self.close = times.get("close_ms", self.cutoff)
+        self.committee = Committee(self.round, keys, self.register)
 
+        if self.register:
+            require(self.version >= 4, "version 3 has no register")
+        else:
+            require(not m.keys() & {"line", "series", "follows"}, "a line, a series or a correction needs a register")
         require(self.servers >= 2 * self.tolerate + 1, "it has fewer than 2T + 1 servers")
         require(len(keys) <= 128, "it has more than 128 nodes")
         require(2 * self.committee.quorum - len(keys) > self.tolerate, "two quorums need not share an honest node")

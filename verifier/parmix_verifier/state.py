@@ -56,6 +56,8 @@ class State:
         self.height, self.time = 0, 0
         self.parts, self.dealt, self.qualified = defaultdict(list), set(), []
         self.keys, self.announced = None, False
+        self.opened: int | None = None  # the time of the opening's section
+        self.block_time, self.is_brought_forward = 0, False
         self.cutoff, self.extensions = manifest.cutoff, []
         self.inputs, self.members, self.randomness = Inputs(log.data, submission_length(manifest, log.p)), set(), set()
         self.turnout, self.inputs_with_new_keys = Turnout(manifest.constituencies), 0
@@ -69,7 +71,7 @@ class State:
         self.answers = None  # the outcome of the latest answers' record (4.1)
 
     def start_block(self, header):
-        self.height = header.height
+        self.height, self.block_time = header.height, header.time_ms
         if self.ending:
             return
         self.time = max(self.time, header.time_ms)
@@ -107,6 +109,7 @@ class State:
         require(len(submission) == self.inputs.length, "it is malformed")
         require(self.announced, "the key is not announced")
         require(self.manifest.open <= self.time, "the round is not open")
+        require(not self.manifest.register or self.opened is not None, "the round has had no opening")
         member, versions = member_of(submission), versions_of(self.manifest, submission)
         self._check_open_to(member)
         self.roll.check_in_force(member, versions)
@@ -120,9 +123,27 @@ class State:
 
     def change(self, change):
         self._check_open_to(change.member)
-        is_due = self.manifest.version < 4 or self.manifest.deal_by <= self.time
+        is_due = self.manifest.version < 4 or self.manifest.register or self.manifest.deal_by <= self.time
         require(is_due, "no block has passed deal_by_ms, so the board takes no change yet")
         self.roll.apply(change)
+
+    def open(self, stage: int) -> None:
+        m = self.manifest
+        require(m.register and stage % 2 == 1, "the round has no register, or the stage is even")
+        require(self.announced and m.open <= self.block_time, "it comes before the key or `open_ms`")
+        require(self.opened is None and self.seal is None and self.ending is None, "the round is past that")
+        if m.series:
+            close = self.cutoff - (m.cutoff - m.close)
+            require(self.block_time + m.series["least_window_ms"] <= close, "it leaves less than the least window")
+        self.opened = self.block_time
+
+    def bring_forward(self, close: int) -> None:
+        m = self.manifest
+        if self.opened is None or self.seal is not None or self.ending is not None:
+            raise Refused("the round is not open")
+        require(not self.is_brought_forward and not self.extensions, "the close has been moved already")
+        require(self.opened + m.series["least_window_ms"] <= close < m.close, "it is too early, or no earlier")
+        self.cutoff, self.is_brought_forward = close + m.cutoff - m.close, True
 
     def _check_open_to(self, member):
         require(self.ending is None, "the round has ended")
