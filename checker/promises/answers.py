@@ -3,7 +3,6 @@
 Reading it has already shown that its short entries lead to the roots of its headers.
 """
 
-from .board import CHANGE
 from .checks import everywhere
 from .outputs import encoder
 from .tracks import groups, settings_of
@@ -47,7 +46,7 @@ def the_answers_record_holds_no_comment_even_encrypted(run):
     local = (encoder(settings_of(one.questions))[0] for one in run.record.census.all if one.questions)
     points = 1 + encoder(settings_of(run.record.manifest["form"]["questions"]))[0] + max(local, default=0)
     length = 32 * (points + 1) + FRAMING[len(run.record.manifest["issuing"]["issuers"])]
-    if any(entry[0] != CHANGE and len(entry) != length for _, entry in run.answers.members_entries):
+    if any(entry[0] % 2 == 0 and len(entry) != length for _, entry in run.answers.members_entries):
         yield f"the answers' record has a submission that is not {length} bytes long"
     batches = {batch for attempt in groups(run)[0] for batch in attempt.sizes}
     allowed = {blob for offer in run.answers.offers if offer.task.batch in batches for blob in offer.blobs}

@@ -1,4 +1,4 @@
-"""Reads the public record and receipts, as parts 2 to 4 of docs/spec.md define them."""
+"""Reads the public record and receipts, as docs/spec.md and spec-registers.md define them."""
 
 import json
 import struct
@@ -25,7 +25,9 @@ Receipt = namedtuple("Receipt", "digest header finality")
 
 HEADER = struct.Struct("<QQ32sQI32s")
 DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX, ARCHIVED, EARLY_COIN = range(13)
-CHANGE = 3
+# The first byte of each kind of entry but a submission.
+STATEMENT, PAPER_MARK, CHANGE, CLOSE, MARKER, OPENING = 1, 3, 5, 7, 9, 11
+ANCHORED = b"\xff" * 8
 
 
 class Invalid(Exception):
@@ -64,8 +66,8 @@ class Reader:
         return task, blobs, self.data[start : self.at]
 
 
-def tagged(tag, data):
-    return blake3(data, derive_key_context="parmix v3 " + tag).digest()
+def tagged(tag, data, version=3):
+    return blake3(data, derive_key_context=f"parmix v{version} {tag}").digest()
 
 
 @lru_cache(maxsize=1 << 16)
@@ -135,7 +137,13 @@ def tree_root(entries, short=False):
 def read_receipt(data):
     """Checks the path from the entry to the header. Finality is left to the caller, since receipts share it."""
     reader = Reader(data)
-    entry, header, index = reader.sized(), reader.take(HEADER.size), reader.number(4)
+    entry = reader.sized()
+    return Receipt(blake3(entry).hexdigest(), holder_of(entry, reader), reader.rest())
+
+
+def holder_of(entry: bytes, reader: Reader) -> bytes:
+    """Reads a header, and a path from the entry to its root."""
+    header, index = reader.take(HEADER.size), reader.number(4)
     path = Reader(reader.take(32 * reader.number(4)))
     *_, count, root = HEADER.unpack(header)
     if index >= count:
@@ -149,7 +157,16 @@ def read_receipt(data):
         index, count = index // 2, (count + 1) // 2
     if path.rest() or digest != root:
         raise Invalid("its path does not lead to the block's root")
-    return Receipt(blake3(entry).hexdigest(), header, reader.rest())
+    return header
+
+
+def last_descendant(header: bytes, reader: Reader) -> bytes:
+    for _ in range(reader.number(4)):
+        child = reader.take(HEADER.size)
+        if (fields(child).parent, fields(child).height) != (tagged("header", header), fields(header).height + 1):
+            raise Invalid("its headers form no chain")
+        header = child
+    return header
 
 
 @dataclass
@@ -176,12 +193,14 @@ class Record:
         self.folder, self._short = folder, short
         text = (folder / "manifest.json").read_bytes()
         self.manifest, self.round = json.loads(text), tagged("manifest", text)
+        self.register = bytes.fromhex(self.manifest["register"])
         self.result = json.loads((folder / "result.json").read_bytes())
         nodes = self.manifest["servers"] + self.manifest["witnesses"]
         self.keys = [VerifyKey(bytes.fromhex(node["key"])) for node in nodes]
         self.headers, self.inputs, self.offers, self.coin_times = [], [], [], []
         self.deals, self.announcements, self.confirmations, self.extensions = [], [], [], []
         self.archived, self.early_coin_times = [], []
+        self.planned_cutoff_ms = self.manifest["times"]["cutoff_ms"]
         # Offers that their author signed and another server posted; and submissions and changes, in the board's order.
         self.exposures, self.members_entries, self.remixes = [], [], []
         self._offers, self._accepted, self._position = {}, set(), 0
@@ -205,7 +224,7 @@ class Record:
     @property
     def cutoff_ms(self):
         """The cutoff in force at the seal, in Unix time."""
-        return self.extensions[-1].cutoff_ms if self.extensions else self.manifest["times"]["cutoff_ms"]
+        return self.extensions[-1].cutoff_ms if self.extensions else self.planned_cutoff_ms
 
     def consenters(self, extension):
         """The servers whose signatures on this extension are true."""
@@ -223,13 +242,12 @@ class Record:
     def signers(self, header, finality):
         """The nodes whose certificate proves this header."""
         reader = Reader(finality)
-        for _ in range(reader.number(4)):
-            child = reader.take(HEADER.size)
-            if (fields(child).parent, fields(child).height) != (tagged("header", header), fields(header).height + 1):
-                raise Invalid("its headers form no chain")
-            header = child
+        section = last_descendant(header, reader)
+        if reader.take(8) != ANCHORED:
+            raise Invalid("it has no anchor")
+        header = last_descendant(holder_of(bytes([MARKER]) + self.round + section, reader), reader)
         views = varint(reader.number(8)) + varint(reader.number(8))
-        message = b"\x38parmix v3 board" + self.round + b"_FINALIZE\0" + views + tagged("header", header)
+        message = b"\x38parmix v3 board" + self.register + b"_FINALIZE\0" + views + tagged("header", header)
         votes = [(reader.number(2), reader.take(64)) for _ in range(reader.number(4))]
         signers = [node for node, _ in votes]
         if reader.rest() or signers != sorted(set(signers)) or len(signers) < quorum(len(self.keys)):
@@ -245,7 +263,8 @@ class Record:
     def _read(self, log):
         if log.take(16) != (b"parmix v3 short\n" if self._short else b"parmix v3 board\n"):
             raise Invalid("board.log has another beginning")
-        parent, time_ms = tagged("genesis", self.round), 0
+        parent, time_ms = tagged("chain", self.round, 4), 0
+        has_opened = False
         while frame := log.sized():
             block = Reader(frame)
             self.headers.append(block.take(HEADER.size))
@@ -256,12 +275,18 @@ class Record:
                 raise Invalid(f"block {len(self.headers)} does not fit the chain")
             parent, time_ms = tagged("header", self.headers[-1]), max(time_ms, header.time_ms)
             for entry in entries:
-                if entry[0] != 1:
+                if entry[0] not in (STATEMENT, CLOSE, OPENING):
                     self.members_entries.append((time_ms, entry))
                 if entry[0] % 2 == 0:
+                    if not has_opened:
+                        raise Invalid("an input stands before the opening")
                     member = int.from_bytes(entry[1:5], "little")
                     self.inputs.append(Input(blake3(entry).hexdigest(), member, entry[5:37], time_ms))
-                elif entry[0] != CHANGE:
+                elif entry[0] == OPENING:
+                    has_opened = True
+                elif entry[0] == CLOSE:
+                    self.planned_cutoff_ms += int.from_bytes(entry[34:42], "little") - self.manifest["times"]["close_ms"]
+                elif entry[0] == STATEMENT:
                     self._statement(Reader(entry[1:-64]), time_ms)
         self.signers(self.headers[-1], log.rest())
 

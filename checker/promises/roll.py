@@ -10,7 +10,7 @@ from blake3 import blake3
 from nacl.signing import SigningKey
 
 from . import answers, outcomes, regions
-from .board import CHANGE, Invalid, Record, chained, fields, is_signed, read_receipt, tagged
+from .board import CHANGE, PAPER_MARK, Invalid, Record, chained, fields, is_signed, read_receipt, tagged
 from .checks import FEDERATED, check
 from .intake import CLIENT_GIVES_UP_MS
 from .outages import Outages
@@ -20,7 +20,7 @@ from .tracks import tracks
 
 check = partial(check, among=FEDERATED)
 DONE, REFUSED = 0, 3
-ISSUE, REVOKE, MARK, ADD = 0, 1, 3, 4
+ISSUE, REVOKE, MARK, ADD, MOVE = 0, 1, 3, 4, 5
 VOIDED = ("replaced", "revoked", "on-paper")
 CROCKFORD = str.maketrans("0123456789ABCDEFGHJKMNPQRSTVWXYZ", "0123456789abcdefghijklmnopqrstuv", "-")
 # A look-up believes T+1 servers, which may not have the newest block yet.
@@ -121,16 +121,20 @@ class Held:
         roll = (self.record.folder / "roll.bin").read_bytes()
         self.slots, self.flaws = defaultdict(lambda: Slot([Half([None]) for _ in issuers])), []
         self.named = {}  # the halves that each issuer's pseudonym has had
+        self.requests = set()
         for member in range(members):
             places = (32 * (issuer * members + member) for issuer in range(len(issuers)))
             self.slots[member] = Slot([Half([roll[at : at + 32]]) for at in places])
         for time_ms, entry in self.record.members_entries:
-            member = int.from_bytes(entry[1:5], "little")
+            is_change = entry[0] in (CHANGE, PAPER_MARK)
+            # A register's change has a stage and a request before the fields of a mark.
+            body = entry[21:] if entry[0] == CHANGE else entry[1:]
+            member = int.from_bytes(body[:4], "little")
             slot = self.slots[member]
-            fresh = not slot.input and not slot.marked and time_ms < self.cutoff_ms
-            fresh &= entry[0] != CHANGE or time_ms >= self.manifest["times"]["deal_by_ms"]
-            if not (self._change if entry[0] == CHANGE else self._submit)(slot, entry) or not fresh:
-                self.flaws.append(f"{'a change' if entry[0] == CHANGE else 'the input'} of member {member} is invalid")
+            is_reissue = is_change and body[6] == ISSUE
+            fresh = not slot.input and (is_reissue or not slot.marked) and time_ms < self.cutoff_ms
+            if not (self._change(member, entry, body) if is_change else self._submit(slot, entry)) or not fresh:
+                self.flaws.append(f"{'a change' if is_change else 'the input'} of member {member} is invalid")
         allowance = max(self.manifest["issuing"]["reissues"], min((members + 9) // 10, 1000))
         for issuer in range(len(issuers)):
             if sum(slot.halves[issuer].revoked for slot in self.slots.values()) > allowance:
@@ -139,20 +143,38 @@ class Held:
             if line["member"] is not None:
                 self.slots[line["member"]].history.append(line)
 
-    def _change(self, slot, entry):
-        issuer, version, action = entry[5:8]
-        half, key = slot.halves[issuer], bytes.fromhex(self.manifest["issuing"]["issuers"][issuer]["key"])
+    def _change(self, member, entry, body):
+        issuer, version, action = body[4:7]
+        valid = (action == MARK) == (entry[0] == PAPER_MARK)
+        if action == MOVE:
+            valid &= self._act(member, issuer, version, REVOKE, b"")
+            valid &= self._act(int.from_bytes(body[59:63], "little"), issuer, 0, ADD, body[7:])
+        else:
+            valid &= self._act(member, issuer, version, action, body[7:])
+        if entry[0] == CHANGE:
+            valid &= (issuer, entry[5:21]) not in self.requests
+            self.requests.add((issuer, entry[5:21]))
+            line = bytes.fromhex(self.manifest.get("line", self.manifest["register"]))
+            message = tagged("change", line + entry[1:-64], 4)
+        else:
+            message = tagged("change", self.record.round + entry[1:-64])
+        key = bytes.fromhex(self.manifest["issuing"]["issuers"][issuer]["key"])
+        return valid and is_signed(key, message, entry[-64:])
+
+    def _act(self, member, issuer, version, action, rest):
+        slot = self.slots[member]
+        half = slot.halves[issuer]
         valid = version == half.version and not half.revoked and (action != MARK or slot.is_issued)
         valid &= action in (ISSUE, REVOKE, MARK, ADD)
-        valid &= (action == ADD) == (version == 0 and int.from_bytes(entry[1:5], "little") >= self.manifest["members"])
+        valid &= (action == ADD) == (version == 0 and member >= self.manifest["members"])
         if action == ADD:
-            earlier = self.named.setdefault((issuer, entry[40:56]), [])
-            valid &= int.from_bytes(entry[56:60], "little") == len(earlier) and all(it.revoked for it in earlier)
+            earlier = self.named.setdefault((issuer, rest[32:48]), [])
+            valid &= int.from_bytes(rest[48:52], "little") == len(earlier) and all(it.revoked for it in earlier)
             earlier.append(half)
         half.revoked |= action == REVOKE
         half.marked |= action == MARK
-        half.keys += [entry[8:40]] if action in (ISSUE, ADD) else []
-        return valid and is_signed(key, tagged("change", self.record.round + entry[1:-64]), entry[-64:])
+        half.keys += [rest[:32]] if action in (ISSUE, ADD) else []
+        return valid
 
     def _submit(self, slot, entry):
         slot.input, unsigned = blake3(entry).hexdigest(), entry[: -64 * len(slot.halves)]

@@ -3,7 +3,7 @@
 import unittest
 
 from promises import federated, hosts, outcomes, outputs, regions, roll
-from promises.board import CHANGE
+from promises.board import CHANGE, PAPER_MARK
 from promises.checks import CHECKS, FEDERATED
 from promises.roll import DONE, REFUSED
 
@@ -184,7 +184,7 @@ def a_paper(run):
 
 @caught_by(roll.every_ballot_and_change_is_valid_where_it_stands, "meeting")
 def a_mark_made_twice(run):
-    mark = next(it for it in run.record.members_entries if it[1][0] == CHANGE and it[1][7] == roll.MARK)
+    mark = next(it for it in run.record.members_entries if it[1][0] == PAPER_MARK)
     run.record.members_entries.append(mark)
     replayed(run)
 
