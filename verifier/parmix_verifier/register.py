@@ -92,7 +92,7 @@ def _check_terms(s: Json) -> None:
     crowds = [template, *(parts if "by_constituency" in form else [])]
     is_crowded = all(crowd["assumed_known"] >= 2 * crowd["members"] // 5 for crowd in crowds)
     require(is_crowded or s["announce_ms"] >= LEAST_ANNOUNCE_MS, "it has neither a large crowd nor an announcement")
-    require("reveal_ms" not in times, "it has an embargo")
+    require("reveal_ms" not in times and "early_seal_ms" not in times, "it has an embargo or an early seal")
     require(not any(part.get("questions") for part in [form, *parts]), "it has questions of its own")
     require("series" not in template and "follows" not in template, "it follows a round or a series")
 
