@@ -68,6 +68,7 @@ pub struct Judge {
     shuffles: Shuffles,
     /// Whether it has been shown the board. A rehearsal that never sealed has none to show.
     has_board: bool,
+    has_opened: bool,
     is_sealed: bool,
     /// Whether the seal holds too few inputs.
     has_too_few: bool,
@@ -95,6 +96,7 @@ impl Judge {
             shuffles: Shuffles::new(terms.tolerate),
             terms,
             has_board: false,
+            has_opened: false,
             is_sealed: false,
             has_too_few: false,
             extended_by_ms: 0,
@@ -193,7 +195,21 @@ impl Judge {
         let case = format_args!("block {}", block.header().height);
         for bytes in block.entries() {
             match Entry::parse(round, bytes.clone()) {
-                Ok(Entry::Submission(input)) => self.input(Digest::of(bytes), input.member().0),
+                Ok(Entry::Submission(input)) => {
+                    let is_early = manifest.register.is_some() && !self.has_opened;
+                    self.found.note_if(is_early, 2, "an input comes before the opening", case);
+                    self.input(Digest::of(bytes), input.member().0)
+                }
+                Ok(Entry::Opening(_)) => {
+                    let is_wrong = self.has_opened || self.is_sealed;
+                    self.found.note_if(
+                        is_wrong,
+                        2,
+                        "the round opens again, or after its seal",
+                        case,
+                    );
+                    self.has_opened = true;
+                }
                 Ok(Entry::Change(change)) if change.check(round).is_ok() => {
                     self.ballots.change(&change.body, &mut self.found)
                 }

@@ -11,6 +11,7 @@ mod faults;
 mod harness;
 mod judged;
 mod lies;
+mod meetings;
 mod opening;
 mod remixes;
 mod rounds;
